@@ -1,0 +1,107 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Upper bounds of workload values.
+const (
+	maxSeconds   = 7 * 24 * 3600
+	maxCount     = 10_000_000
+	maxFileBytes = 1 << 40
+	maxWeight    = 1e12
+	maxExponent  = 100
+)
+
+var roles = []string{"storage", "metadata", "gateway"}
+
+// validator collects errors, each prefixed with the path of the enclosing object.
+type validator struct {
+	prefix string
+	errors []error
+}
+
+func (v *validator) require(condition bool, format string, arguments ...any) {
+	if !condition {
+		v.errors = append(v.errors, errors.New(v.prefix+fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func requireRange[T ~int | ~int64 | ~float64](v *validator, key string, value, low, high T) {
+	v.require(value >= low && value <= high, "%s is %v, expected %v to %v", key, value, low, high)
+}
+
+// Validate returns an error that names every invalid value in w.
+func (w Workload) Validate() error {
+	v := &validator{}
+	requireRange(v, "warmup_s", w.Warmup, 0, maxSeconds)
+	requireRange(v, "duration_s", w.Duration, 0.001, maxSeconds)
+	v.require(len(w.Groups) > 0, "groups is empty")
+	names := map[string]bool{}
+	for index, group := range w.Groups {
+		v.prefix = fmt.Sprintf("groups[%d].", index)
+		v.require(group.Name != "" && !names[group.Name], "name %q is empty or not unique", group.Name)
+		names[group.Name] = true
+		group.validateCounts(v)
+		group.validateDistributions(v)
+	}
+	for index, fault := range w.Faults {
+		v.prefix = fmt.Sprintf("faults[%d].", index)
+		requireRange(v, "at_s", fault.At, 0, maxSeconds)
+		requireRange(v, "count", fault.Count, 0, maxCount)
+		v.require(slices.Contains(Actions, fault.Action), "action is %q, expected one of %v", fault.Action, Actions)
+		v.require(slices.Contains(roles, fault.Role), "role is %q, expected one of %v", fault.Role, roles)
+		if fault.RecoverAfter != nil {
+			requireRange(v, "recover_after_s", *fault.RecoverAfter, 0, maxSeconds)
+		}
+	}
+	return errors.Join(v.errors...)
+}
+
+func (g *Group) validateCounts(v *validator) {
+	requireRange(v, "namespace_count", g.NamespaceCount, 0, maxCount)
+	requireRange(v, "writers_per_namespace", g.WritersPerNamespace, 0, maxCount)
+	requireRange(v, "watchers_per_namespace", g.WatchersPerNamespace, 0, maxCount)
+	requireRange(v, "initial_files_per_namespace", g.InitialFilesPerNamespace, 0, maxCount)
+	requireRange(v, "saves_per_s", g.SavesPerSecond, 0, maxCount)
+	v.require(g.CountNamespaceDevices() > 0, "writers_per_namespace and watchers_per_namespace are both 0")
+	v.require(g.SavesPerSecond == 0 || g.WritersPerNamespace > 0,
+		"writers_per_namespace is 0 but saves_per_s is %v", g.SavesPerSecond)
+	for _, burst := range g.Bursts {
+		requireRange(v, "bursts.at_s", burst.At, 0, maxSeconds)
+		requireRange(v, "bursts.duration_s", burst.Duration, 0, maxSeconds)
+		requireRange(v, "bursts.rate_multiplier", burst.RateMultiplier, 0, maxCount)
+	}
+	for _, reconnect := range g.Reconnects {
+		requireRange(v, "reconnects.at_s", reconnect.At, 0, maxSeconds)
+		requireRange(v, "reconnects.offline_s", reconnect.Offline, 0, maxSeconds)
+		requireRange(v, "reconnects.device_fraction", reconnect.DeviceFraction, 0, 1)
+	}
+}
+
+func (g *Group) validateDistributions(v *validator) {
+	requireRange(v, "namespace_zipf", g.NamespaceZipf, 0, maxExponent)
+	requireRange(v, "file_zipf", g.FileZipf, 0, maxExponent)
+	requireRange(v, "download_fraction", g.DownloadFraction, 0, 1)
+	requireRange(v, "abandon_fraction", g.AbandonFraction, 0, 1)
+	requireRange(v, "edit_bytes.min", g.EditBytes.Min, 0, maxFileBytes)
+	requireRange(v, "edit_bytes.max", g.EditBytes.Max, g.EditBytes.Min, maxFileBytes)
+	for _, weight := range g.Operations.listWeights() {
+		requireRange(v, "operations weight", weight, 0, maxWeight)
+	}
+	for _, choice := range g.FilesPerSave {
+		requireRange(v, "files_per_save.count", choice.Count, 1, maxCount)
+		requireRange(v, "files_per_save.weight", choice.Weight, 0, maxWeight)
+	}
+	sizeWeight := 0.0
+	for _, bucket := range g.FileSizes {
+		requireRange(v, "file_sizes.min_bytes", bucket.MinBytes, 0, maxFileBytes)
+		requireRange(v, "file_sizes.max_bytes", bucket.MaxBytes, bucket.MinBytes, maxFileBytes)
+		requireRange(v, "file_sizes.weight", bucket.Weight, 0, maxWeight)
+		sizeWeight += bucket.Weight
+	}
+	v.require(sizeWeight > 0 || (g.SavesPerSecond == 0 && g.InitialFilesPerNamespace == 0),
+		"file_sizes has no bucket with a positive weight")
+}
