@@ -1,0 +1,170 @@
+package report
+
+import "fmt"
+
+// The service level objective.
+const (
+	// MaxSmallSaveBytes is the size of the largest save that save_ms covers.
+	MaxSmallSaveBytes = 1 << 20
+
+	maxSaveP99Milliseconds    = 250
+	maxVisibleP99Milliseconds = 1000
+	maxVisibleMilliseconds    = 5000
+	minAcknowledgedFraction   = 0.9
+)
+
+// Summary is the part of a Report that exists for the whole run and for each group.
+type Summary struct {
+	OfferedSavesPerSecond float64 `json:"offered_saves_per_s"`
+	AckedSavesPerSecond   float64 `json:"acked_saves_per_s"`
+	SavedMiBPerSecond     float64 `json:"saved_mib_per_s"`
+	ConflictCount         int64   `json:"conflict_count"`
+	AbandonedCount        int64   `json:"abandoned_count"`
+	// ErrorCount counts failed saves and failed downloads.
+	ErrorCount      int64 `json:"error_count"`
+	FailedSaveCount int64 `json:"failed_save_count"`
+	ViolationCount  int64 `json:"violation_count"`
+
+	Save        Percentiles `json:"save_ms"`
+	LargeSave   Percentiles `json:"large_save_ms,omitzero"`
+	OfflineSave Percentiles `json:"offline_save_ms,omitzero"`
+	Visible     Percentiles `json:"visible_ms"`
+	Downloaded  Percentiles `json:"downloaded_ms"`
+}
+
+// Second is one element of the timeline.
+type Second struct {
+	Second int `json:"second"`
+	Summary
+}
+
+// RoleUsage is the resource use of all processes of one role during the measured interval.
+type RoleUsage struct {
+	ProcessCount           int     `json:"process_count"`
+	Cores                  float64 `json:"cores"`
+	SystemCores            float64 `json:"system_cores"`
+	CPUMillisecondsPerSave float64 `json:"cpu_ms_per_save"`
+	PeakResidentMiB        float64 `json:"peak_resident_mib"`
+}
+
+// WorkerRole is the key of the load generator's processes in Report.Roles.
+const WorkerRole = "worker"
+
+// FaultEvent is one injected fault.
+type FaultEvent struct {
+	AtSeconds float64 `json:"at_s"`
+	Action    string  `json:"action"`
+	Node      string  `json:"node"`
+}
+
+// Report is the outcome of a run. docs/benchmarking.md defines each key.
+type Report struct {
+	Parameters
+	Summary
+	Groups      map[string]Summary `json:"groups"`
+	DeviceCount int                `json:"device_count"`
+	// SLOFailures is empty if the run met the service level objective.
+	SLOFailures []string `json:"slo_failures"`
+	// ServerCPUMillisecondsPerSave is nil if the servers are not local processes.
+	ServerCPUMillisecondsPerSave *float64             `json:"server_cpu_ms_per_save"`
+	Roles                        map[string]RoleUsage `json:"roles,omitempty"`
+	// UnrelatedCores is the CPU use of this machine outside the servers and workers.
+	UnrelatedCores float64 `json:"unrelated_cores"`
+	// RepairSeconds is nil if no storage node was lost or the repair did not finish.
+	RepairSeconds *float64 `json:"repair_s"`
+	// ClockErrorMilliseconds is the clock error of every latency. It is 0, because
+	// both ends of each interval are read from the monotonic clock of one worker.
+	ClockErrorMilliseconds    float64      `json:"clock_error_ms"`
+	MaxStartDelayMilliseconds float64      `json:"max_start_delay_ms"`
+	SchedulingDelay           Percentiles  `json:"scheduling_delay_ms"`
+	ReadBackCount             int64        `json:"read_back_count"`
+	AuditedBlockCount         int          `json:"audited_block_count"`
+	PurgeCount                int64        `json:"purge_count,omitempty"`
+	GCCycleCount              int          `json:"gc_cycle_count,omitempty"`
+	Violations                Tallies      `json:"violations"`
+	Errors                    Tallies      `json:"errors"`
+	Faults                    []FaultEvent `json:"faults,omitempty"`
+	Timeline                  []Second     `json:"timeline"`
+}
+
+func (c *Counts) summarize(seconds float64) Summary {
+	return Summary{
+		OfferedSavesPerSecond: float64(c.Offered) / seconds,
+		AckedSavesPerSecond:   float64(c.Acknowledged) / seconds,
+		SavedMiBPerSecond:     float64(c.SavedBytes) / (1 << 20) / seconds,
+		ConflictCount:         c.Conflicts,
+		AbandonedCount:        c.Abandoned,
+		ErrorCount:            c.FailedSaves + c.FailedReads,
+		FailedSaveCount:       c.FailedSaves,
+		ViolationCount:        c.Violations,
+		Save:                  c.Save.ComputePercentiles(),
+		LargeSave:             c.LargeSave.ComputePercentiles(),
+		OfflineSave:           c.OfflineSave.ComputePercentiles(),
+		Visible:               c.Visible.ComputePercentiles(),
+		Downloaded:            c.Downloaded.ComputePercentiles(),
+	}
+}
+
+// New builds the report of a merged result.
+func New(result *Result) *Report {
+	report := &Report{
+		Parameters:                result.Parameters,
+		Groups:                    map[string]Summary{},
+		DeviceCount:               result.DeviceCount,
+		MaxStartDelayMilliseconds: result.MaxStartDelay.Seconds() * 1000,
+		SchedulingDelay:           result.SchedulingDelay.ComputePercentiles(),
+		ReadBackCount:             result.ReadBackCount,
+		PurgeCount:                result.PurgeCount,
+		Violations:                result.Violations,
+		Errors:                    result.Errors,
+	}
+	var total Counts
+	for name, counts := range result.Groups {
+		report.Groups[name] = counts.summarize(result.DurationSeconds)
+		total.merge(counts)
+	}
+	total.Violations = 0 // result.Violations also holds those that belong to no group.
+	for _, tally := range result.Violations {
+		total.Violations += tally.Count
+	}
+	report.Summary = total.summarize(result.DurationSeconds)
+	report.SLOFailures = report.listSLOFailures()
+	for second, counts := range result.Seconds {
+		report.Timeline = append(report.Timeline, Second{Second: second, Summary: counts.summarize(1)})
+	}
+	return report
+}
+
+// SetUsage stores roles and derives the CPU time per acknowledged save.
+func (r *Report) SetUsage(roles map[string]RoleUsage, unrelatedCores float64) {
+	r.Roles, r.UnrelatedCores = roles, unrelatedCores
+	if r.AckedSavesPerSecond == 0 {
+		return
+	}
+	serverMilliseconds := 0.0
+	for role, usage := range roles {
+		usage.CPUMillisecondsPerSave = usage.Cores * 1000 / r.AckedSavesPerSecond
+		roles[role] = usage
+		if role != WorkerRole {
+			serverMilliseconds += usage.CPUMillisecondsPerSave
+			r.ServerCPUMillisecondsPerSave = &serverMilliseconds
+		}
+	}
+}
+
+func (s *Summary) listSLOFailures() []string {
+	failures := []string{}
+	requireAtMost := func(name string, value, limit float64) {
+		if value > limit {
+			failures = append(failures, fmt.Sprintf("%s is %.0f, the limit is %.0f", name, value, limit))
+		}
+	}
+	requireAtMost("save_ms.p99", s.Save.P99, maxSaveP99Milliseconds)
+	requireAtMost("visible_ms.p99", s.Visible.P99, maxVisibleP99Milliseconds)
+	requireAtMost("visible_ms.max", s.Visible.Max, maxVisibleMilliseconds)
+	requireAtMost("violation_count", float64(s.ViolationCount), 0)
+	if minimum := minAcknowledgedFraction * s.OfferedSavesPerSecond; s.AckedSavesPerSecond < minimum {
+		failures = append(failures, fmt.Sprintf("acked_saves_per_s is %.0f, the minimum is %.0f", s.AckedSavesPerSecond, minimum))
+	}
+	return failures
+}
