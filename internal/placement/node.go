@@ -1,5 +1,7 @@
 package placement
 
+import "fmt"
+
 // NodeState is the control group's view of a node's liveness. The values are persisted.
 type NodeState uint8
 
@@ -46,4 +48,44 @@ func (n *Node) IsUp() bool { return n.State == Up }
 // case their copies count as one.
 func (n *Node) SharesFailureDomain(other *Node) bool {
 	return n.Domain == other.Domain || (n.Host != "" && n.Host == other.Host)
+}
+
+// isLeaving reports whether the node's assignments must move to other nodes.
+func (n *Node) isLeaving() bool { return n.IsDraining || n.State == Out || n.State == Removed }
+
+// isWritable reports whether the node accepts writes.
+func (n *Node) isWritable() bool { return n.IsUp() && !n.IsFull }
+
+// isEligible reports whether the node may receive new assignments.
+func (n *Node) isEligible() bool { return n.isWritable() && !n.IsDraining }
+
+// CheckTopology returns an error if one host appears in two domains. The planners require a
+// topology that passes: nodes in distinct domains are then on distinct machines too.
+func CheckTopology(nodes []Node) error {
+	firstOnHost := make(map[string]*Node)
+	for index := range nodes {
+		node := &nodes[index]
+		if node.Host == "" || node.State == Removed {
+			continue
+		}
+		first, ok := firstOnHost[node.Host]
+		if !ok {
+			firstOnHost[node.Host] = node
+		} else if first.Domain != node.Domain {
+			return fmt.Errorf("host %q cannot be in two failure domains: node %q has domain %q and node %q has domain %q",
+				node.Host, first.ID, first.Domain, node.ID, node.Domain)
+		}
+	}
+	return nil
+}
+
+// CountDomains returns the number of domains with a node that is neither removed nor draining.
+func CountDomains(nodes []Node) int {
+	domains := make(map[string]bool)
+	for _, node := range nodes {
+		if node.State != Removed && !node.IsDraining {
+			domains[node.Domain] = true
+		}
+	}
+	return len(domains)
 }
