@@ -1,0 +1,41 @@
+// Package fault injects network faults, disk faults and deliberate defects into
+// a node. It is active only in a binary built with the "faults" build tag; in
+// any other build its hooks are empty functions that the compiler removes.
+package fault
+
+import "time"
+
+// Environment variables read by a binary built with the "faults" tag.
+const (
+	// DefectsVariable holds a comma-separated list of defects.
+	DefectsVariable = "TESSERA_DEFECTS"
+	// FileVariable names a JSON file of Conditions, which the node polls.
+	FileVariable = "TESSERA_FAULT_FILE"
+)
+
+// Defect is a deliberate bug that the history checker must detect.
+type Defect string
+
+// Deliberate defects.
+const (
+	SkipFsync            Defect = "skip-fsync"
+	AcknowledgeTwoCopies Defect = "acknowledge-two-copies"
+	SkipBaseCheck        Defect = "skip-base-check"
+	SkipGCFence          Defect = "skip-gc-fence"
+	SkipRestartRecovery  Defect = "skip-restart-recovery"
+	DropWatchEvent       Defect = "drop-watch-event"
+)
+
+// Conditions are the faults in force on one node. The zero value has none.
+type Conditions struct {
+	// BlockedAddresses are advertised RPC addresses of the nodes that receive nothing from this one, not even replies.
+	BlockedAddresses []string `json:"blocked_addresses,omitempty"`
+	// SyncDelay is added to every fsync.
+	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
+	// WriteBytesPerSecond caps disk writes, which then queue in order of arrival.
+	WriteBytesPerSecond int64 `json:"write_bytes_per_s,omitempty"`
+	// IsDiskFull makes writes fail with ENOSPC and reports no available space.
+	IsDiskFull bool `json:"disk_full,omitempty"`
+	// IsSyncFailing makes every fsync fail with EIO.
+	IsSyncFailing bool `json:"sync_failing,omitempty"`
+}

@@ -1,0 +1,65 @@
+// Package node provides what every server role shares: configuration, identity,
+// the data directory lock, listeners and the monitoring endpoints.
+package node
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/settings"
+)
+
+// Role is the service that a node runs.
+type Role string
+
+// Server roles.
+const (
+	RoleMetadata Role = "metadata"
+	RoleStorage  Role = "storage"
+	RoleGateway  Role = "gateway"
+)
+
+// Runtime is the environment in which a role runs. Run builds it for a real
+// process; a simulation fills it with an in-memory filesystem and network.
+type Runtime struct {
+	ClusterID string
+	NodeID    string
+	Role      Role
+	// Domain is the node's failure domain.
+	Domain string
+	// Host identifies the machine. It is empty in a local cluster, where each node simulates its own machine.
+	Host string
+	// Weight is a storage node's relative capacity. Zero means 1.
+	Weight float64
+	// Address is the advertised RPC address.
+	Address string
+	// Seeds are RPC addresses of metadata nodes.
+	Seeds []string
+
+	// DataDirectory exists on FS and is locked by this process. The names "identity.json" and "node.lock" in it are reserved.
+	DataDirectory string
+	FS            vfs.FS
+
+	// Server is already serving; the role registers its handlers.
+	Server *rpc.Server
+	// NewPool returns a pool with this node's credentials, which is closed after the role returns.
+	NewPool func() *rpc.Pool
+
+	Settings *settings.Store
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
+	// SetReady sets the answer of the readiness endpoint.
+	SetReady func(isReady bool)
+
+	// HTTPListener is the plain TCP listener for devices, on gateways only.
+	HTTPListener net.Listener
+	// HTTPTLS holds the certificate for HTTPListener. It is nil for plaintext on loopback.
+	HTTPTLS *tls.Config
+	// URL is the base URL at which devices reach this gateway.
+	URL string
+}
