@@ -52,6 +52,8 @@ const (
 
 	// HeaderIdempotencyKey makes a retried request return the original result.
 	HeaderIdempotencyKey = "Idempotency-Key"
+	// HeaderHistoryID on the response of a watch stream names the history of its entries.
+	HeaderHistoryID = "Tessera-History-Id"
 )
 
 // Limits. A request that exceeds one is refused and changes nothing.

@@ -1,0 +1,57 @@
+package block
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// With fixed-size blocks, sections of about this size are hashed in parallel.
+const parallelSectionSize = 16 << 20
+
+// HashFile returns the block list of the first size bytes of source.
+func (c Chunking) HashFile(ctx context.Context, source io.ReaderAt, size int64) (List, error) {
+	if err := c.Validate(); err != nil || size == 0 {
+		return nil, err
+	}
+	sectionSize := size
+	if c.Chunker == Fixed {
+		sectionSize = int64(parallelSectionSize / c.BlockSize * c.BlockSize)
+	}
+	sections := make([]List, (size+sectionSize-1)/sectionSize)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range sections {
+		offset := int64(index) * sectionSize
+		group.Go(func() (err error) {
+			sections[index], err = c.hashSection(ctx, io.NewSectionReader(source, offset, min(sectionSize, size-offset)))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	list := slices.Concat(sections...)
+	if list.Size() != size {
+		return nil, fmt.Errorf("file has %d bytes, expected %d: %w", list.Size(), size, io.ErrUnexpectedEOF)
+	}
+	return list, nil
+}
+
+func (c Chunking) hashSection(ctx context.Context, section *io.SectionReader) (List, error) {
+	var list List
+	for data, err := range c.Split(section, section.Size()) {
+		if err != nil {
+			return nil, err
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		list = append(list, New(data).Ref)
+	}
+	return list, nil
+}

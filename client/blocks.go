@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/bufferpool"
+)
+
+func appendBlockFrames(body [][]byte, blocks []block.Block) [][]byte {
+	headers := make([]byte, 0, len(blocks)*block.PackedRefSize)
+	for _, frame := range blocks {
+		headers = frame.AppendPacked(headers)
+		body = append(body, headers[len(headers)-block.PackedRefSize:], frame.Data)
+	}
+	return body
+}
+
+// UploadBlocks stores blocks in one request and returns an upload token for each.
+func (c *Client) UploadBlocks(ctx context.Context, namespace api.NamespaceID, blocks []block.Block) ([]string, error) {
+	call := newNamespaceRequest(http.MethodPost, namespace, "/blocks", nil)
+	call.contentType, call.body = api.MediaTypeBlocks, appendBlockFrames(nil, blocks)
+	result, err := callJSON[api.UploadResult](ctx, c, call, nil)
+	if err == nil && len(result.Tokens) != len(blocks) {
+		err = fmt.Errorf("gateway returned %d upload tokens for %d blocks", len(result.Tokens), len(blocks))
+	}
+	return result.Tokens, err
+}
+
+// FindMissingBlocks returns, in one request, the blocks that the namespace does not reference.
+func (c *Client) FindMissingBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List) ([]block.Hash, error) {
+	call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/missing", nil)
+	result, err := callJSON[api.MissingBlocks](ctx, c, call, api.BlockQuery{Blocks: refs})
+	return result.Missing, err
+}
+
+// StagePage stages one page of a block list and returns its hash.
+func (c *Client) StagePage(ctx context.Context, namespace api.NamespaceID, claims []api.BlockClaim) (block.Hash, error) {
+	call := newNamespaceRequest(http.MethodPost, namespace, "/pages", nil)
+	result, err := callJSON[api.StagePageResult](ctx, c, call, api.StagePageRequest{Blocks: claims})
+	return result.Page, err
+}
+
+// FetchBlocks downloads refs in one request, which resumes after a failure. It
+// calls receive once for each index, in order, with verified bytes that are
+// valid only during the call.
+func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error {
+	for nextIndex := 0; nextIndex < len(refs); {
+		call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/fetch", nil)
+		if err := call.setJSONBody(api.BlockQuery{Blocks: refs[nextIndex:]}); err != nil {
+			return err
+		}
+		err := c.send(ctx, call, func(response *http.Response) error {
+			for firstIndex := nextIndex; nextIndex < len(refs); nextIndex++ {
+				data, err := readVerifiedBlock(response, refs[nextIndex])
+				if err != nil && nextIndex > firstIndex {
+					return nil // The next request asks for the remainder.
+				} else if err != nil {
+					return err
+				}
+				if err := receive(nextIndex, data); err != nil {
+					return permanentError{err}
+				}
+				bufferpool.Put(data)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readVerifiedBlock(response *http.Response, expected block.Ref) ([]byte, error) {
+	frame, err := api.ReadBlockFrame(response.Body, func(size int) ([]byte, error) { return bufferpool.Get(size), nil })
+	if err != nil {
+		return nil, fmt.Errorf("download block %s: %w", expected.Hash, err)
+	}
+	return frame.Data, block.Block{Ref: expected, Data: frame.Data}.Verify()
+}
+
+// GetBlockList returns the whole block list of file as of file.Revision.
+func (c *Client) GetBlockList(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) (block.List, error) {
+	if file.Blocks.Size() == file.Size {
+		return file.Blocks, nil
+	}
+	var list block.List
+	for {
+		query := Query{FileID: file.FileID, Seq: file.Revision}.encode("revision")
+		setIfNonzero(query, "offset", len(list))
+		page, err := callJSON[api.BlockListPage](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/block-list", query), nil)
+		if err != nil {
+			return nil, err
+		}
+		if list = append(list, page.Blocks...); len(list) >= page.BlockCount || len(page.Blocks) == 0 {
+			break
+		}
+	}
+	if contentID := list.ContentID(); contentID != file.ContentID {
+		return nil, fmt.Errorf("block list of %q at revision %d has content ID %s, expected %s", file.Path, file.Revision, contentID, file.ContentID)
+	}
+	return list, nil
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+// ListingKind selects what a listing contains.
+type ListingKind string
+
+const (
+	// Children lists the directory at Query.Path, by name.
+	Children ListingKind = "children"
+	// Tree lists the whole namespace, parents first.
+	Tree ListingKind = "tree"
+	// Deleted lists deleted entries, newest first.
+	Deleted ListingKind = "deleted"
+	// History lists the revisions of the file at Query.Path or with Query.FileID, newest first.
+	History ListingKind = "history"
+)
+
+// Query selects an entry or a listing. Zero fields are omitted; a zero Seq means the current state.
+type Query struct {
+	Path      string
+	FileID    api.FileID
+	Seq       api.Seq
+	PageToken string
+	Limit     int
+}
+
+func setIfNonzero[Integer ~int | ~uint64](values url.Values, key string, value Integer) {
+	if value != 0 {
+		values.Set(key, strconv.FormatUint(uint64(value), 10))
+	}
+}
+
+func (q Query) encode(seqKey string) url.Values {
+	values := url.Values{}
+	if q.Path != "" {
+		values.Set("path", q.Path)
+	}
+	if q.PageToken != "" {
+		values.Set("page_token", q.PageToken)
+	}
+	setIfNonzero(values, "file_id", q.FileID)
+	setIfNonzero(values, seqKey, q.Seq)
+	setIfNonzero(values, "limit", q.Limit)
+	return values
+}
+
+// Stat returns the entry at query.Path or with query.FileID, as of query.Seq.
+func (c *Client) Stat(ctx context.Context, namespace api.NamespaceID, query Query) (api.FileInfo, error) {
+	return callJSON[api.FileInfo](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/stat", query.encode("revision")), nil)
+}
+
+// ListPage returns one page of a listing.
+func (c *Client) ListPage(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query) (api.Listing, error) {
+	return callJSON[api.Listing](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/"+string(kind), query.encode("seq")), nil)
+}
+
+// List yields every entry of a listing, with query.Limit as the page size. It ends after the first error.
+func (c *Client) List(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query) iter.Seq2[api.FileInfo, error] {
+	return func(yield func(api.FileInfo, error) bool) {
+		for pageQuery := query; ; {
+			page, err := c.ListPage(ctx, namespace, kind, pageQuery)
+			if err != nil {
+				yield(api.FileInfo{}, err)
+				return
+			}
+			for _, file := range page.Files {
+				if !yield(file, nil) {
+					return
+				}
+			}
+			if pageQuery.PageToken = page.NextPageToken; pageQuery.PageToken == "" {
+				return
+			}
+		}
+	}
+}
+
+// ReadJournal returns up to limit entries after cursor. A zero limit is the server's default.
+func (c *Client) ReadJournal(ctx context.Context, cursor api.Cursor, limit int) (api.JournalPage, error) {
+	query := Query{Seq: cursor.Seq, Limit: limit}.encode("after")
+	if cursor.HistoryID != "" {
+		query.Set("history_id", cursor.HistoryID)
+	}
+	return callJSON[api.JournalPage](ctx, c, newNamespaceRequest(http.MethodGet, cursor.Namespace, "/journal", query), nil)
+}
+
+// FindSeq returns the last Seq committed at or before instant, or 0 if there is none.
+func (c *Client) FindSeq(ctx context.Context, namespace api.NamespaceID, instant time.Time) (api.Seq, error) {
+	query := url.Values{"time": {instant.UTC().Format(time.RFC3339Nano)}}
+	result, err := callJSON[api.SeqResult](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/seq", query), nil)
+	return result.Seq, err
+}
+
+// ListConflicts returns the unresolved conflicts of a namespace.
+func (c *Client) ListConflicts(ctx context.Context, namespace api.NamespaceID) ([]api.Conflict, error) {
+	list, err := callJSON[api.ConflictList](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/conflicts", nil), nil)
+	return list.Conflicts, err
+}
