@@ -1,0 +1,197 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// DirectoryName is the directory of the segments inside a storage node's data directory.
+	DirectoryName = "segments"
+	// FileGlob matches the segment files, relative to a storage node's data directory.
+	FileGlob = DirectoryName + "/*" + segmentSuffix
+
+	segmentSuffix = ".seg"
+	summarySuffix = ".sum"
+	// maxOpenFiles bounds the idle descriptors kept for reads. A 22 TB disk has about 80,000 segments.
+	maxOpenFiles = 512
+)
+
+// total is a number of blocks and their size.
+type total struct {
+	count, bytes atomic.Int64
+}
+
+func (t *total) add(count, bytes int64) {
+	t.count.Add(count)
+	t.bytes.Add(bytes)
+}
+
+type segmentFile struct {
+	id uint32
+	// size is the length of the records and of any torn bytes after them.
+	size atomic.Int64
+	// referenced covers the records, headers included, that index entries refer to.
+	referenced total
+	// isActive is set while the writer may add records.
+	isActive atomic.Bool
+
+	// These fields are guarded by fileSet.mutex.
+	reader      vfs.File
+	readerCount int
+	isRemoved   bool
+}
+
+func (f *segmentFile) getDeadBytes() int64 { return max(f.size.Load()-f.referenced.bytes.Load(), 0) }
+
+// fileSet holds the segments of a directory and a cache of descriptors for reading them.
+type fileSet struct {
+	filesystem vfs.FS
+	directory  string
+
+	mutex     sync.Mutex
+	files     map[uint32]*segmentFile
+	openFiles map[uint32]*segmentFile
+}
+
+func newFileSet(filesystem vfs.FS, directory string) *fileSet {
+	return &fileSet{filesystem: filesystem, directory: directory, files: map[uint32]*segmentFile{}, openFiles: map[uint32]*segmentFile{}}
+}
+
+func (s *fileSet) getPath(id uint32, suffix string) string {
+	return s.filesystem.PathJoin(s.directory, fmt.Sprintf("%010d%s", id, suffix))
+}
+
+func (s *fileSet) add(id uint32, isActive bool) *segmentFile {
+	file := &segmentFile{id: id}
+	file.isActive.Store(isActive)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[id] = file
+	return file
+}
+
+// list returns the segments, oldest first.
+func (s *fileSet) list() []*segmentFile {
+	s.mutex.Lock()
+	files := slices.Collect(maps.Values(s.files))
+	s.mutex.Unlock()
+	slices.SortFunc(files, func(a, b *segmentFile) int { return cmp.Compare(a.id, b.id) })
+	return files
+}
+
+// dereference notes that the index no longer refers to stored.
+func (s *fileSet) dereference(stored record) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files[stored.segmentID].referenced.add(-1, -stored.getDiskSize())
+}
+
+// remove deletes a sealed segment that no index entry refers to. Reads in progress finish.
+func (s *fileSet) remove(file *segmentFile) error {
+	for _, suffix := range []string{segmentSuffix, summarySuffix} {
+		if err := s.filesystem.Remove(s.getPath(file.id, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	delete(s.files, file.id)
+	file.isRemoved = true
+	file.readerCount++
+	s.mutex.Unlock()
+	s.releaseReader(file)
+	return nil
+}
+
+// readAt fills buffer from position.
+func (s *fileSet) readAt(buffer []byte, position location) error {
+	s.mutex.Lock()
+	file := s.files[position.segmentID]
+	if file == nil {
+		s.mutex.Unlock()
+		return fs.ErrNotExist
+	}
+	file.readerCount++
+	reader := file.reader
+	s.mutex.Unlock()
+	defer s.releaseReader(file)
+
+	if reader == nil {
+		var err error
+		if reader, err = s.filesystem.Open(s.getPath(file.id, segmentSuffix)); err != nil {
+			return err
+		}
+		if !s.cacheReader(file, reader) {
+			defer reader.Close()
+		}
+	}
+	_, err := reader.ReadAt(buffer, int64(position.offset))
+	return err
+}
+
+// cacheReader takes ownership of reader unless a concurrent read has opened file too.
+func (s *fileSet) cacheReader(file *segmentFile, reader vfs.File) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if file.reader != nil {
+		return false
+	}
+	file.reader, s.openFiles[file.id] = reader, file
+	return true
+}
+
+// releaseReader closes the descriptor of file if it was removed, or an arbitrary idle one if the cache is full.
+func (s *fileSet) releaseReader(file *segmentFile) {
+	s.mutex.Lock()
+	file.readerCount--
+	var evicted vfs.File
+	if file.isRemoved {
+		evicted = s.evictIfIdleLocked(file)
+	} else if len(s.openFiles) > maxOpenFiles {
+		for _, candidate := range s.openFiles {
+			if evicted = s.evictIfIdleLocked(candidate); evicted != nil {
+				break
+			}
+		}
+	}
+	s.mutex.Unlock()
+	if evicted != nil {
+		evicted.Close()
+	}
+}
+
+func (s *fileSet) evictIfIdleLocked(file *segmentFile) (evicted vfs.File) {
+	if file.readerCount == 0 {
+		evicted, file.reader = file.reader, nil
+		delete(s.openFiles, file.id)
+	}
+	return evicted
+}
+
+// close closes each descriptor as soon as no read uses it.
+func (s *fileSet) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.files {
+		file.isRemoved = true
+		if evicted := s.evictIfIdleLocked(file); evicted != nil {
+			evicted.Close()
+		}
+	}
+}
+
+func syncDirectory(filesystem vfs.FS, path string) error {
+	directory, err := filesystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,103 @@
+// Package segment stores blocks on one disk, in append-only segment files.
+//
+// A segment file (NUMBER.seg) is a sequence of records. Integers are little-endian and checksums are CRC32C:
+//
+//	| "TSB" | format version (1) | data size (4) | data checksum (4) | hash (32) | header checksum (4) | data |
+//
+// The header checksum is seeded with the record's offset, so a scan that resumes after damage does
+// not mistake a segment file stored inside a block for records.
+//
+// A sealed segment has a summary file (NUMBER.sum) from which the in-memory index is rebuilt:
+//
+//	| "TSS" | format version (1) | { hash (32) | offset (4) | data size (4) }... | checksum (4) |
+//
+// A summary is only a cache: if it is missing or damaged, the segment is scanned.
+//
+// Invariants:
+//  1. A record enters the index only after an fsync that covers it has succeeded.
+//  2. A segment is never written again after a restart, a failed write or a failed fsync.
+//  3. A segment is deleted only when no index entry refers to it.
+//
+// Stamps, trash and removals are held in memory until compaction. After a restart every record on
+// disk is live again, which errs on the side of keeping data.
+package segment
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/tessera-drive/tessera/block"
+)
+
+const (
+	// The last byte of each magic string is the format version.
+	recordMagic  = "TSB\x01"
+	summaryMagic = "TSS\x01"
+
+	headerSize           = 48
+	headerChecksumOffset = headerSize - 4
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Block is a block's bytes with the two digests that protect them.
+type Block struct {
+	Hash block.Hash
+	Data []byte
+	// Checksum is the CRC32C of Data.
+	Checksum uint32
+}
+
+// NewBlock computes the checksum of data and then its hash. In that order, a hash that the caller
+// finds correct also vouches for the bytes that the checksum covers. The block aliases data.
+func NewBlock(data []byte) Block {
+	checksum := ComputeChecksum(data)
+	return Block{Hash: block.Sum(data), Data: data, Checksum: checksum}
+}
+
+// ComputeChecksum returns the CRC32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+
+// Ref returns the hash and size of b.
+func (b Block) Ref() block.Ref { return block.Ref{Hash: b.Hash, Size: uint32(len(b.Data))} }
+
+type recordHeader struct {
+	block.Ref
+	checksum uint32
+}
+
+// location is the position of a record.
+type location struct {
+	segmentID uint32
+	offset    uint32
+}
+
+// record identifies one stored copy of a block.
+type record struct {
+	block.Ref
+	location
+}
+
+func (r record) getDiskSize() int64 { return headerSize + int64(r.Size) }
+
+func appendHeader(buffer []byte, header recordHeader, offset uint32) []byte {
+	start := len(buffer)
+	buffer = append(buffer, recordMagic...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, header.Size)
+	buffer = binary.LittleEndian.AppendUint32(buffer, header.checksum)
+	buffer = append(buffer, header.Hash[:]...)
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Update(offset, castagnoliTable, buffer[start:]))
+}
+
+// decodeHeader reports whether buffer starts with a header that was written at offset.
+func decodeHeader(buffer []byte, offset uint32) (recordHeader, bool) {
+	if len(buffer) < headerSize || string(buffer[:len(recordMagic)]) != recordMagic {
+		return recordHeader{}, false
+	}
+	header := recordHeader{
+		Ref:      block.Ref{Size: binary.LittleEndian.Uint32(buffer[4:]), Hash: block.Hash(buffer[12:])},
+		checksum: binary.LittleEndian.Uint32(buffer[8:]),
+	}
+	expectedChecksum := crc32.Update(offset, castagnoliTable, buffer[:headerChecksumOffset])
+	return header, binary.LittleEndian.Uint32(buffer[headerChecksumOffset:]) == expectedChecksum && header.Validate() == nil
+}

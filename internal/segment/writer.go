@@ -1,0 +1,201 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxBatchSize bounds the bytes that share one fsync, and so the latency of the first of them.
+	maxBatchSize = 16 << 20
+	// maxSegmentRecords bounds the summary that the writer holds in memory, to 5 MiB.
+	maxSegmentRecords = 128 << 10
+)
+
+// writer appends to the active segment from one goroutine. The requests that arrive during one
+// fsync form the next batch.
+type writer struct {
+	store   *Store
+	signal  chan struct{}
+	stopped chan struct{}
+
+	mutex    sync.Mutex
+	queue    []*writeRequest
+	isClosed bool
+
+	// These fields belong to the goroutine.
+	lastSegmentID uint32
+	active        *segmentFile // Nil until the next write creates a segment.
+	appender      appender
+	entries       summary
+}
+
+func startWriter(store *Store, lastSegmentID uint32) *writer {
+	w := &writer{store: store, lastSegmentID: lastSegmentID, signal: make(chan struct{}, 1), stopped: make(chan struct{})}
+	go w.run()
+	return w
+}
+
+func (w *writer) enqueue(request *writeRequest) {
+	w.mutex.Lock()
+	isClosed := w.isClosed
+	if !isClosed {
+		w.queue = append(w.queue, request)
+	}
+	w.mutex.Unlock()
+	if isClosed {
+		request.finish(ErrClosed)
+	}
+	w.wake()
+}
+
+func (w *writer) enqueueAndWait(request *writeRequest) error {
+	result := make(chan error, 1)
+	request.finish = func(err error) { result <- err }
+	w.enqueue(request)
+	return <-result
+}
+
+func (w *writer) wake() {
+	select {
+	case w.signal <- struct{}{}:
+	default:
+	}
+}
+
+func (w *writer) stop() {
+	w.mutex.Lock()
+	w.isClosed = true
+	w.mutex.Unlock()
+	w.wake()
+	<-w.stopped
+}
+
+func (w *writer) run() {
+	defer close(w.stopped)
+	defer w.sealSegment()
+	var requests, batch []*writeRequest
+	for isClosed := false; !isClosed; {
+		<-w.signal
+		w.mutex.Lock()
+		requests, w.queue, isClosed = w.queue, requests[:0], w.isClosed
+		w.mutex.Unlock()
+		for remaining := requests; len(remaining) > 0; {
+			batch, remaining = w.admitBatch(batch[:0], remaining)
+			w.processBatch(batch)
+			clear(batch)
+		}
+		clear(requests)
+	}
+}
+
+// admitBatch moves a prefix of requests to batch, and fails those for which the disk has no space.
+func (w *writer) admitBatch(batch, requests []*writeRequest) (admitted, remaining []*writeRequest) {
+	sizeLimit := min(maxBatchSize, w.store.options.SegmentSize)
+	for batchSize := int64(0); len(requests) > 0 && batchSize < sizeLimit; requests = requests[1:] {
+		request, size := requests[0], requests[0].getDiskSize()
+		if size > 0 && request.sources == nil {
+			if err := w.store.space.admit(size, batchSize); err != nil {
+				request.finish(err)
+				continue
+			}
+		}
+		batch = append(batch, request)
+		batchSize += size
+	}
+	return batch, requests
+}
+
+func (w *writer) processBatch(batch []*writeRequest) {
+	var err error
+	if slices.ContainsFunc(batch, func(request *writeRequest) bool { return len(request.blocks) > 0 }) {
+		if err = w.writeBatch(batch); err == nil {
+			w.indexBatch(batch)
+		} else if errors.Is(err, syscall.ENOSPC) {
+			err = fmt.Errorf("%w: %w", ErrFull, err)
+		}
+	}
+	// After a failed fsync the kernel may have discarded the dirty pages, and a second fsync would
+	// succeed without writing them. Sealing leaves them out of the summary.
+	if err != nil || w.isSegmentFull() || slices.ContainsFunc(batch, func(request *writeRequest) bool { return request.shouldSeal }) {
+		if err != nil && w.active != nil {
+			w.store.options.Logger.Error("segment write failed", "segment", w.active.id, "error", err)
+		}
+		w.sealSegment()
+	}
+	if index := slices.IndexFunc(batch, func(request *writeRequest) bool { return !request.startTime.IsZero() }); index >= 0 && err == nil {
+		w.store.options.OnFlush(time.Since(batch[index].startTime))
+	}
+	for _, request := range batch {
+		request.finish(err)
+	}
+}
+
+func (w *writer) isSegmentFull() bool {
+	return w.active != nil && (w.active.size.Load() >= w.store.options.SegmentSize || w.entries.countRecords() >= maxSegmentRecords)
+}
+
+// writeBatch is the durability point: it returns nil only after an fsync of every record of batch.
+func (w *writer) writeBatch(batch []*writeRequest) error {
+	if w.active == nil {
+		if err := w.createSegment(); err != nil {
+			return err
+		}
+	}
+	for _, request := range batch {
+		for _, appended := range request.blocks {
+			if err := w.appender.appendRecord(appended); err != nil {
+				return err
+			}
+		}
+	}
+	return w.appender.sync()
+}
+
+func (w *writer) indexBatch(batch []*writeRequest) {
+	offset := w.active.size.Load()
+	for _, request := range batch {
+		for index, written := range request.blocks {
+			stored := record{Ref: written.Ref(), location: location{segmentID: w.active.id, offset: uint32(offset)}}
+			offset += stored.getDiskSize()
+			if request.sources == nil {
+				w.store.insertRecord(w.active, stored, request.epoch)
+			} else if !w.store.moveRecord(request.sources[index], w.active, stored.location) {
+				continue
+			}
+			w.entries = w.entries.add(stored.Ref, stored.offset)
+		}
+	}
+	w.active.size.Store(offset)
+}
+
+func (w *writer) createSegment() error {
+	filesystem, directory := w.store.options.FS, w.store.options.Directory
+	// After a failure the next attempt replaces the empty file.
+	file, err := filesystem.Create(w.store.files.getPath(w.lastSegmentID+1, segmentSuffix), writeCategory)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(syncDirectory(filesystem, directory), syncDirectory(filesystem, filesystem.PathDir(directory))); err != nil {
+		file.Close()
+		return err
+	}
+	w.lastSegmentID++
+	w.active = w.store.files.add(w.lastSegmentID, true)
+	w.appender.reset(file)
+	return nil
+}
+
+func (w *writer) sealSegment() {
+	if w.active == nil {
+		return
+	}
+	w.active.size.Store(w.appender.close())
+	w.store.saveSummary(w.active.id, w.entries)
+	w.active.isActive.Store(false)
+	w.active, w.entries = nil, nil
+}
