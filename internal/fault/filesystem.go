@@ -3,15 +3,28 @@
 package fault
 
 import (
+	"log"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessera-drive/tessera/internal/fault/powerloss"
 )
 
 // WrapFS returns a filesystem that is subject to the disk faults in Conditions.
-func WrapFS(filesystem vfs.FS) vfs.FS { return &faultyFS{FS: filesystem} }
+// If FileVariable is set, it also keeps the undo log of package powerloss.
+func WrapFS(filesystem vfs.FS) vfs.FS {
+	if faultFile := os.Getenv(FileVariable); faultFile != "" {
+		var err error
+		if filesystem, err = powerloss.WrapFS(filesystem, powerloss.GetLogPath(faultFile)); err != nil {
+			log.Fatalf("open the undo log beside %s=%s: %v", FileVariable, faultFile, err)
+		}
+	}
+	return &faultyFS{FS: filesystem}
+}
 
 type faultyFS struct {
 	vfs.FS
