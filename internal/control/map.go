@@ -9,6 +9,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/placement"
 )
@@ -44,6 +45,10 @@ type Map struct {
 	HistoryID string
 	// GCEpoch starts at 1.
 	GCEpoch uint64
+	// GCEpochTime is the leader's wall time when GCEpoch was assigned.
+	GCEpochTime time.Time
+	// GCSuspended is the value of the setting gc.suspended in this version.
+	GCSuspended bool
 	// UploadTokenKey is the 32-byte secret with which gateways sign upload tokens.
 	UploadTokenKey []byte
 	// Settings holds the values that the operator has set.
@@ -91,4 +96,32 @@ func (m *Map) CountUp(nodeIDs []string) int {
 		}
 	}
 	return count
+}
+
+// listPlacementNodes returns the nodes of role, removed ones included, ordered by ID.
+func (m *Map) listPlacementNodes(role string) []placement.Node {
+	var nodes []placement.Node
+	for _, node := range m.Nodes {
+		if node.Role == role {
+			nodes = append(nodes, node.Node)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return nodes
+}
+
+// countAssignments returns, by node ID, the number of partitions held and groups assigned.
+func (m *Map) countAssignments() map[string]int {
+	counts := make(map[string]int)
+	for _, partition := range m.Table {
+		for _, nodeID := range partition.Holders() {
+			counts[nodeID]++
+		}
+	}
+	for _, group := range m.Groups {
+		for _, nodeID := range group.Voters {
+			counts[nodeID]++
+		}
+	}
+	return counts
 }

@@ -1,0 +1,209 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/placement"
+	"github.com/tessera-drive/tessera/internal/route"
+	"github.com/tessera-drive/tessera/internal/rpc"
+)
+
+// refreshTimeout bounds one linearizable read, including a leader election.
+const refreshTimeout = 5 * time.Second
+
+// Client registers a node with the control group, sends its heartbeats and caches the cluster map.
+// On a gateway it also caches every user and device. The caches stay usable while the control group
+// is unavailable.
+type Client struct {
+	runtime     *node.Runtime
+	incarnation uint64
+	pool        *rpc.Pool
+	router      *route.Router
+	current     observable[*Map]
+	// accounts is nil except on gateways.
+	accounts *accountCache
+
+	// applyMutex serializes applyChanges and guards the callbacks.
+	applyMutex          sync.Mutex
+	changeCallbacks     []func(previous, current *Map)
+	revocationCallbacks []func(Revocation)
+
+	// reportMutex guards the content of the next heartbeat.
+	reportMutex    sync.Mutex
+	statsSources   []func(*NodeStats)
+	pendingReports map[placement.PartitionID]*controlpb.PartitionReport
+	reportAdded    chan struct{}
+
+	// nextRefresh is the read that has not started yet, which new callers of Refresh join.
+	nextRefresh      atomic.Pointer[refreshRound]
+	refreshRequested chan struct{}
+}
+
+type refreshRound struct {
+	done chan struct{}
+	err  error
+}
+
+// NewClient returns a client with an empty map. The caller must call Run.
+func NewClient(runtime *node.Runtime) *Client {
+	c := &Client{
+		runtime: runtime, incarnation: rand.Uint64(), pool: runtime.NewPool(),
+		pendingReports: make(map[placement.PartitionID]*controlpb.PartitionReport),
+		reportAdded:    make(chan struct{}, 1), refreshRequested: make(chan struct{}, 1),
+	}
+	c.router = route.New(c.pool, c.ListGroupAddresses)
+	c.current.store(&Map{})
+	c.nextRefresh.Store(&refreshRound{done: make(chan struct{})})
+	if runtime.Role == node.RoleGateway {
+		c.accounts = &accountCache{}
+	}
+	return c
+}
+
+// Run sends heartbeats until ctx ends, and then returns nil. It returns an error if the control
+// group refuses the node permanently, as after `tessera node remove`.
+func (c *Client) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return c.sendHeartbeats(ctx) })
+	tasks.Go(func() error { return runOnSignal(ctx, c.reportAdded, c.sendReports) })
+	tasks.Go(func() error { return runOnSignal(ctx, c.refreshRequested, c.runRefresh) })
+	return tasks.Wait()
+}
+
+// Map returns the cached map. It is never nil.
+func (c *Client) Map() *Map { return c.current.load() }
+
+// Router returns the router that the client uses.
+func (c *Client) Router() *route.Router { return c.router }
+
+// WaitReady blocks until this process is registered and the partition table exists.
+func (c *Client) WaitReady(ctx context.Context) error {
+	_, err := c.current.waitUntil(ctx, func(current *Map) bool {
+		self := current.Nodes[c.runtime.NodeID]
+		return self != nil && self.Incarnation == c.incarnation && len(current.Table) > 0
+	})
+	return err
+}
+
+// WaitForChange blocks until the version of the cached map exceeds afterVersion.
+func (c *Client) WaitForChange(ctx context.Context, afterVersion uint64) (*Map, error) {
+	return c.current.waitUntil(ctx, func(current *Map) bool { return current.Version > afterVersion })
+}
+
+// OnChange registers a callback for every later map. Calls are sequential and precede the moment
+// at which Map returns current. The callback must not wait for the client.
+func (c *Client) OnChange(callback func(previous, current *Map)) {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	c.changeCallbacks = append(c.changeCallbacks, callback)
+}
+
+// Refresh returns a map that includes every change committed before the call.
+// Concurrent calls share one request.
+func (c *Client) Refresh(ctx context.Context) (*Map, error) {
+	round := c.nextRefresh.Load()
+	sendSignal(c.refreshRequested)
+	select {
+	case <-round.done:
+		if round.err != nil {
+			return nil, round.err
+		}
+		return c.Map(), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Client) runRefresh(ctx context.Context) {
+	round := c.nextRefresh.Swap(&refreshRound{done: make(chan struct{})})
+	defer close(round.done)
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	round.err = c.router.Do(ctx, GroupID, c.readChanges)
+}
+
+// readChanges brings the caches up to date from the replica at address.
+func (c *Client) readChanges(ctx context.Context, address string) error {
+	for {
+		var changes controlpb.Changes
+		if err := c.pool.Call(ctx, address, methodReadChanges, c.getPosition(), &changes); err != nil {
+			return err
+		}
+		c.applyChanges(&changes)
+		if !changes.AccountDelta.GetHasMore() {
+			return nil
+		}
+	}
+}
+
+func (c *Client) getPosition() *controlpb.Position {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	position := &controlpb.Position{HistoryId: c.Map().HistoryID, MapVersion: c.Map().Version}
+	if c.accounts != nil {
+		position.AccountVersion = new(c.accounts.getVersion())
+	}
+	return position
+}
+
+// applyChanges updates the caches. Replies may arrive out of order: one that is not newer than
+// the caches is ignored. Map versions increase across a change of the history ID too.
+func (c *Client) applyChanges(changes *controlpb.Changes) {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	previous := c.Map()
+	current := previous
+	if changes.MapDelta.GetVersion() > previous.Version {
+		current = previous.WithDelta(changes.MapDelta)
+	}
+	if c.accounts != nil && changes.HistoryId == current.HistoryID {
+		for _, revocation := range c.accounts.applyDelta(changes.AccountDelta, current.HistoryID != previous.HistoryID) {
+			for _, callback := range c.revocationCallbacks {
+				callback(revocation)
+			}
+		}
+	}
+	if current == previous {
+		return
+	}
+	if !maps.Equal(previous.Settings, current.Settings) {
+		if err := c.runtime.Settings.Replace(current.Settings); err != nil {
+			c.runtime.Logger.Warn("some cluster settings were ignored", "error", err)
+		}
+	}
+	for _, callback := range c.changeCallbacks {
+		callback(previous, current)
+	}
+	c.current.store(current)
+}
+
+// ListGroupAddresses returns the addresses that may host a replica of group, likeliest leader first.
+// It lists every metadata node, because the actual members lag the desired ones.
+func (c *Client) ListGroupAddresses(group uint32) []string {
+	return c.Map().listGroupAddresses(group, c.runtime.Seeds)
+}
+
+func (m *Map) listGroupAddresses(group uint32, seeds []string) []string {
+	if int(group) >= len(m.Groups) {
+		return seeds
+	}
+	var addresses []string
+	for _, candidate := range m.ListNodes(RoleMetadata) {
+		if candidate.ID == m.Groups[group].PreferredLeader {
+			addresses = slices.Insert(addresses, 0, candidate.Address)
+		} else {
+			addresses = append(addresses, candidate.Address)
+		}
+	}
+	return addresses
+}

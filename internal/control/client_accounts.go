@@ -1,0 +1,172 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/control/controlpb"
+)
+
+var (
+	// ErrInvalidToken is returned by Authenticate for an unknown or revoked token, or a disabled user.
+	ErrInvalidToken = errors.New("the token is unknown or revoked, or its user is disabled")
+	// ErrUserNotFound is returned by GetUser and ListDevices.
+	ErrUserNotFound = errors.New("user not found")
+)
+
+// Identity is an authenticated device.
+type Identity struct {
+	User            string
+	DeviceID        string
+	DeviceName      string
+	IsAdministrator bool
+}
+
+// Revocation names devices that have lost access.
+type Revocation struct {
+	User string
+	// DeviceID is empty for all devices of User.
+	DeviceID string
+}
+
+// NewToken returns a device token with at least 128 random bits.
+func NewToken() string { return "tsd_" + rand.Text() }
+
+func newDevice(user, name, token string) *Device {
+	tokenHash := sha256.Sum256([]byte(token))
+	return &Device{Id: generateID(), User: user, Name: name, TokenHash: tokenHash[:], CreatedUnixMs: time.Now().UnixMilli()}
+}
+
+// OnRevocation registers a callback that runs after Authenticate has started to refuse a device.
+// It must not block. Gateways only.
+func (c *Client) OnRevocation(callback func(Revocation)) {
+	c.applyMutex.Lock()
+	defer c.applyMutex.Unlock()
+	c.revocationCallbacks = append(c.revocationCallbacks, callback)
+}
+
+// findOrRefresh calls find, and again after a linearizable refresh if the cache has no match.
+func findOrRefresh[Key, Value any](ctx context.Context, c *Client, find func(Key) (Value, bool), key Key, notFound error) (Value, error) {
+	value, found := find(key)
+	if found {
+		return value, nil
+	}
+	if _, err := c.Refresh(ctx); err != nil {
+		return value, err
+	}
+	if value, found = find(key); !found {
+		return value, notFound
+	}
+	return value, nil
+}
+
+// Authenticate returns the device that owns token. An error other than ErrInvalidToken means that
+// the token is not cached and the control group is unavailable. Gateways only.
+func (c *Client) Authenticate(ctx context.Context, token string) (Identity, error) {
+	return findOrRefresh(ctx, c, c.accounts.findIdentity, sha256.Sum256([]byte(token)), ErrInvalidToken)
+}
+
+// GetUser returns the user called name. Gateways only.
+func (c *Client) GetUser(ctx context.Context, name string) (*User, error) {
+	return findOrRefresh(ctx, c, c.accounts.findUser, name, ErrUserNotFound)
+}
+
+// ListUsers returns every user, ordered by name. Gateways only.
+func (c *Client) ListUsers(ctx context.Context) ([]*User, error) {
+	if _, err := c.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return c.accounts.listUsers(), nil
+}
+
+// ListDevices returns the devices of user that are not revoked, oldest first. Gateways only.
+func (c *Client) ListDevices(ctx context.Context, user string) ([]*Device, error) {
+	if _, err := c.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	if _, found := c.accounts.findUser(user); !found {
+		return nil, ErrUserNotFound
+	}
+	return c.accounts.listDevices(user), nil
+}
+
+// CreateUser creates a user on behalf of actor. A repeated call with the same arguments and a
+// non-empty idempotencyKey succeeds; otherwise an existing name fails with code AlreadyExists.
+func (c *Client) CreateUser(ctx context.Context, actor Identity, idempotencyKey, name string, isAdministrator bool) (*User, error) {
+	user := &User{Name: name, IsAdministrator: isAdministrator, CreatedUnixMs: time.Now().UnixMilli()}
+	command := &controlpb.Command{
+		CreateUser: user, AuditEvent: actor.newEvent("user.create", name, fmt.Sprintf("administrator=%t", isAdministrator)),
+	}
+	if idempotencyKey != "" {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", actor.DeviceID, idempotencyKey, name, isAdministrator))
+		command.RequestId = fmt.Sprintf("%x", digest[:16])
+	}
+	return user, c.executeCommand(ctx, command)
+}
+
+// UpdateUser sets the attributes that are not nil. It refuses to lock out the last administrator.
+func (c *Client) UpdateUser(ctx context.Context, actor Identity, name string, isAdministrator, isDisabled *bool) error {
+	var details []string
+	if isAdministrator != nil {
+		details = append(details, fmt.Sprintf("administrator=%t", *isAdministrator))
+	}
+	if isDisabled != nil {
+		details = append(details, fmt.Sprintf("disabled=%t", *isDisabled))
+	}
+	return c.executeAndRefresh(ctx, &controlpb.Command{
+		UpdateUser: &controlpb.UserUpdate{Name: name, IsAdministrator: isAdministrator, IsDisabled: isDisabled},
+		AuditEvent: actor.newEvent("user.update", name, strings.Join(details, " ")),
+	})
+}
+
+// CreateDevice creates a device of user and returns it with its token, which is not stored.
+func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name string) (*Device, string, error) {
+	token := NewToken()
+	device := newDevice(user, name, token)
+	command := &controlpb.Command{CreateDevice: device, AuditEvent: actor.newEvent("device.create", user+"/"+device.Id, name)}
+	return device, token, c.executeCommand(ctx, command)
+}
+
+// RevokeDevice invalidates a device's token. It refuses to lock out the last administrator.
+func (c *Client) RevokeDevice(ctx context.Context, actor Identity, user, deviceID string) error {
+	return c.executeAndRefresh(ctx, &controlpb.Command{
+		RevokeDevice: &Device{Id: deviceID, User: user}, AuditEvent: actor.newEvent("device.revoke", user+"/"+deviceID, ""),
+	})
+}
+
+// AppendAudit sets the time of event and appends it to the audit log, exactly once if it returns nil.
+func (c *Client) AppendAudit(ctx context.Context, event *AuditEvent) error {
+	return c.executeCommand(ctx, &controlpb.Command{AuditEvent: event})
+}
+
+// ListAudit returns up to limit events whose seq exceeds after, oldest first.
+func (c *Client) ListAudit(ctx context.Context, after uint64, limit int) (events []*AuditEvent, hasMore bool, err error) {
+	var page controlpb.AuditPage
+	err = c.router.Call(ctx, GroupID, methodListAudit, &controlpb.AuditQuery{After: after, Limit: uint32(limit)}, &page)
+	return page.Events, page.HasMore, err
+}
+
+func (i Identity) newEvent(action, target, detail string) *AuditEvent {
+	return &AuditEvent{User: i.User, DeviceId: i.DeviceID, Action: action, Target: target, Detail: detail}
+}
+
+func (c *Client) executeCommand(ctx context.Context, command *controlpb.Command) error {
+	command.RequestId = cmp.Or(command.RequestId, rand.Text())
+	command.AuditEvent.UnixMs = time.Now().UnixMilli()
+	return c.router.Call(ctx, GroupID, methodExecute, command, nil)
+}
+
+// executeAndRefresh makes command take effect on this gateway before it returns.
+func (c *Client) executeAndRefresh(ctx context.Context, command *controlpb.Command) error {
+	if err := c.executeCommand(ctx, command); err != nil {
+		return err
+	}
+	_, err := c.Refresh(ctx)
+	return err
+}

@@ -1,0 +1,143 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/placement"
+	"github.com/tessera-drive/tessera/internal/rpc"
+)
+
+const (
+	// heartbeatTimeout plus followerReadTimeout is below the 5 s within which a revocation must
+	// reach a gateway.
+	heartbeatTimeout    = 2500 * time.Millisecond
+	followerReadTimeout = 500 * time.Millisecond
+	statsInterval       = 500 * time.Millisecond
+)
+
+// AddStatsSource registers a function that fills in its part of the node's statistics about once
+// per second. It must not block, because it runs on the heartbeat goroutine.
+func (c *Client) AddStatsSource(source func(*NodeStats)) {
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	c.statsSources = append(c.statsSources, source)
+}
+
+// ReportReconciled reports that this member holds the union of the partition's holders at version.
+// It does not block; the report is batched and retried.
+func (c *Client) ReportReconciled(partition placement.PartitionID, version uint64) {
+	c.addReport(&controlpb.PartitionReport{Partition: uint32(partition), Version: version})
+}
+
+// ReportEmpty reports that this former member holds no block of the partition at version.
+// It does not block; the report is batched and retried.
+func (c *Client) ReportEmpty(partition placement.PartitionID, version uint64) {
+	c.addReport(&controlpb.PartitionReport{Partition: uint32(partition), Version: version, IsEmpty: true})
+}
+
+func (c *Client) addReport(report *controlpb.PartitionReport) {
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	if partition := placement.PartitionID(report.Partition); report.Version > c.pendingReports[partition].GetVersion() {
+		c.pendingReports[partition] = report
+		sendSignal(c.reportAdded)
+	}
+}
+
+// sendReports sends the pending reports and forgets those that the leader has committed.
+func (c *Client) sendReports(ctx context.Context) {
+	defer sleepUntil(ctx, time.Now().Add(minHeartbeatInterval))
+	c.reportMutex.Lock()
+	sent := maps.Clone(c.pendingReports)
+	c.reportMutex.Unlock()
+	if len(sent) == 0 {
+		return
+	}
+	batch := &controlpb.ReportBatch{NodeId: c.runtime.NodeID, Incarnation: c.incarnation, Reports: slices.Collect(maps.Values(sent))}
+	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_Reports{Reports: batch}}); err != nil {
+		sendSignal(c.reportAdded)
+		return
+	}
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	maps.DeleteFunc(c.pendingReports, func(partition placement.PartitionID, report *controlpb.PartitionReport) bool {
+		return sent[partition] == report
+	})
+}
+
+func (c *Client) collectStats() *NodeStats {
+	c.reportMutex.Lock()
+	sources := c.statsSources
+	c.reportMutex.Unlock()
+	stats := &NodeStats{}
+	for _, source := range sources {
+		source(stats)
+	}
+	return stats
+}
+
+func (c *Client) sendHeartbeats(ctx context.Context) error {
+	var stats *NodeStats
+	var statsTime time.Time
+	isFailing := false
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		if startTime.Sub(statsTime) >= statsInterval {
+			stats, statsTime = c.collectStats(), startTime
+		}
+		err := c.sendHeartbeat(ctx, stats)
+		if rpc.GetCode(err) == rpc.FailedPrecondition {
+			return fmt.Errorf("register node %q: %w", c.runtime.NodeID, err)
+		}
+		if err != nil && ctx.Err() == nil {
+			if !isFailing {
+				c.runtime.Logger.Warn("heartbeats to the control group are failing", "error", err)
+			}
+			if c.accounts != nil {
+				c.readFromAnyReplica(ctx)
+			}
+		}
+		isFailing = err != nil
+		sleepUntil(ctx, startTime.Add(minHeartbeatInterval))
+	}
+	return nil
+}
+
+func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	heartbeat := &controlpb.Heartbeat{
+		Node: &controlpb.Node{
+			Id: c.runtime.NodeID, Role: string(c.runtime.Role), Address: c.runtime.Address, Domain: c.runtime.Domain,
+			Host: c.runtime.Host, Weight: c.runtime.Weight, Incarnation: c.incarnation, IsFull: stats.IsFull,
+		},
+		Position: c.getPosition(), Stats: stats,
+	}
+	var changes controlpb.Changes
+	if err := c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodHeartbeat, heartbeat, &changes); err != nil {
+		return err
+	}
+	c.applyChanges(&changes)
+	return nil
+}
+
+// readFromAnyReplica delivers revocations to a gateway that reaches a follower but not the leader.
+func (c *Client) readFromAnyReplica(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, followerReadTimeout)
+	defer cancel()
+	var reads sync.WaitGroup
+	for _, address := range c.ListGroupAddresses(GroupID) {
+		reads.Go(func() {
+			if c.readChanges(ctx, address) == nil {
+				cancel()
+			}
+		})
+	}
+	reads.Wait()
+}
