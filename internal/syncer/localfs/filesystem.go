@@ -1,0 +1,165 @@
+// Package localfs is the sync client's access to a synced directory. Paths are
+// slash-separated and relative to the root, which is ".". No operation follows
+// a symlink in any path component, so none can leave the root.
+package localfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"syscall"
+	"time"
+)
+
+// ErrChanged means that an entry differs from what the last scan recorded. The caller rescans it.
+var ErrChanged = errors.New("changed since the last scan")
+
+// Kind is the type of a directory entry. The values are stored in the state database.
+type Kind uint8
+
+// Kinds of entries. KindSpecial covers devices, sockets and pipes, which are not synced.
+const (
+	KindFile Kind = iota
+	KindDirectory
+	KindSymlink
+	KindSpecial
+)
+
+// Usage says how processes hold a file open.
+type Usage uint8
+
+// Usages of a file. Unused is also the answer where the platform cannot tell.
+const (
+	Unused Usage = iota
+	OpenForReading
+	OpenForWriting
+)
+
+// Info is the metadata of an entry. Times are Unix nanoseconds.
+type Info struct {
+	Name         string
+	Kind         Kind
+	Permissions  fs.FileMode
+	Size         int64
+	ModifiedTime int64
+	ChangeTime   int64
+	// Identity is stable across renames. It includes the birth time, because inode numbers are reused.
+	Identity uint64
+	Device   uint64
+}
+
+// Fingerprint detects changes to an entry without reading it.
+type Fingerprint struct {
+	Identity uint64
+	// Stamp is a hash of size, mtime, ctime and permissions. It is zero for a directory.
+	Stamp uint64
+}
+
+// Fingerprint returns the fingerprint of the entry.
+func (i Info) Fingerprint() Fingerprint {
+	if i.Kind == KindDirectory {
+		return Fingerprint{Identity: i.Identity}
+	}
+	stamp := hashIntegers(uint64(i.Size), uint64(i.ModifiedTime), uint64(i.ChangeTime), uint64(i.Permissions))
+	return Fingerprint{Identity: i.Identity, Stamp: stamp}
+}
+
+// IsExecutable reports whether the owner may execute the entry.
+func (i Info) IsExecutable() bool { return i.Permissions&0o100 != 0 }
+
+// MatchesAfterRename compares i with earlier, except for the name and ctime, which a rename changes.
+func (i Info) MatchesAfterRename(earlier Info) bool {
+	return i.Identity == earlier.Identity && i.Size == earlier.Size && i.ModifiedTime == earlier.ModifiedTime
+}
+
+// Traits are the properties in which filesystems differ.
+type Traits struct {
+	IsCaseInsensitive  bool
+	LacksExecutableBit bool
+	HasWindowsNames    bool
+}
+
+// File is an open regular file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Stat() (Info, error)
+	Sync() error
+	// StartWriteback is a hint that starts writing a range to disk, which shortens a later Sync.
+	StartWriteback(offset, length int64)
+}
+
+// Filesystem is a directory tree. Its methods are safe for concurrent use.
+type Filesystem interface {
+	Traits() Traits
+	Stat(path string) (Info, error)
+	// ReadDirectory returns the entries of a directory in any order.
+	ReadDirectory(path string) ([]Info, error)
+	ReadLink(path string) (string, error)
+	// Open opens a file for reading.
+	Open(path string) (File, error)
+	// OpenWritable opens a file for reading and writing, and creates it if it is absent.
+	OpenWritable(path string) (File, error)
+	MakeDirectory(path string) error
+	MakeSymlink(target, path string) error
+	MakeHardLink(oldPath, newPath string) error
+	// Rename fails with fs.ErrExist if newPath is another entry.
+	Rename(oldPath, newPath string) error
+	// Exchange swaps two entries, atomically where the filesystem can. Otherwise
+	// targetPath is briefly absent, and its entry is at stagedPath+ExchangeSuffix.
+	Exchange(stagedPath, targetPath string) error
+	// RemoveFile removes a file or symlink.
+	RemoveFile(path string) error
+	// RemoveDirectory removes an empty directory.
+	RemoveDirectory(path string) error
+	SetModifiedTime(path string, modifiedTime int64) error
+	SetPermissions(path string, permissions fs.FileMode) error
+	SyncDirectory(path string) error
+	GetUsage(path string) Usage
+	// GetFreeBytes returns the space available on the volume of a directory, or math.MaxInt64 if unknown.
+	GetFreeBytes(path string) int64
+}
+
+// ExchangeSuffix marks the intermediate name of a non-atomic Exchange.
+const ExchangeSuffix = ".old"
+
+// IsAbsent reports whether err means that a path does not exist, or has an ancestor that is not a directory.
+func IsAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
+}
+
+// StatExpected returns the metadata of path, or ErrChanged unless it has the expected fingerprint.
+func StatExpected(filesystem Filesystem, path string, expected Fingerprint) (Info, error) {
+	info, err := filesystem.Stat(path)
+	if IsAbsent(err) || err == nil && info.Fingerprint() != expected {
+		return Info{}, ErrChanged
+	}
+	return info, err
+}
+
+// JoinPath appends name to the path of a directory.
+func JoinPath(directory, name string) string {
+	if directory == "." {
+		return name
+	}
+	return directory + "/" + name
+}
+
+// ConvertTime returns Unix nanoseconds, clamped to the representable years 1678 to 2262.
+func ConvertTime(value time.Time) int64 {
+	const maxSeconds = math.MaxInt64/int64(time.Second) - 1
+	return max(-maxSeconds, min(maxSeconds, value.Unix()))*int64(time.Second) + int64(value.Nanosecond())
+}
+
+// hashIntegers is part of the state format: its results are stored in fingerprints.
+func hashIntegers(values ...uint64) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := uint64(multiplier)
+	for _, value := range values {
+		hash = (hash ^ value) * multiplier
+		hash = (hash ^ hash>>32) * multiplier
+	}
+	return hash
+}

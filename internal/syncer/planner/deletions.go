@@ -1,0 +1,62 @@
+package planner
+
+import "github.com/tessera-drive/tessera/internal/syncer/tree"
+
+// cancelDeletion returns KeepLocal or KeepRemote for one node.
+func (p *Planner) cancelDeletion(kind Kind, node *tree.Node) Action {
+	if p.conditions.IsBusy(node) || kind == KeepRemote && p.conditions.IsRemovalHeld(node) {
+		return Action{Kind: Wait, Node: node}
+	}
+	return Action{Kind: kind, Node: node, Members: []*tree.Node{node}}
+}
+
+func (p *Planner) decideRemotelyDeleted(node *tree.Node) Action {
+	if node.Local.DiffersFrom(node.Synced) {
+		return p.cancelDeletion(KeepLocal, node)
+	}
+	return p.decideLocalRemoval(node)
+}
+
+// decideLocalRemoval waits until a directory is empty. A child that stays cancels the deletion itself.
+func (p *Planner) decideLocalRemoval(node *tree.Node) Action {
+	if children := p.trees.ListChildren(tree.Local, node); len(children) > 0 {
+		return Action{Kind: awaitDescendant, Node: node, Other: children[0]}
+	}
+	return Action{Kind: DeleteLocal, Node: node}
+}
+
+// decideLocallyDeleted deletes the topmost deleted directory in one operation.
+func (p *Planner) decideLocallyDeleted(node *tree.Node) Action {
+	switch parent := node.Remote.Parent; {
+	case p.conditions.IsRemovalHeld(node):
+		// Downloading now would also be wrong: an application that is between the
+		// steps of a save would replace the newer revision without a conflict.
+		return Action{Kind: Wait, Node: node}
+	case node.Remote.DiffersFrom(node.Synced):
+		return p.cancelDeletion(KeepRemote, node)
+	case parent.IsDeletedLocally():
+		return Action{Kind: awaitNode, Node: node, Other: parent}
+	}
+	if action, isWaiting := p.waiting[node]; isWaiting && (action.Other == nil || action.Other.Local != nil && !action.Other.IsInSync()) {
+		return action
+	}
+	action := p.decideSubtreeDeletion(node)
+	if action.Kind == Wait || action.Kind == awaitDescendant {
+		p.waiting[node] = action
+	}
+	return action
+}
+
+func (p *Planner) decideSubtreeDeletion(node *tree.Node) Action {
+	for _, descendant := range p.trees.ListSubtree(tree.Remote, node)[1:] {
+		switch {
+		case descendant.Local != nil:
+			return Action{Kind: awaitDescendant, Node: node, Other: descendant}
+		case descendant.Remote.DiffersFrom(descendant.Synced):
+			return p.cancelDeletion(KeepRemote, node)
+		case p.conditions.IsBusy(descendant), p.conditions.IsRemovalHeld(descendant):
+			return Action{Kind: Wait, Node: node}
+		}
+	}
+	return Action{Kind: DeleteRemote, Node: node}
+}
