@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+)
+
+// Pins is the evidence that a gateway obtained for the blocks of a commit or page.
+type Pins struct {
+	// Epoch is the lowest GC epoch among the pins. It is ignored if there are no blocks.
+	Epoch uint64
+	// IsProven reports whether the caller sent the block's bytes or upload token.
+	// Every other block is refused with api.CodeMissingBlocks unless the
+	// namespace references it. Nil proves nothing.
+	IsProven func(block.Ref) bool
+	// ContentIDs holds the ID of each of Preview.Sources whose blocks are all pinned.
+	ContentIDs []block.Hash
+}
+
+// Commit is an atomic list of operations. Before Client.Commit, the caller pins
+// every block of the operations, of their pages (see Client.ReadPage) and of the
+// sources of copies and restores (see Client.PreviewCommit).
+type Commit struct {
+	// IdempotencyKey may be empty. Every outcome is recorded under it, conflicts
+	// included, except for invalid requests, refusals by role, missing blocks and stale pins.
+	IdempotencyKey string
+	Operations     []api.Operation
+	Pins           Pins
+}
+
+// Preview is the outcome of a dry run of a commit.
+type Preview struct {
+	// Recorded is the original result if the idempotency key was already accepted.
+	Recorded *api.CommitResult
+	// Sources are the contents that the commit's copies and restores would use.
+	Sources []Content
+}
+
+// Commit applies commit. The result is durable.
+func (c *Client) Commit(ctx context.Context, scope Scope, commit Commit) (api.CommitResult, error) {
+	command, err := commit.newCommand(scope)
+	if err != nil {
+		return api.CommitResult{}, err
+	}
+	result, err := c.executeInNamespace(ctx, command)
+	if err != nil {
+		return api.CommitResult{}, err
+	}
+	return result.ToAPI(), nil
+}
+
+// PreviewCommit runs commit against the current state without changing it, and
+// returns the refusal that Commit would return, other than ErrStalePins.
+func (c *Client) PreviewCommit(ctx context.Context, scope Scope, commit Commit) (Preview, error) {
+	command, err := commit.newCommand(scope)
+	if err != nil {
+		return Preview{}, err
+	}
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_PREVIEW_COMMIT, Command: command})
+	if err != nil {
+		return Preview{}, err
+	}
+	if answer.RecordedResult != nil {
+		return Preview{Recorded: new(answer.RecordedResult.ToAPI())}, nil
+	}
+	sources, err := decodeContents(answer.Contents)
+	return Preview{Sources: sources}, err
+}
+
+// StagePage stores 1 to block.PageLength pinned blocks as a page and returns its hash.
+func (c *Client) StagePage(ctx context.Context, scope Scope, blocks block.List, pins Pins) (block.Hash, error) {
+	page := &journalpb.StagePage{Blocks: blocks.Pack(), Pins: &journalpb.Pins{Epoch: pins.Epoch}}
+	for _, ref := range blocks {
+		pins.addClaim(page.Pins, ref)
+	}
+	_, err := c.executeInNamespace(ctx, &journalpb.Command{
+		Namespace: uint64(scope.Namespace),
+		User:      scope.User,
+		Action:    &journalpb.Command_StagePage{StagePage: page},
+	})
+	if err != nil {
+		return block.Hash{}, err
+	}
+	return block.Sum(page.Blocks), nil
+}
+
+// Purge erases every revision of the file that is, or last was, at path. It does
+// not require membership: the caller checks that scope.User is an administrator.
+func (c *Client) Purge(ctx context.Context, scope Scope, idempotencyKey, path string) (api.FileResult, error) {
+	command := scope.newCommand(idempotencyKey)
+	command.Action = &journalpb.Command_Purge{Purge: &journalpb.Purge{Path: path}}
+	command.RequestDigest = computeRequestDigest([]byte("purge:" + path))
+	result, err := c.executeInNamespace(ctx, command)
+	if err != nil {
+		return api.FileResult{}, err
+	}
+	return getOnlyElement(result.ToAPI().Files, nil)
+}
+
+func (p *Pins) addClaim(compact *journalpb.Pins, ref block.Ref) {
+	if p.IsProven == nil || !p.IsProven(ref) {
+		compact.ClaimedBlocks = ref.AppendPacked(compact.ClaimedBlocks)
+	}
+}
+
+func (c *Commit) newCommand(scope Scope) (*journalpb.Command, error) {
+	compact := &journalpb.Commit{Operations: make([]*journalpb.Operation, len(c.Operations))}
+	pins := &journalpb.Pins{Epoch: c.Pins.Epoch, ContentIds: journalpb.PackHashes(c.Pins.ContentIDs)}
+	for index := range c.Operations {
+		compact.Operations[index] = journalpb.NewOperation(&c.Operations[index])
+		for _, claim := range c.Operations[index].Blocks {
+			c.Pins.addClaim(pins, claim.Ref)
+		}
+	}
+	// The digest excludes the pins, which differ between attempts.
+	encodedOperations, err := compact.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	compact.Pins = pins
+	command := scope.newCommand(c.IdempotencyKey)
+	command.RequestDigest = computeRequestDigest(encodedOperations)
+	command.Action = &journalpb.Command_Commit{Commit: compact}
+	return command, nil
+}
+
+func computeRequestDigest(request []byte) []byte {
+	digest := sha256.Sum256(request)
+	return digest[:digestSize]
+}

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+)
+
+// BlockUse is a revision that contains a block.
+type BlockUse struct {
+	Namespace     api.NamespaceID
+	NamespaceName string
+	// Path is the file's path as of Revision.
+	Path     string
+	FileID   api.FileID
+	Revision api.Seq
+	Hash     block.Hash
+}
+
+// RaiseFence sets the GC fence of shard to at least epoch. Every command that
+// makes a namespace reference a block is checked against the fence.
+func (c *Client) RaiseFence(ctx context.Context, shard int, epoch uint64) error {
+	action := &journalpb.Command_RaiseFence{RaiseFence: &journalpb.RaiseFence{Epoch: epoch}}
+	_, err := c.executeInShard(ctx, shard, &journalpb.Command{Action: action})
+	return err
+}
+
+// ExpirePages removes the pages of shard that no revision uses and that were last staged at or before cutoff.
+func (c *Client) ExpirePages(ctx context.Context, shard int, cutoff time.Time) error {
+	action := &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{BeforeUnixNano: clampToUnixNano(cutoff)}}
+	for {
+		result, err := c.executeInShard(ctx, shard, &journalpb.Command{Action: action})
+		if err != nil || !result.HasMore {
+			return err
+		}
+	}
+}
+
+// ListReferences returns at most limit of the distinct blocks that revisions and
+// staged pages of shard reference, in hash order from startHash (inclusive). It
+// gives api.CodeInvalidState if the fence of the snapshot is below minFence.
+func (c *Client) ListReferences(ctx context.Context, shard int, minFence uint64, startHash block.Hash, limit int) (blocks block.List, hasMore bool, err error) {
+	answer, err := c.queryShard(ctx, shard, &journalpb.Query{
+		Type: journalpb.Query_LIST_REFERENCES, MinFence: minFence, Hashes: startHash[:], Limit: clampToUint32(limit),
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	blocks, err = block.UnpackList(answer.Blocks)
+	return blocks, answer.HasMore, err
+}
+
+// FindRevisions returns at most limit uses of hashes by unpurged revisions in
+// shard. It scans every revision of the namespaces that reference them.
+func (c *Client) FindRevisions(ctx context.Context, shard int, hashes []block.Hash, limit int) ([]BlockUse, error) {
+	answer, err := c.queryShard(ctx, shard, &journalpb.Query{
+		Type: journalpb.Query_FIND_REVISIONS, Hashes: journalpb.PackHashes(hashes), Limit: clampToUint32(limit),
+	})
+	return convertAll(answer.GetBlockUses(), func(compact *journalpb.BlockUse) BlockUse {
+		use := BlockUse{
+			Namespace:     api.NamespaceID(compact.Namespace),
+			NamespaceName: compact.NamespaceName,
+			Path:          compact.Path,
+			FileID:        api.FileID(compact.FileId),
+			Revision:      api.Seq(compact.Revision),
+		}
+		copy(use.Hash[:], compact.Hash)
+		return use
+	}), err
+}
