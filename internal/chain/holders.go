@@ -1,0 +1,137 @@
+package chain
+
+import (
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/placement"
+)
+
+// nodeSet is a set of indexes into holderList.holders. It covers members and standbys only.
+type nodeSet uint32
+
+const (
+	maxNodeSetSize         = 32
+	memberSet      nodeSet = 1<<placement.MemberCount - 1
+)
+
+func (s nodeSet) contains(index int) bool { return s&(1<<index) != 0 }
+
+func (s nodeSet) getFirstIndex() int { return bits.TrailingZeros32(uint32(s)) }
+
+func (s nodeSet) iterateIndexes() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := s; rest != 0 && yield(rest.getFirstIndex()); rest &= rest - 1 {
+		}
+	}
+}
+
+// Costs of counting on a node for a copy. The quorum with the lowest sum is tried first.
+const (
+	costConfirmed = 0
+	costInFlight  = 1
+	costMember    = 2
+	costStandby   = 3
+	costLate      = 10
+	costSuspect   = 30
+	costFull      = 100
+	costDown      = 400
+)
+
+type holder struct {
+	*control.Node
+	health *nodeHealth
+}
+
+func (h holder) isResponsive() bool { return h.IsUp() && !h.health.isSuspect() }
+
+// holderList is one version of a partition with its node IDs resolved.
+type holderList struct {
+	partition *placement.Partition
+	// holders lists the members, the standbys and the former members.
+	holders []holder
+	// current is the members and standbys.
+	current nodeSet
+	// quorums lists every three current nodes in distinct failure domains.
+	quorums []nodeSet
+}
+
+func (l *holderList) hasQuorum(nodes nodeSet) bool {
+	return slices.ContainsFunc(l.quorums, func(quorum nodeSet) bool { return quorum&nodes == quorum })
+}
+
+// selectQuorum returns the cheapest quorum without an excluded node, or 0 if there is none.
+func (l *holderList) selectQuorum(excluded nodeSet, getCost func(index int) int) nodeSet {
+	var costs [maxNodeSetSize]int
+	for index := range l.current.iterateIndexes() {
+		costs[index] = getCost(index)
+	}
+	best, bestCost := nodeSet(0), math.MaxInt
+	for _, quorum := range l.quorums {
+		cost := 0
+		for index := range quorum.iterateIndexes() {
+			cost += costs[index]
+		}
+		if quorum&excluded == 0 && cost < bestCost {
+			best, bestCost = quorum, cost
+		}
+	}
+	return best
+}
+
+// getWriteCost returns the cost of a node to which nothing has been sent.
+func (l *holderList) getWriteCost(index int) int {
+	switch candidate := l.holders[index]; {
+	case !candidate.IsUp():
+		return costDown
+	case candidate.IsFull:
+		return costFull
+	case candidate.health.isSuspect():
+		return costSuspect
+	case memberSet.contains(index):
+		return costMember
+	default:
+		return costStandby
+	}
+}
+
+// clusterView caches the holder lists of one map.
+type clusterView struct {
+	*control.Map
+	client *Client
+	lists  []atomic.Pointer[holderList]
+}
+
+func (v *clusterView) locateHolders(hash block.Hash) *holderList {
+	id := placement.FindPartition(hash, len(v.Table))
+	list := v.lists[id].Load()
+	if list == nil {
+		list = v.resolveHolders(v.Table[id])
+		v.lists[id].Store(list)
+	}
+	return list
+}
+
+func (v *clusterView) resolveHolders(partition *placement.Partition) *holderList {
+	currentCount := min(len(partition.Members)+len(partition.Standbys), maxNodeSetSize)
+	list := &holderList{partition: partition, current: 1<<currentCount - 1}
+	for _, nodeID := range partition.Holders() {
+		list.holders = append(list.holders, holder{Node: v.Nodes[nodeID], health: v.client.getHealth(nodeID)})
+	}
+	isDistinct := func(a, b int) bool { return !list.holders[a].SharesFailureDomain(&list.holders[b].Node.Node) }
+	for third := range currentCount {
+		for second := range third {
+			for first := range second {
+				if isDistinct(first, second) && isDistinct(first, third) && isDistinct(second, third) {
+					list.quorums = append(list.quorums, 1<<first|1<<second|1<<third)
+				}
+			}
+		}
+	}
+	return list
+}

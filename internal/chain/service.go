@@ -1,0 +1,175 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/chain/chainpb"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/segment"
+)
+
+const (
+	// A node refuses requests with Overloaded beyond these sizes of requests in progress.
+	maxPendingWriteBytes = 256 << 20
+	maxPendingReadBytes  = 128 << 20
+	refreshTimeout       = 3 * time.Second
+	// maxInlinePinCount pins from memory are quick enough to run on a connection's reader.
+	maxInlinePinCount = 256
+)
+
+// Service answers the writes, pins and reads of one storage node.
+type Service struct {
+	guard  *Guard
+	store  *segment.Store
+	logger *slog.Logger
+	// smallPool and bulkPool forward blocks to the next node of a chain.
+	smallPool, bulkPool     *rpc.Pool
+	writeBudget, readBudget byteBudget
+	trashReadCount          atomic.Uint64
+
+	mutex sync.Mutex
+	// pendingWrites has a key for each block on its way to the disk, and the later requests that wait for it.
+	pendingWrites map[block.Hash][]*incomingWrite
+}
+
+// RegisterService serves store on runtime.Server.
+func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) *Service {
+	service := &Service{
+		guard: guard, store: store, logger: runtime.Logger,
+		smallPool: runtime.NewPool(), bulkPool: runtime.NewPool(),
+		writeBudget: byteBudget{limit: maxPendingWriteBytes}, readBudget: byteBudget{limit: maxPendingReadBytes},
+		pendingWrites: map[block.Hash][]*incomingWrite{},
+	}
+	runtime.Server.Handle(methodWrite, service.handleWrite)
+	runtime.Server.Handle(methodPin, service.handlePin)
+	runtime.Server.Handle(methodRead, func(request *rpc.Request) { service.handleRef(request, service.serveRead) })
+	runtime.Server.Handle(methodVerify, func(request *rpc.Request) { service.handleRef(request, service.verifyHash) })
+	return service
+}
+
+// CountTrashReads returns how many reads restored a block from the trash. Each may mean that GC trashed a referenced block.
+func (s *Service) CountTrashReads() uint64 { return s.trashReadCount.Load() }
+
+// runInBackground runs work that reads size bytes from the disk or waits for the control group.
+func (s *Service) runInBackground(request *rpc.Request, size int, work func()) {
+	if !s.readBudget.tryAcquire(size) {
+		request.Reply(nil, rpc.Errorf(rpc.Overloaded, "node %s has reached its limit of %d bytes of reads in progress", s.guard.nodeID, maxPendingReadBytes))
+		return
+	}
+	go func() {
+		defer s.readBudget.release(size)
+		work()
+	}()
+}
+
+// refreshMap ignores a failure, after which the version check refuses the request.
+func (s *Service) refreshMap() {
+	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
+	defer cancel()
+	_, _ = s.guard.cluster.Refresh(ctx)
+}
+
+func (s *Service) checkReceiver(nodeID string) error {
+	if nodeID != s.guard.nodeID {
+		return rpc.Errorf(rpc.Unavailable, "request for node %s reached node %s", nodeID, s.guard.nodeID)
+	}
+	return nil
+}
+
+func (s *Service) handlePin(request *rpc.Request) {
+	message, refs, err := decodePinRequest(request.Body)
+	if err == nil {
+		err = s.checkReceiver(message.NodeId)
+	}
+	if err != nil {
+		request.Reply(nil, err)
+		return
+	}
+	isBehind, bufferSize := false, 0
+	for index, ref := range refs {
+		isBehind = isBehind || s.guard.isBehind(ref.Hash, message.PartitionVersions[index], message.GcEpoch)
+		if message.ShouldVerify {
+			bufferSize = max(bufferSize, int(ref.Size))
+		}
+	}
+	if !isBehind && !message.ShouldVerify && len(refs) <= maxInlinePinCount {
+		request.Reply(s.pinBlocks(message, refs), nil)
+		return
+	}
+	s.runInBackground(request, len(request.Body)+bufferSize, func() {
+		if isBehind {
+			s.refreshMap()
+		}
+		request.Reply(s.pinBlocks(message, refs), nil)
+	})
+}
+
+func decodePinRequest(body []byte) (*chainpb.PinRequest, block.List, error) {
+	message := &chainpb.PinRequest{}
+	decodeError := message.UnmarshalVTUnsafe(body)
+	refs, unpackError := block.UnpackList(message.Refs)
+	if err := errors.Join(decodeError, unpackError); err != nil {
+		return nil, nil, rpc.Errorf(rpc.InvalidArgument, "decode pin request: %v", err)
+	}
+	if len(refs) != len(message.PartitionVersions) {
+		return nil, nil, rpc.Errorf(rpc.InvalidArgument, "pin request has %d refs but %d partition_versions", len(refs), len(message.PartitionVersions))
+	}
+	return message, refs, nil
+}
+
+func (s *Service) pinBlocks(message *chainpb.PinRequest, refs block.List) *chainpb.PinResponse {
+	response := &chainpb.PinResponse{Outcomes: make([]byte, len(refs)), GcEpoch: s.guard.cluster.Map().GCEpoch}
+	pinBlock := s.store.Pin
+	if message.ShouldVerify {
+		pinBlock = s.store.PinVerified
+	}
+	for index, ref := range refs {
+		version := message.PartitionVersions[index]
+		if s.guard.isCurrent(ref.Hash, version) && pinBlock(ref, response.GcEpoch) {
+			response.Outcomes[index] = outcomePinned
+		}
+		if !s.guard.isCurrent(ref.Hash, version) {
+			response.Outcomes[index] = outcomeStale
+		}
+	}
+	return response
+}
+
+// handleRef runs serve for a request that consists of one packed reference.
+func (s *Service) handleRef(request *rpc.Request, serve func(*rpc.Request, block.Ref)) {
+	refs, err := block.UnpackList(request.Body)
+	if err != nil || len(refs) != 1 {
+		request.Reply(nil, rpc.Errorf(rpc.InvalidArgument, "request of %d bytes is not one valid block reference", len(request.Body)))
+		return
+	}
+	s.runInBackground(request, int(refs[0].Size), func() { serve(request, refs[0]) })
+}
+
+// serveRead ignores roles and versions: any copy whose hash verifies is right.
+func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
+	if info, _ := s.store.Lookup(ref.Hash); info.IsTrashed && s.store.Pin(ref, s.guard.cluster.Map().GCEpoch) {
+		s.trashReadCount.Add(1)
+		s.logger.Error("a read restored a block from the trash", "hash", ref.Hash)
+	}
+	err := s.store.View(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) })
+	if err != nil {
+		request.Reply(nil, rpc.Errorf(rpc.NotFound, "node %s: %v", s.guard.nodeID, err))
+	}
+}
+
+// verifyHash quarantines a copy that passes its checksum but not its SHA-256.
+func (s *Service) verifyHash(_ *rpc.Request, ref block.Ref) {
+	// View itself quarantines a copy that it cannot return.
+	_ = s.store.View(ref.Hash, func(stored Block) {
+		if block.Sum(stored.Data) != ref.Hash {
+			s.store.Quarantine(ref.Hash)
+		}
+	})
+}
