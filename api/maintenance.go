@@ -1,0 +1,76 @@
+package api
+
+// GCRequest is the body of POST /v1/gc/runs.
+type GCRequest struct {
+	// GracePeriod is a Go duration that replaces the gc.grace_period setting for this cycle.
+	GracePeriod string `json:"grace_period,omitempty"`
+}
+
+// GCReport describes one completed garbage collection cycle.
+type GCReport struct {
+	// Epoch is the fence of the cycle: unreferenced copies last pinned before it were trashed.
+	Epoch            uint64 `json:"epoch"`
+	ReferencedBlocks uint64 `json:"referenced_blocks"`
+	TrashedCopies    uint64 `json:"trashed_copies"`
+	ReclaimedBytes   uint64 `json:"reclaimed_bytes"`
+	// SkippedNodes maps each storage node that did not complete the cycle to the reason.
+	SkippedNodes    map[string]string `json:"skipped_nodes"`
+	DurationSeconds float64           `json:"duration_s"`
+}
+
+// Limits of the lists in an FsckReport. Its counters are always complete.
+const (
+	MaxFsckBlocks    = 1000
+	MaxFsckRevisions = 10000
+)
+
+// FsckRequest is the body of POST /v1/fsck.
+type FsckRequest struct {
+	// Quick checks the storage nodes' indexes without reading the blocks.
+	Quick bool `json:"quick,omitempty"`
+}
+
+// FsckReport is the result of checking every referenced block against the disks.
+type FsckReport struct {
+	// Damaged is true if a block is lost or under-replicated, or if a copy was corrupt.
+	Damaged       bool   `json:"damaged"`
+	CheckedBlocks uint64 `json:"checked_blocks"`
+	// LostBlocks have no valid copy on any reachable node.
+	LostBlocks uint64 `json:"lost_blocks"`
+	// UnderReplicatedBlocks have valid copies in one or two failure domains.
+	UnderReplicatedBlocks uint64 `json:"under_replicated_blocks"`
+	// CorruptCopies failed verification during this check and were quarantined.
+	CorruptCopies uint64 `json:"corrupt_copies"`
+	// CopiesByDomain counts the valid copies in each failure domain.
+	CopiesByDomain map[string]uint64 `json:"copies_by_domain"`
+	// SkippedNodes maps each unreachable holder to the reason. Its copies are not counted.
+	SkippedNodes map[string]string `json:"skipped_nodes"`
+	// Blocks lists the damaged blocks, those with the fewest valid copies first.
+	Blocks []FsckBlock `json:"blocks"`
+	// Truncated is true if Blocks or their revisions exceeded a limit.
+	Truncated       bool    `json:"truncated"`
+	DurationSeconds float64 `json:"duration_s"`
+}
+
+// FsckBlock describes one damaged block.
+type FsckBlock struct {
+	Hash          string         `json:"hash"`
+	ValidCopies   []FsckCopy     `json:"valid_copies"`
+	CorruptCopies []FsckCopy     `json:"corrupt_copies"`
+	Revisions     []FsckRevision `json:"revisions"`
+}
+
+// FsckCopy is the location of one copy.
+type FsckCopy struct {
+	Node   string `json:"node"`
+	Domain string `json:"domain"`
+}
+
+// FsckRevision names a revision that contains a damaged block.
+type FsckRevision struct {
+	Namespace     NamespaceID `json:"namespace"`
+	NamespaceName string      `json:"namespace_name"`
+	Path          string      `json:"path"`
+	FileID        FileID      `json:"file_id"`
+	Revision      Seq         `json:"revision"`
+}
