@@ -69,11 +69,14 @@ func (s *Service) runInBackground(request *rpc.Request, size int, work func()) {
 	}()
 }
 
-// refreshMap ignores a failure, after which the version check refuses the request.
-func (s *Service) refreshMap() {
+// refreshMap returns Unavailable on failure: the sender's map is not the stale one, so it should use another node.
+func (s *Service) refreshMap() error {
 	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
 	defer cancel()
-	_, _ = s.guard.cluster.Refresh(ctx)
+	if _, err := s.guard.cluster.Refresh(ctx); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "node %s cannot refresh its cluster map: %v", s.guard.nodeID, err)
+	}
+	return nil
 }
 
 func (s *Service) checkReceiver(nodeID string) error {
@@ -105,7 +108,10 @@ func (s *Service) handlePin(request *rpc.Request) {
 	}
 	s.runInBackground(request, len(request.Body)+bufferSize, func() {
 		if isBehind {
-			s.refreshMap()
+			if err := s.refreshMap(); err != nil {
+				request.Reply(nil, err)
+				return
+			}
 		}
 		request.Reply(s.pinBlocks(message, refs), nil)
 	})

@@ -43,8 +43,11 @@ func (s *Service) handleWrite(request *rpc.Request) {
 	write.blocks[0] = Block{Hash: block.Hash(write.message.Hash), Data: write.message.Data, Checksum: write.message.Checksum}
 	if s.guard.isBehind(write.blocks[0].Hash, write.message.PartitionVersion, write.message.GcEpoch) {
 		go func() {
-			s.refreshMap()
-			write.start()
+			if err := s.refreshMap(); err != nil {
+				write.finishStep(0, err)
+			} else {
+				write.start()
+			}
 		}()
 		return
 	}

@@ -1,0 +1,79 @@
+// Package storage assembles a storage node from the segment store, the chain service and the
+// maintenance tasks.
+package storage
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/chain"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/segment"
+)
+
+const startupRetryDelay = 500 * time.Millisecond
+
+// Run serves blocks until ctx ends.
+func Run(ctx context.Context, runtime *node.Runtime) error {
+	controlClient := control.NewClient(runtime)
+	status := newMonitor(runtime.Metrics)
+	controlClient.AddStatsSource(status.fillNodeStats)
+
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return controlClient.Run(taskContext) })
+	tasks.Go(func() error { return serveBlocks(taskContext, runtime, controlClient, status) })
+	if err := tasks.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *control.Client, status *monitor) error {
+	// The map then includes this incarnation's registration, so its GC epoch is at least that of every earlier pin.
+	if err := controlClient.WaitReady(ctx); err != nil {
+		return err
+	}
+	store, err := openStore(ctx, segment.Options{
+		FS:             runtime.FS,
+		Directory:      runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
+		PartitionCount: len(controlClient.Map().Table),
+		Logger:         runtime.Logger,
+		OnDamage:       func(block.Hash) { status.damageCount.Inc() },
+		OnFlush:        func(latency time.Duration) { status.writeLatency.Observe(latency.Seconds()) },
+	})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	guard := chain.NewGuard(runtime.NodeID, controlClient)
+	status.attach(store, chain.RegisterService(runtime, guard, store))
+	runtime.SetReady(true)
+	defer runtime.SetReady(false)
+	<-ctx.Done()
+	return nil
+}
+
+// openStore retries after an I/O error, so that a node whose disk recovers needs no operator.
+func openStore(ctx context.Context, options segment.Options) (*segment.Store, error) {
+	for {
+		startTime := time.Now()
+		store, err := segment.Open(options)
+		if err == nil {
+			options.Logger.Info("opened the block store", "block_count", store.Stats().BlockCount, "duration", time.Since(startTime))
+		}
+		if err == nil || errors.Is(err, segment.ErrUnknownFormat) {
+			return store, err
+		}
+		options.Logger.Error("opening the block store failed; retrying", "error", err)
+		select {
+		case <-time.After(startupRetryDelay):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
