@@ -23,8 +23,8 @@ const (
 )
 
 // ListFunc returns up to limit distinct referenced blocks of shard with hashes of at least from, in
-// ascending hash order. Shards are numbered from 1.
-type ListFunc func(ctx context.Context, shard uint32, from block.Hash, limit int) (refs block.List, hasMore bool, err error)
+// ascending hash order.
+type ListFunc func(ctx context.Context, shard int, from block.Hash, limit int) (refs block.List, hasMore bool, err error)
 
 // Index describes the reference indexes of a cluster.
 type Index struct {
@@ -63,6 +63,9 @@ func (w *Window) Contains(hash block.Hash) bool {
 // single worker runs on the calling goroutine. A window is visited only after every shard has
 // answered for its whole range.
 func (x Index) Walk(ctx context.Context, workerCount int, visit func(context.Context, *Window) error) error {
+	if x.ShardCount <= 0 || x.PartitionCount <= 0 {
+		return fmt.Errorf("the cluster map is incomplete: %d shards, %d partitions", x.ShardCount, x.PartitionCount)
+	}
 	if workerCount <= 1 {
 		return x.walkRange(ctx, 0, x.PartitionCount, visit)
 	}
@@ -161,8 +164,8 @@ func (s *scanner) mergePages(ctx context.Context, last block.Hash) (bound block.
 	for index := range s.cursors {
 		cursor := &s.cursors[index]
 		if len(cursor.buffered) == 0 && cursor.hasMore {
-			if err := s.fetchPage(ctx, uint32(index+1), cursor); err != nil {
-				return bound, fmt.Errorf("list references of shard %d: %w", index+1, err)
+			if err := s.fetchPage(ctx, index, cursor); err != nil {
+				return bound, fmt.Errorf("list references of shard %d: %w", index, err)
 			}
 		}
 		if cursor.hasMore && CompareHashes(cursor.from, bound) <= 0 {
@@ -182,7 +185,7 @@ func (s *scanner) mergePages(ctx context.Context, last block.Hash) (bound block.
 
 // fetchPage validates the order of the page, because a reference that is out of order would be
 // missing from its window and its block would be swept.
-func (s *scanner) fetchPage(ctx context.Context, shard uint32, cursor *shardCursor) error {
+func (s *scanner) fetchPage(ctx context.Context, shard int, cursor *shardCursor) error {
 	refs, hasMore, err := s.List(ctx, shard, cursor.from, s.PageLength)
 	if err != nil {
 		return err

@@ -32,8 +32,8 @@ func newRandomIndex(random *rand.Rand) (Index, block.List) {
 		hash = [...]block.Hash{hash, hash, hash, index.computeFirstHash(partition), index.computeLastHash(partition)}[random.IntN(5)]
 		shards[shard] = sortDistinct(append(shards[shard], block.Ref{Hash: hash, Size: 1}))
 	}
-	index.List = func(_ context.Context, shard uint32, from block.Hash, limit int) (block.List, bool, error) {
-		refs := slices.DeleteFunc(slices.Clone(shards[shard-1]), func(ref block.Ref) bool { return CompareHashes(ref.Hash, from) < 0 })
+	index.List = func(_ context.Context, shard int, from block.Hash, limit int) (block.List, bool, error) {
+		refs := slices.DeleteFunc(slices.Clone(shards[shard]), func(ref block.Ref) bool { return CompareHashes(ref.Hash, from) < 0 })
 		return refs[:min(limit, len(refs))], len(refs) > limit, nil
 	}
 	return index, sortDistinct(slices.Concat(shards...))
@@ -80,8 +80,8 @@ func TestIncompleteAnswerProducesNoWindow(t *testing.T) {
 	}
 	for name, answer := range answers {
 		index := Index{ShardCount: 2, PartitionCount: 4, PageLength: 8, WindowLength: 8}
-		index.List = func(_ context.Context, shard uint32, _ block.Hash, _ int) (block.List, bool, error) {
-			if shard == 1 {
+		index.List = func(_ context.Context, shard int, _ block.Hash, _ int) (block.List, bool, error) {
+			if shard == 0 {
 				return nil, false, nil
 			}
 			return answer.refs, answer.hasMore, answer.err
@@ -90,7 +90,7 @@ func TestIncompleteAnswerProducesNoWindow(t *testing.T) {
 		require.ErrorContains(t, index.Walk(t.Context(), 1, func(context.Context, *Window) error {
 			windowCount++
 			return nil
-		}), "shard 2", name)
+		}), "shard 1", name)
 		require.Zero(t, windowCount, name)
 	}
 }

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+)
+
+func init() {
+	var options api.GCRequest
+	run := &cobra.Command{
+		Use: "run", Short: "Run one garbage collection cycle and compact the disks", Args: cobra.NoArgs,
+		RunE: withClient(func(command *cobra.Command, sdk *client.Client, _ []string) error {
+			report, err := sdk.RunGC(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return printReport(report, func(output io.Writer) {
+				writeRow(output, "Epoch:", report.Epoch)
+				writeRow(output, "Referenced blocks:", report.ReferencedBlocks)
+				writeRow(output, "Copies moved to trash:", report.TrashedCopies)
+				writeRow(output, "Disk space reclaimed:", humanize.IBytes(report.ReclaimedBytes))
+				writeSkippedNodes(output, report.SkippedNodes)
+			})
+		}),
+	}
+	run.Flags().StringVar(&options.GracePeriod, "grace-period", "", "`duration` that replaces the gc.grace_period setting for this cycle")
+	resume := &cobra.Command{
+		Use: "resume", Short: "Resume garbage collection after a restore or a forced recovery", Args: cobra.NoArgs,
+		RunE: withClient(func(command *cobra.Command, sdk *client.Client, _ []string) error {
+			if err := sdk.ResumeGC(command.Context()); err != nil {
+				return err
+			}
+			return printResult(map[string]bool{"suspended": false}, "Garbage collection is enabled.")
+		}),
+	}
+	rootCommand.AddCommand(newParentCommand("gc", "Collect unreferenced blocks", groupOperation, run, resume))
+}
+
+func writeSkippedNodes(output io.Writer, reasons map[string]string) {
+	for _, nodeID := range slices.Sorted(maps.Keys(reasons)) {
+		writeRow(output, "Skipped "+nodeID+":", reasons[nodeID])
+	}
+}

@@ -1,0 +1,127 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/references"
+	"github.com/tessera-drive/tessera/internal/repair"
+	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/shard"
+)
+
+const (
+	// workerCount is the number of partitions marked and swept at once.
+	workerCount = 8
+	// maxGraceWait is the longest grace period that a cycle waits for.
+	maxGraceWait = time.Minute
+	// controlTimeout bounds the requests to the control group that start a cycle.
+	controlTimeout   = 15 * time.Second
+	scheduleInterval = time.Second
+	retryDelay       = time.Minute
+)
+
+// Collector runs cycles against a live cluster.
+type Collector struct {
+	Control *control.Client
+	Shards  *shard.Client
+	Pool    *rpc.Pool
+}
+
+// CollectAndCompact runs one cycle, then has every storage node empty its expired trash and rewrite
+// every segment with dead bytes. It returns ErrSuspended after a restore.
+func (c Collector) CollectAndCompact(ctx context.Context, gracePeriod time.Duration) (api.GCReport, error) {
+	startTime := time.Now()
+	report, err := c.runCycle(ctx, gracePeriod)
+	if err != nil {
+		return report, err
+	}
+	var requests sync.WaitGroup
+	var mu sync.Mutex
+	for _, storageNode := range c.Control.Map().ListNodes(control.RoleStorage) {
+		requests.Go(func() {
+			response, err := c.getHolder(storageNode.ID).reclaimSpace(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			report.ReclaimedBytes += response.GetReclaimedBytes()
+			if err != nil {
+				report.SkippedNodes[storageNode.ID] = err.Error()
+			}
+		})
+	}
+	requests.Wait()
+	report.DurationSeconds = time.Since(startTime).Seconds()
+	return report, ctx.Err()
+}
+
+// RunPeriodically runs a cycle every gc.interval while isLeader reports true, until ctx ends.
+func (c Collector) RunPeriodically(ctx context.Context, runtime *node.Runtime, isLeader func() bool) {
+	var retryTime time.Time
+	for sleep(ctx, scheduleInterval) == nil {
+		clusterMap := c.Control.Map()
+		interval, gracePeriod := cycleInterval.Get(runtime.Settings), GracePeriod.Get(runtime.Settings)
+		isDue := time.Since(clusterMap.GCEpochTime) >= max(interval, gracePeriod)
+		if !retryTime.IsZero() {
+			isDue = time.Now().After(retryTime)
+		}
+		if !isDue || interval == 0 || len(clusterMap.Table) == 0 || clusterMap.GCSuspended || !isLeader() {
+			continue
+		}
+		report, err := c.runCycle(ctx, gracePeriod)
+		if err != nil {
+			retryTime = time.Now().Add(min(interval, retryDelay))
+			runtime.Logger.Warn("GC cycle aborted", "error", err)
+			continue
+		}
+		retryTime = time.Time{}
+		runtime.Logger.Info("GC cycle completed", "epoch", report.Epoch, "referenced_blocks", report.ReferencedBlocks,
+			"trashed_copies", report.TrashedCopies, "skipped_nodes", report.SkippedNodes)
+	}
+}
+
+func (c Collector) runCycle(ctx context.Context, gracePeriod time.Duration) (api.GCReport, error) {
+	historyID, epoch, err := c.selectEpoch(ctx, gracePeriod)
+	if err != nil {
+		return api.GCReport{}, err
+	}
+	cycle := &Cycle{
+		HistoryID: historyID, Epoch: epoch, ExpirePagesBefore: time.Now().Add(-gracePeriod),
+		GetMap: c.Control.Map, Shards: c.Shards, GetHolder: func(nodeID string) Holder { return c.getHolder(nodeID) },
+		WorkerCount: workerCount, PageLength: references.DefaultPageLength, WindowLength: references.DefaultWindowLength,
+	}
+	return cycle.Run(ctx)
+}
+
+// selectEpoch returns an epoch that began at least gracePeriod ago. For a short gracePeriod it
+// starts an epoch and waits. A long one elapses between cycles: each cycle collects the epoch that
+// an earlier cycle started, so no process has to stay alive for the whole period.
+func (c Collector) selectEpoch(ctx context.Context, gracePeriod time.Duration) (historyID string, epoch uint64, err error) {
+	controlContext, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	clusterMap, err := c.Control.Refresh(controlContext)
+	if err != nil {
+		return "", 0, fmt.Errorf("read the GC epoch: %w", err)
+	}
+	if clusterMap.GCSuspended {
+		return "", 0, ErrSuspended
+	}
+	if gracePeriod > maxGraceWait && time.Since(clusterMap.GCEpochTime) < gracePeriod {
+		return clusterMap.HistoryID, clusterMap.GCEpoch - 1, nil
+	}
+	if epoch, err = c.Control.AdvanceGCEpoch(controlContext); err != nil {
+		return "", 0, fmt.Errorf("advance the GC epoch: %w", err)
+	}
+	if gracePeriod > maxGraceWait {
+		return clusterMap.HistoryID, clusterMap.GCEpoch, nil
+	}
+	return clusterMap.HistoryID, epoch, sleep(ctx, gracePeriod)
+}
+
+func (c Collector) getHolder(nodeID string) remoteHolder {
+	return remoteHolder{repair.Endpoint{Pool: c.Pool, GetMap: c.Control.Map, NodeID: nodeID}}
+}

@@ -1,0 +1,147 @@
+package gc
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/gc/gcpb"
+	"github.com/tessera-drive/tessera/internal/placement"
+	"github.com/tessera-drive/tessera/internal/references"
+	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/segment"
+)
+
+// unmarkedSet holds the local blocks of one partition that the mark of one cycle did not list.
+type unmarkedSet struct {
+	historyID string
+	epoch     uint64
+	hashes    map[block.Hash]struct{}
+}
+
+func (u *unmarkedSet) belongsTo(scope *gcpb.Scope) bool {
+	return u != nil && u.historyID == scope.HistoryId && u.epoch == scope.Epoch
+}
+
+// Sweeper is the storage node's side of a cycle. A block is condemned while it is unmarked and both
+// its stamp and its partition's minimum stamp are below the epoch of the mark.
+type Sweeper struct {
+	store   *segment.Store
+	getMap  func() *control.Map
+	getTime func() time.Time
+	// startEpoch bounds the stamps that the previous process lost.
+	startEpoch uint64
+
+	// mu makes the check of a partition's minimum stamp and the trashing that follows atomic with
+	// respect to ListBlocks. A reconciliation at a new version therefore counts no block that a
+	// sweep admitted under the old version then trashes.
+	mu       sync.RWMutex
+	unmarked map[placement.PartitionID]*unmarkedSet
+}
+
+// NewSweeper returns the sweeper of store. getMap must return a map that was read linearizably
+// after this process started.
+func NewSweeper(store *segment.Store, getMap func() *control.Map, getTime func() time.Time) *Sweeper {
+	return &Sweeper{
+		store: store, getMap: getMap, getTime: getTime, startEpoch: getMap().GCEpoch,
+		unmarked: map[placement.PartitionID]*unmarkedSet{},
+	}
+}
+
+// Mark records the local blocks in the request's hash range that the request does not list.
+func (s *Sweeper) Mark(_ context.Context, request *gcpb.MarkRequest) (*gcpb.MarkResponse, error) {
+	scope := request.Scope
+	partition, err := s.checkScope(scope)
+	if err != nil {
+		return nil, err
+	}
+	window, err := decodeWindow(request)
+	if err != nil {
+		return nil, err
+	}
+	unmarked := slices.DeleteFunc(s.store.List(partition), func(stored segment.Info) bool {
+		return stored.Stamp >= scope.Epoch || !window.Covers(stored.Hash) || window.Contains(stored.Hash)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.unmarked[partition].belongsTo(scope) {
+		s.unmarked[partition] = &unmarkedSet{
+			historyID: strings.Clone(scope.HistoryId), epoch: scope.Epoch, hashes: map[block.Hash]struct{}{},
+		}
+	}
+	for _, stored := range unmarked {
+		s.unmarked[partition].hashes[stored.Hash] = struct{}{}
+	}
+	return &gcpb.MarkResponse{}, nil
+}
+
+func decodeWindow(request *gcpb.MarkRequest) (*references.Window, error) {
+	refs, err := block.UnpackList(request.Refs)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "refs: %v", err)
+	}
+	if len(request.FirstHash) != block.HashSize || len(request.LastHash) != block.HashSize {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "first_hash and last_hash must have %d bytes", block.HashSize)
+	}
+	if !slices.IsSortedFunc(refs, func(a, b block.Ref) int { return references.CompareHashes(a.Hash, b.Hash) }) {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "refs are not in ascending hash order")
+	}
+	return &references.Window{First: block.Hash(request.FirstHash), Last: block.Hash(request.LastHash), Refs: refs}, nil
+}
+
+// Sweep trashes the blocks that the mark of the same cycle condemned.
+func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepResponse, error) {
+	partition, err := s.checkScope(scope)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	response := &gcpb.SweepResponse{}
+	if set := s.unmarked[partition]; set.belongsTo(scope) {
+		delete(s.unmarked, partition)
+		if s.getMinimumStamp(partition) < set.epoch {
+			response.TrashedCopies = uint64(s.store.Trash(slices.Collect(maps.Keys(set.hashes)), set.epoch, s.getTime()))
+		}
+	}
+	return response, nil
+}
+
+// ListBlocks returns the live blocks of a partition, split by whether they are condemned.
+func (s *Sweeper) ListBlocks(partition placement.PartitionID) (retained, condemned block.List) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	set := s.unmarked[partition]
+	if set == nil || s.getMinimumStamp(partition) >= set.epoch || set.historyID != s.getMap().HistoryID {
+		set = &unmarkedSet{}
+	}
+	blocks := s.store.List(partition)
+	retained = make(block.List, 0, len(blocks))
+	for _, stored := range blocks {
+		ref := block.Ref{Hash: stored.Hash, Size: stored.Size}
+		if _, isUnmarked := set.hashes[stored.Hash]; isUnmarked && stored.Stamp < set.epoch {
+			condemned = append(condemned, ref)
+		} else {
+			retained = append(retained, ref)
+		}
+	}
+	return retained, condemned
+}
+
+// getMinimumStamp returns the stamp that every block of partition is treated as having at least.
+func (s *Sweeper) getMinimumStamp(partition placement.PartitionID) uint64 {
+	return max(s.startEpoch, s.getMap().Table[partition].StampEpoch)
+}
+
+func (s *Sweeper) checkScope(scope *gcpb.Scope) (placement.PartitionID, error) {
+	clusterMap := s.getMap()
+	if scope == nil || int(scope.Partition) >= len(clusterMap.Table) {
+		return 0, rpc.Errorf(rpc.InvalidArgument, "scope must name one of %d partitions", len(clusterMap.Table))
+	}
+	return placement.PartitionID(scope.Partition), checkHistory(clusterMap, scope.HistoryId)
+}

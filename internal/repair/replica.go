@@ -1,0 +1,198 @@
+// Package repair keeps every block on the three members of its partition.
+//
+// One mechanism serves repair, rebalancing and rejoin: each member pulls the blocks that it lacks
+// from every live holder (reconcile.go). Nothing is deleted because a peer lacks it. A standby or
+// former member drops a copy only after all members have pinned and verified it (handoff.go).
+//
+// Planner decides what runs, Replica does the work on the calling goroutine, and Service adds the
+// goroutines, the clock and the network.
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/placement"
+	"github.com/tessera-drive/tessera/internal/repair/repairpb"
+	"github.com/tessera-drive/tessera/internal/segment"
+	"github.com/tessera-drive/tessera/internal/throttle"
+)
+
+// ErrStaleVersion is returned when a partition's version changed during a task or request.
+var ErrStaleVersion = errors.New("partition version changed")
+
+// Cluster is the node's view of the control group. *control.Client implements it.
+type Cluster interface {
+	Map() *control.Map
+	ReportReconciled(partition placement.PartitionID, version uint64)
+	ReportEmpty(partition placement.PartitionID, version uint64)
+}
+
+// Peer is the repair protocol of another storage node. *Replica implements it.
+type Peer interface {
+	Summarize(context.Context, *repairpb.Scope) (*repairpb.Summary, error)
+	ListDifference(context.Context, *repairpb.DifferenceRequest) (*repairpb.DifferenceResponse, error)
+	Fetch(context.Context, *repairpb.FetchRequest) (*repairpb.FetchResponse, error)
+	Adopt(context.Context, *repairpb.AdoptRequest) (*repairpb.AdoptResponse, error)
+}
+
+// Throttle admits background I/O. *throttle.Scheduler implements it.
+type Throttle interface {
+	Acquire(ctx context.Context, class throttle.Class, byteCount int) error
+	BatchBytes() int
+}
+
+// Config holds the dependencies of a Replica.
+type Config struct {
+	NodeID   string
+	Store    *segment.Store
+	Cluster  Cluster
+	Throttle Throttle
+	GetPeer  func(nodeID string) Peer
+	// WaitForVersion returns once Cluster.Map has at least that version of the partition, and every
+	// write or pin that can be acknowledged under an older version is visible in Store.
+	WaitForVersion func(ctx context.Context, partition placement.PartitionID, version uint64) error
+	// ListBlocks returns the local blocks of a partition, split by whether the last GC mark
+	// condemned them. It is atomic with respect to a sweep.
+	ListBlocks func(placement.PartitionID) (retained, condemned block.List)
+}
+
+// Backlog is an amount of data that remains to be copied.
+type Backlog struct {
+	BlockCount uint64
+	ByteCount  uint64
+}
+
+// Replica performs repair tasks on one storage node and answers its peers. It starts no goroutine,
+// reads no clock and is safe for concurrent use.
+type Replica struct {
+	config Config
+
+	copiedBlocks, copiedBytes, droppedBlocks, scrubbedBytes, damagedBlocks atomic.Uint64
+
+	// dropMutex orders the role check and drop of a handoff against the local listing of a
+	// reconciliation, so a member never counts a copy that an earlier handoff then drops.
+	dropMutex sync.RWMutex
+	// dropGenerations counts PrepareDrop calls by partition. It is guarded by dropMutex.
+	dropGenerations map[placement.PartitionID]uint64
+
+	mu       sync.Mutex
+	backlogs map[placement.PartitionID]Backlog
+	damaged  map[placement.PartitionID]struct{}
+}
+
+// NewReplica returns the replica of config.NodeID.
+func NewReplica(config Config) *Replica {
+	return &Replica{
+		config:          config,
+		dropGenerations: map[placement.PartitionID]uint64{},
+		backlogs:        map[placement.PartitionID]Backlog{},
+		damaged:         map[placement.PartitionID]struct{}{},
+	}
+}
+
+// PlanTasks passes the current map and reported damage to planner, and returns the tasks to cancel
+// and the tasks to start.
+func (r *Replica) PlanTasks(planner *Planner, now time.Time, intervals Intervals) (obsolete, started []Task) {
+	obsolete = planner.Update(r.config.Cluster.Map(), now, intervals)
+	for _, partition := range r.takeDamagedPartitions() {
+		planner.RequestSurvey(partition)
+	}
+	return obsolete, planner.StartTasks(now)
+}
+
+// Execute runs task. The outcome is Failed exactly when the error is not nil.
+func (r *Replica) Execute(ctx context.Context, task Task) (Outcome, error) {
+	var err error
+	switch task.Kind {
+	case Survey:
+		err = r.reconcile(ctx, task.Partition, maxSurveyBytes)
+	case HandOff:
+		err = r.handOff(ctx, task.Partition)
+	case Scrub:
+		err = r.scrub(ctx, task.Partition)
+	default:
+		err = r.reconcile(ctx, task.Partition, unlimitedBytes)
+	}
+	switch {
+	case errors.Is(err, errLargeDifference):
+		return Deferred, nil
+	case err != nil:
+		return Failed, err
+	}
+	return Completed, nil
+}
+
+// GetBacklog estimates what this node still has to copy as a member.
+func (r *Replica) GetBacklog() (total Backlog) {
+	table := r.config.Cluster.Map().Table
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for partition, backlog := range r.backlogs {
+		if table[partition].IsMember(r.config.NodeID) {
+			total.BlockCount += backlog.BlockCount
+			total.ByteCount += backlog.ByteCount
+		}
+	}
+	return total
+}
+
+func (r *Replica) setBacklog(partition placement.PartitionID, backlog Backlog) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if backlog == (Backlog{}) {
+		delete(r.backlogs, partition)
+	} else {
+		r.backlogs[partition] = backlog
+	}
+}
+
+func makeScope(entry *placement.Partition) *repairpb.Scope {
+	return &repairpb.Scope{Partition: uint32(entry.ID), Version: entry.Version}
+}
+
+// installVersion waits for the version in scope and fails if a newer one is known.
+func (r *Replica) installVersion(ctx context.Context, scope *repairpb.Scope) (*placement.Partition, error) {
+	partition := placement.PartitionID(scope.GetPartition())
+	if partitionCount := len(r.config.Cluster.Map().Table); int(partition) >= partitionCount {
+		return nil, fmt.Errorf("partition %d is outside the table of %d entries", partition, partitionCount)
+	}
+	if err := r.config.WaitForVersion(ctx, partition, scope.GetVersion()); err != nil {
+		return nil, err
+	}
+	entry := r.config.Cluster.Map().Table[partition]
+	if entry.Version != scope.GetVersion() {
+		return nil, ErrStaleVersion
+	}
+	return entry, nil
+}
+
+// maxBatchLength bounds a batch of very small blocks.
+const maxBatchLength = 4096
+
+// CutBatch splits refs after the first batch, which has at least one reference unless refs is empty.
+func (r *Replica) CutBatch(refs block.List) (batch, remainder block.List) {
+	length, remainingBytes := 0, r.config.Throttle.BatchBytes()
+	for ; length < min(len(refs), maxBatchLength); length++ {
+		if remainingBytes -= int(refs[length].Size); remainingBytes < 0 && length > 0 {
+			break
+		}
+	}
+	return refs[:length], refs[length:]
+}
+
+// unpackBatch decodes a peer's batch and bounds the memory that answering it takes.
+func unpackBatch(packed []byte) (block.List, error) {
+	refs, err := block.UnpackList(packed)
+	if err == nil && (len(refs) > maxBatchLength || refs.Size() > block.MaxSize) {
+		return nil, fmt.Errorf("batch of %d blocks and %d bytes exceeds %d blocks or %d bytes",
+			len(refs), refs.Size(), maxBatchLength, block.MaxSize)
+	}
+	return refs, err
+}

@@ -1,0 +1,70 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/placement"
+	"github.com/tessera-drive/tessera/internal/segment"
+	"github.com/tessera-drive/tessera/internal/throttle"
+)
+
+// scrub verifies every retained block of a partition.
+func (r *Replica) scrub(ctx context.Context, partition placement.PartitionID) error {
+	for remainder, _ := r.config.ListBlocks(partition); len(remainder) > 0; {
+		var batch block.List
+		batch, remainder = r.CutBatch(remainder)
+		if _, err := r.VerifyBlocks(ctx, batch, throttle.Scrub); err != nil {
+			return err
+		}
+		r.scrubbedBytes.Add(uint64(batch.Size()))
+	}
+	return nil
+}
+
+// VerifyBlocks reads a batch and checks its hashes. Each result is nil for a valid copy,
+// segment.ErrNotFound for an absent one, or another error for a corrupt or unreadable one.
+func (r *Replica) VerifyBlocks(ctx context.Context, batch block.List, class throttle.Class) (results []error, err error) {
+	if err := r.config.Throttle.Acquire(ctx, class, int(batch.Size())); err != nil {
+		return nil, err
+	}
+	results = make([]error, len(batch))
+	for index, ref := range batch {
+		_, results[index] = r.readVerified(ref.Hash)
+	}
+	return results, nil
+}
+
+// readVerified returns a block's bytes. A corrupt copy is quarantined and queued for repair.
+func (r *Replica) readVerified(hash block.Hash) ([]byte, error) {
+	data, err := r.config.Store.Read(hash)
+	if err == nil && block.Sum(data) != hash {
+		r.config.Store.Quarantine(hash)
+		data, err = nil, fmt.Errorf("SHA-256 mismatch in block %s: %w", hash, segment.ErrCorrupt)
+	}
+	if errors.Is(err, segment.ErrCorrupt) {
+		r.damagedBlocks.Add(1)
+		r.ReportDamage(hash)
+	}
+	return data, err
+}
+
+// ReportDamage records that the local copy of hash was quarantined.
+func (r *Replica) ReportDamage(hash block.Hash) {
+	partition := placement.FindPartition(hash, len(r.config.Cluster.Map().Table))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.damaged[partition] = struct{}{}
+}
+
+// takeDamagedPartitions returns the partitions that lost a copy since the previous call.
+func (r *Replica) takeDamagedPartitions() []placement.PartitionID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer clear(r.damaged)
+	return slices.Sorted(maps.Keys(r.damaged))
+}

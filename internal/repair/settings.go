@@ -1,0 +1,32 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/throttle"
+)
+
+var (
+	minRate = settings.Bytes("repair.min_rate", 4<<20,
+		"Background bytes per second that each disk is guaranteed, whatever the save latency.")
+	lastCopyRate = settings.Bytes("repair.last_copy_rate", 32<<20,
+		"Bytes per second that each disk is guaranteed while it repairs blocks with one copy.")
+	maxRate = settings.Bytes("repair.max_rate", 1<<30,
+		"Upper limit of background bytes per second on each disk. Equal to repair.min_rate, it fixes the rate.")
+	reconcileInterval = settings.Duration("repair.interval", 10*time.Minute,
+		"Period at which each member compares digests with the other holders; 0 disables it.")
+	scrubInterval = settings.Duration("scrub.interval", 14*24*time.Hour,
+		"Period at which every stored block is reread and verified; 0 disables it.")
+)
+
+// NewScheduler returns a disk scheduler that follows the rate settings in store.
+func NewScheduler(store *settings.Store) *throttle.Scheduler {
+	return throttle.NewScheduler(func() throttle.Limits {
+		return throttle.Limits{
+			Floor:         float64(minRate.Get(store)),
+			LastCopyFloor: float64(lastCopyRate.Get(store)),
+			Ceiling:       float64(maxRate.Get(store)),
+		}
+	})
+}
