@@ -38,13 +38,20 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 	if err := controlClient.WaitReady(ctx); err != nil {
 		return err
 	}
+	background := newMaintenance(runtime, controlClient)
 	store, err := openStore(ctx, segment.Options{
 		FS:             runtime.FS,
 		Directory:      runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
 		PartitionCount: len(controlClient.Map().Table),
 		Logger:         runtime.Logger,
-		OnDamage:       func(block.Hash) { status.damageCount.Inc() },
-		OnFlush:        func(latency time.Duration) { status.writeLatency.Observe(latency.Seconds()) },
+		OnDamage: func(hash block.Hash) {
+			status.damageCount.Inc()
+			background.reportDamage(hash)
+		},
+		OnFlush: func(latency time.Duration) {
+			status.writeLatency.Observe(latency.Seconds())
+			background.scheduler.ObserveForeground(latency)
+		},
 	})
 	if err != nil {
 		return err
@@ -54,7 +61,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 	status.attach(store, chain.RegisterService(runtime, guard, store))
 	runtime.SetReady(true)
 	defer runtime.SetReady(false)
-	<-ctx.Done()
+	background.runTasks(ctx, store, guard)
 	return nil
 }
 
