@@ -58,6 +58,14 @@ type Operation struct {
 	SourceRevision Seq    `json:"source_revision,omitempty"`
 }
 
+// NewDeleteOperation deletes file, as read at seq, unless it or anything beneath it has changed since.
+func NewDeleteOperation(file FileInfo, seq Seq) Operation {
+	if file.Kind != KindDirectory {
+		seq = file.Revision
+	}
+	return Operation{Op: OpDelete, FileID: file.FileID, BaseRevision: seq}
+}
+
 // CommitRequest is an atomic list of operations that takes one Seq, or none if
 // it is refused or changes nothing. Under an idempotency key, two requests are
 // the same if they differ only in upload tokens and attached block frames.
