@@ -3,7 +3,7 @@ CPU_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A multi-process test runs about ten processes under the race detector.
 CLUSTER_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
 
-.PHONY: build test lint cross-compile generate clean
+.PHONY: build test lint cross-compile dist generate clean
 
 build:
 	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -19,6 +19,9 @@ lint:
 cross-compile:
 	GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/tessera
 	GOOS=windows GOARCH=amd64 go build -o /dev/null ./cmd/tessera
+
+dist:
+	scripts/build-dist $(VERSION)
 
 generate:
 	scripts/generate-proto

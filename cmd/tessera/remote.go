@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"path"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,8 +23,8 @@ type remote struct {
 
 // resolveRemote parses NAMESPACE[:PATH], where NAMESPACE is an ID or a name.
 func resolveRemote(ctx context.Context, sdk *client.Client, argument string) (remote, error) {
-	name, path, _ := strings.Cut(argument, ":")
-	target := remote{sdk: sdk, path: strings.Trim(path, "/"), isDirectorySyntax: path == "" || strings.HasSuffix(path, "/")}
+	name, remotePath, _ := strings.Cut(argument, ":")
+	target := remote{sdk: sdk, path: strings.Trim(remotePath, "/"), isDirectorySyntax: remotePath == "" || strings.HasSuffix(remotePath, "/")}
 	if name == "" {
 		return target, newUsageError("remote path %q does not have the form NAMESPACE:PATH", argument)
 	}
@@ -51,4 +52,34 @@ func withRemote(argumentIndex int, run func(command *cobra.Command, target remot
 		}
 		return run(command, target, arguments)
 	})
+}
+
+// withNamespace is withRemote for a first argument that must name a whole namespace.
+func withNamespace(run func(command *cobra.Command, target remote, arguments []string) error) func(*cobra.Command, []string) error {
+	return withRemote(0, func(command *cobra.Command, target remote, arguments []string) error {
+		if target.path != "" {
+			return newUsageError("%s applies to a whole namespace, but %q has a path", command.Name(), arguments[0])
+		}
+		return run(command, target, arguments)
+	})
+}
+
+// resolveDestination resolves the destination of a move or copy. As in mv(1),
+// a directory other than source receives an entry with the name of source.
+func resolveDestination(ctx context.Context, source remote, file api.FileInfo, argument string) (remote, error) {
+	destination, err := resolveRemote(ctx, source.sdk, argument)
+	if err != nil {
+		return destination, err
+	}
+	if !destination.isDirectorySyntax {
+		existing, err := destination.stat(ctx, 0)
+		if err != nil && api.GetCode(err) != api.CodeNotFound && api.GetCode(err) != api.CodePurged {
+			return destination, err
+		}
+		if existing.Kind != api.KindDirectory || destination.namespace.ID == source.namespace.ID && existing.FileID == file.FileID {
+			return destination, nil
+		}
+	}
+	destination.path = path.Join(destination.path, path.Base(file.Path))
+	return destination, nil
 }

@@ -20,7 +20,7 @@ const (
 	methodEnroll   rpc.Method = 700
 	methodDescribe rpc.Method = 701
 
-	enrollRetryDelay = time.Second
+	retryDelay = time.Second
 )
 
 // authorizePeer restricts the holder of a join token to enrollment.
@@ -77,7 +77,7 @@ func enroll(ctx context.Context, config *Config, logger *slog.Logger) (*pki.Cred
 			return nil, err
 		}
 		logger.Warn("waiting for a seed to accept the join token", "error", err)
-		time.Sleep(enrollRetryDelay)
+		time.Sleep(retryDelay)
 	}
 	return nil, fmt.Errorf("join token expired at %s; create another with \"tessera join-token\"", token.Certificate.NotAfter)
 }
@@ -124,8 +124,18 @@ func registerHandlers(runtime *Runtime, authority *pki.Credentials) {
 	})
 }
 
-// Describe returns the identity and location of the node at address.
+// Describe returns the identity and location of the node at address, waiting for it to start.
 func Describe(ctx context.Context, pool *rpc.Pool, address string) (*nodepb.Description, error) {
 	description := new(nodepb.Description)
-	return description, pool.Call(ctx, address, methodDescribe, nil, description)
+	for {
+		err := pool.Call(ctx, address, methodDescribe, nil, description)
+		if rpc.GetCode(err) != rpc.Unavailable {
+			return description, err
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
 }

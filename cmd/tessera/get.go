@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/atomicfile"
+)
+
+func init() {
+	var revision uint64
+	command := &cobra.Command{
+		Use:   "get REMOTE LOCAL",
+		Short: "Download a file",
+		Long: `Download NAMESPACE:PATH to LOCAL, or to standard output if it is "-".
+
+LOCAL is replaced only after the whole file has been downloaded and verified.`,
+		GroupID: groupFiles,
+		Args:    cobra.ExactArgs(2),
+		RunE: withRemote(0, func(command *cobra.Command, source remote, arguments []string) error {
+			file, err := source.stat(command.Context(), api.Seq(revision))
+			if err != nil {
+				return err
+			}
+			return getFile(command.Context(), source, file, arguments[1])
+		}),
+	}
+	command.Flags().Uint64Var(&revision, "revision", 0, "read the file as of this `seq` (default: current)")
+	rootCommand.AddCommand(command)
+}
+
+func getFile(ctx context.Context, source remote, file api.FileInfo, localPath string) error {
+	download := func(output io.Writer) error {
+		return source.sdk.Download(ctx, source.namespace.ID, file, io.MultiWriter(output, newProgressBar(file.Size, path.Base(file.Path))))
+	}
+	if localPath == "-" {
+		return download(os.Stdout)
+	}
+	if existing, err := os.Stat(localPath); err == nil && existing.IsDir() {
+		localPath = filepath.Join(localPath, path.Base(source.path))
+	}
+	mode := os.FileMode(0o666)
+	if file.IsExecutable {
+		mode = 0o777
+	}
+	if existing, err := os.Stat(localPath); err == nil && !existing.Mode().IsRegular() {
+		// A device or pipe is written to, never replaced.
+		output, err := os.OpenFile(localPath, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(download(output), output.Close())
+	} else if err == nil {
+		mode &= existing.Mode().Perm() | 0o700
+		if localPath, err = filepath.EvalSymlinks(localPath); err != nil {
+			return err
+		}
+	}
+	err := atomicfile.Write(localPath, mode, func(output *os.File) error {
+		if err := download(output); err != nil {
+			return err
+		}
+		return os.Chtimes(output.Name(), time.Time{}, file.ModifiedTime)
+	})
+	if err != nil {
+		return err
+	}
+	return printResult(file, "Downloaded revision %d to %s.", file.Revision, localPath)
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/pki"
+	"github.com/tessera-drive/tessera/internal/settings"
+)
+
+// Files that init writes next to the certificate authority.
+const (
+	planFileName       = "bootstrap.json"
+	adminTokenFileName = "admin-token"
+	joinTokenFileName  = "join-token"
+
+	planFormatVersion        = 1
+	defaultJoinTokenLifetime = 24 * time.Hour
+)
+
+// bootstrapPlan carries the choices of "init" to "cluster bootstrap".
+type bootstrapPlan struct {
+	FormatVersion    int               `json:"format_version"`
+	StorageNodeCount int               `json:"storage_nodes"`
+	ShardCount       int               `json:"shards"`
+	VoterCount       int               `json:"voters"`
+	PartitionCount   int               `json:"partitions"`
+	Settings         map[string]string `json:"settings"`
+	IsBootstrapped   bool              `json:"bootstrapped"`
+}
+
+func init() {
+	plan := bootstrapPlan{FormatVersion: planFormatVersion}
+	var assignments []string
+	command := &cobra.Command{
+		Use:     "init DIRECTORY",
+		Short:   "Create the certificate authority, ID, tokens and settings of a new cluster",
+		GroupID: groupOperation,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) (err error) {
+			if plan.Settings, err = settings.ParseAssignments(assignments); err != nil {
+				return exitError{err, exitUsage}
+			}
+			if plan.VoterCount != 3 && plan.VoterCount != 5 {
+				return newUsageError("--voters is %d, expected 3 or 5", plan.VoterCount)
+			}
+			if plan.StorageNodeCount < 3 {
+				return newUsageError("--storage-nodes is %d, expected at least 3", plan.StorageNodeCount)
+			}
+			return initializeCluster(arguments[0], plan)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&plan.StorageNodeCount, "storage-nodes", 3, "number of storage nodes that must join before the first save")
+	flags.IntVar(&plan.ShardCount, "shards", 64, "number of journal shards; permanent")
+	flags.IntVar(&plan.VoterCount, "voters", 5, "voters in each metadata group: 5, or 3 to tolerate only one failure")
+	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions, a power of two of about ten per eventual storage node; permanent")
+	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
+	rootCommand.AddCommand(command, newJoinTokenCommand())
+}
+
+func initializeCluster(directory string, plan bootstrapPlan) error {
+	if err := pki.CreateAuthority(directory); err != nil {
+		return err
+	}
+	authority, err := pki.LoadAuthority(directory)
+	if err != nil {
+		return err
+	}
+	joinToken, err := authority.IssueJoinToken(time.Now().Add(defaultJoinTokenLifetime))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(
+		atomicfile.WriteJSON(filepath.Join(directory, planFileName), plan),
+		atomicfile.WriteBytes(filepath.Join(directory, adminTokenFileName), 0o600, []byte(control.NewToken()+"\n")),
+		atomicfile.WriteBytes(filepath.Join(directory, joinTokenFileName), 0o600, []byte(joinToken+"\n")),
+	)
+	if err != nil {
+		return err
+	}
+	return printReport(map[string]string{"cluster_id": authority.ClusterID(), "directory": directory}, func(output io.Writer) {
+		fmt.Fprintf(output, "Created cluster %s in %s:\n", authority.ClusterID(), directory)
+		writeRow(output, "", pki.SecretFileName, "secret; copy it to the credentials directory of each metadata node")
+		writeRow(output, "", joinTokenFileName, "secret; storage nodes and gateways can join with it for 24 hours")
+		writeRow(output, "", adminTokenFileName, "secret; the administrator's token")
+		writeRow(output, "", pki.AuthorityFileName, "public; devices verify gateways with it")
+		fmt.Fprintf(output, "Start the metadata nodes, then run: tessera cluster bootstrap %s --seeds HOST:PORT,...\n", directory)
+	})
+}
+
+func newJoinTokenCommand() *cobra.Command {
+	var lifetime time.Duration
+	command := &cobra.Command{
+		Use:     "join-token DIRECTORY",
+		Short:   "Print a new token with which nodes join the cluster created in DIRECTORY",
+		GroupID: groupOperation,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			authority, err := pki.LoadAuthority(arguments[0])
+			if err != nil {
+				return err
+			}
+			token, err := authority.IssueJoinToken(time.Now().Add(lifetime))
+			if err != nil {
+				return err
+			}
+			return printResult(map[string]string{"token": token}, "%s", token)
+		},
+	}
+	command.Flags().DurationVar(&lifetime, "lifetime", defaultJoinTokenLifetime, "time until the token expires")
+	return command
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/client"
+)
+
+func init() {
+	rootCommand.AddCommand(newParentCommand("namespace", "Create and list namespaces", groupSharing,
+		&cobra.Command{Use: "create NAME", Short: "Create a namespace that you own", Args: cobra.ExactArgs(1), RunE: withClient(createNamespace)},
+		&cobra.Command{Use: "list", Short: "List your namespaces", Args: cobra.NoArgs, RunE: withClient(printNamespaces)},
+		&cobra.Command{Use: "members NAMESPACE", Short: "List the members of a namespace", Args: cobra.ExactArgs(1), RunE: withNamespace(printMembers)},
+	))
+}
+
+func createNamespace(command *cobra.Command, sdk *client.Client, arguments []string) error {
+	namespace, err := sdk.CreateNamespace(command.Context(), arguments[0])
+	if err != nil {
+		return err
+	}
+	return printResult(namespace, "Created namespace %s with ID %s.", namespace.Name, namespace.ID)
+}
+
+func printNamespaces(command *cobra.Command, sdk *client.Client, _ []string) error {
+	namespaces, err := sdk.ListNamespaces(command.Context())
+	if err != nil {
+		return err
+	}
+	return printReport(namespaces, func(output io.Writer) {
+		writeRow(output, "ID", "ROLE", "SEQ", "NAME")
+		for _, namespace := range namespaces {
+			writeRow(output, namespace.ID, namespace.Role, namespace.Seq, namespace.Name)
+		}
+	})
+}
+
+func printMembers(command *cobra.Command, target remote, _ []string) error {
+	members, err := target.sdk.ListMembers(command.Context(), target.namespace.ID)
+	if err != nil {
+		return err
+	}
+	return printReport(members, func(output io.Writer) {
+		writeRow(output, "USER", "ROLE")
+		for _, member := range members {
+			writeRow(output, member.User, member.Role)
+		}
+	})
+}

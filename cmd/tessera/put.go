@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+)
+
+func init() {
+	var baseRevision uint64
+	command := &cobra.Command{
+		Use:   "put LOCAL REMOTE",
+		Short: "Upload a file",
+		Long: `Upload LOCAL, or standard input if it is "-", to NAMESPACE:PATH.
+
+Without --base the remote file must not exist. Repeating an interrupted upload resumes it.`,
+		GroupID: groupFiles,
+		Args:    cobra.ExactArgs(2),
+		RunE: withRemote(1, func(command *cobra.Command, target remote, arguments []string) error {
+			if target.isDirectorySyntax {
+				target.path = path.Join(target.path, filepath.Base(arguments[0]))
+			}
+			result, err := putFile(command.Context(), arguments[0], target, api.Seq(baseRevision))
+			if api.GetCode(err) == api.CodeConflict {
+				return fmt.Errorf("%w; to replace a file, pass its current revision as --base", err)
+			} else if err != nil {
+				return err
+			}
+			return printResult(result, "Saved %s as revision %d.", target.path, result.Revision)
+		}),
+	}
+	command.Flags().Uint64Var(&baseRevision, "base", 0, "`revision` that this upload replaces")
+	rootCommand.AddCommand(command)
+}
+
+func putFile(ctx context.Context, localPath string, target remote, baseRevision api.Seq) (result api.FileResult, err error) {
+	file := os.Stdin
+	if localPath != "-" {
+		if file, err = os.Open(localPath); err != nil {
+			return result, err
+		}
+		defer file.Close()
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return result, err
+	}
+	save := client.SaveRequest{Path: target.path, BaseRevision: baseRevision}
+	switch {
+	case info.IsDir():
+		return result, fmt.Errorf("%s is a directory; upload it with \"tessera sync --once\"", localPath)
+	case info.Mode().IsRegular() && localPath != "-":
+		save.Source, save.Size = file, info.Size()
+		save.Attributes = api.Attributes{ModifiedTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}
+	default:
+		// A retry reads the content again, which a pipe does not allow.
+		spool, err := os.CreateTemp("", "tessera-put-*")
+		if err != nil {
+			return result, err
+		}
+		defer os.Remove(spool.Name())
+		defer spool.Close()
+		if save.Size, err = io.Copy(spool, file); err != nil {
+			return result, err
+		}
+		save.Source = spool
+	}
+	bar := newProgressBar(save.Size, path.Base(target.path))
+	save.OnProgress = func(byteCount int64) { _ = bar.Add64(byteCount) } // A display error must not stop the upload.
+	return target.sdk.Save(ctx, target.namespace.ID, save)
+}
