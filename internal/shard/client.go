@@ -11,12 +11,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/journal"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
 )
+
+// ConfirmationInterval is the period at which a feed is confirmed by a quorum.
+const ConfirmationInterval = 250 * time.Millisecond
 
 // digestSize is the length of idempotency IDs and request digests in bytes.
 const digestSize = 16
@@ -67,10 +71,7 @@ type Scope struct {
 }
 
 // Removal reports that a user is no longer a member of a namespace.
-type Removal struct {
-	Namespace api.NamespaceID
-	User      string
-}
+type Removal = journal.Removal
 
 // FeedBatch holds the next committed events of all namespaces of a shard.
 type FeedBatch struct {
@@ -81,7 +82,7 @@ type FeedBatch struct {
 	Entries  []wire.EntryFrame
 	Removals []Removal
 	// IsConfirmed reports that a quorum has just confirmed that the feed is
-	// current, up to and including this batch. It is set about every 250 ms.
+	// current, up to and including this batch. It is set every ConfirmationInterval.
 	IsConfirmed bool
 }
 
@@ -128,6 +129,12 @@ func (s Scope) newCommand(idempotencyKey string) *journalpb.Command {
 func (c *Client) executeInShard(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
 	if err := c.checkShard(shard); err != nil {
 		return nil, err
+	}
+	if err := journal.ValidateCommand(command); err != nil {
+		return nil, err
+	}
+	if size := command.SizeVT(); size > maxBatchBytes {
+		return nil, api.NewProblem(api.CodeTooLarge, "the encoded request has %d bytes, the limit is %d", size, maxBatchBytes)
 	}
 	result, err := c.transport.Execute(ctx, shard, command)
 	if err != nil {

@@ -1,0 +1,108 @@
+// Package journal is the replicated state machine of a shard: namespaces with
+// their trees, journals, members, locks and block references. It has no I/O,
+// clock or goroutine of its own.
+//
+// Invariants:
+//
+//  1. A command takes effect completely or not at all, and every check that
+//     decides between the two runs in Machine.Apply.
+//  2. The entries of a namespace have the seqs 1 to Head.Seq, and its tree can be
+//     read as of each of them.
+//  3. A node exists if it is not deleted and its parent exists with the recorded
+//     incarnation. Moving or deleting a directory therefore rewrites one node.
+//  4. A block has a reference record in a namespace if an unpurged revision or a
+//     stored page of that namespace contains it.
+//  5. A command that adds references carries pins of at least the GC fence.
+package journal
+
+import (
+	"fmt"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+)
+
+// FormatVersion is the version of the stored state and of Raft entries.
+const FormatVersion = 1
+
+// Removal reports that a user is no longer a member of a namespace.
+type Removal struct {
+	Namespace api.NamespaceID
+	User      string
+}
+
+// Events holds what subscribers learn from one batch.
+type Events struct {
+	// Frames is a concatenation of wire.EntryFrame encodings.
+	Frames   []byte
+	Removals []Removal
+}
+
+// IsEmpty reports whether there are no events.
+func (e *Events) IsEmpty() bool { return len(e.Frames) == 0 && len(e.Removals) == 0 }
+
+// Machine applies commands to the state of one shard. It is not safe for
+// concurrent use, and must be replaced if the state changes by other means.
+type Machine struct {
+	shard  *journalpb.ShardState
+	buffer writeBuffer
+}
+
+// NewMachine returns a machine for state, which is empty for a new shard.
+func NewMachine(state kv.Reader) (*Machine, error) {
+	shard := getShardState(state)
+	if shard.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("shard state has format version %d, this release supports %d", shard.FormatVersion, FormatVersion)
+	}
+	return &Machine{shard: shard}, state.Err()
+}
+
+func getShardState(state kv.Reader) *journalpb.ShardState {
+	if shard := getRecord[journalpb.ShardState](state, newKey(prefixShardState)); shard != nil {
+		return shard
+	}
+	return &journalpb.ShardState{FormatVersion: FormatVersion}
+}
+
+// FeedPosition returns the number of batches that have produced events. It is equal on all replicas.
+func (m *Machine) FeedPosition() uint64 { return m.shard.FeedPosition }
+
+// Age returns the number of accepted AdvanceAge commands.
+func (m *Machine) Age() uint64 { return m.shard.Age }
+
+// Apply executes an encoded journalpb.Batch and returns one result for each
+// command. It panics on a batch of another format version, because skipping the
+// batch would make this replica diverge.
+func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.Result, Events) {
+	batch := decodeRecord[journalpb.Batch](encodedBatch)
+	if batch.FormatVersion != FormatVersion {
+		panic(fmt.Sprintf("batch has format version %d, this release supports %d", batch.FormatVersion, FormatVersion))
+	}
+	m.buffer.Reader = state
+	var events Events
+	results := make([]*journalpb.Result, len(batch.Commands))
+	previousAge := m.shard.Age
+	for index, encodedCommand := range batch.Commands {
+		command := &journalpb.Command{}
+		if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
+			results[index] = &journalpb.Result{Refusal: convertValidationError(err)}
+			continue
+		}
+		execution := newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
+		results[index] = execution.executeCommand()
+		m.buffer.flushWrites(state)
+	}
+	expireIdempotencyRecords(state, previousAge, m.shard.Age)
+	if !events.IsEmpty() {
+		m.shard.FeedPosition++
+	}
+	state.Set(newKey(prefixShardState), encodeRecord(m.shard))
+	m.buffer.Reader = nil
+	return results, events
+}
+
+// EncodeBatch returns the Raft entry for encodedCommands at the leader's time.
+func EncodeBatch(timeUnixNano int64, encodedCommands [][]byte) []byte {
+	return encodeRecord(&journalpb.Batch{FormatVersion: FormatVersion, TimeUnixNano: timeUnixNano, Commands: encodedCommands})
+}

@@ -1,0 +1,123 @@
+package journal
+
+import (
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+)
+
+// MaxMembersPerNamespace bounds the member list, which is not paged.
+const MaxMembersPerNamespace = 100_000
+
+// getRoleRank orders roles by privilege. It returns 0 for anything else.
+func getRoleRank(role api.Role) int {
+	switch role {
+	case api.RoleViewer:
+		return 1
+	case api.RoleEditor:
+		return 2
+	case api.RoleOwner:
+		return 3
+	}
+	return 0
+}
+
+func (v *view) getRole(user string) api.Role {
+	role, _ := v.state.Get(newMemberKey(v.namespace, user))
+	return api.Role(role)
+}
+
+// newNamespaceNotFound is the same for an absent namespace and for a non-member.
+func (v *view) newNamespaceNotFound() *refusal {
+	return newRefusal(api.CodeNamespaceNotFound, "namespace %s does not exist, or the user is not a member", api.NamespaceID(v.namespace))
+}
+
+func (v *view) loadHead() *refusal {
+	if v.head = getRecord[journalpb.Head](v.state, newKey(prefixHead, v.namespace)); v.head == nil {
+		return v.newNamespaceNotFound()
+	}
+	return nil
+}
+
+// authorizeUser loads the head if user has at least requiredRole.
+func (v *view) authorizeUser(user string, requiredRole api.Role) *refusal {
+	role := v.getRole(user)
+	if role == "" {
+		return v.newNamespaceNotFound()
+	}
+	if getRoleRank(role) < getRoleRank(requiredRole) {
+		return newRefusal(api.CodeForbidden, "user %q has role %s, and the request requires %s", user, role, requiredRole)
+	}
+	return v.loadHead()
+}
+
+func (t *transaction) createNamespace(name string) *refusal {
+	if isAbsent := t.loadHead() != nil; isAbsent {
+		t.head = &journalpb.Head{Name: name, LastFileId: rootID}
+		return t.setMember(t.command.User, api.RoleOwner)
+	}
+	if t.head.Name != name || t.getRole(t.command.User) != api.RoleOwner {
+		return newRefusal(api.CodeAlreadyExists, "namespace %s already exists", api.NamespaceID(t.namespace))
+	}
+	return nil
+}
+
+// setMember removes user if role is empty.
+func (t *transaction) setMember(user string, role api.Role) *refusal {
+	previousRole := t.getRole(user)
+	if role == previousRole {
+		return nil
+	}
+	if role == api.RoleOwner {
+		t.head.OwnerCount++
+	} else if previousRole == api.RoleOwner {
+		t.head.OwnerCount--
+	}
+	memberKey, indexKey := newMemberKey(t.namespace, user), appendInteger(newUserNamespacePrefix(user), t.namespace)
+	switch {
+	case t.head.OwnerCount == 0:
+		return newRefusal(api.CodeInvalidState, "user %q is the only owner; add another owner first", user)
+	case previousRole != "" && api.DeriveHomeNamespaceID(user) == api.NamespaceID(t.namespace):
+		return newRefusal(api.CodeInvalidState, "user %q must remain an owner of their home namespace", user)
+	case previousRole == "" && t.head.MemberCount == MaxMembersPerNamespace:
+		return newRefusal(api.CodeTooLarge, "namespace has %d members, which is the limit", MaxMembersPerNamespace)
+	case role == "":
+		t.head.MemberCount--
+		t.buffer.deleteKey(memberKey)
+		t.buffer.deleteKey(indexKey)
+		// user aliases the whole Raft entry, which the event would otherwise keep in memory.
+		t.events.Removals = append(t.events.Removals, Removal{Namespace: api.NamespaceID(t.namespace), User: strings.Clone(user)})
+	default:
+		if previousRole == "" {
+			t.head.MemberCount++
+			t.buffer.setValue(indexKey, nil)
+		}
+		t.buffer.setValue(memberKey, []byte(role))
+	}
+	t.storeHead()
+	return nil
+}
+
+func (v *view) getMembership(user string) *journalpb.Membership {
+	return &journalpb.Membership{Namespace: v.namespace, NamespaceName: v.head.Name, Seq: v.head.Seq, Role: string(v.getRole(user))}
+}
+
+func (v *view) listMembers() (members []*journalpb.Membership) {
+	prefix := newKey(prefixMember, v.namespace)
+	for key, role := range scanPrefix(v.state, prefix) {
+		members = append(members, &journalpb.Membership{User: string(key[len(prefix):]), Role: string(role)})
+	}
+	return members
+}
+
+func listNamespaces(state kv.Reader, user string) (memberships []*journalpb.Membership) {
+	for key := range scanPrefix(state, newUserNamespacePrefix(user)) {
+		_, namespace := cutLastInteger(key)
+		if current := (view{state: state, namespace: namespace}); current.loadHead() == nil {
+			memberships = append(memberships, current.getMembership(user))
+		}
+	}
+	return memberships
+}

@@ -1,0 +1,175 @@
+package journal
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+)
+
+// maxJournalRangeBytes bounds a journal range, except for its last entry.
+const maxJournalRangeBytes = 4 << 20
+
+// AnswerQuery reads state, which must be a consistent snapshot. The answer is
+// valid only if state.Err is nil afterwards.
+func AnswerQuery(state kv.Reader, query *journalpb.Query) *journalpb.Answer {
+	answer := &journalpb.Answer{}
+	var reason *refusal
+	switch query.GetType() {
+	case journalpb.Query_UNSPECIFIED:
+		reason = newRefusal(api.CodeInvalidRequest, "query has no type")
+	case journalpb.Query_LIST_NAMESPACES:
+		answer.Memberships = listNamespaces(state, query.User)
+	case journalpb.Query_LIST_REFERENCES:
+		reason = listReferences(state, query, answer)
+	case journalpb.Query_FIND_REVISIONS:
+		answer.BlockUses = findRevisions(state, journalpb.UnpackHashes(query.Hashes), getLimit(query, maxReferenceLimit))
+	case journalpb.Query_PREVIEW_COMMIT:
+		reason = previewCommit(state, query.Command, answer)
+	default:
+		current := view{state: state, namespace: query.Namespace}
+		if reason = current.authorizeUser(query.User, api.RoleViewer); reason == nil {
+			current.seq, answer.Seq = current.head.Seq, current.head.Seq
+			reason = current.answerMemberQuery(query, answer)
+		}
+	}
+	if reason != nil {
+		return &journalpb.Answer{Refusal: reason}
+	}
+	return answer
+}
+
+func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	switch query.Type {
+	case journalpb.Query_GET_NAMESPACE:
+		answer.Memberships = append(answer.Memberships, v.getMembership(query.User))
+	case journalpb.Query_LIST_MEMBERS:
+		answer.Memberships = v.listMembers()
+	case journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE:
+		return v.describeFile(query, answer)
+	case journalpb.Query_READ_PAGE:
+		if answer.Blocks = v.getPageBlocks(query.Hashes); len(answer.Blocks) == 0 {
+			return newMissingBlocksRefusal(nil, query.Hashes)
+		}
+	case journalpb.Query_FIND_MISSING_BLOCKS:
+		answer.Hashes = v.findMissingBlocks(query.Blocks)
+	case journalpb.Query_READ_JOURNAL:
+		return v.readJournal(query, answer)
+	case journalpb.Query_FIND_SEQ:
+		answer.Seq = v.findSeq(query.TimeUnixNano)
+	case journalpb.Query_LIST_CHILDREN, journalpb.Query_LIST_TREE:
+		return v.listDirectory(query, answer)
+	case journalpb.Query_LIST_DELETED:
+		return v.listDeleted(query, answer)
+	case journalpb.Query_LIST_HISTORY:
+		return v.listHistory(query, answer)
+	case journalpb.Query_LIST_LOCKS:
+		answer.Locks = v.findLocksWithin(rootEntry)
+	case journalpb.Query_LIST_CONFLICTS:
+		v.listConflicts(answer)
+	default:
+		return newRefusal(api.CodeInvalidRequest, "query type %d is unknown", query.Type)
+	}
+	return nil
+}
+
+func getLimit(query *journalpb.Query, maxLimit uint32) int {
+	return int(min(cmp.Or(query.Limit, api.DefaultListLimit), maxLimit))
+}
+
+// appendFileInfo adds file to answer as an api.FileInfo with op.
+func appendFileInfo(answer *journalpb.Answer, file *entry, op string) {
+	answer.Entries = append(answer.Entries, encodeRecord(&wire.JournalEntry{
+		Seq: file.Revision, User: file.User, Device: file.Device, TimeUnixNano: file.TimeUnixNano,
+		Changes: []*wire.Change{file.newStateChange(api.ChangeOp(op))},
+	}))
+}
+
+func checkNotPurged(file *entry) *refusal {
+	if file.IsPurged {
+		return newRefusal(api.CodePurged, "%q was purged by an administrator", file.getPath())
+	}
+	return nil
+}
+
+// selectEntry returns the readable entry with fileID or, if that is 0, at path. An empty path is the root directory.
+func (v *view) selectEntry(fileID uint64, path string) (*entry, *refusal) {
+	var found *entry
+	if fileID != 0 || path == "" {
+		found = v.findByID(cmp.Or(fileID, rootID))
+	} else if err := api.ValidatePath(path); err != nil {
+		return nil, convertValidationError(err)
+	} else {
+		found = v.findByPath(rootEntry, path)
+	}
+	if found == nil {
+		description := describeTarget(&operation{FileId: fileID, Path: path})
+		return nil, newRefusal(api.CodeNotFound, "%s does not exist at seq %d", description, min(v.seq, v.head.Seq))
+	}
+	return found, checkNotPurged(found)
+}
+
+func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	selected, reason := v.selectSeq(query.Seq)
+	if reason != nil {
+		return reason
+	}
+	isOpening := query.Type == journalpb.Query_OPEN_FILE
+	file, reason := selected.selectEntry(query.FileId, query.Path)
+	if isOpening && v.head.HasPurgedFiles && reason.GetCode() == string(api.CodeNotFound) {
+		if last := selected.findLastSelected(query); last != nil && last.IsPurged {
+			return checkNotPurged(last)
+		}
+	}
+	if reason != nil {
+		return reason
+	}
+	appendFileInfo(answer, file, "")
+	if isOpening {
+		answer.Contents = append(answer.Contents, v.getContent(file.node))
+	}
+	return nil
+}
+
+// findLastSelected returns the entry that query selects or, if there is none, last selected.
+func (v *view) findLastSelected(query *journalpb.Query) *entry {
+	if query.FileId != 0 {
+		return v.findLastState(query.FileId)
+	}
+	return v.findLastOccupant(query.Path)
+}
+
+func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	if _, reason := v.selectSeq(query.Seq); reason != nil || query.Seq == v.head.Seq {
+		return reason
+	}
+	lastSeq := min(query.Seq+uint64(getLimit(query, api.MaxListLimit)), v.head.Seq)
+	remainingBytes := int(min(cmp.Or(query.MaxBytes, maxJournalRangeBytes), maxJournalRangeBytes))
+	for _, encoded := range v.state.Scan(newKey(prefixEntry, v.namespace, query.Seq+1), newKey(prefixEntry, v.namespace, lastSeq+1)) {
+		answer.Entries = append(answer.Entries, bytes.Clone(encoded))
+		if remainingBytes -= len(encoded); remainingBytes <= 0 {
+			break
+		}
+	}
+	answer.HasMore = query.Seq+uint64(len(answer.Entries)) < v.head.Seq
+	return nil
+}
+
+// previewCommit executes command and discards its writes.
+func previewCommit(state kv.Reader, command *journalpb.Command, answer *journalpb.Answer) *refusal {
+	if command.GetCommit() == nil {
+		return newRefusal(api.CodeInvalidRequest, "the previewed command is not a commit")
+	}
+	execution := newTransaction(getShardState(state), &writeBuffer{Reader: state}, &Events{}, command, 0)
+	if answer.RecordedResult = execution.findRecordedResult(); answer.RecordedResult != nil {
+		return answer.RecordedResult.Refusal
+	}
+	if reason := execution.executeCommand().Refusal; reason != nil && reason.Code != string(CodeStalePins) {
+		return reason
+	}
+	answer.Contents = execution.sources
+	return nil
+}

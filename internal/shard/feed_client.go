@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/shard/shardpb"
+)
+
+const (
+	// feedTimeout is how long a client waits for a confirmation before it tries another replica.
+	feedTimeout = 3 * ConfirmationInterval
+	// feedRetryDelay separates attempts while no replica serves the feed.
+	feedRetryDelay = 20 * time.Millisecond
+	// silentReplicaBackoff is how long a replica is avoided after a timeout.
+	silentReplicaBackoff = 5 * time.Second
+)
+
+var errFeedTimeout = errors.New("the feed was not confirmed in time")
+
+// subscription is the client side of one shard's feed. It prefers the leader,
+// which applies first, and uses a follower while it cannot reach the leader.
+type subscription struct {
+	transport *rpcTransport
+	group     uint32
+	receive   func(*FeedBatch)
+	// position is nil before the first message. It belongs to historyID.
+	position  *uint64
+	historyID string
+	// retryTimes holds the time from which each failed address is preferred again.
+	retryTimes map[string]time.Time
+}
+
+// Subscribe implements Transport.
+func (t *rpcTransport) Subscribe(ctx context.Context, shard int, receive func(*FeedBatch)) {
+	feed := &subscription{transport: t, group: getGroup(shard), receive: receive, retryTimes: map[string]time.Time{}}
+	for leaderHint := ""; ; {
+		address := feed.chooseReplica(leaderHint)
+		err := feed.streamFrom(ctx, address)
+		t.followerAddresses.Delete(feed.group)
+		feed.retryTimes[address] = time.Now()
+		if errors.Is(err, errFeedTimeout) || rpc.GetCode(err) == rpc.Unavailable {
+			feed.retryTimes[address] = time.Now().Add(silentReplicaBackoff)
+		}
+		leaderHint = ""
+		if rpcError, ok := errors.AsType[*rpc.Error](err); ok {
+			leaderHint = rpcError.Hint
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(feedRetryDelay):
+		}
+	}
+}
+
+func (s *subscription) isEligible(address string) bool {
+	return address != "" && !s.retryTimes[address].After(time.Now())
+}
+
+// chooseReplica returns leaderHint if it is eligible, and otherwise the replica with the earliest retry time.
+func (s *subscription) chooseReplica(leaderHint string) string {
+	replicas := s.transport.router.ListReplicas(s.group)
+	if s.isEligible(leaderHint) || len(replicas) == 0 {
+		return leaderHint
+	}
+	return slices.MinFunc(replicas, func(a, b string) int { return s.retryTimes[a].Compare(s.retryTimes[b]) })
+}
+
+// streamFrom delivers events from address until the stream fails, times out or should move to the leader.
+func (s *subscription) streamFrom(ctx context.Context, address string) error {
+	if address == "" {
+		return errors.New("no replica address is known")
+	}
+	if historyID := s.transport.getCluster().HistoryID; historyID != s.historyID {
+		s.position, s.historyID = nil, historyID
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(feedTimeout, func() { cancel(errFeedTimeout) })
+	defer watchdog.Stop()
+	request := &shardpb.FeedRequest{Group: s.group, AfterPosition: s.position}
+	err := rpc.Stream(ctx, s.transport.pool, address, methodFeed, request, func(message *shardpb.FeedMessage) error {
+		if message.IsConfirmed {
+			watchdog.Reset(feedTimeout)
+		}
+		if err := s.deliverMessage(message); err != nil || !message.IsConfirmed {
+			return err
+		}
+		return s.followLeader(address, message.LeaderAddress)
+	})
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// followLeader returns a redirect if address is a follower and its leader is eligible.
+func (s *subscription) followLeader(address, leaderAddress string) error {
+	switch {
+	case leaderAddress == "":
+		s.transport.followerAddresses.Delete(s.group)
+	case s.isEligible(leaderAddress):
+		return &rpc.Error{Code: rpc.NotLeader, Message: "the replica is a follower", Hint: leaderAddress}
+	default:
+		s.transport.followerAddresses.Store(s.group, address)
+	}
+	return nil
+}
+
+func (s *subscription) deliverMessage(message *shardpb.FeedMessage) error {
+	entries, size, err := wire.ParseFrames(nil, message.Frames)
+	if err != nil {
+		return err
+	}
+	if size != len(message.Frames) {
+		return fmt.Errorf("feed message has an incomplete frame at offset %d of %d", size, len(message.Frames))
+	}
+	batch := &FeedBatch{IsReset: message.IsReset, Entries: entries, IsConfirmed: message.IsConfirmed}
+	for _, removal := range message.Removals {
+		batch.Removals = append(batch.Removals, Removal{Namespace: api.NamespaceID(removal.Namespace), User: removal.User})
+	}
+	s.position = &message.Position
+	s.receive(batch)
+	return nil
+}
