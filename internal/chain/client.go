@@ -129,6 +129,9 @@ func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterV
 			}
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
+		if retryDelay == 0 {
+			continue
+		}
 		select {
 		case <-time.After(retryDelay):
 		case <-ctx.Done():

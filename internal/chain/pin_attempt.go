@@ -28,6 +28,7 @@ type pinCall struct {
 	// isAwaited is unset for a node that was already unresponsive. Its answer counts if it comes in time.
 	isAwaited  bool
 	isAnswered bool
+	startTime  time.Time
 	// bypassTime is when the attempt went on without the answer.
 	bypassTime time.Time
 }
@@ -79,7 +80,7 @@ func newPinAttempt(view *clusterView, refs []block.Ref, mode PinMode, locateHold
 // run asks the members, then the standbys, and waits until a quorum has answered for each block.
 // Copying starts only on such answers, so a cluster that is merely slow receives no extra load.
 func (a *pinAttempt) run(ctx context.Context, deadline time.Time) error {
-	client, startTime := a.view.client, time.Now()
+	client := a.view.client
 	for _, selectNodes := range []func(*holderList) nodeSet{selectFirstPinTargets, func(list *holderList) nodeSet { return list.current }} {
 		delay := client.getHedgeDelay(&client.pins) + a.askNodes(selectNodes)
 		if !a.waitUntil(ctx, delay, func() bool { return a.unconfirmedCount == 0 || a.awaitedCallCount == 0 }) {
@@ -101,9 +102,6 @@ func (a *pinAttempt) run(ctx context.Context, deadline time.Time) error {
 	defer a.mutex.Unlock()
 	if a.unansweredCount > 0 {
 		return a.err
-	}
-	if a.mode == PinFromMemory {
-		client.pins.latency.observe(time.Since(startTime))
 	}
 	for _, call := range a.calls {
 		if call.isAwaited && !call.isAnswered && a.unconfirmedCount > 0 {
@@ -169,7 +167,7 @@ func (a *pinAttempt) askNodes(selectNodes func(*holderList) nodeSet) (diskTime t
 		for index := range nodes.iterateIndexes() {
 			target := pin.list.holders[index]
 			if calls[target.health] == nil {
-				calls[target.health] = &pinCall{target: target, isAwaited: target.isResponsive()}
+				calls[target.health] = &pinCall{target: target, isAwaited: target.isResponsive(), startTime: time.Now()}
 			}
 			call := calls[target.health]
 			call.pins = append(call.pins, pin)
@@ -219,6 +217,8 @@ func (a *pinAttempt) handleReply(call *pinCall, body []byte, err error) {
 	}
 	if !call.bypassTime.IsZero() {
 		call.target.health.finishOverdue(call.bypassTime)
+	} else if err == nil && call.isAwaited && a.unconfirmedCount > 0 && a.mode == PinFromMemory {
+		a.view.client.pins.latency.observe(time.Since(call.startTime))
 	}
 	if err == nil {
 		a.applyOutcomesLocked(call, &response)

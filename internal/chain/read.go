@@ -59,30 +59,33 @@ func (l *holderList) orderForRead(hash block.Hash, shouldIncludeDownNodes bool) 
 }
 
 type readReply struct {
-	source holder
-	data   []byte
-	err    error
+	source  holder
+	data    []byte
+	err     error
+	latency time.Duration
 }
 
 // readFromHolders asks the next holder after each failure and each hedge delay.
 func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []holder, deadline time.Time) ([]byte, error) {
 	request := rpc.Bytes(ref.AppendPacked(make([]byte, 0, block.PackedRefSize)))
 	replies := make(chan readReply, len(holders))
-	startTime, delay := time.Now(), c.getHedgeDelay(&c.reads)+estimateDiskTime(int64(ref.Size))
+	delay := c.getHedgeDelay(&c.reads) + estimateDiskTime(int64(ref.Size))
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	var failure error
 	for unansweredCount := len(holders); unansweredCount > 0; {
 		if len(holders) > 0 {
-			source := holders[0]
+			source, startTime := holders[0], time.Now()
 			holders = holders[1:]
-			c.reads.pool.Start(source.Address, methodRead, request, func(body []byte, err error) { replies <- readReply{source, body, err} })
+			c.reads.pool.Start(source.Address, methodRead, request, func(body []byte, err error) {
+				replies <- readReply{source, body, err, time.Since(startTime)}
+			})
 		}
 		select {
 		case reply := <-replies:
 			unansweredCount--
 			if c.verifyReply(ref, request, reply) {
-				c.reads.latency.observe(time.Since(startTime))
+				c.reads.latency.observe(reply.latency)
 				return reply.data, nil
 			}
 			if reply.err != nil && rpc.GetCode(reply.err) != rpc.NotFound {

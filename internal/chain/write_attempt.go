@@ -39,6 +39,8 @@ type blockWrite struct {
 	mayHaveData nodeSet
 	// inFlight nodes have an unanswered direct request, which for late nodes is older than one hedge round.
 	inFlight, late nodeSet
+	// original is the part of inFlight that was sent at the start of the attempt.
+	original nodeSet
 	// failed nodes returned an error in this hedge round, which for full nodes was DiskFull.
 	failed, full nodeSet
 	// bypassTime is when the block was written without its late nodes.
@@ -99,6 +101,7 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite) *w
 			a.sendToChainLocked(write, quorum)
 		} else {
 			a.advanceLocked(write, nil)
+			write.original = write.inFlight
 		}
 	}
 	return a
@@ -112,9 +115,6 @@ func (a *writeAttempt) wait(ctx context.Context, deadline time.Time) error {
 	for round := 1; ; round++ {
 		select {
 		case <-a.finished:
-			if a.err == nil {
-				a.traffic.latency.observe(time.Since(a.startTime))
-			}
 			return a.err
 		case <-ctx.Done():
 			return a.abort(ctx.Err())
@@ -229,7 +229,18 @@ func (a *writeAttempt) handleChainReply(write *blockWrite, quorum nodeSet, body 
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if err == nil {
+		a.observeLatencyLocked(write)
+	}
 	a.applyReplyLocked(write, quorum, epoch, err)
+}
+
+// observeLatencyLocked records the latency of an original request that no hedge bypassed. The
+// latency of a hedged write includes the hedge delay, and would raise that delay without limit.
+func (a *writeAttempt) observeLatencyLocked(write *blockWrite) {
+	if write.bypassTime.IsZero() {
+		a.traffic.latency.observe(time.Since(a.startTime))
+	}
 }
 
 func (a *writeAttempt) handleDirectReply(write *blockWrite, index int, body []byte, err error) {
@@ -240,6 +251,10 @@ func (a *writeAttempt) handleDirectReply(write *blockWrite, index int, body []by
 	if write.phase == phaseWritten && write.late.contains(index) {
 		health.finishOverdue(write.bypassTime)
 	}
+	if err == nil && write.original.contains(index) {
+		a.observeLatencyLocked(write)
+	}
+	write.original &^= sender
 	write.inFlight &^= sender
 	write.late &^= sender
 	switch code := rpc.GetCode(err); {

@@ -195,7 +195,10 @@ func (w *writer) sealSegment() {
 		return
 	}
 	w.active.size.Store(w.appender.close())
-	w.store.saveSummary(w.active.id, w.entries)
+	// A disk that fails every write would otherwise gain one empty segment for each attempt.
+	if len(w.entries) > 0 || w.store.files.remove(w.active) != nil {
+		w.store.saveSummary(w.active.id, w.entries)
+	}
 	w.active.isActive.Store(false)
 	w.active, w.entries = nil, nil
 }

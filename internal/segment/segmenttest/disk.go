@@ -1,0 +1,80 @@
+// Package segmenttest provides a simulated disk for tests of the block store.
+package segmenttest
+
+import (
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Directory is the only directory whose files count against a Disk's capacity.
+const Directory = "/segments"
+
+// Disk is a crashable in-memory filesystem with a capacity and with slow or failing fsyncs.
+type Disk struct {
+	*vfs.MemFS
+	// CapacityBytes is unlimited if zero.
+	CapacityBytes atomic.Int64
+	// SyncDelay is in nanoseconds.
+	SyncDelay atomic.Int64
+	// IsSyncFailing makes an fsync of data fail and, as Linux may, discard the unsynced writes.
+	IsSyncFailing atomic.Bool
+}
+
+// NewDisk returns an empty disk without faults.
+func NewDisk() *Disk { return &Disk{MemFS: vfs.NewCrashableMem()} }
+
+// GetUsedBytes returns the size of the files in Directory.
+func (d *Disk) GetUsedBytes() (usedBytes int64) {
+	names, _ := d.List(Directory) // A missing directory is empty.
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(Directory, name)); err == nil {
+			usedBytes += info.Size()
+		}
+	}
+	return usedBytes
+}
+
+// GetDiskUsage implements vfs.FS.
+func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	capacity, used := d.CapacityBytes.Load(), d.GetUsedBytes()
+	return vfs.DiskUsage{TotalBytes: uint64(capacity), UsedBytes: uint64(used), AvailBytes: uint64(max(capacity-used, 0))}, nil
+}
+
+// Create implements vfs.FS.
+func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	created, err := d.MemFS.Create(name, category)
+	return &file{File: created, disk: d}, err
+}
+
+type file struct {
+	vfs.File
+	disk             *Disk
+	size, syncedSize int64
+}
+
+func (f *file) Write(data []byte) (int, error) { return f.WriteAt(data, f.size) }
+
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	newSize := max(f.size, offset+int64(len(data)))
+	if capacity := f.disk.CapacityBytes.Load(); capacity > 0 && f.disk.GetUsedBytes()+newSize-f.size > capacity {
+		return 0, syscall.ENOSPC
+	}
+	f.size = newSize
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *file) SyncData() error {
+	time.Sleep(time.Duration(f.disk.SyncDelay.Load()))
+	unsyncedOffset := f.syncedSize
+	f.syncedSize = f.size
+	if !f.disk.IsSyncFailing.Load() {
+		return f.File.SyncData()
+	}
+	if _, err := f.File.WriteAt(make([]byte, f.size-unsyncedOffset), unsyncedOffset); err != nil {
+		return err
+	}
+	return syscall.EIO
+}
