@@ -1,0 +1,186 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/shard"
+)
+
+const retryDelay = 100 * time.Millisecond
+
+// feed holds the topics of one shard.
+type feed struct {
+	hub              *Hub
+	confirmationTime atomic.Pointer[time.Time]
+
+	mu struct {
+		sync.RWMutex
+		topics map[api.NamespaceID]*topic
+	}
+}
+
+func newFeed(hub *Hub) *feed {
+	feed := &feed{hub: hub}
+	feed.confirmationTime.Store(new(time.Now()))
+	feed.mu.topics = make(map[api.NamespaceID]*topic)
+	return feed
+}
+
+// Publish applies one batch of the shard's feed. Calls for one shard must be
+// sequential. Publish keeps no reference to batch, and blocks only after a reset.
+func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
+	feed := h.getFeeds()[shardIndex]
+	if batch.IsReset && feed.resynchronize() != nil {
+		return
+	}
+	// Removals go first: a removed member must not receive a later entry.
+	for _, removal := range batch.Removals {
+		if topic := feed.findTopic(removal.Namespace); topic != nil {
+			topic.closeUserStreams(removal.User)
+		}
+	}
+	updatedTopics := make([]*topic, 0, 64)
+	for _, entry := range batch.Entries {
+		if topic := feed.findTopic(entry.Namespace); topic != nil {
+			topic.appendEntry(newEntry(entry))
+			if !topic.isInBatch {
+				topic.isInBatch = true
+				updatedTopics = append(updatedTopics, topic)
+			}
+		}
+	}
+	now := time.Now()
+	for _, topic := range updatedTopics {
+		topic.isInBatch = false
+		topic.scheduleWake(now)
+	}
+	if batch.IsConfirmed {
+		feed.confirmationTime.Store(new(now))
+	}
+}
+
+// GetFeedAge returns the time since a quorum last confirmed the shard's feed.
+func (h *Hub) GetFeedAge(shardIndex int) time.Duration {
+	return time.Since(*h.getFeeds()[shardIndex].confirmationTime.Load())
+}
+
+func (f *feed) isStale(now time.Time) bool {
+	return now.Sub(*f.confirmationTime.Load()) > f.hub.config.FeedTimeout
+}
+
+func (f *feed) findTopic(namespace api.NamespaceID) *topic {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.mu.topics[namespace]
+}
+
+func (f *feed) listTopics() []*topic {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return slices.Collect(maps.Values(f.mu.topics))
+}
+
+func (f *feed) visitSubscribers(visit func(*Stream)) {
+	for _, topic := range f.listTopics() {
+		topic.visitSubscribers(visit)
+	}
+}
+
+func (f *feed) subscribe(namespace api.NamespaceID, stream *Stream) *topic {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	subscribed := f.mu.topics[namespace]
+	if subscribed == nil {
+		subscribed = &topic{hub: f.hub, feed: f, namespace: namespace}
+		f.mu.topics[namespace] = subscribed
+	}
+	subscribed.addSubscriber(stream)
+	return subscribed
+}
+
+func (f *feed) expireTopics() {
+	for _, topic := range f.listTopics() {
+		f.mu.Lock()
+		if topic.expireEntries() && f.mu.topics[topic.namespace] == topic {
+			delete(f.mu.topics, topic.namespace)
+		}
+		f.mu.Unlock()
+	}
+}
+
+// removeTopic forgets a topic and ends the streams that subscribe to it.
+func (f *feed) removeTopic(topic *topic, reason *api.Problem) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.mu.topics[topic.namespace] == topic {
+		delete(f.mu.topics, topic.namespace)
+	}
+	topic.visitSubscribers(func(stream *Stream) { stream.Close(reason) })
+	topic.skipTo(math.MaxUint64) // empties the ring and ignores later entries
+}
+
+// resynchronize replaces what a reset feed may have skipped: it reads each
+// subscriber's access and each topic's head again. It fails only at shutdown.
+func (f *feed) resynchronize() error {
+	var group errgroup.Group
+	group.SetLimit(maxHeadReads)
+	for _, topic := range f.listTopics() {
+		users := topic.listUsers()
+		if len(users) == 0 {
+			f.removeTopic(topic, errFeedReset)
+		}
+		for user := range users {
+			group.Go(func() error { return f.resynchronizeUser(f.hub.ctx, topic, user) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	f.visitSubscribers((*Stream).Wake)
+	return nil
+}
+
+func (f *feed) resynchronizeUser(ctx context.Context, topic *topic, user string) error {
+	knownSeq := topic.lastSeq.Load()
+	return retryTransientErrors(ctx, func() error {
+		headSeq, err := f.hub.config.Journal.GetHeadSeq(ctx, user, topic.namespace)
+		if isRefusal(err) {
+			topic.closeUserStreams(user)
+			return nil
+		}
+		if err == nil && headSeq < knownSeq {
+			f.removeTopic(topic, newFutureCursorProblem(topic.namespace, knownSeq, headSeq)) // The journal was restored.
+		} else if err == nil {
+			topic.skipTo(headSeq)
+		}
+		return err
+	})
+}
+
+// retryTransientErrors calls attempt until it succeeds or ctx ends.
+func retryTransientErrors(ctx context.Context, attempt func() error) error {
+	for attempt() != nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryDelay):
+		}
+	}
+	return nil
+}
+
+func isRefusal(err error) bool {
+	problem, isProblem := errors.AsType[*api.Problem](err)
+	return isProblem && problem.Status < http.StatusInternalServerError && problem.Status != http.StatusTooManyRequests
+}

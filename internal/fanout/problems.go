@@ -1,0 +1,18 @@
+package fanout
+
+import "github.com/tessera-drive/tessera/api"
+
+// ErrDisconnected is the reason for closing a stream whose transport failed.
+var ErrDisconnected = api.NewProblem(api.CodeUnavailable, "the watch stream's connection was closed")
+
+var errFeedReset = api.NewProblem(api.CodeUnavailable, "the gateway's feed restarted while the stream was opening; reconnect")
+
+var errStaleFeed = api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of a watched namespace's shard; reconnect to another gateway")
+
+func newAccessRemovedProblem(namespace api.NamespaceID) *api.Problem {
+	return api.NewProblem(api.CodeNamespaceNotFound, "the user is no longer a member of namespace %s", namespace)
+}
+
+func newFutureCursorProblem(namespace api.NamespaceID, seq, headSeq uint64) *api.Problem {
+	return api.NewProblem(api.CodeFutureCursor, "cursor %s:%d is beyond the end of the journal, seq %d", namespace, seq, headSeq)
+}

@@ -1,0 +1,198 @@
+package fanout
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+// topic holds the recent entries and the subscribers of one watched namespace.
+//
+// Invariants:
+//  1. ring holds consecutive entries that end at lastSeq, or is empty.
+//  2. Once isInitialized, every entry after lastSeq arrives through the feed,
+//     unless the feed is reset, which calls skipTo.
+//  3. Elements of ring are never overwritten, so a reader can use a slice of it
+//     after it releases the lock.
+type topic struct {
+	hub       *Hub
+	namespace api.NamespaceID
+	feed      *feed
+	lastSeq   atomic.Uint64 // written under mu
+	isInBatch bool          // owned by Publish
+
+	mu struct {
+		sync.RWMutex
+		isInitialized bool
+		ring          []*entry
+		ringBytes     int
+		expirySeq     uint64 // lastSeq at the previous expiry pass
+		wasUnwatched  bool   // no subscriber since the previous expiry pass
+		subscribers   map[*Stream]struct{}
+		nextWakeTime  time.Time
+		isWakePending bool
+	}
+}
+
+// appendEntry adds entry to the ring. After a gap the ring restarts at entry,
+// and subscribers read the missing range from the journal.
+func (t *topic) appendEntry(entry *entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if entry.seq <= t.lastSeq.Load() {
+		return
+	}
+	t.skipToLocked(entry.seq - 1)
+	t.mu.ring = append(t.mu.ring, entry)
+	t.mu.ringBytes += entry.getMemorySize()
+	t.hub.ringBytes.Add(int64(entry.getMemorySize()))
+	t.lastSeq.Store(entry.seq)
+
+	limit := t.hub.config.RingBytes
+	if t.hub.ringBytes.Load() > maxTotalRingBytes {
+		limit = minRingBytes
+	}
+	for t.mu.ringBytes > limit && len(t.mu.ring) > 1 {
+		t.dropOldestLocked(1)
+	}
+}
+
+func (t *topic) dropOldestLocked(count int) {
+	size := 0
+	for _, entry := range t.mu.ring[:count] {
+		size += entry.getMemorySize()
+	}
+	t.mu.ring = t.mu.ring[count:]
+	t.mu.ringBytes -= size
+	t.hub.ringBytes.Add(int64(-size))
+}
+
+// initialize records headSeq, which was read linearizably after the topic was
+// registered, unless the feed's position is already known.
+func (t *topic) initialize(headSeq uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.mu.isInitialized {
+		t.skipToLocked(headSeq)
+	}
+}
+
+func (t *topic) listUsers() map[string]struct{} {
+	users := make(map[string]struct{})
+	t.visitSubscribers(func(stream *Stream) { users[stream.identity.User] = struct{}{} })
+	return users
+}
+
+// skipTo records that the feed may not deliver the entries up to seq.
+func (t *topic) skipTo(seq uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.skipToLocked(seq)
+}
+
+func (t *topic) skipToLocked(seq uint64) {
+	t.mu.isInitialized = true
+	if seq > t.lastSeq.Load() {
+		t.dropOldestLocked(len(t.mu.ring))
+		t.lastSeq.Store(seq)
+	}
+}
+
+// readAfter returns the entries after seq. isLagging reports that the next
+// entry exists but is not in the ring.
+func (t *topic) readAfter(seq uint64) (entries []*entry, isLagging bool) {
+	if seq >= t.lastSeq.Load() {
+		return nil, false
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	count := t.lastSeq.Load() - seq
+	if count > uint64(len(t.mu.ring)) {
+		return nil, true
+	}
+	return t.mu.ring[len(t.mu.ring)-int(count):], false
+}
+
+// scheduleWake wakes the subscribers at once if the topic was idle, and
+// otherwise at the end of the current coalescing interval.
+func (t *topic) scheduleWake(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.mu.isWakePending:
+	case now.Before(t.mu.nextWakeTime):
+		t.mu.isWakePending = true
+		time.AfterFunc(t.mu.nextWakeTime.Sub(now), func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.wakeSubscribersLocked(time.Now())
+		})
+	default:
+		t.wakeSubscribersLocked(now)
+	}
+}
+
+func (t *topic) wakeSubscribersLocked(now time.Time) {
+	t.mu.isWakePending = false
+	t.mu.nextWakeTime = now.Add(t.hub.getCoalescingInterval(len(t.mu.subscribers)))
+	for stream := range t.mu.subscribers {
+		stream.Wake()
+	}
+}
+
+func (t *topic) addSubscriber(stream *Stream) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.mu.subscribers == nil {
+		t.mu.subscribers = make(map[*Stream]struct{})
+	}
+	t.mu.subscribers[stream] = struct{}{}
+	t.mu.wasUnwatched = false
+}
+
+func (t *topic) removeSubscriber(stream *Stream) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.mu.subscribers, stream)
+}
+
+// visitSubscribers calls visit, under the topic's lock, for each subscriber.
+func (t *topic) visitSubscribers(visit func(*Stream)) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for stream := range t.mu.subscribers {
+		visit(stream)
+	}
+}
+
+// closeUserStreams ends the streams through which user watches the topic.
+func (t *topic) closeUserStreams(user string) {
+	t.visitSubscribers(func(stream *Stream) {
+		if stream.identity.User == user {
+			stream.Close(newAccessRemovedProblem(t.namespace))
+		}
+	})
+}
+
+// expireEntries drops the entries that the previous pass already saw. It reports
+// whether the topic had no subscriber since that pass.
+func (t *topic) expireEntries() (isUnused bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	lastSeq := t.lastSeq.Load()
+	recentCount := min(lastSeq-t.mu.expirySeq, uint64(len(t.mu.ring)))
+	t.dropOldestLocked(len(t.mu.ring) - int(recentCount))
+	// The copy releases dropped entries that the old backing array references.
+	t.mu.ring = slices.Concat(t.mu.ring)
+	t.mu.expirySeq = lastSeq
+
+	isUnused = t.mu.wasUnwatched
+	t.mu.wasUnwatched = len(t.mu.subscribers) == 0
+	if isUnused {
+		t.dropOldestLocked(len(t.mu.ring))
+	}
+	return isUnused
+}

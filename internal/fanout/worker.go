@@ -1,0 +1,105 @@
+package fanout
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// heartbeatInterval is the age at which a stream's heartbeat is due. Together
+	// with heartbeatTick it leaves 125 ms of slack below the promised second.
+	heartbeatInterval = 850 * time.Millisecond
+	heartbeatTick     = 25 * time.Millisecond
+	// heartbeatCheckCount is the number of queued flushes between two checks for
+	// due heartbeats, so that a long queue cannot delay them.
+	heartbeatCheckCount = 64
+)
+
+// worker is the goroutine that writes to a subset of the streams. It never
+// blocks: sinks are non-blocking and journal reads run in other goroutines.
+type worker struct {
+	signal chan struct{}
+
+	mu struct {
+		sync.Mutex
+		queue []*Stream // holds each stream at most once
+	}
+
+	// Owned by the worker's goroutine.
+	heartbeatOrder list.List // of *Stream, oldest heartbeat first
+	buffer         []byte
+}
+
+func newWorker() *worker {
+	return &worker{signal: make(chan struct{}, 1)}
+}
+
+func (w *worker) enqueue(stream *Stream) {
+	w.mu.Lock()
+	w.mu.queue = append(w.mu.queue, stream)
+	wasEmpty := len(w.mu.queue) == 1
+	w.mu.Unlock()
+	if wasEmpty {
+		select {
+		case w.signal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (w *worker) run(ctx context.Context) {
+	timer := time.NewTimer(heartbeatInterval)
+	defer timer.Stop()
+	var batch []*Stream
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			timer.Reset(max(w.sendDueHeartbeats(), heartbeatTick))
+		case <-w.signal:
+			w.mu.Lock()
+			batch, w.mu.queue = w.mu.queue, batch[:0]
+			w.mu.Unlock()
+			w.flushBatch(batch)
+			clear(batch)
+		}
+	}
+}
+
+func (w *worker) flushBatch(batch []*Stream) {
+	now := time.Now()
+	for index, stream := range batch {
+		if (index+1)%heartbeatCheckCount == 0 {
+			w.sendDueHeartbeats()
+			now = time.Now()
+		}
+		stream.isQueued.Store(false)
+		stream.flush(now)
+	}
+}
+
+// sendDueHeartbeats returns the time until the next heartbeat is due.
+func (w *worker) sendDueHeartbeats() time.Duration {
+	now := time.Now()
+	for element := w.heartbeatOrder.Front(); element != nil; element = w.heartbeatOrder.Front() {
+		stream := element.Value.(*Stream)
+		if remaining := heartbeatInterval - now.Sub(stream.heartbeatTime); remaining > 0 {
+			return remaining
+		}
+		stream.flush(now)
+	}
+	return heartbeatInterval
+}
+
+// recordHeartbeat moves stream to the end of the heartbeat order.
+func (w *worker) recordHeartbeat(stream *Stream, now time.Time) {
+	stream.heartbeatTime = now
+	if stream.heartbeatElement == nil {
+		stream.heartbeatElement = w.heartbeatOrder.PushBack(stream)
+	} else {
+		w.heartbeatOrder.MoveToBack(stream.heartbeatElement)
+	}
+}
