@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+const commitLengthSize = 4
+
+func init() {
+	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/commits", handle: (*Gateway).createCommit})
+}
+
+func (g *Gateway) createCommit(ctx context.Context, call *call) error {
+	encoded, frames, err := call.readCommitBody()
+	if err != nil {
+		return err
+	}
+	var request api.CommitRequest
+	if err := decodeJSON(encoded, &request); err != nil {
+		return err
+	}
+	if err := g.checkHistoryID(request.HistoryID); err != nil {
+		return err
+	}
+	attached, err := parseBlockFrames(frames)
+	if err != nil {
+		return err
+	}
+	save, err := g.newSave(call, request.Operations, attached)
+	if err != nil {
+		return err
+	}
+	return call.writeResult(save.run(ctx))
+}
+
+// readCommitBody returns the JSON and the block frames of a commit.
+func (c *call) readCommitBody() (encoded, frames []byte, err error) {
+	if !strings.HasPrefix(c.request.Header.Get("Content-Type"), api.MediaTypeCommit) {
+		encoded, err = c.readBody(api.MaxJSONBytes)
+		return encoded, nil, err
+	}
+	body, err := c.readBody(commitLengthSize + api.MaxJSONBytes + maxFramesBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	return splitCommitBody(body)
+}
+
+func splitCommitBody(body []byte) (encoded, frames []byte, err error) {
+	if len(body) < commitLengthSize {
+		return nil, nil, api.NewProblem(api.CodeInvalidRequest, "commit body has %d bytes, expected a %d-byte length and JSON", len(body), commitLengthSize)
+	}
+	length, body := int64(binary.BigEndian.Uint32(body)), body[commitLengthSize:]
+	if length > api.MaxJSONBytes {
+		return nil, nil, api.NewProblem(api.CodeTooLarge, "commit JSON has %d bytes, the limit is %d", length, api.MaxJSONBytes)
+	}
+	if length > int64(len(body)) {
+		return nil, nil, api.NewProblem(api.CodeInvalidRequest, "commit JSON ends after %d of %d bytes", len(body), length)
+	}
+	return body[:length], body[length:], nil
+}

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/shard"
+)
+
+func init() {
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/files/{path...}", handle: (*Gateway).getFile})
+}
+
+func (g *Gateway) getFile(ctx context.Context, call *call) error {
+	path, err := call.getFilePath()
+	if err != nil {
+		return err
+	}
+	revision, err := call.getUintParameter("revision")
+	if err != nil {
+		return err
+	}
+	return g.serveFile(ctx, call, shard.Selector{Path: path, Seq: api.Seq(revision)})
+}
+
+// serveFile answers a GET or HEAD with a file of call.scope, honouring conditions and Range.
+func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Selector) error {
+	file, content, err := g.shards.OpenFile(ctx, call.scope, selector)
+	if err != nil {
+		return err
+	}
+	if file.Kind != api.KindFile {
+		return api.NewProblem(api.CodeNotFound, "%q is a %s, not a file", file.Path, file.Kind)
+	}
+	etag, conditions := formatETag(file.Revision), call.request.Header
+	if ifMatch := conditions.Get("If-Match"); ifMatch != "" && !containsETag(ifMatch, etag) {
+		problem := api.NewProblem(api.CodeConflict, "%q has revision %d, but If-Match is %s", file.Path, file.Revision, ifMatch)
+		problem.CurrentRevision = &file.Revision
+		return problem
+	}
+	if containsETag(strings.ReplaceAll(conditions.Get("If-None-Match"), "W/", ""), etag) {
+		setFileHeaders(call.writer.Header(), etag)
+		call.writer.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	response := fileResponse{call: call, etag: etag, fileSize: file.Size, selected: byteRange{0, file.Size}}
+	if ifRange := conditions.Get("If-Range"); call.request.Method == http.MethodGet && (ifRange == "" || ifRange == etag) {
+		if response.selected, response.isPartial, err = parseRange(conditions.Get("Range"), file.Size); err != nil {
+			call.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size))
+			return err
+		}
+	}
+	if call.request.Method == http.MethodHead || file.Size == 0 {
+		response.writeHeader()
+		return nil
+	}
+	return g.sendContent(ctx, &response, content)
+}
+
+func (g *Gateway) sendContent(ctx context.Context, response *fileResponse, content shard.Content) error {
+	sender := g.newBlockSender(ctx, response.call, response.writeBlock)
+	defer sender.close()
+	if err := response.queueSelectedBlocks(sender, content.Blocks, 0); err != nil {
+		return err
+	}
+	var offset int64
+	for _, page := range content.Pages {
+		if response.isSelected(offset, page.Size) {
+			refs, err := g.readContentPage(ctx, response.call.scope, page.Hash)
+			if err != nil {
+				return err
+			}
+			if err := response.queueSelectedBlocks(sender, refs, offset); err != nil {
+				return err
+			}
+		}
+		offset += page.Size
+	}
+	return sender.sendRemaining()
+}
+
+// readContentPage reads a page of a committed revision, which only a purge removes.
+func (g *Gateway) readContentPage(ctx context.Context, scope shard.Scope, page block.Hash) (block.List, error) {
+	refs, err := g.shards.ReadPage(ctx, scope, page)
+	if api.GetCode(err) == api.CodeMissingBlocks {
+		return nil, api.NewProblem(api.CodePurged, "the file was purged during the request")
+	}
+	return refs, err
+}
+
+// fileResponse writes a range of a file. The header waits for the first block, so
+// that a failure to read that block is reported as a problem.
+type fileResponse struct {
+	call      *call
+	etag      string
+	fileSize  int64
+	selected  byteRange
+	isPartial bool
+	// offset is the position in the file of the next block to write.
+	offset int64
+}
+
+func (r *fileResponse) isSelected(offset, size int64) bool {
+	return offset < r.selected.end && offset+size > r.selected.start
+}
+
+func (r *fileResponse) queueSelectedBlocks(sender *blockSender, refs block.List, offset int64) error {
+	for _, ref := range refs {
+		if offset <= r.selected.start {
+			r.offset = offset
+		}
+		if r.isSelected(offset, int64(ref.Size)) {
+			if err := sender.addBlock(ref); err != nil {
+				return err
+			}
+		}
+		offset += int64(ref.Size)
+	}
+	return nil
+}
+
+func (r *fileResponse) writeBlock(ref block.Ref, data []byte) error {
+	if !r.call.hasResponded {
+		r.writeHeader()
+	}
+	_, err := r.call.writer.Write(data[max(r.selected.start-r.offset, 0):min(r.selected.end-r.offset, int64(ref.Size))])
+	r.offset += int64(ref.Size)
+	return err
+}
+
+func (r *fileResponse) writeHeader() {
+	header, status := r.call.writer.Header(), http.StatusOK
+	setFileHeaders(header, r.etag)
+	header.Set("Content-Length", strconv.FormatInt(r.selected.end-r.selected.start, 10))
+	if r.isPartial {
+		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", r.selected.start, r.selected.end-1, r.fileSize))
+		status = http.StatusPartialContent
+	}
+	r.call.hasResponded = true
+	r.call.writer.WriteHeader(status)
+}
+
+// setFileHeaders also keeps a browser from running uploaded HTML or SVG.
+func setFileHeaders(header http.Header, etag string) {
+	header["ETag"] = []string{etag} // Set would spell the name "Etag".
+	header.Set("Accept-Ranges", "bytes")
+	header.Set("Cache-Control", "private, no-cache")
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
+}

@@ -1,0 +1,100 @@
+// Package gateway serves the public HTTP API. A gateway is stateless: it
+// authenticates devices from the control group's cached accounts, moves blocks to
+// and from storage nodes, and forwards commits and reads to journal shards.
+//
+// Each group of endpoints has one file that registers them with registerEndpoint.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/chain"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/blockcache"
+	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/shard"
+)
+
+// Cluster settings.
+var (
+	MaxRequests = settings.Int("gateway.max_requests", 4096,
+		"Requests that one gateway processes at a time. One namespace or user gets at most half of them.")
+	BufferSize = settings.Bytes("gateway.buffer_size", 1<<30,
+		"Memory of one gateway for large request bodies and read-ahead. One user gets at most half of it.")
+	CacheSize = settings.Bytes("gateway.cache_size", 128<<20,
+		"Memory of one gateway for recently downloaded blocks.")
+)
+
+// Gateway holds what the endpoints share.
+type Gateway struct {
+	runtime  *node.Runtime
+	control  *control.Client
+	shards   *shard.Client
+	blocks   *chain.Client
+	cache    *blockcache.Cache
+	hub      *fanout.Hub
+	listener *httpstream.Listener
+	mux      *http.ServeMux
+	metrics  *metrics
+
+	requestLimiter *admission.Limiter
+	bufferLimiter  *admission.Limiter
+	// usersWithHome holds the names of users whose home namespace is known to exist.
+	usersWithHome sync.Map
+}
+
+// Run serves devices on runtime.HTTPListener until ctx ends, and then lets
+// requests in progress finish.
+func Run(ctx context.Context, runtime *node.Runtime) error {
+	g := newGateway(runtime)
+	defer g.blocks.Close()
+
+	// The backends outlive ctx, because draining requests needs them.
+	backendContext, stopBackends := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopBackends()
+	group, ctx := errgroup.WithContext(ctx)
+	g.hub = g.newHub(backendContext)
+	group.Go(func() error { return g.control.Run(backendContext) })
+	group.Go(func() error {
+		defer stopBackends()
+		if err := g.control.WaitReady(ctx); err != nil {
+			return err
+		}
+		if err := g.startFeeds(ctx, backendContext, group); err != nil {
+			return err
+		}
+		return g.serveDevices(ctx)
+	})
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func newGateway(runtime *node.Runtime) *Gateway {
+	g := &Gateway{
+		runtime:        runtime,
+		control:        control.NewClient(runtime),
+		listener:       httpstream.NewListener(runtime.HTTPListener, httpstream.GetDefaultConnectionLimit()),
+		requestLimiter: admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) }),
+		bufferLimiter:  admission.NewLimiter(func() int64 { return BufferSize.Get(runtime.Settings) }),
+	}
+	g.blocks = chain.NewClient(runtime, g.control)
+	g.cache = blockcache.New(g.blocks.Read, func() int64 { return CacheSize.Get(runtime.Settings) })
+	g.shards = shard.NewClient(runtime.NewPool(), g.control.Router(), func() shard.Cluster {
+		clusterMap := g.control.Map()
+		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID}
+	})
+	g.metrics = g.registerMetrics()
+	g.mux = g.newMux()
+	return g
+}

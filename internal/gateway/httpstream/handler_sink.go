@@ -1,0 +1,54 @@
+package httpstream
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/fanout"
+)
+
+// handlerSink passes each send to the handler's goroutine, which may block.
+type handlerSink struct {
+	sends     chan []byte
+	isWriting atomic.Bool
+}
+
+func (s *handlerSink) IsWritable() bool {
+	return !s.isWriting.Load()
+}
+
+func (s *handlerSink) Send(data []byte) error {
+	s.isWriting.Store(true)
+	s.sends <- slices.Clone(data)
+	return nil
+}
+
+func (s *handlerSink) Close() {
+	close(s.sends)
+}
+
+func runHandlerSink(ctx context.Context, writer http.ResponseWriter, stream Stream) {
+	sink := &handlerSink{sends: make(chan []byte, 1)}
+	controller := http.NewResponseController(writer)
+	stream.Start(sink)
+	defer stream.Close(fanout.ErrDisconnected)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case data, isOpen := <-sink.sends:
+			if !isOpen {
+				return
+			}
+			_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // unsupported by test recorders
+			if _, err := writer.Write(data); err != nil || controller.Flush() != nil {
+				return
+			}
+			sink.isWriting.Store(false)
+			stream.Wake()
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package httpstream
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/fanout"
+)
+
+// writeTimeout disconnects a reader that does not accept one write in this time.
+const writeTimeout = 2 * time.Minute
+
+// Stream is the part of fanout.Stream that a sink drives.
+type Stream interface {
+	Start(fanout.Sink)
+	Wake()
+	Close(reason *api.Problem)
+}
+
+type connectionKey struct{}
+
+// AttachConnection is the http.Server.ConnContext that Serve needs to hijack.
+func AttachConnection(ctx context.Context, accepted net.Conn) context.Context {
+	if tlsConnection, isTLS := accepted.(*tls.Conn); isTLS {
+		accepted = tlsConnection.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, accepted)
+}
+
+// findHTTP1Connection returns the connection of an HTTP/1.1 request that a Listener accepted, or nil.
+func findHTTP1Connection(request *http.Request) *connection {
+	if request.ProtoMajor != 1 || request.ProtoMinor != 1 {
+		return nil
+	}
+	accepted, _ := request.Context().Value(connectionKey{}).(*connection)
+	return accepted
+}
+
+// Serve answers request with status 200 and the headers set on writer, and starts
+// stream as the body. It returns at once if it hijacked the connection, and
+// otherwise when the stream ends.
+func Serve(writer http.ResponseWriter, request *http.Request, stream Stream) {
+	if socket := findHTTP1Connection(request); socket != nil {
+		header := writer.Header()
+		if hijacked, _, err := http.NewResponseController(writer).Hijack(); err == nil {
+			startSocketSink(hijacked, socket, header, stream)
+			return
+		}
+	}
+	runHandlerSink(request.Context(), writer, stream)
+}

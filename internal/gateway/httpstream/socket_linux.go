@@ -1,0 +1,39 @@
+package httpstream
+
+import (
+	"math"
+	"syscall"
+	"unsafe"
+)
+
+// writeAvailable writes as much of data as the socket buffer accepts. The socket
+// is non-blocking, so the raw system call avoids the scheduler's hand-off.
+func (c *connection) writeAvailable(data []byte) (int, error) {
+	var result struct {
+		count uintptr
+		errno syscall.Errno
+	}
+	err := c.raw.Control(func(descriptor uintptr) {
+		result.count, _, result.errno = syscall.RawSyscall(syscall.SYS_WRITE, descriptor,
+			uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case result.errno == 0:
+		return int(result.count), nil
+	case result.errno == syscall.EAGAIN || result.errno == syscall.EINTR:
+		return 0, nil
+	default:
+		return 0, result.errno
+	}
+}
+
+// GetDefaultConnectionLimit returns the descriptor limit less a reserve of 10%,
+// at most 4,096, for connections to other nodes.
+func GetDefaultConnectionLimit() int64 {
+	limit := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // On failure there is no known limit.
+	descriptorCount := int64(min(limit.Cur, math.MaxInt32))
+	return descriptorCount - min(descriptorCount/10, 4096)
+}

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package httpstream
+
+import "math"
+
+// writeAvailable writes nothing, so every send completes in its own goroutine.
+func (c *connection) writeAvailable([]byte) (int, error) {
+	return 0, nil
+}
+
+// GetDefaultConnectionLimit leaves the limit to the operating system.
+func GetDefaultConnectionLimit() int64 { return math.MaxInt32 }

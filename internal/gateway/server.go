@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
+)
+
+const (
+	headerTimeout = 20 * time.Second
+	idleTimeout   = 2 * time.Minute
+	drainTimeout  = 3 * time.Second
+	// maxHeaderBytes holds a request line with api.MaxCursorsPerWatch cursors.
+	maxHeaderBytes = 128 << 10
+	// http2ReceiveWindow lets a browser upload 100 MB/s at a round trip of 40 ms.
+	http2ReceiveWindow = 4<<20 - 1
+)
+
+var errShuttingDown = api.NewProblem(api.CodeUnavailable, "this gateway is shutting down; reconnect to another gateway")
+
+// serveDevices runs the HTTP server until ctx ends and requests have drained.
+func (g *Gateway) serveDevices(ctx context.Context) error {
+	server := &http.Server{
+		Handler:           g,
+		ConnContext:       httpstream.AttachConnection,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerConnection: http2ReceiveWindow, MaxReceiveBufferPerStream: http2ReceiveWindow},
+		// net/http reports each failed handshake here. serveEndpoint logs panics.
+		ErrorLog: slog.NewLogLogger(g.runtime.Logger.Handler(), slog.LevelDebug),
+	}
+	var listener net.Listener = g.listener
+	if g.runtime.HTTPTLS != nil {
+		server.TLSConfig = g.runtime.HTTPTLS.Clone()
+		server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
+		server.TLSConfig.DynamicRecordSizingDisabled = true
+		listener = tls.NewListener(listener, server.TLSConfig)
+	}
+	serveResult := make(chan error, 1)
+	go func() { serveResult <- server.Serve(listener) }()
+	g.runtime.SetReady(true)
+	g.runtime.Logger.Info("serving devices", "url", g.runtime.URL)
+
+	select {
+	case err := <-serveResult:
+		return fmt.Errorf("accept devices at %s: %w", g.runtime.URL, err)
+	case <-ctx.Done():
+	}
+	g.runtime.SetReady(false)
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	server.RegisterOnShutdown(func() { g.hub.Reset(errShuttingDown) })
+	if err := server.Shutdown(drainContext); err != nil {
+		g.runtime.Logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout)
+		_ = server.Close() // The only error is that of the closed listener.
+	}
+	<-serveResult
+	g.hub.Drain(drainContext, errShuttingDown)
+	return nil
+}
