@@ -1,0 +1,143 @@
+package api
+
+// Cluster is the reply to GET /v1/cluster.
+type Cluster struct {
+	// Healthy is true when every partition has three reconciled live members and every group has all its voters.
+	Healthy bool `json:"healthy"`
+	// IsStale is true if the control group did not answer, so nodes and partitions are as last known.
+	IsStale    bool             `json:"is_stale"`
+	HistoryID  string           `json:"history_id"`
+	MapVersion uint64           `json:"map_version"`
+	GCEpoch    uint64           `json:"gc_epoch"`
+	Alarms     []Alarm          `json:"alarms"`
+	Partitions PartitionSummary `json:"partitions"`
+	Repair     RepairProgress   `json:"repair"`
+	Groups     []Group          `json:"groups"`
+	Nodes      []Node           `json:"nodes"`
+}
+
+// AlarmKind classifies an Alarm.
+type AlarmKind string
+
+// Alarm kinds.
+const (
+	AlarmNoQuorum     AlarmKind = "no_quorum"
+	AlarmNoTable      AlarmKind = "no_table"
+	AlarmMassFailure  AlarmKind = "mass_failure"
+	AlarmLastCopy     AlarmKind = "last_copy"
+	AlarmUnwritable   AlarmKind = "unwritable"
+	AlarmDiskFull     AlarmKind = "disk_full"
+	AlarmNodeFault    AlarmKind = "node_fault"
+	AlarmReplicaFault AlarmKind = "replica_fault"
+	AlarmGCSuspended  AlarmKind = "gc_suspended"
+)
+
+// Alarm is a condition that needs an operator's attention.
+type Alarm struct {
+	Kind    AlarmKind `json:"kind"`
+	Message string    `json:"message"`
+}
+
+// PartitionSummary counts partitions. Healthy, Reconciling, Degraded and Critical add up to Total.
+type PartitionSummary struct {
+	Total   int `json:"total"`
+	Healthy int `json:"healthy"`
+	// Reconciling partitions have three live members, not all of them reconciled.
+	Reconciling int `json:"reconciling"`
+	// Degraded partitions have two live members.
+	Degraded int `json:"degraded"`
+	// Critical partitions have at most one live member.
+	Critical int `json:"critical"`
+	// Unwritable partitions have writable nodes in fewer than three failure domains.
+	Unwritable int `json:"unwritable"`
+}
+
+// RepairProgress sums the repair backlog that the storage nodes have found.
+type RepairProgress struct {
+	PendingBlocks  uint64  `json:"pending_blocks"`
+	PendingBytes   uint64  `json:"pending_bytes"`
+	BytesPerSecond float64 `json:"bytes_per_s"`
+	// RemainingSeconds is an estimate. It is absent without a backlog or a measured rate.
+	RemainingSeconds float64 `json:"remaining_s,omitempty"`
+}
+
+// Group is the state of a Raft group: 0 is the control group and the others are journal shards.
+type Group struct {
+	ID      int  `json:"id"`
+	Healthy bool `json:"healthy"`
+	// Leader is a node ID, or empty while the group has no leader.
+	Leader       string `json:"leader"`
+	Term         uint64 `json:"term"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// Voters are the desired voters, and CurrentVoters the actual ones that respond and are caught up.
+	Voters        []string `json:"voters"`
+	CurrentVoters []string `json:"current_voters"`
+	// WaitingFor lists the nodes that the group lacks for a leader or for full health.
+	WaitingFor []string `json:"waiting_for"`
+}
+
+// Node is the state of a registered server process.
+type Node struct {
+	ID      string  `json:"id"`
+	Role    string  `json:"role"`
+	Domain  string  `json:"domain"`
+	Host    string  `json:"host"`
+	Address string  `json:"address"`
+	Weight  float64 `json:"weight"`
+	// State is up, down or out.
+	State      string `json:"state"`
+	IsDraining bool   `json:"is_draining"`
+	IsFull     bool   `json:"is_full"`
+	// AssignmentCount is the number of partitions held or groups joined. A drain ends at 0.
+	AssignmentCount int    `json:"assignment_count"`
+	UsedBytes       uint64 `json:"used_bytes"`
+	CapacityBytes   uint64 `json:"capacity_bytes"`
+	BlockCount      uint64 `json:"block_count"`
+}
+
+// UpdateNodeRequest is the body of PATCH /v1/cluster/nodes/{id}.
+type UpdateNodeRequest struct {
+	IsDraining bool `json:"is_draining"`
+}
+
+// Partition lists the holders of one range of block hashes by node ID.
+type Partition struct {
+	ID            int      `json:"id"`
+	Version       uint64   `json:"version"`
+	Members       []string `json:"members"`
+	Standbys      []string `json:"standbys,omitempty"`
+	FormerMembers []string `json:"former_members,omitempty"`
+	Reconciled    []string `json:"reconciled,omitempty"`
+}
+
+// PartitionList is the reply to GET /v1/cluster/partitions.
+type PartitionList struct {
+	Partitions []Partition `json:"partitions"`
+}
+
+// Setting is a cluster-wide setting.
+type Setting struct {
+	Key         string `json:"key"`
+	Value       string `json:"value"`
+	Default     string `json:"default"`
+	Description string `json:"description"`
+}
+
+// SettingList is the reply to GET and PATCH /v1/cluster/settings.
+type SettingList struct {
+	Settings []Setting `json:"settings"`
+}
+
+// ForceRecoverRequest is the body of POST /v1/cluster/force-recover.
+type ForceRecoverRequest struct {
+	// AcceptDataLoss must be true: commits that only the absent nodes hold are lost.
+	AcceptDataLoss bool `json:"accept_data_loss"`
+	// Force changes the history ID even if every group has a leader.
+	Force bool `json:"force,omitempty"`
+}
+
+// ForceRecoverResult holds the current history ID and the groups that were recovered.
+type ForceRecoverResult struct {
+	HistoryID string   `json:"history_id"`
+	Groups    []uint32 `json:"groups"`
+}

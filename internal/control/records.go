@@ -1,0 +1,66 @@
+package control
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+)
+
+// noLimit makes scanRecords return every record.
+const noLimit = -1
+
+// recordPointer is a pointer to a generated message of type Record.
+type recordPointer[Record any] interface {
+	*Record
+	UnmarshalVT([]byte) error
+}
+
+// decodeRecord panics on invalid input, because the store has verified the checksum of value.
+func decodeRecord[Record any, Pointer recordPointer[Record]](key, value []byte) *Record {
+	record := new(Record)
+	if err := Pointer(record).UnmarshalVT(value); err != nil {
+		panic(fmt.Sprintf("control: key %q does not hold a %T: %v", key, record, err))
+	}
+	return record
+}
+
+// readRecord returns the record under key, or nil.
+func readRecord[Record any, Pointer recordPointer[Record]](stored kv.Reader, key string) *Record {
+	value, found := stored.Get([]byte(key))
+	if !found {
+		return nil
+	}
+	return decodeRecord[Record, Pointer]([]byte(key), value)
+}
+
+// scanRecords returns up to limit records whose keys have prefix and are not below firstKey.
+func scanRecords[Record any, Pointer recordPointer[Record]](stored kv.Reader, prefix, firstKey string, limit int) []*Record {
+	var records []*Record
+	for key, value := range stored.Scan([]byte(firstKey), kv.PrefixEnd([]byte(prefix))) {
+		if records = append(records, decodeRecord[Record, Pointer](key, value)); len(records) == limit {
+			break
+		}
+	}
+	return records
+}
+
+func writeRecord(batch kv.Writer, key string, record interface{ MarshalVT() ([]byte, error) }) {
+	value, err := record.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("control: encode %T for key %q: %v", record, key, err))
+	}
+	batch.Set([]byte(key), value)
+}
+
+// readCounter returns the number under key, or 0.
+func readCounter(stored kv.Reader, key string) uint64 {
+	if value, found := stored.Get([]byte(key)); found {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+func writeCounter(batch kv.Writer, key string, value uint64) {
+	batch.Set([]byte(key), binary.BigEndian.AppendUint64(nil, value))
+}

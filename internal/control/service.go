@@ -1,0 +1,224 @@
+package control
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/multiraft/group"
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/rpc"
+)
+
+// Replica is the local replica of the control group. Its errors must carry RPC codes.
+type Replica interface {
+	Propose(ctx context.Context, command []byte) (any, error)
+	ReadIndex(ctx context.Context) error
+	View(read func(kv.Reader) error) error
+	Status() group.Status
+	StatusChanged() <-chan struct{}
+}
+
+// Service serves the control group's RPC methods on a metadata node, and maintains the map while
+// that node leads the group.
+type Service struct {
+	runtime *node.Runtime
+	replica Replica
+	state   observable[*appliedState]
+	// mapVersion follows state.Version, for waiters that ignore account changes.
+	mapVersion observable[uint64]
+	// leader is nil unless this node leads the group.
+	leader atomic.Pointer[leader]
+}
+
+// NewService returns a service without state. The caller must call Run.
+func NewService(runtime *node.Runtime) *Service {
+	s := &Service{runtime: runtime}
+	s.state.store(&appliedState{Map: &Map{}})
+	s.mapVersion.store(0)
+	return s
+}
+
+// NewStateMachine creates the control group's state machine over its stored state.
+func (s *Service) NewStateMachine(stored kv.Reader) (group.StateMachine, error) {
+	return loadStateMachine(stored, s.publishState)
+}
+
+func (s *Service) publishState(state *appliedState) {
+	if previous := s.state.load(); state != previous {
+		s.state.store(state)
+		if state.Map != previous.Map {
+			s.mapVersion.store(state.Version)
+		}
+	}
+}
+
+// LocalMap returns the map in the local replica, which may be stale or empty.
+func (s *Service) LocalMap() *Map { return s.state.load().Map }
+
+// Run serves until ctx ends.
+func (s *Service) Run(ctx context.Context, replica Replica) {
+	s.replica = replica
+	server := s.runtime.Server
+	rpc.HandleUnary(server, methodHeartbeat, s.handleHeartbeat)
+	rpc.HandleUnary(server, methodReadChanges, s.readChanges)
+	rpc.HandleUnary(server, methodExecute, s.executeCommand)
+	rpc.HandleUnary(server, methodUpdateMap, s.updateMap)
+	rpc.HandleUnary(server, methodListAudit, s.listAudit)
+	rpc.HandleUnary(server, methodListNodeReports, s.listNodeReports)
+	rpc.HandleUnary(server, methodReadLocalMap, func(context.Context, *controlpb.Empty) (*controlpb.Changes, error) {
+		return s.selectChanges(&controlpb.Position{})
+	})
+	for ctx.Err() == nil {
+		status := s.waitForStatus(ctx, func(status group.Status) bool { return status.Role == group.RoleLeader })
+		termContext, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			s.waitForStatus(ctx, func(next group.Status) bool { return next.Role != group.RoleLeader || next.Term != status.Term })
+		}()
+		current := newLeader(termContext, s)
+		s.leader.Store(current)
+		current.run()
+		s.leader.Store(nil)
+	}
+}
+
+func (s *Service) waitForStatus(ctx context.Context, condition func(group.Status) bool) group.Status {
+	for {
+		changed := s.replica.StatusChanged()
+		status := s.replica.Status()
+		if condition(status) {
+			return status
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return status
+		}
+	}
+}
+
+func (s *Service) getLeader() (*leader, error) {
+	if current := s.leader.Load(); current != nil {
+		return current, nil
+	}
+	return nil, s.newNotLeaderError()
+}
+
+func (s *Service) newNotLeaderError() error {
+	return &rpc.Error{Code: rpc.NotLeader, Message: "this node does not lead the control group", Hint: s.replica.Status().Leader.Address}
+}
+
+func (s *Service) handleHeartbeat(ctx context.Context, heartbeat *controlpb.Heartbeat) (*controlpb.Changes, error) {
+	if heartbeat.Node == nil || heartbeat.Position == nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "the heartbeat has no node or no position")
+	}
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	if err := current.recordHeartbeat(ctx, heartbeat); err != nil {
+		return nil, err
+	}
+	hold, cancel := context.WithTimeout(ctx, heartbeatHoldTime)
+	defer cancel()
+	defer context.AfterFunc(current.term, cancel)()
+	s.waitForChanges(hold, heartbeat.Position)
+	if ctx.Err() != nil {
+		current.detector.recordDisconnect(heartbeat.Node.Id, heartbeat.Stats)
+		return nil, ctx.Err()
+	}
+	return s.selectChanges(heartbeat.Position)
+}
+
+// waitForChanges returns when the state is ahead of position or ctx ends. Account changes wake only
+// the gateways.
+func (s *Service) waitForChanges(ctx context.Context, position *controlpb.Position) {
+	if position.AccountVersion == nil {
+		_, _ = s.mapVersion.waitUntil(ctx, func(version uint64) bool { return version > position.MapVersion })
+		return
+	}
+	_, _ = s.state.waitUntil(ctx, func(state *appliedState) bool {
+		return state.Version > position.MapVersion || state.accountVersion > *position.AccountVersion
+	})
+}
+
+func (s *Service) readChanges(ctx context.Context, position *controlpb.Position) (*controlpb.Changes, error) {
+	if _, err := s.readMap(ctx); err != nil {
+		return nil, err
+	}
+	return s.selectChanges(position)
+}
+
+// readMap returns the map linearizably.
+func (s *Service) readMap(ctx context.Context) (*Map, error) {
+	if err := s.replica.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	if current := s.LocalMap(); current.Version > 0 {
+		return current, nil
+	}
+	return nil, rpc.Errorf(rpc.Unavailable, "the cluster is not bootstrapped")
+}
+
+// selectChanges returns what the local replica has applied beyond position.
+func (s *Service) selectChanges(position *controlpb.Position) (*controlpb.Changes, error) {
+	state := s.state.load()
+	mapVersion, accountVersion := position.MapVersion, position.GetAccountVersion()
+	if position.HistoryId != state.HistoryID {
+		mapVersion, accountVersion = 0, 0
+	}
+	changes := &controlpb.Changes{HistoryId: state.HistoryID, MapDelta: state.selectMapDelta(mapVersion)}
+	if position.AccountVersion == nil || accountVersion >= state.accountVersion {
+		return changes, nil
+	}
+	return changes, s.replica.View(func(stored kv.Reader) error {
+		changes.AccountDelta = readAccountDelta(stored, accountVersion)
+		return stored.Err()
+	})
+}
+
+func (s *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Empty, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.replica.Propose(ctx, encoded)
+	if refusal, isRefused := result.(error); isRefused {
+		return nil, refusal
+	}
+	return &controlpb.Empty{}, err
+}
+
+func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*controlpb.Empty, error) {
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return &controlpb.Empty{}, current.submitEdit(ctx, func(next *draft) error { return next.applyUpdate(update) })
+}
+
+func (s *Service) listAudit(ctx context.Context, query *controlpb.AuditQuery) (*controlpb.AuditPage, error) {
+	if err := s.replica.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	page := &controlpb.AuditPage{}
+	return page, s.replica.View(func(stored kv.Reader) error {
+		if lastSeq := readCounter(stored, keyAuditSeq); query.After < lastSeq {
+			limit := min(max(int(query.Limit), 1), api.MaxListLimit)
+			page.Events = scanRecords[AuditEvent](stored, prefixAuditEvent, formatNumberKey(prefixAuditEvent, query.After+1), limit)
+			page.HasMore = query.After+uint64(limit) < lastSeq
+		}
+		return stored.Err()
+	})
+}
+
+func (s *Service) listNodeReports(context.Context, *controlpb.Empty) (*controlpb.NodeReports, error) {
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return current.detector.listReports(), nil
+}
