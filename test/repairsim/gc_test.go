@@ -1,0 +1,136 @@
+package repairsim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/gc"
+	"github.com/tessera-drive/tessera/internal/gc/gcpb"
+	"github.com/tessera-drive/tessera/internal/shard"
+)
+
+func TestCommitThatDeduplicatesAPurgedBlockSurvivesACycleAtAnyPoint(t *testing.T) {
+	refusalCount := 0
+	for cycleStepCount, isCycleDone := 0, false; !isCycleDone; cycleStepCount++ {
+		runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+			require.NoError(t, s.saveFile(s.scopes[0], nil, s.content))
+			save, isDone := s.startAndAdvance(stepCount, func() {
+				for errors.Is(s.saveFile(s.scopes[1], nil, s.content), shard.ErrStalePins) {
+					refusalCount++
+					for _, node := range s.nodes {
+						node.running.cachedMap = s.clusterMap
+					}
+				}
+			})
+			s.purgeFile(0)
+			_, isCycleDone = s.startAndAdvance(cycleStepCount, s.collectGarbage)
+			s.reclaimAllSpace()
+			s.finish(save)
+			s.finishProcesses()
+			require.Len(t, s.files, 1)
+			require.NoError(t, s.checkCopies(3), "%d save steps, %d cycle steps", stepCount, cycleStepCount)
+			return isDone
+		})
+	}
+	require.Positive(t, refusalCount)
+}
+
+func TestCommitHeldWhileItsAbandonedBlocksAreCollectedIsRefused(t *testing.T) {
+	s := newScenario(t)
+	epoch := s.pinOn(s.members...)
+	s.collectGarbage()
+	require.Zero(t, s.countDomains(s.content))
+	require.ErrorIs(t, s.commitFile(s.scopes[0], epoch, nil, s.content), shard.ErrStalePins)
+}
+
+func TestUnpinnedMemberKeepsItsCopyAfterThePinnedStandbyDies(t *testing.T) {
+	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+		s.pinOn(append(s.members, s.standby)...)
+		cycle, isDone := s.startAndAdvance(stepCount, s.collectGarbage)
+		require.NoError(t, s.commitFile(s.scopes[0], s.pinOn(s.members[0], s.members[1], s.standby), nil, s.content))
+		s.destroyNode(s.standby)
+		s.reconcileMembers()
+		s.finish(cycle)
+		require.NoError(t, s.checkCopies(3), "%d cycle steps", stepCount)
+		return isDone
+	})
+}
+
+func TestPinSurvivesARestartBeforeTheSweep(t *testing.T) {
+	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+		cycle, isDone := s.startAndAdvance(stepCount, s.collectGarbage)
+		require.NoError(t, s.commitFile(s.scopes[0], s.pinOn(s.members...), nil, s.content))
+		s.members[0].restart(cloneSynced(s.members[0].disk))
+		s.finish(cycle)
+		require.NoError(t, s.checkCopies(3), "%d cycle steps", stepCount)
+		return isDone
+	})
+}
+
+func TestCommitOfStagedPagesIsReadableOrRefused(t *testing.T) {
+	outcomes := map[api.Code]bool{}
+	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+		page, err := s.stagePage(s.scopes[0], s.content)
+		require.NoError(t, err)
+		cycle, isDone := s.startAndAdvance(stepCount, s.collectGarbage)
+		outcomes[api.GetCode(s.commitFile(s.scopes[0], s.pinOn(s.members...), []block.Hash{page}, s.content))] = true
+		s.finish(cycle)
+		s.collectGarbage()
+		require.Equal(t, 3*len(s.files), s.countDomains(s.content), "%d cycle steps", stepCount)
+		return isDone
+	})
+	require.Equal(t, map[api.Code]bool{"": true, api.CodeMissingBlocks: true}, outcomes)
+}
+
+func TestReconciliationDuringASweepDoesNotRestoreGarbage(t *testing.T) {
+	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+		s.pinOn(s.members...)
+		cycle, isDone := s.startAndAdvance(stepCount, s.collectGarbage)
+		s.reclaimAllSpace()
+		s.reconcileMembers()
+		s.finish(cycle)
+		require.Zero(t, s.countDomains(s.content), "%d cycle steps", stepCount)
+		return isDone
+	})
+}
+
+func TestRestoreDuringACycleStopsTheSweep(t *testing.T) {
+	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+		s.pinOn(s.members...)
+		cycle, isDone := s.startAndAdvance(stepCount, func() { _, _ = s.runCycle() })
+		expected := s.countDomains(s.content)
+		s.updateMap(func(next *control.Map) { next.HistoryID, next.GCSuspended = "restored", true })
+		for _, node := range s.nodes {
+			node.running.cachedMap = s.clusterMap
+		}
+		s.finish(cycle)
+		_, err := s.runCycle()
+		require.ErrorIs(t, err, gc.ErrSuspended)
+		require.Equal(t, expected, s.countDomains(s.content), "%d cycle steps", stepCount)
+		return isDone
+	})
+}
+
+func TestMalformedMarkCondemnsNothing(t *testing.T) {
+	s := newScenario(t)
+	scope := &gcpb.Scope{HistoryId: s.clusterMap.HistoryID, Epoch: s.pinOn(s.members...) + 1}
+	first, last := block.Hash{}, block.Hash{0xff, 0xff}
+	unordered := block.List{{Hash: last, Size: 1}, s.content.Ref()}.Pack()
+	for _, request := range []*gcpb.MarkRequest{
+		{FirstHash: first[:], LastHash: last[:]},
+		{Scope: scope, LastHash: last[:]},
+		{Scope: scope, FirstHash: first[:], LastHash: last[:], Refs: unordered},
+		{Scope: scope, FirstHash: first[:], LastHash: last[:], Refs: unordered[1:]},
+	} {
+		_, err := s.members[0].Mark(t.Context(), request)
+		require.Error(t, err)
+	}
+	response, err := s.members[0].Sweep(t.Context(), scope)
+	require.NoError(t, err)
+	require.Zero(t, response.TrashedCopies)
+}
