@@ -34,3 +34,6 @@ var (
 	ErrOutcomeUnknown = group.ErrOutcomeUnknown
 	ErrOverloaded     = group.ErrOverloaded
 )
+
+// ErrUnsupportedFormat is returned by Host.Run for data that another release wrote.
+var ErrUnsupportedFormat = group.ErrUnsupportedFormat

@@ -120,4 +120,6 @@ var (
 	ErrOutcomeUnknown = errors.New("leadership was lost before the proposal was applied; its outcome is unknown")
 	// ErrOverloaded reports that a request had no effect because a queue is full.
 	ErrOverloaded = errors.New("the replication queue is full")
+	// ErrUnsupportedFormat reports data that another release wrote.
+	ErrUnsupportedFormat = errors.New("unsupported format version")
 )

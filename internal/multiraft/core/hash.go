@@ -1,0 +1,88 @@
+package core
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
+)
+
+// hashCheck compares the replicas' whole states at the index of one entry.
+type hashCheck struct {
+	// startTick is when the last check was proposed or applied.
+	startTick   int
+	isComputing bool
+	index       uint64
+	// hashes holds the known hashes at index, by replica ID.
+	hashes        map[uint64][]byte
+	verifiedIndex uint64
+	// alarm is cleared by the next successful check.
+	alarm string
+}
+
+func (r *replica) advanceHashCheck() {
+	check := &r.hashCheck
+	interval := r.node.GetHashIntervalTicks()
+	if r.isLeader() && interval > 0 && !check.isComputing && r.node.tick-check.startTick >= interval {
+		check.startTick = r.node.tick
+		_ = r.raft.Propose([]byte{replicapb.KindHashCheck}) // a dropped check is repeated after interval
+	}
+	if check.index != check.verifiedIndex && r.node.tick%retryTicks == 0 {
+		r.probeVoters()
+	}
+}
+
+// startHashCheck runs between two tasks, while the state is exactly at r.applied.
+func (r *replica) startHashCheck() {
+	check := &r.hashCheck
+	if check.isComputing {
+		return
+	}
+	check.startTick, check.isComputing = r.node.tick, true
+	rawNode, index := r.raft, r.applied.index
+	r.node.Effects.HashState(r.group, func(hash []byte) {
+		if r.raft != rawNode {
+			return
+		}
+		check.startTick, check.isComputing = r.node.tick, false
+		check.index, check.hashes = index, make(map[uint64][]byte)
+		r.probeVoters()
+		r.recordHash(r.id, index, hash)
+	})
+}
+
+// recordHash decides the check once a majority of voters agrees. A replica that
+// differs from them deletes itself, and the leader adds it again as a learner.
+func (r *replica) recordHash(replicaID, index uint64, hash []byte) {
+	check := &r.hashCheck
+	if index != check.index || index == check.verifiedIndex {
+		return
+	}
+	check.hashes[replicaID] = hash
+	voters := r.membership.ListVoters()
+	var answerCount, agreeingCount int
+	for _, voter := range voters {
+		if other, found := check.hashes[voter.ReplicaId]; found {
+			answerCount++
+			if bytes.Equal(other, hash) {
+				agreeingCount++
+			}
+		}
+	}
+	switch hasMajority := agreeingCount > len(voters)/2; {
+	case hasMajority && bytes.Equal(hash, check.hashes[r.id]):
+		check.verifiedIndex, check.alarm = index, ""
+	case hasMajority:
+		r.raiseHashAlarm(fmt.Sprintf("state hash at index %d differed from the majority; the replica was discarded", index))
+		r.leaveGroup(r.buildReport().CommittedMembership)
+	case answerCount == len(voters):
+		r.raiseHashAlarm(fmt.Sprintf("no majority of voters agrees on the state hash at index %d", index))
+	}
+}
+
+func (r *replica) raiseHashAlarm(alarm string) {
+	if r.hashCheck.alarm != alarm {
+		r.hashCheck.alarm = alarm
+		r.getLogger().Error("state hash check failed", "alarm", alarm)
+	}
+}

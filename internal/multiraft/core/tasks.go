@@ -1,0 +1,147 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
+	"github.com/tessera-drive/tessera/internal/multiraft/state"
+)
+
+type queuedTask struct {
+	state.Task
+	// responses tell Raft that the entries are applied.
+	responses []*raftpb.Message
+	// done is set for a task that replaces the replica's state or identity.
+	done func()
+}
+
+// taskQueue runs one group's state changes in order. Entries that commit while
+// a task runs are merged into the next one.
+type taskQueue struct {
+	queue     []*queuedTask
+	isRunning bool
+	// lastIndex is the index of the last entry queued since the state was adopted.
+	lastIndex uint64
+}
+
+func (t *queuedTask) endsWithHashCheck() bool {
+	last := t.Entries[len(t.Entries)-1]
+	return last.GetType() == raftpb.EntryNormal && len(last.Data) > 0 && last.Data[0] == replicapb.KindHashCheck
+}
+
+func (r *replica) queueTask(task *queuedTask) {
+	task.Group = r.group
+	r.tasks.queue = append(r.tasks.queue, task)
+	r.markDirty()
+}
+
+func (r *replica) queueCommittedEntries(message *raftpb.Message) {
+	var task *queuedTask
+	if count := len(r.tasks.queue); count > 0 {
+		task = r.tasks.queue[count-1]
+	}
+	for _, entry := range message.GetEntries() {
+		if task == nil || task.endsWithHashCheck() {
+			task = &queuedTask{Task: state.Task{Entries: make([]state.CommittedEntry, 0, len(message.GetEntries()))}}
+			r.queueTask(task)
+		}
+		task.Entries = append(task.Entries, state.CommittedEntry{Entry: entry, Done: r.takeProposalCallback(entry)})
+		task.ObservedTerm, r.tasks.lastIndex = r.log.term, entry.GetIndex()
+	}
+	task.responses = append(task.responses, message.GetResponses()...)
+}
+
+func (r *replica) startNextTask() {
+	if r.tasks.isRunning || len(r.tasks.queue) == 0 {
+		return
+	}
+	task := r.tasks.queue[0]
+	r.tasks.queue[0], r.tasks.queue, r.tasks.isRunning = nil, r.tasks.queue[1:], true
+	r.node.Effects.RunTask(&task.Task, func() {
+		r.tasks.isRunning = false
+		r.markDirty()
+		if task.done != nil {
+			task.done()
+		} else if r.raft != nil { // otherwise a later task replaces the state
+			r.completeApply(task)
+		}
+	})
+}
+
+func (r *replica) completeApply(task *queuedTask) {
+	for _, entry := range task.Entries {
+		r.applied = entryID{entry.GetTerm(), entry.GetIndex()}
+		if entry.GetType() == raftpb.EntryConfChange {
+			change, membership := mustDecodeMembershipChange(entry.Entry)
+			r.applyMembershipChange(change, membership)
+		}
+	}
+	for _, response := range task.responses {
+		r.step(response)
+	}
+	r.releaseReads()
+	if r.isRemovedBy(r.membership) {
+		r.leaveGroup(r.membership)
+	} else if task.endsWithHashCheck() {
+		r.startHashCheck()
+	}
+}
+
+// replaceState stops Raft, durably installs applied and then calls resume.
+func (r *replica) replaceState(applied *replicapb.AppliedState, resume func()) {
+	r.stopRaft()
+	r.queueTransition(state.Task{Replacement: applied}, applied, resume)
+}
+
+// queueTransition suspends the replica until task has produced the state applied.
+func (r *replica) queueTransition(task state.Task, applied *replicapb.AppliedState, resume func()) {
+	r.isReplacingState = true
+	r.queueTask(&queuedTask{Task: task, done: func() {
+		r.isReplacingState = false
+		if r.adoptState(applied); r.log != nil {
+			r.persistWholeLog()
+		}
+		resume()
+	}})
+}
+
+// handleSnapshotOffer reports whether the log already reaches the start of the
+// leader's log, in which case Raft can answer. Otherwise it fetches the state.
+func (r *replica) handleSnapshotOffer(leader *remote, base entryID) bool {
+	r.processReady()
+	if base.index <= r.log.commit || r.log.contains(base) {
+		return true
+	}
+	r.fetchSnapshot(leader)
+	return false
+}
+
+// fetchSnapshot pulls the state of source. Any replica is a valid source,
+// because applied state is committed.
+func (r *replica) fetchSnapshot(source *remote) {
+	if r.isFetchingSnapshot {
+		return
+	}
+	r.isFetchingSnapshot = true
+	r.node.Effects.FetchSnapshot(r.group, source.outbox.Peer, func(applied *replicapb.AppliedState) {
+		r.isFetchingSnapshot = false
+		if applied == nil {
+			return
+		}
+		r.markDirty()
+		r.processReady()
+		if r.isReplacingState || applied.Membership.FindMember(r.id) == nil || r.hasState() && applied.Index <= r.log.commit {
+			r.node.Effects.DiscardSnapshot(applied.Keyspace)
+			return
+		}
+		r.getLogger().Info("installing snapshot", "source", source.outbox.NodeID, "index", applied.Index)
+		applied.ReplicaId = r.id
+		r.replaceState(applied, func() {
+			if r.recovery != nil {
+				r.startRecoveryRound()
+			} else {
+				r.startRaft()
+			}
+		})
+	})
+}

@@ -1,0 +1,173 @@
+package multiraft
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/fault"
+	"github.com/tessera-drive/tessera/internal/multiraft/core"
+	"github.com/tessera-drive/tessera/internal/multiraft/pebbleengine"
+	"github.com/tessera-drive/tessera/internal/multiraft/state"
+	"github.com/tessera-drive/tessera/internal/multiraft/wal"
+)
+
+const (
+	// maxQueuedBytes bounds the requests and messages that wait for the event loop.
+	maxQueuedBytes     = 128 << 20
+	eventOverheadBytes = 512
+)
+
+// driver runs a core.Node from one opening of the storage until shutdown or the
+// first storage error. Only the event loop calls protocol.
+type driver struct {
+	host     *Host
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	protocol *core.Node
+	store    *state.Store
+
+	wake  chan struct{}
+	queue struct {
+		sync.Mutex
+		events   []func()
+		size     int
+		isClosed bool
+	}
+}
+
+func (h *Host) runDriver(ctx context.Context) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	runtime := h.runtime
+	engine, err := pebbleengine.Open(runtime.FS, runtime.FS.PathJoin(runtime.DataDirectory, StateDirectory), runtime.Logger, stop)
+	if err != nil {
+		return err
+	}
+	defer engine.Close()
+	log, records, err := wal.Open(runtime.FS, runtime.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	store, states, err := state.Open(engine, h.factory)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+
+	current := &driver{host: h, ctx: ctx, stop: stop, store: store, wake: make(chan struct{}, 1)}
+	io := newEffects(current, log)
+	current.protocol = core.NewNode(h.buildCoreOptions(io), states, records)
+	h.attachDriver(current)
+	current.runEventLoop()
+	h.detachDriver(context.Cause(ctx))
+	io.close()
+	_ = store.Flush() // only shortens the next replay; fails after a storage error
+	return context.Cause(ctx)
+}
+
+func (h *Host) buildCoreOptions(io core.Effects) core.Options {
+	return core.Options{
+		Self:    Peer{NodeID: h.runtime.NodeID, Address: h.runtime.Address},
+		Effects: io,
+		Random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger:  h.runtime.Logger,
+		GetCheckpointBytes: func() int {
+			return int(min(max(LogSize.Get(h.runtime.Settings), 4<<10), 512<<20))
+		},
+		GetHashIntervalTicks: func() int {
+			return int((HashInterval.Get(h.runtime.Settings) + core.TickInterval - 1) / core.TickInterval)
+		},
+		SkipRestartRecovery: fault.IsDefectEnabled(fault.SkipRestartRecovery),
+	}
+}
+
+func (h *Host) attachDriver(current *driver) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for id, placement := range h.placements {
+		current.protocol.SetPlacement(id, placement)
+	}
+	h.driver.Store(current)
+	h.markStarted()
+}
+
+func (h *Host) detachDriver(cause error) {
+	h.driver.Store(nil)
+	for _, status := range h.ListStatuses() {
+		h.Group(status.Group).publishStatus(Status{Group: status.Group, Role: RoleAbsent, Alarm: "replica stopped: " + cause.Error()})
+	}
+}
+
+// runEventLoop processes everything that is queued before each Flush, so that
+// messages, log writes and proposals are batched in proportion to the load.
+func (d *driver) runEventLoop() {
+	for _, status := range d.host.ListStatuses() {
+		d.host.Group(status.Group).publishStatus(Status{Group: status.Group, Role: RoleAbsent}) // clears the alarm
+	}
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	var spare []func()
+	for {
+		d.protocol.Flush()
+		select {
+		case <-d.wake:
+			spare = d.runQueuedEvents(spare, false)
+		case <-ticker.C:
+			spare = d.runQueuedEvents(spare, false)
+			d.protocol.Tick()
+		case <-d.ctx.Done():
+			d.runQueuedEvents(spare, true)
+			d.protocol.Stop()
+			return
+		}
+	}
+}
+
+func (d *driver) runQueuedEvents(spare []func(), isLast bool) []func() {
+	d.queue.Lock()
+	events := d.queue.events
+	d.queue.events, d.queue.size, d.queue.isClosed = spare, 0, isLast
+	d.queue.Unlock()
+	for _, event := range events {
+		event()
+	}
+	clear(events)
+	return events[:0]
+}
+
+// submit queues a request of size bytes for the event loop. d may be nil.
+func (d *driver) submit(id GroupID, size int, event func()) error {
+	if d == nil {
+		return &NotLeaderError{Group: id}
+	}
+	d.queue.Lock()
+	defer d.queue.Unlock()
+	if d.queue.isClosed {
+		return &NotLeaderError{Group: id}
+	}
+	if d.queue.size > maxQueuedBytes {
+		return ErrOverloaded
+	}
+	d.queue.size += size + eventOverheadBytes
+	d.appendEventLocked(event)
+	return nil
+}
+
+// post queues an event that must not be refused, such as a completion.
+func (d *driver) post(event func()) {
+	d.queue.Lock()
+	defer d.queue.Unlock()
+	d.appendEventLocked(event)
+}
+
+func (d *driver) appendEventLocked(event func()) {
+	if d.queue.events = append(d.queue.events, event); len(d.queue.events) == 1 {
+		select {
+		case d.wake <- struct{}{}:
+		default:
+		}
+	}
+}

@@ -1,0 +1,165 @@
+// Package pebbleengine implements state.Engine on Pebble. Pebble's own
+// write-ahead log is off: the Raft log already holds every unflushed entry.
+package pebbleengine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/state"
+)
+
+const (
+	memTableSize = 64 << 20
+	// Memtables are charged to the cache too.
+	cacheSize = 512 << 20
+)
+
+var (
+	// ErrCorrupt marks a failure that reopening cannot repair.
+	ErrCorrupt = errors.New("the metadata database is corrupt")
+	errClosed  = errors.New("the metadata database is closed")
+)
+
+// Engine is an open database. After its first storage error it writes nothing
+// more to the disk and fails every operation.
+type Engine struct {
+	database  *pebble.DB
+	onFailure func(error)
+	failure   atomic.Pointer[error]
+
+	closeMutex sync.RWMutex // orders users.Add before users.Wait
+	users      sync.WaitGroup
+}
+
+// Open opens or creates the database in directory. onFailure receives the
+// first storage error, from any goroutine.
+func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error)) (*Engine, error) {
+	engine := &Engine{onFailure: onFailure}
+	options := &pebble.Options{
+		FS:                          &failStopFS{FS: filesystem, engine: engine},
+		Logger:                      logAdapter{logger},
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   cacheSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { engine.fail(errors.Join(ErrCorrupt, info.Details)) },
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		if writeError := engine.getFailure(); writeError != nil {
+			err = writeError
+		} else if isDamaged(err) {
+			err = errors.Join(ErrCorrupt, err)
+		}
+		return nil, fmt.Errorf("open %s: %w", directory, err)
+	}
+	engine.database = database
+	return engine, nil
+}
+
+// isDamaged classifies an error of pebble.Open. Pebble does not mark every
+// parse error as corruption, so anything but a failed system call counts.
+func isDamaged(err error) bool {
+	var pathError *fs.PathError
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !errors.As(err, &pathError)
+}
+
+func (e *Engine) fail(err error) {
+	if pebble.IsCorruptionError(err) {
+		err = errors.Join(ErrCorrupt, err)
+	}
+	if e.failure.CompareAndSwap(nil, &err) {
+		e.onFailure(err)
+	}
+}
+
+func (e *Engine) getFailure() error {
+	if err := e.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// acquire keeps the database open until e.users.Done, unless it returns an error.
+func (e *Engine) acquire() error {
+	e.closeMutex.RLock()
+	defer e.closeMutex.RUnlock()
+	err := e.getFailure()
+	if err == nil {
+		e.users.Add(1)
+	}
+	return err
+}
+
+// NewView implements state.Engine.
+func (e *Engine) NewView() state.View {
+	if err := e.acquire(); err != nil {
+		return &view{err: err}
+	}
+	return &view{engine: e, source: e.database.NewSnapshot()}
+}
+
+// NewBatch implements state.Engine.
+func (e *Engine) NewBatch() state.Batch {
+	if err := e.acquire(); err != nil {
+		return &batch{view: view{err: err}}
+	}
+	writes := e.database.NewIndexedBatch()
+	return &batch{view: view{engine: e, source: writes}, writes: writes}
+}
+
+// Flush implements state.Engine.
+func (e *Engine) Flush() error {
+	if err := e.acquire(); err != nil {
+		return err
+	}
+	defer e.users.Done()
+	if err := e.database.Flush(); err != nil {
+		e.fail(err)
+	}
+	return e.getFailure()
+}
+
+// Close fails open views and batches, waits until they are closed, and closes
+// the database without flushing it.
+func (e *Engine) Close() error {
+	e.closeMutex.Lock()
+	e.failure.CompareAndSwap(nil, &errClosed)
+	e.closeMutex.Unlock()
+	e.users.Wait()
+	return e.database.Close()
+}
+
+type logAdapter struct{ logger *slog.Logger }
+
+func (a logAdapter) Infof(format string, arguments ...any) {
+	a.logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+func (a logAdapter) Errorf(format string, arguments ...any) {
+	a.logger.Warn("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+func (a logAdapter) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,89 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/core"
+	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
+	"github.com/tessera-drive/tessera/internal/rpc"
+)
+
+const (
+	methodMessages rpc.Method = 100 + iota
+	methodSnapshot
+	methodGetReport
+	methodForceRecover
+)
+
+func (h *Host) registerHandlers() {
+	h.runtime.Server.Handle(methodMessages, h.handleMessages)
+	rpc.HandleStream(h.runtime.Server, methodSnapshot, h.handleSnapshot)
+	rpc.HandleUnary(h.runtime.Server, methodGetReport, h.handleGetReport)
+	rpc.HandleUnary(h.runtime.Server, methodForceRecover, h.handleForceRecover)
+}
+
+func (h *Host) handleMessages(request *rpc.Request) {
+	batch := new(replicapb.Batch)
+	// Copying lets the log retain an entry without the whole pooled buffer.
+	err := batch.UnmarshalVT(request.Body)
+	if err == nil {
+		current := h.driver.Load()
+		err = current.submit(0, len(request.Body), func() { current.protocol.Receive(batch) })
+	}
+	request.Reply(nil, err)
+	request.Release()
+}
+
+func (h *Host) handleSnapshot(_ context.Context, request *replicapb.GroupRequest, send func(*replicapb.SnapshotChunk) error) error {
+	current := h.driver.Load()
+	if current == nil {
+		return rpc.Errorf(rpc.Unavailable, "the storage of %s is closed", h.runtime.NodeID)
+	}
+	return current.store.SendSnapshot(GroupID(request.Group), send)
+}
+
+func (h *Host) handleGetReport(ctx context.Context, request *replicapb.GroupRequest) (*replicapb.Report, error) {
+	var report *replicapb.Report
+	if err := h.callCore(ctx, GroupID(request.Group), func(protocol *core.Node, done func(error)) {
+		report = protocol.GetReport(GroupID(request.Group))
+		done(nil)
+	}); err != nil {
+		return nil, ToRPCError(err)
+	}
+	return report, nil
+}
+
+func (h *Host) handleForceRecover(ctx context.Context, request *replicapb.ForceRecoverRequest) (rpc.Bytes, error) {
+	return nil, ToRPCError(h.callCore(ctx, GroupID(request.Group), func(protocol *core.Node, done func(error)) {
+		protocol.ForceRecover(request, done)
+	}))
+}
+
+// ForceRecover restarts a group that has no leader from the most up-to-date
+// replica on survivors, all of which must answer. It reports false, and changes
+// nothing, if one of them knows a leader.
+//
+// Commits held only by other nodes are lost, so the caller must change the
+// history ID, and those nodes must really be down. The group accepts proposals
+// again once three survivors, or all of them if there are fewer, are voters.
+func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer) (isRecovered bool, err error) {
+	reports := make([]*replicapb.Report, len(survivors))
+	for index, survivor := range survivors {
+		reports[index] = new(replicapb.Report)
+		err := h.messagePool.Call(ctx, survivor.Address, methodGetReport, &replicapb.GroupRequest{Group: uint32(id)}, reports[index])
+		if err != nil {
+			return false, fmt.Errorf("inspect group %d on %s: %w", id, survivor.NodeID, err)
+		}
+	}
+	// The time orders recoveries whose survivors knew nothing of each other.
+	chosen, request, err := core.PlanForcedRecovery(id, survivors, reports, uint64(max(time.Now().Unix(), 0)))
+	if request == nil {
+		return false, err
+	}
+	if err := h.messagePool.Call(ctx, chosen.Address, methodForceRecover, request, nil); err != nil {
+		return false, fmt.Errorf("force recovery of group %d on %s: %w", id, chosen.NodeID, err)
+	}
+	return true, nil
+}
