@@ -130,7 +130,8 @@ func (v *view) listDirectory(query *journalpb.Query, answer *journalpb.Answer) *
 	walk.visitDirectory(directory, token.position)
 	if len(walk.entries) > limit {
 		walk.entries = walk.entries[:limit]
-		answer.NextPageToken = pageToken{seq: selected.seq, position: walk.entries[limit-1].getPath()}.String()
+		relativePath := strings.TrimPrefix(walk.entries[limit-1].getPath(), directory.getPath()+"/")
+		answer.NextPageToken = pageToken{seq: selected.seq, position: relativePath}.String()
 	}
 	answer.Seq = selected.seq
 	for _, file := range walk.entries {

@@ -54,6 +54,7 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 		if answer.Blocks = v.getPageBlocks(query.Hashes); len(answer.Blocks) == 0 {
 			return newMissingBlocksRefusal(nil, query.Hashes)
 		}
+		answer.IsPageCommitted = v.getPageHeader(query.Hashes).GetReferenceCount() > 0
 	case journalpb.Query_FIND_MISSING_BLOCKS:
 		answer.Hashes = v.findMissingBlocks(query.Blocks)
 	case journalpb.Query_READ_JOURNAL:

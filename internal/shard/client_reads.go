@@ -85,11 +85,18 @@ func (c *Client) OpenFile(ctx context.Context, scope Scope, selector Selector) (
 
 // ReadPage returns a staged or committed page. An absent one gives api.CodeMissingBlocks with MissingPages.
 func (c *Client) ReadPage(ctx context.Context, scope Scope, page block.Hash) (block.List, error) {
+	blocks, _, err := c.DescribePage(ctx, scope, page)
+	return blocks, err
+}
+
+// DescribePage is ReadPage that also reports whether a revision uses the page.
+func (c *Client) DescribePage(ctx context.Context, scope Scope, page block.Hash) (blocks block.List, isCommitted bool, err error) {
 	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_READ_PAGE, Hashes: page[:]})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return block.UnpackList(answer.Blocks)
+	blocks, err = block.UnpackList(answer.Blocks)
+	return blocks, answer.IsPageCommitted, err
 }
 
 // FindMissingBlocks returns the hashes of the blocks that the namespace does not reference with that size.

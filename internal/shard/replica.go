@@ -19,6 +19,8 @@ const (
 	eventOverheadBytes = 64
 )
 
+var errReplicaClosed = rpc.Errorf(rpc.NotLeader, "the replica was closed")
+
 // replica is the multiraft.StateMachine and multiraft.Observer of one shard.
 // Every replica retains recent events, so a feed resumes on any of them.
 type replica struct {
@@ -85,6 +87,16 @@ func (r *replica) Close() {
 	r.notifyFeedsLocked()
 }
 
+// isOpen returns false for a nil replica.
+func (r *replica) isOpen() bool {
+	if r == nil {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.isClosed
+}
+
 func (r *replica) notifyFeedsLocked() {
 	if r.changed != nil {
 		close(r.changed)
@@ -102,7 +114,7 @@ func (r *replica) readEvents(afterPosition *uint64) (message *shardpb.FeedMessag
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
-		return nil, nil, rpc.Errorf(rpc.Unavailable, "the replica was closed")
+		return nil, nil, errReplicaClosed
 	}
 	if afterPosition == nil || *afterPosition > r.lastPosition || r.lastPosition-*afterPosition > uint64(len(r.retained)) {
 		message = &shardpb.FeedMessage{Position: r.lastPosition, IsReset: true}

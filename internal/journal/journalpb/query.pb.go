@@ -274,18 +274,19 @@ type Answer struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Seq     uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	// Encoded wire.JournalEntry messages. An api.FileInfo is an entry with one change.
-	Entries        [][]byte      `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	HasMore        bool          `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	NextPageToken  string        `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Memberships    []*Membership `protobuf:"bytes,6,rep,name=memberships,proto3" json:"memberships,omitempty"`
-	Contents       []*Content    `protobuf:"bytes,7,rep,name=contents,proto3" json:"contents,omitempty"`
-	Blocks         []byte        `protobuf:"bytes,8,opt,name=blocks,proto3" json:"blocks,omitempty"` // A packed block list.
-	Hashes         []byte        `protobuf:"bytes,9,opt,name=hashes,proto3" json:"hashes,omitempty"` // Concatenated.
-	Locks          []*Lock       `protobuf:"bytes,10,rep,name=locks,proto3" json:"locks,omitempty"`
-	RecordedResult *Result       `protobuf:"bytes,11,opt,name=recorded_result,json=recordedResult,proto3" json:"recorded_result,omitempty"`
-	BlockUses      []*BlockUse   `protobuf:"bytes,12,rep,name=block_uses,json=blockUses,proto3" json:"block_uses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Entries         [][]byte      `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	HasMore         bool          `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	NextPageToken   string        `protobuf:"bytes,5,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Memberships     []*Membership `protobuf:"bytes,6,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	Contents        []*Content    `protobuf:"bytes,7,rep,name=contents,proto3" json:"contents,omitempty"`
+	Blocks          []byte        `protobuf:"bytes,8,opt,name=blocks,proto3" json:"blocks,omitempty"` // A packed block list.
+	Hashes          []byte        `protobuf:"bytes,9,opt,name=hashes,proto3" json:"hashes,omitempty"` // Concatenated.
+	Locks           []*Lock       `protobuf:"bytes,10,rep,name=locks,proto3" json:"locks,omitempty"`
+	RecordedResult  *Result       `protobuf:"bytes,11,opt,name=recorded_result,json=recordedResult,proto3" json:"recorded_result,omitempty"`
+	BlockUses       []*BlockUse   `protobuf:"bytes,12,rep,name=block_uses,json=blockUses,proto3" json:"block_uses,omitempty"`
+	IsPageCommitted bool          `protobuf:"varint,13,opt,name=is_page_committed,json=isPageCommitted,proto3" json:"is_page_committed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -400,6 +401,13 @@ func (x *Answer) GetBlockUses() []*BlockUse {
 		return x.BlockUses
 	}
 	return nil
+}
+
+func (x *Answer) GetIsPageCommitted() bool {
+	if x != nil {
+		return x.IsPageCommitted
+	}
+	return false
 }
 
 // Membership is a user's role in a namespace.
@@ -668,7 +676,7 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0eLIST_CONFLICTS\x10\x0f\x12\x12\n" +
 	"\x0ePREVIEW_COMMIT\x10\x10\x12\x13\n" +
 	"\x0fLIST_REFERENCES\x10\x11\x12\x12\n" +
-	"\x0eFIND_REVISIONS\x10\x12\"\x8b\x04\n" +
+	"\x0eFIND_REVISIONS\x10\x12\"\xb7\x04\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -683,7 +691,8 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	" \x03(\v2\x18.tessera.journal.v1.LockR\x05locks\x12C\n" +
 	"\x0frecorded_result\x18\v \x01(\v2\x1a.tessera.journal.v1.ResultR\x0erecordedResult\x12;\n" +
 	"\n" +
-	"block_uses\x18\f \x03(\v2\x1c.tessera.journal.v1.BlockUseR\tblockUses\"\x8b\x01\n" +
+	"block_uses\x18\f \x03(\v2\x1c.tessera.journal.v1.BlockUseR\tblockUses\x12*\n" +
+	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
