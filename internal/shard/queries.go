@@ -1,0 +1,153 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/journal"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/multiraft"
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/shard/shardpb"
+)
+
+const (
+	maxQueuedQueries   = 1 << 14
+	maxConcurrentScans = 8
+	// maxPointQueryCost is the number of lookups up to which a query runs on the shard's own goroutine.
+	maxPointQueryCost = 64
+	// readBarrierTimeout frees the queue of a replica that does not reach a quorum.
+	readBarrierTimeout = time.Second
+)
+
+type pendingQuery struct {
+	group   *multiraft.Group
+	query   *journalpb.Query
+	request *rpc.Request
+	// replica passed the read barrier. Its successor after a storage failure may be behind it.
+	replica *replica
+}
+
+func enqueueQuery(request *rpc.Request, getEndpoint func(group uint32) (*endpoint, error)) error {
+	var input shardpb.QueryRequest
+	if err := input.UnmarshalVTUnsafe(request.Body); err != nil {
+		return rpc.Errorf(rpc.InvalidArgument, "query request does not decode: %v", err)
+	}
+	target, err := getEndpoint(input.Group)
+	if err != nil {
+		return err
+	}
+	if status := target.group.Status(); status.Role != multiraft.RoleLeader && !input.AllowsFollower {
+		return multiraft.ToRPCError(&multiraft.NotLeaderError{Group: multiraft.GroupID(input.Group), Leader: status.Leader})
+	}
+	select {
+	case target.queries <- pendingQuery{group: target.group, query: input.Query, request: request}:
+		return nil
+	default:
+		return rpc.Errorf(rpc.Overloaded, "the shard has %d queued reads", maxQueuedQueries)
+	}
+}
+
+// answerQueries runs until ctx ends. The queries that arrive during one read
+// barrier share the next barrier and one snapshot.
+func (s *Service) answerQueries(ctx context.Context, source *endpoint) {
+	for {
+		var batch []pendingQuery
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-source.queries:
+			batch = append(make([]pendingQuery, 0, 1+len(source.queries)), first)
+		}
+		for len(batch) < cap(batch) {
+			batch = append(batch, <-source.queries)
+		}
+		s.metrics.queries.Add(float64(len(batch)))
+		current := s.getReplica(source.group.Status().Group)
+		for index := range batch {
+			batch[index].replica = current
+		}
+		if err := waitForReadBarrier(ctx, source.group); err != nil {
+			failQueries(batch, err)
+			continue
+		}
+		answerFromSnapshot(s.dispatchScans(batch))
+	}
+}
+
+// waitForReadBarrier returns nil once the local replica has applied everything that was committed before the call.
+func waitForReadBarrier(ctx context.Context, group *multiraft.Group) error {
+	ctx, cancel := context.WithTimeout(ctx, readBarrierTimeout)
+	defer cancel()
+	return group.ReadIndex(ctx)
+}
+
+// dispatchScans passes the expensive queries of batch to answerScans and returns the others.
+func (s *Service) dispatchScans(batch []pendingQuery) []pendingQuery {
+	pointQueries := batch[:0]
+	for _, pending := range batch {
+		if isPointQuery(pending.query) {
+			pointQueries = append(pointQueries, pending)
+			continue
+		}
+		select {
+		case s.scans <- pending:
+		default:
+			s.refuseRequest(pending.request, rpc.Errorf(rpc.Overloaded, "the node has %d queued listings", maxQueuedQueries))
+		}
+	}
+	return pointQueries
+}
+
+func isPointQuery(query *journalpb.Query) bool {
+	switch query.GetType() {
+	case journalpb.Query_GET_NAMESPACE, journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE, journalpb.Query_READ_PAGE:
+		return true
+	case journalpb.Query_FIND_MISSING_BLOCKS:
+		return len(query.Blocks) <= maxPointQueryCost*block.PackedRefSize
+	case journalpb.Query_PREVIEW_COMMIT:
+		return journal.EstimateCost(query.Command) <= maxPointQueryCost
+	default:
+		return false
+	}
+}
+
+func (s *Service) answerScans(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case pending := <-s.scans:
+			answerFromSnapshot([]pendingQuery{pending})
+		}
+	}
+}
+
+// answerFromSnapshot answers queries of one group that have passed their read barrier.
+func answerFromSnapshot(batch []pendingQuery) {
+	if len(batch) == 0 {
+		return
+	}
+	err := batch[0].group.View(func(state kv.Reader) error {
+		if !batch[0].replica.isOpen() {
+			return errReplicaClosed
+		}
+		for ; len(batch) > 0; batch = batch[1:] {
+			answer := journal.AnswerQuery(state, batch[0].query)
+			if err := state.Err(); err != nil {
+				return err
+			}
+			batch[0].request.Reply(answer, nil)
+		}
+		return nil
+	})
+	failQueries(batch, err)
+}
+
+func failQueries(batch []pendingQuery, err error) {
+	for _, pending := range batch {
+		pending.request.Reply(nil, multiraft.ToRPCError(err))
+	}
+}
