@@ -46,6 +46,7 @@ type Gateway struct {
 	mux      *http.ServeMux
 	metrics  *metrics
 
+	maintenance    *maintenance
 	requestLimiter *admission.Limiter
 	bufferLimiter  *admission.Limiter
 	// usersWithHome holds the names of users whose home namespace is known to exist.
@@ -84,6 +85,7 @@ func newGateway(runtime *node.Runtime) *Gateway {
 	g := &Gateway{
 		runtime:        runtime,
 		control:        control.NewClient(runtime),
+		maintenance:    &maintenance{pool: runtime.NewPool()},
 		listener:       httpstream.NewListener(runtime.HTTPListener, httpstream.GetDefaultConnectionLimit()),
 		requestLimiter: admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) }),
 		bufferLimiter:  admission.NewLimiter(func() int64 { return BufferSize.Get(runtime.Settings) }),

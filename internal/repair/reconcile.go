@@ -26,6 +26,8 @@ var errLargeDifference = errors.New("difference exceeds the survey limit")
 type reconciliation struct {
 	*Replica
 	entry *placement.Partition
+	// condemned blocks can be swept here while a source that is not yet marked still lists them.
+	condemned map[block.Hash]bool
 	// sources are the live holders whose blocks differ from the local ones.
 	sources []string
 	backlog Backlog
@@ -48,10 +50,13 @@ func (r *Replica) reconcile(ctx context.Context, partition placement.PartitionID
 		return ErrStaleVersion
 	}
 	r.dropMutex.RLock()
-	local, _ := r.config.ListBlocks(partition)
+	local, condemned := r.config.ListBlocks(partition)
 	r.dropMutex.RUnlock()
 
-	union := &reconciliation{Replica: r, entry: entry}
+	union := &reconciliation{Replica: r, entry: entry, condemned: make(map[block.Hash]bool, len(condemned))}
+	for _, ref := range condemned {
+		union.condemned[ref.Hash] = true
+	}
 	if err := union.compareSummaries(ctx, computeSummary(local)); err != nil {
 		return err
 	}
@@ -134,14 +139,14 @@ func (u *reconciliation) listMissing(ctx context.Context, source string, digests
 		if err != nil {
 			return nil, err
 		}
-		missing, bucket = append(missing, slices.DeleteFunc(refs, u.hasLiveCopy)...), page.NextBucket
+		missing, bucket = append(missing, slices.DeleteFunc(refs, u.isHeldOrCondemned)...), page.NextBucket
 	}
 	return missing, nil
 }
 
-func (r *Replica) hasLiveCopy(ref block.Ref) bool {
-	stored, isFound := r.config.Store.Lookup(ref.Hash)
-	return isFound && !stored.IsTrashed
+func (u *reconciliation) isHeldOrCondemned(ref block.Ref) bool {
+	stored, isFound := u.config.Store.Lookup(ref.Hash)
+	return (isFound && !stored.IsTrashed) || u.condemned[ref.Hash]
 }
 
 // addSource splits groups by whether source holds each block, and adds a group for the blocks in

@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/gc"
 	"github.com/tessera-drive/tessera/internal/gc/gcpb"
+	"github.com/tessera-drive/tessera/internal/repair"
 	"github.com/tessera-drive/tessera/internal/shard"
 )
 
@@ -81,6 +82,7 @@ func TestCommitOfStagedPagesIsReadableOrRefused(t *testing.T) {
 		outcomes[api.GetCode(s.commitFile(s.scopes[0], s.pinOn(s.members...), []block.Hash{page}, s.content))] = true
 		s.finish(cycle)
 		s.collectGarbage()
+		require.NoError(t, s.standby.runTask(repair.HandOff))
 		require.Equal(t, 3*len(s.files), s.countDomains(s.content), "%d cycle steps", stepCount)
 		return isDone
 	})

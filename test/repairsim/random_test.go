@@ -193,10 +193,20 @@ func (s *simulation) hasSurplus() bool {
 	return false
 }
 
+func (s *simulation) describeCluster() (description string) {
+	for _, entry := range s.clusterMap.Table {
+		description += fmt.Sprintf("%+v\n", *entry)
+	}
+	for _, node := range s.nodes {
+		description += fmt.Sprintf("%+v has %d blocks\n", node.Node, node.store.Stats().BlockCount)
+	}
+	return description
+}
+
 func (s *simulation) runUntil(description string, condition func() bool) error {
 	for limit := s.step + convergenceStepLimit; !condition(); {
 		if s.step == limit {
-			return fmt.Errorf("seed %d: %d steps were not enough for %s", s.seed, convergenceStepLimit, description)
+			return fmt.Errorf("seed %d: %d steps were not enough for %s\n%s", s.seed, convergenceStepLimit, description, s.describeCluster())
 		}
 		if err := s.runStep(); err != nil {
 			return err
