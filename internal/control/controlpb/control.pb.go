@@ -2058,7 +2058,8 @@ type ReplicaStatus struct {
 	CurrentVoters []string `protobuf:"bytes,6,rep,name=current_voters,json=currentVoters,proto3" json:"current_voters,omitempty"`
 	WaitingFor    []string `protobuf:"bytes,7,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	Alarm         string   `protobuf:"bytes,8,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	VerifiedIndex uint64   `protobuf:"varint,9,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
+	// The role is follower or leader.
+	IsVoting      bool `protobuf:"varint,9,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2149,11 +2150,11 @@ func (x *ReplicaStatus) GetAlarm() string {
 	return ""
 }
 
-func (x *ReplicaStatus) GetVerifiedIndex() uint64 {
+func (x *ReplicaStatus) GetIsVoting() bool {
 	if x != nil {
-		return x.VerifiedIndex
+		return x.IsVoting
 	}
-	return 0
+	return false
 }
 
 // HostStatus is a metadata node's local state. Reading it needs no quorum.
@@ -2162,7 +2163,7 @@ type HostStatus struct {
 	NodeId   string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Replicas []*ReplicaStatus       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// 0 if the node has neither stored nor received a map.
+	// The version in the local replica of the control group, or 0.
 	MapVersion    uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2514,7 +2515,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +
 	"\tAuditPage\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tessera.control.AuditEventR\x06events\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x91\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\x87\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -2524,8 +2525,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0ecurrent_voters\x18\x06 \x03(\tR\rcurrentVoters\x12\x1f\n" +
 	"\vwaiting_for\x18\a \x03(\tR\n" +
 	"waitingFor\x12\x14\n" +
-	"\x05alarm\x18\b \x01(\tR\x05alarm\x12%\n" +
-	"\x0everified_index\x18\t \x01(\x04R\rverifiedIndex\"\x9c\x01\n" +
+	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x1b\n" +
+	"\tis_voting\x18\t \x01(\bR\bisVoting\"\x9c\x01\n" +
 	"\n" +
 	"HostStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +

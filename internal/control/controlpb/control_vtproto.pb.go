@@ -1963,8 +1963,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.VerifiedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedIndex))
+	if m.IsVoting {
+		i--
+		if m.IsVoting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x48
 	}
@@ -3023,8 +3028,8 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.VerifiedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedIndex))
+	if m.IsVoting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8133,9 +8138,9 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVoting", wireType)
 			}
-			m.VerifiedIndex = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8145,11 +8150,12 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VerifiedIndex |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsVoting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13774,9 +13780,9 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVoting", wireType)
 			}
-			m.VerifiedIndex = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13786,11 +13792,12 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.VerifiedIndex |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsVoting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

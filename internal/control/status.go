@@ -1,0 +1,177 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/placement"
+)
+
+// DescribeCluster converts the survey to the reply of GET /v1/cluster.
+func (s *Survey) DescribeCluster() api.Cluster {
+	cluster := api.Cluster{
+		IsStale: s.IsStale, HistoryID: s.Map.HistoryID, MapVersion: s.Map.Version, GCEpoch: s.Map.GCEpoch,
+		Partitions: s.countPartitions(), Repair: s.sumRepairProgress(), Nodes: s.describeNodes(), Groups: []api.Group{},
+	}
+	cluster.Healthy = !s.IsStale && cluster.Partitions.Total > 0 && cluster.Partitions.Healthy == cluster.Partitions.Total
+	for groupID := range s.Map.Groups {
+		group := s.describeGroup(uint32(groupID))
+		cluster.Groups, cluster.Healthy = append(cluster.Groups, group), cluster.Healthy && group.Healthy
+	}
+	alarms := alarmList{}
+	s.addGroupAlarms(&alarms, cluster.Groups)
+	s.addStorageAlarms(&alarms, cluster.Partitions)
+	cluster.Alarms = alarms
+	return cluster
+}
+
+// isLive is stricter than Map.IsUp: a node whose process has just exited is not live, although the
+// failure detector has not timed out yet.
+func (s *Survey) isLive(nodeID string) bool {
+	return s.Map.IsUp(nodeID) && !s.reports[nodeID].GetIsDisconnected()
+}
+
+func (s *Survey) countPartitions() api.PartitionSummary {
+	summary := api.PartitionSummary{Total: len(s.Map.Table)}
+	for _, partition := range s.Map.Table {
+		liveCount, writableDomains := 0, make(map[string]bool)
+		for _, nodeID := range slices.Concat(partition.Members, partition.Standbys) {
+			if partition.IsMember(nodeID) && s.isLive(nodeID) {
+				liveCount++
+			}
+			if node := s.Map.Nodes[nodeID]; node.IsUp() && !node.IsFull {
+				writableDomains[node.Domain] = true
+			}
+		}
+		switch {
+		case liveCount == placement.MemberCount && partition.IsReconciled():
+			summary.Healthy++
+		case liveCount == placement.MemberCount:
+			summary.Reconciling++
+		case liveCount == placement.MemberCount-1:
+			summary.Degraded++
+		default:
+			summary.Critical++
+		}
+		if len(writableDomains) < placement.MemberCount {
+			summary.Unwritable++
+		}
+	}
+	return summary
+}
+
+func (s *Survey) sumRepairProgress() api.RepairProgress {
+	var progress api.RepairProgress
+	for nodeID, report := range s.reports {
+		if s.isLive(nodeID) {
+			progress.PendingBlocks += report.Stats.GetRepairPendingBlocks()
+			progress.PendingBytes += report.Stats.GetRepairPendingBytes()
+			progress.BytesPerSecond += report.RepairBytesPerSecond
+		}
+	}
+	if progress.BytesPerSecond > 0 {
+		progress.RemainingSeconds = float64(progress.PendingBytes) / progress.BytesPerSecond
+	}
+	return progress
+}
+
+func (s *Survey) describeNodes() []api.Node {
+	nodes, assignmentCounts := []api.Node{}, s.Map.countAssignments()
+	for _, node := range slices.Concat(s.Map.ListNodes(RoleMetadata), s.Map.ListNodes(RoleGateway), s.Map.ListNodes(RoleStorage)) {
+		stats := s.reports[node.ID].GetStats()
+		nodes = append(nodes, api.Node{
+			ID: node.ID, Role: node.Role, Domain: node.Domain, Host: node.Host, Address: node.Address, Weight: cmp.Or(node.Weight, 1),
+			State: node.State.String(), IsDraining: node.IsDraining, IsFull: node.IsFull, AssignmentCount: assignmentCounts[node.ID],
+			UsedBytes: stats.GetUsedBytes(), CapacityBytes: stats.GetCapacityBytes(), BlockCount: stats.GetBlockCount(),
+		})
+	}
+	// A metadata node is drained only when the groups' actual configurations exclude it too.
+	for groupID, desired := range s.Map.Groups {
+		_, leader := s.FindLeader(uint32(groupID))
+		for index := range s.Map.ListNodes(RoleMetadata) {
+			if node := &nodes[index]; !slices.Contains(desired.Voters, node.ID) && (leader == nil || slices.Contains(leader.Members, node.ID)) {
+				node.AssignmentCount++
+			}
+		}
+	}
+	return nodes
+}
+
+func (s *Survey) describeGroup(groupID uint32) api.Group {
+	group := api.Group{
+		ID: int(groupID), Voters: slices.Sorted(slices.Values(s.Map.Groups[groupID].Voters)),
+		CurrentVoters: []string{}, WaitingFor: []string{},
+	}
+	var present []string
+	if host, leader := s.FindLeader(groupID); leader != nil {
+		group.Leader, group.Term, group.AppliedIndex = host.NodeId, leader.Term, leader.AppliedIndex
+		for _, other := range s.Hosts {
+			if slices.Contains(leader.CurrentVoters, other.NodeId) && FindReplica(other, groupID).GetIsVoting() {
+				group.CurrentVoters = append(group.CurrentVoters, other.NodeId)
+			}
+		}
+		slices.Sort(group.CurrentVoters)
+		present = group.CurrentVoters
+		group.Healthy = slices.Equal(present, group.Voters) && len(leader.Members) == len(group.Voters)
+	} else {
+		for _, other := range s.Hosts {
+			present = append(present, other.NodeId)
+			group.WaitingFor = append(group.WaitingFor, FindReplica(other, groupID).GetWaitingFor()...)
+		}
+	}
+	for _, nodeID := range group.Voters {
+		if !slices.Contains(present, nodeID) {
+			group.WaitingFor = append(group.WaitingFor, nodeID)
+		}
+	}
+	slices.Sort(group.WaitingFor)
+	group.WaitingFor = slices.Compact(group.WaitingFor)
+	return group
+}
+
+type alarmList []api.Alarm
+
+func (a *alarmList) addIf(condition bool, kind api.AlarmKind, format string, arguments ...any) {
+	if condition {
+		*a = append(*a, api.Alarm{Kind: kind, Message: fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (s *Survey) addGroupAlarms(alarms *alarmList, groups []api.Group) {
+	var groupIDs []int
+	var waitingFor []string
+	for _, group := range groups {
+		if group.Leader == "" {
+			groupIDs, waitingFor = append(groupIDs, group.ID), append(waitingFor, group.WaitingFor...)
+		}
+	}
+	slices.Sort(waitingFor)
+	alarms.addIf(len(groupIDs) > 0, api.AlarmNoQuorum, "groups %v have no leader and wait for %s",
+		groupIDs, cmp.Or(strings.Join(slices.Compact(waitingFor), ", "), "an election"))
+	for _, host := range s.Hosts {
+		for _, replica := range host.Replicas {
+			alarms.addIf(replica.Alarm != "", api.AlarmReplicaFault, "%s, group %d: %s", host.NodeId, replica.Group, replica.Alarm)
+		}
+	}
+}
+
+func (s *Survey) addStorageAlarms(alarms *alarmList, partitions api.PartitionSummary) {
+	nodes := s.Map.ListNodes(RoleStorage)
+	alarms.addIf(partitions.Total == 0, api.AlarmNoTable, "%d storage nodes have registered; the first table needs %d in at least %d domains",
+		len(nodes), max(s.Map.ExpectedStorageNodes, placement.MemberCount), placement.MemberCount)
+	alarms.addIf(s.Map.HasMassFailure(), api.AlarmMassFailure,
+		"a whole domain or a third of the storage nodes is down; they are not replaced while %s is true", SuspendOnMassFailure.Key)
+	alarms.addIf(partitions.Critical > 0, api.AlarmLastCopy, "%d partitions have at most one live member", partitions.Critical)
+	alarms.addIf(partitions.Unwritable > 0, api.AlarmUnwritable, "%d partitions have writable nodes in fewer than %d domains",
+		partitions.Unwritable, placement.MemberCount)
+	alarms.addIf(s.Map.GCSuspended, api.AlarmGCSuspended, "garbage collection is suspended until %s is set to false", GCSuspended.Key)
+	for _, node := range nodes {
+		alarms.addIf(node.IsFull && node.IsUp(), api.AlarmDiskFull, "%s refuses writes for lack of disk space", node.ID)
+		for _, message := range s.reports[node.ID].GetStats().GetAlarms() {
+			alarms.addIf(node.IsUp(), api.AlarmNodeFault, "%s: %s", node.ID, message)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/multiraft"
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+	"github.com/tessera-drive/tessera/internal/route/routepb"
+)
+
+// controlReplica implements control.Replica by giving the errors of a group their RPC codes.
+type controlReplica struct{ *multiraft.Group }
+
+func (r controlReplica) Propose(ctx context.Context, command []byte) (any, error) {
+	result, err := r.Group.Propose(ctx, command)
+	return result, multiraft.ToRPCError(err)
+}
+
+func (r controlReplica) ReadIndex(ctx context.Context) error {
+	return multiraft.ToRPCError(r.Group.ReadIndex(ctx))
+}
+
+func (r controlReplica) View(read func(kv.Reader) error) error {
+	return multiraft.ToRPCError(r.Group.View(read))
+}
+
+// updatePlacements passes the changed groups of the map to the Raft host.
+func (s *server) updatePlacements(previous, current *control.Map) {
+	for groupID := range current.Groups {
+		before, after := getPlacement(previous, groupID), getPlacement(current, groupID)
+		if before.PreferredLeader != after.PreferredLeader || !slices.Equal(before.Nodes, after.Nodes) {
+			s.host.SetPlacement(multiraft.GroupID(groupID), after)
+		}
+	}
+}
+
+func getPlacement(clusterMap *control.Map, groupID int) multiraft.Placement {
+	if groupID >= len(clusterMap.Groups) {
+		return multiraft.Placement{}
+	}
+	placement := multiraft.Placement{PreferredLeader: clusterMap.Groups[groupID].PreferredLeader}
+	for _, nodeID := range clusterMap.Groups[groupID].Voters {
+		placement.Nodes = append(placement.Nodes, multiraft.Peer{NodeID: nodeID, Address: clusterMap.Nodes[nodeID].Address})
+	}
+	return placement
+}
+
+func (s *server) listLeaders() []*routepb.Leader {
+	var leaders []*routepb.Leader
+	for _, status := range s.host.ListStatuses() {
+		if status.Leader.Address != "" {
+			leaders = append(leaders, &routepb.Leader{Group: uint32(status.Group), Term: status.Term, Address: status.Leader.Address})
+		}
+	}
+	return leaders
+}
+
+func (s *server) getHostStatus(context.Context, *controlpb.Empty) (*controlpb.HostStatus, error) {
+	host := &controlpb.HostStatus{NodeId: s.runtime.NodeID, Address: s.runtime.Address, MapVersion: s.controlService.LocalMap().Version}
+	for _, status := range s.host.ListStatuses() {
+		replica := &controlpb.ReplicaStatus{
+			Group: uint32(status.Group), Role: string(status.Role), Term: status.Term, AppliedIndex: status.AppliedIndex,
+			WaitingFor: status.WaitingFor, Alarm: status.Alarm,
+			IsVoting: status.Role == multiraft.RoleLeader || status.Role == multiraft.RoleFollower,
+		}
+		for _, member := range status.Members {
+			replica.Members = append(replica.Members, member.NodeID)
+			if member.IsVoter && member.IsCurrent {
+				replica.CurrentVoters = append(replica.CurrentVoters, member.NodeID)
+			}
+		}
+		host.Replicas = append(host.Replicas, replica)
+	}
+	return host, nil
+}
