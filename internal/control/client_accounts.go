@@ -3,8 +3,11 @@ package control
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -19,6 +22,9 @@ var (
 	// ErrUserNotFound is returned by GetUser and ListDevices.
 	ErrUserNotFound = errors.New("user not found")
 )
+
+// tokenPrefix lets secret scanners recognize a token.
+const tokenPrefix = "tsd_"
 
 // Identity is an authenticated device.
 type Identity struct {
@@ -36,11 +42,11 @@ type Revocation struct {
 }
 
 // NewToken returns a device token with at least 128 random bits.
-func NewToken() string { return "tsd_" + rand.Text() }
+func NewToken() string { return tokenPrefix + rand.Text() }
 
 func newDevice(user, name, token string) *Device {
 	tokenHash := sha256.Sum256([]byte(token))
-	return &Device{Id: generateID(), User: user, Name: name, TokenHash: tokenHash[:], CreatedUnixMs: time.Now().UnixMilli()}
+	return &Device{Id: hex.EncodeToString(tokenHash[:10]), User: user, Name: name, TokenHash: tokenHash[:]}
 }
 
 // OnRevocation registers a callback that runs after Authenticate has started to refuse a device.
@@ -99,15 +105,17 @@ func (c *Client) ListDevices(ctx context.Context, user string) ([]*Device, error
 // CreateUser creates a user on behalf of actor. A repeated call with the same arguments and a
 // non-empty idempotencyKey succeeds; otherwise an existing name fails with code AlreadyExists.
 func (c *Client) CreateUser(ctx context.Context, actor Identity, idempotencyKey, name string, isAdministrator bool) (*User, error) {
-	user := &User{Name: name, IsAdministrator: isAdministrator, CreatedUnixMs: time.Now().UnixMilli()}
+	user := &User{Name: name, IsAdministrator: isAdministrator}
 	command := &controlpb.Command{
 		CreateUser: user, AuditEvent: actor.newEvent("user.create", name, fmt.Sprintf("administrator=%t", isAdministrator)),
 	}
 	if idempotencyKey != "" {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", actor.DeviceID, idempotencyKey, name, isAdministrator))
-		command.RequestId = fmt.Sprintf("%x", digest[:16])
+		command.RequestId = hex.EncodeToString(digest[:16])
 	}
-	return user, c.executeCommand(ctx, command)
+	receipt, err := c.executeCommand(ctx, command)
+	user.CreatedUnixMs = receipt.UnixMs
+	return user, err
 }
 
 // UpdateUser sets the attributes that are not nil. It refuses to lock out the last administrator.
@@ -126,11 +134,21 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, name string, is
 }
 
 // CreateDevice creates a device of user and returns it with its token, which is not stored.
-func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name string) (*Device, string, error) {
+// With a non-empty retrySecret the token is derived from the arguments, so a repeated call returns
+// the same device; retrySecret must then have at least 128 bits that no server stores.
+func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name, retrySecret string) (*Device, string, error) {
 	token := NewToken()
+	if retrySecret != "" {
+		mac := hmac.New(sha256.New, c.Map().UploadTokenKey)
+		fmt.Fprintf(mac, "device token %q %q %q", retrySecret, user, name)
+		token = tokenPrefix + base32.StdEncoding.EncodeToString(mac.Sum(nil)[:20])
+	}
 	device := newDevice(user, name, token)
-	command := &controlpb.Command{CreateDevice: device, AuditEvent: actor.newEvent("device.create", user+"/"+device.Id, name)}
-	return device, token, c.executeCommand(ctx, command)
+	receipt, err := c.executeCommand(ctx, &controlpb.Command{
+		RequestId: device.Id, CreateDevice: device, AuditEvent: actor.newEvent("device.create", user+"/"+device.Id, name),
+	})
+	device.CreatedUnixMs = receipt.UnixMs
+	return device, token, err
 }
 
 // RevokeDevice invalidates a device's token. It refuses to lock out the last administrator.
@@ -140,9 +158,10 @@ func (c *Client) RevokeDevice(ctx context.Context, actor Identity, user, deviceI
 	})
 }
 
-// AppendAudit sets the time of event and appends it to the audit log, exactly once if it returns nil.
+// AppendAudit appends event with the current time to the audit log, exactly once if it returns nil.
 func (c *Client) AppendAudit(ctx context.Context, event *AuditEvent) error {
-	return c.executeCommand(ctx, &controlpb.Command{AuditEvent: event})
+	_, err := c.executeCommand(ctx, &controlpb.Command{AuditEvent: event})
+	return err
 }
 
 // ListAudit returns up to limit events whose seq exceeds after, oldest first.
@@ -156,15 +175,16 @@ func (i Identity) newEvent(action, target, detail string) *AuditEvent {
 	return &AuditEvent{User: i.User, DeviceId: i.DeviceID, Action: action, Target: target, Detail: detail}
 }
 
-func (c *Client) executeCommand(ctx context.Context, command *controlpb.Command) error {
+func (c *Client) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
 	command.RequestId = cmp.Or(command.RequestId, rand.Text())
-	command.AuditEvent.UnixMs = time.Now().UnixMilli()
-	return c.router.Call(ctx, GroupID, methodExecute, command, nil)
+	command.UnixMs = time.Now().UnixMilli()
+	receipt := &controlpb.Receipt{}
+	return receipt, c.router.Call(ctx, GroupID, methodExecute, command, receipt)
 }
 
 // executeAndRefresh makes command take effect on this gateway before it returns.
 func (c *Client) executeAndRefresh(ctx context.Context, command *controlpb.Command) error {
-	if err := c.executeCommand(ctx, command); err != nil {
+	if _, err := c.executeCommand(ctx, command); err != nil {
 		return err
 	}
 	_, err := c.Refresh(ctx)

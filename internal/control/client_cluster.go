@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/placement"
 )
 
 func (c *Client) updateMap(ctx context.Context, update *controlpb.MapUpdate) error {
@@ -42,6 +43,12 @@ func (c *Client) SetDraining(ctx context.Context, nodeID string, isDraining bool
 // RemoveNode declares a node destroyed. A node that is up must be drained first. Without force, a
 // node that may hold the last copy of a block is refused.
 func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool) error {
+	// The map holds only the desired voters; the survey also counts the actual ones.
+	for _, node := range c.RunSurvey(ctx).describeNodes() {
+		if node.ID == nodeID && node.State == placement.Up.String() && node.AssignmentCount > 0 {
+			return newNotDrainedError(nodeID, node.AssignmentCount)
+		}
+	}
 	update := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force}}
 	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update})
 }

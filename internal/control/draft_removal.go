@@ -30,7 +30,7 @@ func (d *draft) removeNode(nodeID string, force bool) error {
 		return nil
 	}
 	if count := d.countAssignments()[nodeID]; count > 0 && node.IsUp() {
-		return rpc.Errorf(rpc.FailedPrecondition, "node %q is up and has %d partitions or groups; drain it first", nodeID, count)
+		return newNotDrainedError(nodeID, count)
 	}
 	if err := d.checkReplaceable(node); err != nil {
 		return err
@@ -41,6 +41,10 @@ func (d *draft) removeNode(nodeID string, force bool) error {
 	}
 	d.updateNode(nodeID, func(node *Node) { node.State = placement.Removed })
 	return nil
+}
+
+func newNotDrainedError(nodeID string, count int) error {
+	return rpc.Errorf(rpc.FailedPrecondition, "node %q is up and has %d partitions or groups; drain it first", nodeID, count)
 }
 
 // checkReplaceable returns an error if the other nodes of the role could not serve without node.

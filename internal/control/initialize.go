@@ -25,9 +25,10 @@ func Initialize(ctx context.Context, router *route.Router, first Map, administra
 	rand.Read(first.UploadTokenKey)
 	return router.Call(ctx, GroupID, methodExecute, &controlpb.Command{
 		RequestId:    rand.Text(),
+		UnixMs:       now.UnixMilli(),
 		MapDelta:     first.computeDelta(&Map{}),
-		CreateUser:   &User{Name: AdministratorName, IsAdministrator: true, CreatedUnixMs: now.UnixMilli()},
+		CreateUser:   &User{Name: AdministratorName, IsAdministrator: true},
 		CreateDevice: newDevice(AdministratorName, "bootstrap", administratorToken),
-		AuditEvent:   &AuditEvent{UnixMs: now.UnixMilli(), User: AdministratorName, Action: "cluster.bootstrap", Target: first.HistoryID},
+		AuditEvent:   &AuditEvent{User: AdministratorName, Action: "cluster.bootstrap", Target: first.HistoryID},
 	}, nil)
 }

@@ -68,8 +68,8 @@ func (s *Service) Run(ctx context.Context, replica Replica) {
 	rpc.HandleUnary(server, methodUpdateMap, s.updateMap)
 	rpc.HandleUnary(server, methodListAudit, s.listAudit)
 	rpc.HandleUnary(server, methodListNodeReports, s.listNodeReports)
-	rpc.HandleUnary(server, methodReadLocalMap, func(context.Context, *controlpb.Empty) (*controlpb.Changes, error) {
-		return s.selectChanges(&controlpb.Position{})
+	rpc.HandleUnary(server, methodReadLocalMap, func(_ context.Context, position *controlpb.Position) (*controlpb.Changes, error) {
+		return s.selectChanges(position)
 	})
 	for ctx.Err() == nil {
 		status := s.waitForStatus(ctx, func(status group.Status) bool { return status.Role == group.RoleLeader })
@@ -180,7 +180,7 @@ func (s *Service) selectChanges(position *controlpb.Position) (*controlpb.Change
 	})
 }
 
-func (s *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Empty, error) {
+func (s *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -189,7 +189,8 @@ func (s *Service) executeCommand(ctx context.Context, command *controlpb.Command
 	if refusal, isRefused := result.(error); isRefused {
 		return nil, refusal
 	}
-	return &controlpb.Empty{}, err
+	receipt, _ := result.(*controlpb.Receipt)
+	return receipt, err
 }
 
 func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*controlpb.Empty, error) {

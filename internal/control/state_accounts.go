@@ -19,19 +19,36 @@ type accountWriter struct {
 }
 
 func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
-	if command.CreateUser != nil {
+	if command.CreateUser != nil || command.UpdateUser != nil || command.CreateDevice != nil || command.RevokeDevice != nil {
+		err = w.checkActor(command.AuditEvent.GetDeviceId())
+	}
+	if err == nil && command.CreateUser != nil {
+		command.CreateUser.CreatedUnixMs = command.UnixMs
 		err = w.createUser(command.CreateUser)
 	}
 	if err == nil && command.UpdateUser != nil {
 		err = w.updateUser(command.UpdateUser)
 	}
 	if err == nil && command.CreateDevice != nil {
+		command.CreateDevice.CreatedUnixMs = command.UnixMs
 		err = w.createDevice(command.CreateDevice)
 	}
 	if err == nil && command.RevokeDevice != nil {
 		err = w.revokeDevice(command.RevokeDevice.User, command.RevokeDevice.Id)
 	}
 	return err
+}
+
+// checkActor keeps a revoked device from creating a successor through a gateway with a stale cache.
+func (w *accountWriter) checkActor(deviceID string) error {
+	if deviceID == "" {
+		return nil
+	}
+	device := readRecord[Device](w.batch, prefixDevice+deviceID)
+	if device == nil || device.IsRevoked || readRecord[User](w.batch, prefixUser+device.User).GetIsDisabled() {
+		return rpc.Errorf(rpc.PermissionDenied, "device %q is revoked or its user is disabled", deviceID)
+	}
+	return nil
 }
 
 func (w *accountWriter) readUser(name string) (*User, error) {

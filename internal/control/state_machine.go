@@ -24,7 +24,7 @@ const (
 	prefixActiveAdmin = "aa" // name of an enabled administrator with a device: empty
 	keyAuditSeq       = "lv" // counter
 	prefixAuditEvent  = "le" // seq: AuditEvent
-	prefixRequest     = "rq" // request ID of a successful command: empty
+	prefixRequest     = "rq" // request ID of a successful command: Receipt
 )
 
 // appliedState is the immutable in-memory part of a replica's state.
@@ -115,15 +115,14 @@ func (m *stateMachine) Publish(uint64) { m.publish(m.state) }
 // Close does nothing: the last published state stays readable as a possibly stale copy.
 func (m *stateMachine) Close() {}
 
-// Apply executes a controlpb.Command. The result is nil or an error.
+// Apply executes a controlpb.Command. The result is a *controlpb.Receipt or an error.
 func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any {
 	var command controlpb.Command
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "decode the command: %v", err)
 	}
-	requestKey := []byte(prefixRequest + command.RequestId)
-	if _, isDuplicate := batch.Get(requestKey); isDuplicate {
-		return nil
+	if original := readRecord[controlpb.Receipt](batch, prefixRequest+command.RequestId); original != nil {
+		return original
 	}
 	if command.MapDelta != nil {
 		if err := m.applyMapDelta(batch, command.MapDelta); err != nil {
@@ -141,14 +140,15 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 		return err
 	}
 	if event := command.AuditEvent; event != nil {
-		event.Seq = readCounter(batch, keyAuditSeq) + 1
+		event.Seq, event.UnixMs = readCounter(batch, keyAuditSeq)+1, command.UnixMs
 		writeCounter(batch, keyAuditSeq, event.Seq)
 		writeRecord(batch, formatNumberKey(prefixAuditEvent, event.Seq), event)
 	}
+	receipt := &controlpb.Receipt{UnixMs: command.UnixMs}
 	if command.RequestId != "" {
-		batch.Set(requestKey, nil)
+		writeRecord(batch, prefixRequest+command.RequestId, receipt)
 	}
-	return nil
+	return receipt
 }
 
 func (m *stateMachine) applyMapDelta(batch kv.Writer, delta *controlpb.MapDelta) error {

@@ -1006,7 +1006,9 @@ type Command struct {
 	UpdateUser   *UserUpdate `protobuf:"bytes,4,opt,name=update_user,json=updateUser,proto3" json:"update_user,omitempty"`
 	CreateDevice *Device     `protobuf:"bytes,5,opt,name=create_device,json=createDevice,proto3" json:"create_device,omitempty"`
 	// Only id and user are read.
-	RevokeDevice  *Device     `protobuf:"bytes,6,opt,name=revoke_device,json=revokeDevice,proto3" json:"revoke_device,omitempty"`
+	RevokeDevice *Device `protobuf:"bytes,6,opt,name=revoke_device,json=revokeDevice,proto3" json:"revoke_device,omitempty"`
+	UnixMs       int64   `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// An account change is refused if audit_event.device_id names a device that has lost access.
 	AuditEvent    *AuditEvent `protobuf:"bytes,15,opt,name=audit_event,json=auditEvent,proto3" json:"audit_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1084,11 +1086,64 @@ func (x *Command) GetRevokeDevice() *Device {
 	return nil
 }
 
+func (x *Command) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 func (x *Command) GetAuditEvent() *AuditEvent {
 	if x != nil {
 		return x.AuditEvent
 	}
 	return nil
+}
+
+// Receipt is the result of a successful command.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of the first command with the same request_id.
+	UnixMs        int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Receipt) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type Empty struct {
@@ -1099,7 +1154,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1166,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1179,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 // Position is the state that a node has cached.
@@ -1140,7 +1195,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1207,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1220,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Position) GetHistoryId() string {
@@ -1201,7 +1256,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1268,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1281,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Changes) GetHistoryId() string {
@@ -1267,7 +1322,7 @@ type NodeStats struct {
 
 func (x *NodeStats) Reset() {
 	*x = NodeStats{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1334,7 @@ func (x *NodeStats) String() string {
 func (*NodeStats) ProtoMessage() {}
 
 func (x *NodeStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1347,7 @@ func (x *NodeStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStats.ProtoReflect.Descriptor instead.
 func (*NodeStats) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStats) GetUsedBytes() uint64 {
@@ -1363,7 +1418,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1430,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1443,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionReport) GetPartition() uint32 {
@@ -1423,7 +1478,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1490,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1503,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportBatch) GetNodeId() string {
@@ -1483,7 +1538,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1550,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1563,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1546,7 +1601,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1613,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1626,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeReport) GetStats() *NodeStats {
@@ -1611,7 +1666,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1678,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1691,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeReports) GetByNode() map[string]*NodeReport {
@@ -1664,7 +1719,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1731,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1744,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MapUpdate) GetUpdate() isMapUpdate_Update {
@@ -1803,7 +1858,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1870,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1883,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -1848,7 +1903,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1915,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1928,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -1900,7 +1955,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1967,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1980,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -1952,7 +2007,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2019,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2032,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -2004,7 +2059,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2071,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2084,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -2066,7 +2121,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2133,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2146,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2171,7 +2226,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2238,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2251,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -2236,7 +2291,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2303,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2316,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -2281,7 +2336,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2348,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2361,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -2428,7 +2483,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tdevice_id\x18\x04 \x01(\tR\bdeviceId\x12\x16\n" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"\x90\x03\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\"\xa9\x03\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -2438,9 +2493,12 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vupdate_user\x18\x04 \x01(\v2\x1b.tessera.control.UserUpdateR\n" +
 	"updateUser\x12<\n" +
 	"\rcreate_device\x18\x05 \x01(\v2\x17.tessera.control.DeviceR\fcreateDevice\x12<\n" +
-	"\rrevoke_device\x18\x06 \x01(\v2\x17.tessera.control.DeviceR\frevokeDevice\x12<\n" +
+	"\rrevoke_device\x18\x06 \x01(\v2\x17.tessera.control.DeviceR\frevokeDevice\x12\x17\n" +
+	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12<\n" +
 	"\vaudit_event\x18\x0f \x01(\v2\x1b.tessera.control.AuditEventR\n" +
-	"auditEvent\"\a\n" +
+	"auditEvent\"\"\n" +
+	"\aReceipt\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\a\n" +
 	"\x05Empty\"\x8c\x01\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
@@ -2553,7 +2611,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),             // 0: tessera.control.Cluster
 	(*Setting)(nil),             // 1: tessera.control.Setting
@@ -2568,27 +2626,28 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*UserUpdate)(nil),          // 10: tessera.control.UserUpdate
 	(*AuditEvent)(nil),          // 11: tessera.control.AuditEvent
 	(*Command)(nil),             // 12: tessera.control.Command
-	(*Empty)(nil),               // 13: tessera.control.Empty
-	(*Position)(nil),            // 14: tessera.control.Position
-	(*Changes)(nil),             // 15: tessera.control.Changes
-	(*NodeStats)(nil),           // 16: tessera.control.NodeStats
-	(*PartitionReport)(nil),     // 17: tessera.control.PartitionReport
-	(*ReportBatch)(nil),         // 18: tessera.control.ReportBatch
-	(*Heartbeat)(nil),           // 19: tessera.control.Heartbeat
-	(*NodeReport)(nil),          // 20: tessera.control.NodeReport
-	(*NodeReports)(nil),         // 21: tessera.control.NodeReports
-	(*MapUpdate)(nil),           // 22: tessera.control.MapUpdate
-	(*SettingsUpdate)(nil),      // 23: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),         // 24: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),        // 25: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),          // 26: tessera.control.AuditQuery
-	(*AuditPage)(nil),           // 27: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),       // 28: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),          // 29: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil), // 30: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),  // 31: tessera.control.ForceRecoverResult
-	nil,                         // 32: tessera.control.NodeReports.ByNodeEntry
-	nil,                         // 33: tessera.control.SettingsUpdate.ValuesEntry
+	(*Receipt)(nil),             // 13: tessera.control.Receipt
+	(*Empty)(nil),               // 14: tessera.control.Empty
+	(*Position)(nil),            // 15: tessera.control.Position
+	(*Changes)(nil),             // 16: tessera.control.Changes
+	(*NodeStats)(nil),           // 17: tessera.control.NodeStats
+	(*PartitionReport)(nil),     // 18: tessera.control.PartitionReport
+	(*ReportBatch)(nil),         // 19: tessera.control.ReportBatch
+	(*Heartbeat)(nil),           // 20: tessera.control.Heartbeat
+	(*NodeReport)(nil),          // 21: tessera.control.NodeReport
+	(*NodeReports)(nil),         // 22: tessera.control.NodeReports
+	(*MapUpdate)(nil),           // 23: tessera.control.MapUpdate
+	(*SettingsUpdate)(nil),      // 24: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),         // 25: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),        // 26: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),          // 27: tessera.control.AuditQuery
+	(*AuditPage)(nil),           // 28: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),       // 29: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),          // 30: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil), // 31: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),  // 32: tessera.control.ForceRecoverResult
+	nil,                         // 33: tessera.control.NodeReports.ByNodeEntry
+	nil,                         // 34: tessera.control.SettingsUpdate.ValuesEntry
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -2607,21 +2666,21 @@ var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	11, // 13: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
 	5,  // 14: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
 	9,  // 15: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	17, // 16: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	18, // 16: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
 	3,  // 17: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	14, // 18: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	16, // 19: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	16, // 20: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	32, // 21: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	23, // 22: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	24, // 23: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	25, // 24: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	13, // 25: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	18, // 26: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	33, // 27: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	15, // 18: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	17, // 19: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	17, // 20: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	33, // 21: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	24, // 22: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	25, // 23: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	26, // 24: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	14, // 25: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	19, // 26: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	34, // 27: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
 	11, // 28: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	28, // 29: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	20, // 30: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	29, // 29: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	21, // 30: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
 	31, // [31:31] is the sub-list for method output_type
 	31, // [31:31] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
@@ -2635,8 +2694,8 @@ func file_internal_control_controlpb_control_proto_init() {
 		return
 	}
 	file_internal_control_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_control_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_control_controlpb_control_proto_msgTypes[22].OneofWrappers = []any{
+	file_internal_control_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_control_controlpb_control_proto_msgTypes[23].OneofWrappers = []any{
 		(*MapUpdate_Settings)(nil),
 		(*MapUpdate_Drain)(nil),
 		(*MapUpdate_Remove)(nil),
@@ -2650,7 +2709,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/rpc"
+)
+
+func init() {
+	var access directAccess
+	var options api.ForceRecoverRequest
+	command := &cobra.Command{
+		Use:   "force-recover --yes",
+		Short: "Restart the groups that lost their quorum from the replicas that survive",
+		Long: `Restart every group that has no leader from the replicas that are reachable now.
+
+Commits that only the absent metadata nodes hold are lost, so first try to start the
+nodes that "cluster status" waits for. Make sure that the absent nodes are stopped.
+The history ID changes, which makes devices resubmit what the cluster lacks, and
+garbage collection is suspended until gc.suspended is set to false.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !options.AcceptDataLoss {
+				return newUsageError("a forced recovery can lose acknowledged commits; pass --yes to confirm")
+			}
+			result, err := callCluster(command.Context(), &access,
+				func(sdk *client.Client, ctx context.Context) (api.ForceRecoverResult, error) {
+					return sdk.ForceRecover(ctx, options)
+				},
+				func(pool *rpc.Pool) (api.ForceRecoverResult, error) {
+					return control.ForceRecover(command.Context(), pool, access.seeds, options.Force)
+				})
+			if err != nil {
+				return err
+			}
+			if len(result.Groups) == 0 {
+				return printResult(result, "Every group has a leader. The history ID is %s.", result.HistoryID)
+			}
+			return printResult(result, "Recovered groups %v. The new history ID is %s. Garbage collection is suspended.", result.Groups, result.HistoryID)
+		},
+	}
+	command.Flags().BoolVar(&options.AcceptDataLoss, "yes", false, "confirm that commits may be lost")
+	command.Flags().BoolVar(&options.Force, "force", false, "change the history ID even if every group has a leader, as after an interrupted recovery")
+	access.addFlags(command)
+	clusterCommand.AddCommand(command)
+}

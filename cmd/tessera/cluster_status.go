@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/rpc"
+)
+
+func init() {
+	var access directAccess
+	command := &cobra.Command{
+		Use: "status", Short: "Show health, alarms, repair progress, groups and nodes", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := callCluster(command.Context(), &access, (*client.Client).GetCluster, func(pool *rpc.Pool) (api.Cluster, error) {
+				survey := control.RunSurvey(command.Context(), pool, access.seeds)
+				if survey.Map.Version == 0 {
+					return api.Cluster{}, fmt.Errorf("%d of the nodes at %v answered, and none has a cluster map", len(survey.Hosts), access.seeds)
+				}
+				return survey.DescribeCluster(), nil
+			})
+			if err != nil {
+				return err
+			}
+			return printReport(cluster, func(output io.Writer) {
+				writeClusterSummary(output, cluster)
+				writeGroups(output, cluster.Groups)
+				writeNodes(output, cluster.Nodes)
+			})
+		},
+	}
+	access.addFlags(command)
+	clusterCommand.AddCommand(command)
+}
+
+func writeClusterSummary(output io.Writer, cluster api.Cluster) {
+	switch {
+	case cluster.Healthy:
+		writeRow(output, "Cluster:", "healthy")
+	case cluster.IsStale:
+		writeRow(output, "Cluster:", "NOT HEALTHY; the control group does not answer, so nodes and partitions are as last known")
+	default:
+		writeRow(output, "Cluster:", "NOT HEALTHY")
+	}
+	for _, alarm := range cluster.Alarms {
+		writeRow(output, "Alarm:", fmt.Sprintf("%s: %s", alarm.Kind, alarm.Message))
+	}
+	partitions := cluster.Partitions
+	writeRow(output, "Partitions:", fmt.Sprintf("%d of %d healthy, %d reconciling, %d degraded, %d critical",
+		partitions.Healthy, partitions.Total, partitions.Reconciling, partitions.Degraded, partitions.Critical))
+	writeRow(output, "Repair:", formatRepairProgress(cluster.Repair))
+	writeRow(output, "History ID:", fmt.Sprintf("%s (map version %d, GC epoch %d)", cluster.HistoryID, cluster.MapVersion, cluster.GCEpoch))
+}
+
+func formatRepairProgress(repair api.RepairProgress) string {
+	if repair.PendingBlocks == 0 {
+		return "no backlog"
+	}
+	remaining := "unknown time"
+	if repair.RemainingSeconds > 0 {
+		remaining = "about " + (time.Duration(math.Ceil(min(repair.RemainingSeconds, math.MaxInt32))) * time.Second).String()
+	}
+	return fmt.Sprintf("%d blocks (%s) pending at %s/s, %s remaining",
+		repair.PendingBlocks, humanize.IBytes(repair.PendingBytes), humanize.IBytes(uint64(repair.BytesPerSecond)), remaining)
+}
+
+func writeGroups(output io.Writer, groups []api.Group) {
+	writeRow(output)
+	writeRow(output, "GROUP", "LEADER", "TERM", "APPLIED", "VOTERS", "WAITING FOR")
+	for _, group := range groups {
+		name := fmt.Sprint(group.ID)
+		if group.ID == control.GroupID {
+			name += " (control)"
+		}
+		writeRow(output, name, cmp.Or(group.Leader, "NONE"), group.Term, group.AppliedIndex,
+			fmt.Sprintf("%d/%d", len(group.CurrentVoters), len(group.Voters)), cmp.Or(strings.Join(group.WaitingFor, ", "), "-"))
+	}
+}
+
+func writeNodes(output io.Writer, nodes []api.Node) {
+	writeRow(output)
+	writeRow(output, "NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "ASSIGNMENTS", "BLOCKS", "USED")
+	for _, node := range nodes {
+		state, blockCount, used := node.State, "-", "-"
+		if node.IsDraining {
+			state += ", draining"
+		}
+		if node.IsFull {
+			state += ", full"
+		}
+		if node.CapacityBytes > 0 {
+			blockCount, used = fmt.Sprint(node.BlockCount), humanize.IBytes(node.UsedBytes)+" of "+humanize.IBytes(node.CapacityBytes)
+		}
+		writeRow(output, node.ID, node.Role, node.Domain, node.Address, state, node.AssignmentCount, blockCount, used)
+	}
+}

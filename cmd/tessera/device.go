@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/client"
+)
+
+func init() {
+	var user string
+	// withUser resolves --user, which defaults to the caller.
+	withUser := func(run func(ctx context.Context, sdk *client.Client, user string, arguments []string) error) func(*cobra.Command, []string) error {
+		return withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+			if user == "" {
+				identity, err := sdk.GetIdentity(command.Context())
+				if err != nil {
+					return err
+				}
+				user = identity.User
+			}
+			return run(command.Context(), sdk, user, arguments)
+		})
+	}
+	command := newParentCommand("device", "Issue, list and revoke device tokens", groupSharing,
+		&cobra.Command{Use: "create NAME", Short: "Create a device and print its token once", Args: cobra.ExactArgs(1), RunE: withUser(createDevice)},
+		&cobra.Command{Use: "list", Short: "List devices", Args: cobra.NoArgs, RunE: withUser(printDevices)},
+		&cobra.Command{Use: "revoke ID", Short: "End a device's access within 5 seconds", Args: cobra.ExactArgs(1), RunE: withUser(revokeDevice)},
+	)
+	command.PersistentFlags().StringVar(&user, "user", "", "manage the devices of this `user` instead of your own (administrators only)")
+	rootCommand.AddCommand(command)
+}
+
+func createDevice(ctx context.Context, sdk *client.Client, user string, arguments []string) error {
+	device, err := sdk.CreateDevice(ctx, user, arguments[0])
+	if err != nil {
+		return err
+	}
+	return printResult(device, "Created device %s of %s. Its token is not shown again: %s", device.ID, user, device.Token)
+}
+
+func printDevices(ctx context.Context, sdk *client.Client, user string, _ []string) error {
+	devices, err := sdk.ListDevices(ctx, user)
+	if err != nil {
+		return err
+	}
+	return printReport(devices, func(output io.Writer) {
+		writeRow(output, "ID", "CREATED", "NAME")
+		for _, device := range devices {
+			writeRow(output, device.ID, device.CreatedAt, device.Name)
+		}
+	})
+}
+
+func revokeDevice(ctx context.Context, sdk *client.Client, user string, arguments []string) error {
+	if err := sdk.RevokeDevice(ctx, user, arguments[0]); err != nil {
+		return err
+	}
+	return printResult(map[string]string{"id": arguments[0], "user": user}, "Revoked device %s of %s.", arguments[0], user)
+}

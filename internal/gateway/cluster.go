@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/settings"
+)
+
+func init() {
+	for _, route := range []endpoint{
+		{pattern: "GET /v1/cluster", handle: (*Gateway).getCluster, isUnlimited: true},
+		{pattern: "GET /v1/cluster/partitions", handle: (*Gateway).listPartitions},
+		{pattern: "GET /v1/cluster/settings", handle: (*Gateway).listSettings},
+		{pattern: "PATCH /v1/cluster/settings", handle: (*Gateway).updateSettings, isUnlimited: true},
+		{pattern: "PATCH /v1/cluster/nodes/{node}", handle: (*Gateway).updateNode},
+		{pattern: "DELETE /v1/cluster/nodes/{node}", handle: (*Gateway).removeNode},
+		{pattern: "POST /v1/cluster/force-recover", handle: (*Gateway).forceRecover, isLongRunning: true, isUnlimited: true},
+	} {
+		route.access = accessAdministrator
+		registerEndpoint(route)
+	}
+}
+
+func (g *Gateway) getCluster(ctx context.Context, call *call) error {
+	return call.writeResult(g.control.RunSurvey(ctx).DescribeCluster(), nil)
+}
+
+func (g *Gateway) listPartitions(ctx context.Context, call *call) error {
+	current, err := g.control.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	list := api.PartitionList{Partitions: make([]api.Partition, len(current.Table))}
+	for index, partition := range current.Table {
+		list.Partitions[index] = api.Partition{
+			ID: index, Version: partition.Version, Members: partition.Members, Standbys: partition.Standbys,
+			FormerMembers: partition.FormerMembers, Reconciled: partition.Reconciled,
+		}
+	}
+	return call.writeResult(list, nil)
+}
+
+func (g *Gateway) listSettings(ctx context.Context, call *call) error {
+	current, err := g.control.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	var list api.SettingList
+	for _, definition := range settings.ListDefinitions() {
+		list.Settings = append(list.Settings, api.Setting{
+			Key: definition.Key, Value: cmp.Or(current.Settings[definition.Key], definition.Default),
+			Default: definition.Default, Description: definition.Description,
+		})
+	}
+	return call.writeResult(list, nil)
+}
+
+func (g *Gateway) updateSettings(ctx context.Context, call *call) error {
+	var values map[string]string
+	if err := call.readJSON(&values); err != nil {
+		return err
+	}
+	if err := g.control.UpdateSettings(ctx, values); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		g.recordAudit(ctx, call, "setting.update", key, cmp.Or(values[key], "default"))
+	}
+	return g.listSettings(ctx, call)
+}
+
+func (g *Gateway) updateNode(ctx context.Context, call *call) error {
+	var request api.UpdateNodeRequest
+	if err := call.readJSON(&request); err != nil {
+		return err
+	}
+	nodeID := call.request.PathValue("node")
+	if err := g.control.SetDraining(ctx, nodeID, request.IsDraining); err != nil {
+		return err
+	}
+	g.recordAudit(ctx, call, "node.drain", nodeID, fmt.Sprintf("draining=%t", request.IsDraining))
+	return call.writeNoContent()
+}
+
+func (g *Gateway) removeNode(ctx context.Context, call *call) error {
+	nodeID, force := call.request.PathValue("node"), call.request.URL.Query().Get("force") == "true"
+	if err := g.control.RemoveNode(ctx, nodeID, force); err != nil {
+		return err
+	}
+	g.recordAudit(ctx, call, "node.remove", nodeID, fmt.Sprintf("force=%t", force))
+	return call.writeNoContent()
+}
+
+func (g *Gateway) forceRecover(ctx context.Context, call *call) error {
+	var request api.ForceRecoverRequest
+	if err := call.readJSON(&request); err != nil {
+		return err
+	}
+	if !request.AcceptDataLoss {
+		return api.NewProblem(api.CodeInvalidRequest, "accept_data_loss is false; commits that only the absent nodes hold would be lost")
+	}
+	result, err := g.control.ForceRecover(ctx, request.Force)
+	if err == nil {
+		g.recordAudit(ctx, call, "cluster.force_recover", result.HistoryID, fmt.Sprintf("groups %v", result.Groups))
+	}
+	return call.writeResult(result, err)
+}
