@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
@@ -36,6 +37,8 @@ type Sweeper struct {
 	getTime func() time.Time
 	// startEpoch bounds the stamps that the previous process lost.
 	startEpoch uint64
+	// damageEpochs bounds, by partition, the stamps that were lost with quarantined copies.
+	damageEpochs []atomic.Uint64
 
 	// mu makes the check of a partition's minimum stamp and the trashing that follows atomic with
 	// respect to ListBlocks. A reconciliation at a new version therefore counts no block that a
@@ -49,7 +52,7 @@ type Sweeper struct {
 func NewSweeper(store *segment.Store, getMap func() *control.Map, getTime func() time.Time) *Sweeper {
 	return &Sweeper{
 		store: store, getMap: getMap, getTime: getTime, startEpoch: getMap().GCEpoch,
-		unmarked: map[placement.PartitionID]*unmarkedSet{},
+		damageEpochs: make([]atomic.Uint64, len(getMap().Table)), unmarked: map[placement.PartitionID]*unmarkedSet{},
 	}
 }
 
@@ -133,9 +136,19 @@ func (s *Sweeper) ListBlocks(partition placement.PartitionID) (retained, condemn
 	return retained, condemned
 }
 
+// ReportDamage raises the minimum stamp of the partition of hash, whose local copy was quarantined,
+// so that its replacement inherits any pin. It does not block.
+func (s *Sweeper) ReportDamage(hash block.Hash) {
+	clusterMap := s.getMap()
+	damageEpoch := &s.damageEpochs[clusterMap.Table.Locate(hash).ID]
+	for previous := damageEpoch.Load(); previous < clusterMap.GCEpoch; previous = damageEpoch.Load() {
+		damageEpoch.CompareAndSwap(previous, clusterMap.GCEpoch)
+	}
+}
+
 // getMinimumStamp returns the stamp that every block of partition is treated as having at least.
 func (s *Sweeper) getMinimumStamp(partition placement.PartitionID) uint64 {
-	return max(s.startEpoch, s.getMap().Table[partition].StampEpoch)
+	return max(s.startEpoch, s.damageEpochs[partition].Load(), s.getMap().Table[partition].StampEpoch)
 }
 
 func (s *Sweeper) checkScope(scope *gcpb.Scope) (placement.PartitionID, error) {

@@ -95,10 +95,10 @@ func (p *Planner) Update(clusterMap *control.Map, now time.Time, intervals Inter
 	if p.updateTime.IsZero() {
 		p.updateTime = now
 	}
-	if clusterMap != p.clusterMap {
+	nodeSeed := uint64(crc32.ChecksumIEEE([]byte(p.nodeID)))
+	if clusterMap != p.clusterMap || isPeriodDue(p.updateTime, now, intervals.Reconcile, nodeSeed) {
 		obsolete = p.applyMap(clusterMap)
 	}
-	nodeSeed := uint64(crc32.ChecksumIEEE([]byte(p.nodeID)))
 	for _, state := range p.byUrgency {
 		entry := state.entry
 		seed := nodeSeed + uint64(entry.ID)
@@ -125,15 +125,13 @@ func isPeriodDue(previous, now time.Time, interval time.Duration, seed uint64) b
 }
 
 func (p *Planner) applyMap(clusterMap *control.Map) (obsolete []Task) {
-	// An old disk can hold blocks of any partition. After the first table only holders gain blocks.
-	isFirstTable := p.clusterMap == nil || len(p.clusterMap.Table) == 0
 	p.clusterMap = clusterMap
 	p.byUrgency = p.byUrgency[:0]
 	for _, entry := range clusterMap.Table {
 		state := p.states[entry.ID]
 		if state == nil {
-			hasStrayBlocks := isFirstTable && p.countBlocks(entry.ID) > 0
-			if !entry.IsHolder(p.nodeID) && !hasStrayBlocks {
+			// An old disk or a write that was refused after its fsync leaves blocks on other nodes too.
+			if !entry.IsHolder(p.nodeID) && p.countBlocks(entry.ID) == 0 {
 				continue
 			}
 			state = &partitionState{}

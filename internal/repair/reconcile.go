@@ -26,8 +26,8 @@ var errLargeDifference = errors.New("difference exceeds the survey limit")
 type reconciliation struct {
 	*Replica
 	entry *placement.Partition
-	// condemned blocks can be swept here while a source that is not yet marked still lists them.
-	condemned map[block.Hash]bool
+	// held lists the local blocks at the start, condemned ones included.
+	held block.List
 	// sources are the live holders whose blocks differ from the local ones.
 	sources []string
 	backlog Backlog
@@ -53,10 +53,7 @@ func (r *Replica) reconcile(ctx context.Context, partition placement.PartitionID
 	local, condemned := r.config.ListBlocks(partition)
 	r.dropMutex.RUnlock()
 
-	union := &reconciliation{Replica: r, entry: entry, condemned: make(map[block.Hash]bool, len(condemned))}
-	for _, ref := range condemned {
-		union.condemned[ref.Hash] = true
-	}
+	union := &reconciliation{Replica: r, entry: entry, held: append(local, condemned...)}
 	if err := union.compareSummaries(ctx, computeSummary(local)); err != nil {
 		return err
 	}
@@ -139,14 +136,23 @@ func (u *reconciliation) listMissing(ctx context.Context, source string, digests
 		if err != nil {
 			return nil, err
 		}
-		missing, bucket = append(missing, slices.DeleteFunc(refs, u.isHeldOrCondemned)...), page.NextBucket
+		missing, bucket = append(missing, u.removeHeld(refs)...), page.NextBucket
 	}
 	return missing, nil
 }
 
-func (u *reconciliation) isHeldOrCondemned(ref block.Ref) bool {
-	stored, isFound := u.config.Store.Lookup(ref.Hash)
-	return (isFound && !stored.IsTrashed) || u.condemned[ref.Hash]
+// removeHeld returns the refs that this node neither holds nor held at the start. A block that was
+// swept since then must not be copied back from a listing that preceded the source's mark.
+func (u *reconciliation) removeHeld(refs block.List) block.List {
+	missing := make(map[block.Hash]bool, len(refs))
+	for _, ref := range refs {
+		stored, isFound := u.config.Store.Lookup(ref.Hash)
+		missing[ref.Hash] = !isFound || stored.IsTrashed
+	}
+	for _, ref := range u.held {
+		delete(missing, ref.Hash)
+	}
+	return slices.DeleteFunc(refs, func(ref block.Ref) bool { return !missing[ref.Hash] })
 }
 
 // addSource splits groups by whether source holds each block, and adds a group for the blocks in
@@ -221,7 +227,9 @@ func (r *Replica) copyBlocks(ctx context.Context, source string, refs block.List
 	if err := r.config.Throttle.Acquire(ctx, class, byteCount); err != nil {
 		return nil, err
 	}
-	if err := r.config.Store.Put(verified, r.config.Cluster.Map().GCEpoch); err != nil {
+	// A copy is not a pin: the minimum stamp of the partition protects it. With fresh stamps, the
+	// members would sweep a garbage block in different cycles and keep restoring it to each other.
+	if err := r.config.Store.Put(verified, 0); err != nil {
 		return nil, fmt.Errorf("store %d repaired blocks: %w", len(verified), err)
 	}
 	r.copiedBlocks.Add(uint64(len(verified)))

@@ -39,7 +39,7 @@ func (r *Replica) VerifyBlocks(ctx context.Context, batch block.List, class thro
 	return results, nil
 }
 
-// readVerified returns a block's bytes. A corrupt copy is quarantined and queued for repair.
+// readVerified returns a block's bytes. A corrupt copy is quarantined, and the store reports it.
 func (r *Replica) readVerified(hash block.Hash) ([]byte, error) {
 	data, err := r.config.Store.Read(hash)
 	if err == nil && block.Sum(data) != hash {
@@ -48,7 +48,6 @@ func (r *Replica) readVerified(hash block.Hash) ([]byte, error) {
 	}
 	if errors.Is(err, segment.ErrCorrupt) {
 		r.damagedBlocks.Add(1)
-		r.ReportDamage(hash)
 	}
 	return data, err
 }

@@ -26,7 +26,7 @@ type maintenance struct {
 	runtime   *node.Runtime
 	control   *control.Client
 	scheduler *throttle.Scheduler
-	repair    atomic.Pointer[repair.Service]
+	onDamage  atomic.Pointer[func(block.Hash)]
 }
 
 func newMaintenance(runtime *node.Runtime, controlClient *control.Client) *maintenance {
@@ -40,8 +40,8 @@ func newMaintenance(runtime *node.Runtime, controlClient *control.Client) *maint
 // reportDamage queues the repair of a quarantined block. The first reconciliation covers damage
 // that is found before runTasks.
 func (m *maintenance) reportDamage(hash block.Hash) {
-	if service := m.repair.Load(); service != nil {
-		service.ReportDamage(hash)
+	if onDamage := m.onDamage.Load(); onDamage != nil {
+		(*onDamage)(hash)
 	}
 }
 
@@ -53,7 +53,10 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion, ListBlocks: sweeper.ListBlocks,
 	})
 	fsck.Inspector{Store: store, Replica: service.Replica}.Register(m.runtime.Server)
-	m.repair.Store(service)
+	m.onDamage.Store(new(func(hash block.Hash) {
+		sweeper.ReportDamage(hash)
+		service.ReportDamage(hash)
+	}))
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { reclaimer.Run(ctx) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/chain"
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/fsck"
@@ -54,6 +55,12 @@ func (n *storageNode) crash(next *vfs.MemFS) {
 	}
 	store, err := segment.Open(segment.Options{
 		FS: next, Directory: segmentDirectory, PartitionCount: n.world.partitionCount, SegmentSize: 1024,
+		OnDamage: func(hash block.Hash) {
+			if n.running != nil {
+				n.running.Sweeper.ReportDamage(hash)
+				n.running.Replica.ReportDamage(hash)
+			}
+		},
 	})
 	n.world.requireNoError(err)
 	n.disk, n.store, n.running = next, store, nil

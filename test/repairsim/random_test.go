@@ -234,7 +234,7 @@ func (s *simulation) checkConvergence() error {
 	}); err != nil {
 		return err
 	}
-	// A copy that is in flight when an epoch begins is stamped with it and survives that cycle.
+	// A repair copy that arrives after its destination was marked survives the first cycle.
 	for range 2 {
 		s.finishProcesses()
 		cycle := s.spawn(s.collectGarbage)
