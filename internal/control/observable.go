@@ -61,8 +61,12 @@ func runOnSignal(ctx context.Context, signal <-chan struct{}, handle func(contex
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) {
+	delay := time.Until(deadline)
+	if delay <= 0 {
+		return
+	}
 	select {
-	case <-time.After(time.Until(deadline)):
+	case <-time.After(delay):
 	case <-ctx.Done():
 	}
 }
