@@ -163,3 +163,21 @@ func hashIntegers(values ...uint64) uint64 {
 	}
 	return hash
 }
+
+// ApplyExecutableBit returns permissions with execution allowed wherever reading is, or nowhere.
+func ApplyExecutableBit(permissions fs.FileMode, isExecutable bool) fs.FileMode {
+	if isExecutable {
+		return permissions | 0o100 | permissions&0o444>>2
+	}
+	return permissions &^ 0o111
+}
+
+// SetAttributes sets the synced attributes of the file at path, whose metadata is current.
+func SetAttributes(filesystem Filesystem, path string, current Info, modifiedTime int64, isExecutable bool) error {
+	if current.IsExecutable() != isExecutable && !filesystem.Traits().LacksExecutableBit {
+		if err := filesystem.SetPermissions(path, ApplyExecutableBit(current.Permissions, isExecutable)); err != nil {
+			return err
+		}
+	}
+	return filesystem.SetModifiedTime(path, modifiedTime)
+}

@@ -33,6 +33,9 @@ func (t *Tree) Root() *Node { return t.nodes[RootID] }
 // Len returns the number of nodes, without the root.
 func (t *Tree) Len() int { return len(t.nodes) - len(t.freeIDs) - 1 }
 
+// Contains reports whether node has not been released.
+func (t *Tree) Contains(node *Node) bool { return t.nodes[node.ID] == node }
+
 // All yields every node except the root, in ID order.
 func (t *Tree) All() iter.Seq[*Node] {
 	return func(yield func(*Node) bool) {
@@ -80,7 +83,7 @@ func (t *Tree) FinishLoading() {
 
 // ReleaseNode frees the ID of a node that has no entries.
 func (t *Tree) ReleaseNode(node *Node) {
-	if t.nodes[node.ID] != node {
+	if !t.Contains(node) {
 		return
 	}
 	t.unbindFileID(node)
@@ -158,7 +161,7 @@ func (t *Tree) TransferLocal(source, target *Node, location Location) {
 
 // MarkChanged schedules node for saving and notifies OnChange.
 func (t *Tree) MarkChanged(node *Node) {
-	if node.ID == RootID || t.nodes[node.ID] != node {
+	if node.ID == RootID || !t.Contains(node) {
 		return
 	}
 	if !node.isUnsaved {

@@ -1,0 +1,96 @@
+package scanner
+
+import (
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/tree"
+)
+
+// arrival is an entry on disk that has no node at its location.
+type arrival struct {
+	parent directory
+	info   localfs.Info
+}
+
+func (a arrival) getLocation() tree.Location {
+	return tree.Location{Parent: a.parent.node, Name: a.info.Name}
+}
+
+// attachArrivals gives each arrival a node, depth first. The preferred matches come
+// first, so that after "mv a b; mkdir a" the node goes to b, and for a file stays with a.
+func (s *Scanner) attachArrivals() {
+	arrivals := s.arrivals
+	s.arrivals = nil
+	unmatched := arrivals[:0]
+	for _, entry := range arrivals {
+		if node := s.findNode(entry, entry.info.Kind == localfs.KindDirectory); node != nil {
+			s.attachNode(node, entry)
+		} else {
+			unmatched = append(unmatched, entry)
+		}
+	}
+	for _, entry := range unmatched {
+		node := s.findNode(entry, entry.info.Kind != localfs.KindDirectory)
+		if node == nil {
+			node = s.trees.AddNode(entry.info.Kind)
+		}
+		s.attachNode(node, entry)
+	}
+}
+
+// findNode returns the vanished node that has the identity, or else the location, of entry.
+func (s *Scanner) findNode(entry arrival, isByIdentity bool) *tree.Node {
+	node := s.vanished[entry.info.Identity]
+	if !isByIdentity {
+		node = s.trees.FindChild(tree.Remote, entry.getLocation())
+	}
+	if node == nil || node.Local != nil || node.Kind != entry.info.Kind {
+		return nil
+	}
+	if isByIdentity && s.trees.Contains(node) && node.Fingerprint.Identity == entry.info.Identity || !isByIdentity && node.Synced != nil {
+		return node
+	}
+	return nil
+}
+
+func (s *Scanner) attachNode(node *tree.Node, entry arrival) {
+	if !node.IsDirectory() {
+		s.updateNode(node, entry)
+		return
+	}
+	node.Fingerprint = entry.info.Fingerprint()
+	node.SetFlag(tree.MountPoint, entry.info.Device != entry.parent.device)
+	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation()})
+	s.scanDirectory(directory{node, localfs.JoinPath(entry.parent.path, entry.info.Name), entry.info.Device}, &Changes{isRecursive: true})
+	s.attachArrivals()
+}
+
+// updateNode records a file or symlink.
+func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
+	fingerprint := entry.info.Fingerprint()
+	if node.Synced != nil && node.Fingerprint.Identity == fingerprint.Identity {
+		s.result.KeptFileCount++
+	} else if node.Synced != nil {
+		s.result.ReplacedFileCount++
+	}
+	var content tree.Content
+	switch isUnchanged := node.Fingerprint == fingerprint; {
+	case isUnchanged && node.Local != nil:
+		return
+	case node.Kind == localfs.KindSymlink:
+		var err error
+		if content.Target, err = s.filesystem.ReadLink(localfs.JoinPath(entry.parent.path, entry.info.Name)); err != nil {
+			s.addProblem(entry.parent.node, entry.info.Name, err)
+			s.trees.MarkChanged(node)
+			return
+		}
+	case isUnchanged && node.Synced != nil:
+		content = node.Synced.Content
+	default:
+		content = tree.Content{Size: entry.info.Size, ModifiedTime: entry.info.ModifiedTime, IsExecutable: entry.info.IsExecutable()}
+		if s.filesystem.Traits().LacksExecutableBit {
+			content.IsExecutable = node.Synced != nil && node.Synced.IsExecutable
+		}
+	}
+	node.Fingerprint = fingerprint
+	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation(), Content: content})
+}

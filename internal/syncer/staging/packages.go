@@ -1,0 +1,76 @@
+package staging
+
+import (
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+)
+
+const assemblyName = "package" + downloadSuffix
+
+// ErrCannotLink means that a package cannot be assembled, as on a volume without hard links.
+var ErrCannotLink = errors.New("cannot create a hard link")
+
+// PackageEntry is one entry of a package to install.
+type PackageEntry struct {
+	// Path is relative to the package, which is ".".
+	Path string
+	Kind localfs.Kind
+	// Source is the path of a durable file with the content, or the target of a symlink.
+	Source string
+}
+
+// InstallPackage assembles entries (parents first) from hard links, and puts the result
+// at targetPath in one step. current is the package that it replaces, or nil. It
+// returns the fingerprint of each entry, or localfs.ErrChanged if targetPath differs from current.
+func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current Snapshot) (map[string]localfs.Fingerprint, error) {
+	assemblyPath := a.getDirectory() + "/" + assemblyName
+	_ = a.removeRecursively(assemblyPath) // Usually absent. If it remains, assembly fails.
+	staged, err := a.assemblePackage(entries, assemblyPath)
+	if err == nil && current == nil {
+		err = convertRaceError(a.Filesystem.Rename(assemblyPath, targetPath))
+	} else if err == nil {
+		err = convertRaceError(a.exchangeEntries(assemblyPath, targetPath, staged, current))
+	}
+	if err != nil {
+		_ = a.removeRecursively(assemblyPath) // Holds only links; RemoveDownloads is the fallback.
+		return nil, err
+	}
+	fingerprints := make(map[string]localfs.Fingerprint, len(entries))
+	for _, entry := range entries {
+		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), staged[entry.Path])
+	}
+	return fingerprints, nil
+}
+
+func (a Area) assemblePackage(entries []PackageEntry, assemblyPath string) (Snapshot, error) {
+	for _, entry := range entries {
+		if err := a.createEntry(entry, path.Join(assemblyPath, entry.Path)); err != nil {
+			return nil, err
+		}
+	}
+	for _, entry := range entries {
+		if entry.Kind == localfs.KindDirectory {
+			if err := a.Filesystem.SyncDirectory(path.Join(assemblyPath, entry.Path)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return a.TakeSnapshot(assemblyPath)
+}
+
+func (a Area) createEntry(entry PackageEntry, entryPath string) error {
+	switch entry.Kind {
+	case localfs.KindDirectory:
+		return a.Filesystem.MakeDirectory(entryPath)
+	case localfs.KindSymlink:
+		return a.Filesystem.MakeSymlink(entry.Source, entryPath)
+	}
+	err := a.Filesystem.MakeHardLink(entry.Source, entryPath)
+	if err != nil && !localfs.IsAbsent(err) {
+		return fmt.Errorf("%w: %w", ErrCannotLink, err)
+	}
+	return convertRaceError(err)
+}

@@ -1,0 +1,249 @@
+// Package statedb stores a synced directory's state in Pebble.
+//
+//	"m"                   Metadata as JSON
+//	"c"                   PendingCommit as JSON
+//	"n" node ID           node record
+//	"l" node ID           packed block list of the local file
+//	"i" node ID           packed block list of a small remote file
+//	"b" hash prefix       node ID and offset of a block on this device
+//	"v" file ID           superseded versions
+//	"f" hash of a path    versions in a former history
+//
+// A node record is kind and flags (one byte each); file ID, revision, conflict
+// link, identity and stamp (uvarints); then the local, synced and remote entries.
+// An entry is a tag; parent node ID, size, mtime and executable bit (uvarints);
+// the content ID; then name and symlink target, each with a uvarint length.
+//
+// The first three kinds of keys are written together in atomic batches. The rest are
+// hints: readers verify them, and losing one costs a transfer or a conflict copy.
+package statedb
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/syncer/tree"
+)
+
+const (
+	metadataPrefix      = 'm'
+	commitPrefix        = 'c'
+	nodePrefix          = 'n'
+	localListPrefix     = 'l'
+	remoteListPrefix    = 'i'
+	blockPrefix         = 'b'
+	versionPrefix       = 'v'
+	formerVersionPrefix = 'f'
+)
+
+// ErrCorrupt means that the database is damaged. The state can be rebuilt from the disk and the server.
+var ErrCorrupt = errors.New("state database is corrupt")
+
+// Metadata is the state besides the trees.
+type Metadata struct {
+	// HistoryID and Cursor are the journal position of the remote tree, if HasRemoteTree.
+	HasRemoteTree bool    `json:"has_remote_tree"`
+	HistoryID     string  `json:"history_id"`
+	Cursor        api.Seq `json:"cursor"`
+	// CommittedSeq is this device's last commit. Nothing is planned until Cursor reaches it.
+	CommittedSeq api.Seq `json:"committed_seq"`
+	// AreAllFilesReplaced records that a start-up scan found only new inodes, until the files are examined.
+	AreAllFilesReplaced bool            `json:"all_files_replaced,omitempty"`
+	Notices             []status.Notice `json:"notices,omitempty"`
+}
+
+// PendingCommit is a commit whose outcome is unknown. It is durable before it is sent.
+type PendingCommit struct {
+	IdempotencyKey string
+	Operations     []api.Operation
+	// Effects has one element for each operation.
+	Effects []Effect
+}
+
+// Effect is the synced entry that a node has once its operation is acknowledged.
+type Effect struct {
+	Node   *tree.Node
+	Synced *tree.Entry
+}
+
+type storedCommit struct {
+	IdempotencyKey string          `json:"idempotency_key"`
+	Operations     []api.Operation `json:"operations"`
+	Effects        []byte          `json:"effects"` // Node ID, kind and entry of each.
+}
+
+// State is everything that Save writes atomically.
+type State struct {
+	Metadata
+	Trees  *tree.Tree
+	Commit *PendingCommit
+}
+
+// Database is an open state database. Load and Save belong to one goroutine; any may call the other methods.
+type Database struct {
+	store         *pebble.DB
+	savedMetadata string
+	savedCommit   *PendingCommit
+}
+
+// Open opens or creates the database in directory.
+func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Database, error) {
+	options := &pebble.Options{
+		FS: filesystem, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatVirtualSSTables,
+		CacheSize: 24 << 20, MemTableSize: 8 << 20, MaxOpenFiles: 128,
+		// The default listener ends the process; the read that found the damage returns an error.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	store, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return &Database{store: store}, nil
+}
+
+func classifyError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// Close closes the database.
+func (d *Database) Close() error { return d.store.Close() }
+
+func encodeNodeKey(prefix byte, id tree.NodeID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{prefix}, uint32(id))
+}
+
+// readValue returns a copy of the value at key, or nil if there is none.
+func (d *Database) readValue(key []byte) ([]byte, error) {
+	value, closer, err := d.store.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+func (d *Database) readJSON(prefix byte, output any) error {
+	value, err := d.readValue([]byte{prefix})
+	if err != nil || value == nil {
+		return err
+	}
+	if err := json.Unmarshal(value, output); err != nil {
+		return fmt.Errorf("%w: key %q: %w", ErrCorrupt, prefix, err)
+	}
+	return nil
+}
+
+// Load reads the state.
+func (d *Database) Load() (*State, error) {
+	state := &State{Trees: tree.New()}
+	if err := errors.Join(d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state.Trees), d.loadCommit(state)); err != nil {
+		return nil, err
+	}
+	state.Trees.FinishLoading()
+	d.savedCommit = state.Commit
+	return state, nil
+}
+
+func (d *Database) loadNodes(trees *tree.Tree) error {
+	iterator, err := d.store.NewIter(&pebble.IterOptions{LowerBound: []byte{nodePrefix}, UpperBound: []byte{nodePrefix + 1}})
+	if err != nil {
+		return classifyError(err)
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = decodeNode(trees, binary.BigEndian.Uint32(iterator.Key()[1:]), iterator.Value())
+	}
+	return errors.Join(err, classifyError(iterator.Close()))
+}
+
+func (d *Database) loadCommit(state *State) error {
+	var stored storedCommit
+	if err := d.readJSON(commitPrefix, &stored); err != nil || len(stored.Operations) == 0 {
+		return err
+	}
+	state.Commit = &PendingCommit{IdempotencyKey: stored.IdempotencyKey, Operations: stored.Operations}
+	reader := recordReader{trees: state.Trees, data: stored.Effects}
+	for range stored.Operations {
+		node := reader.loadNode(reader.readInteger())
+		node.Kind = localfs.Kind(reader.readInteger())
+		state.Commit.Effects = append(state.Commit.Effects, Effect{Node: node, Synced: reader.readEntry(nil)})
+	}
+	return reader.err
+}
+
+// Save writes what changed in state as one atomic batch. With isDurable it returns after an fsync.
+func (d *Database) Save(state *State, isDurable bool) error {
+	metadata, err := json.Marshal(state.Metadata)
+	if err != nil {
+		return err
+	}
+	// Writes to a batch without an index cannot fail.
+	batch := d.store.NewBatch()
+	defer batch.Close()
+	if string(metadata) != d.savedMetadata {
+		_ = batch.Set([]byte{metadataPrefix}, metadata, nil)
+	}
+	if state.Commit != d.savedCommit {
+		if err := writeCommit(batch, state.Commit); err != nil {
+			return err
+		}
+	}
+	var record []byte
+	for _, node := range state.Trees.TakeUnsaved() {
+		if node.Local == nil && node.IsInSync() {
+			_ = batch.Delete(encodeNodeKey(nodePrefix, node.ID), nil)
+			d.deleteBlockLists(batch, node.ID)
+		} else {
+			record = appendNode(record[:0], node)
+			_ = batch.Set(encodeNodeKey(nodePrefix, node.ID), record, nil)
+		}
+	}
+	d.savedMetadata, d.savedCommit = string(metadata), state.Commit
+	if batch.Empty() {
+		return nil
+	}
+	return batch.Commit(&pebble.WriteOptions{Sync: isDurable})
+}
+
+func writeCommit(batch *pebble.Batch, commit *PendingCommit) error {
+	if commit == nil {
+		return batch.Delete([]byte{commitPrefix}, nil)
+	}
+	stored := storedCommit{IdempotencyKey: commit.IdempotencyKey, Operations: commit.Operations}
+	for _, effect := range commit.Effects {
+		stored.Effects = appendEntry(appendIntegers(stored.Effects, uint64(effect.Node.ID), uint64(effect.Node.Kind)), effect.Synced)
+	}
+	encoded, err := json.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	return batch.Set([]byte{commitPrefix}, encoded, nil)
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("state database error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. The next start recovers from the write-ahead log.
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	pebble.DefaultLogger.Fatalf("state database failed: "+format, arguments...)
+}

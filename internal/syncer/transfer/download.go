@@ -1,0 +1,224 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/tree"
+)
+
+const (
+	parallelFetchCount = 8
+	parallelSyncCount  = 16
+	// reservedBytes stay free for the state database and the user's own saves.
+	reservedBytes = 4 << 20
+)
+
+// download is a temporary file being filled.
+type download struct {
+	*File
+	output localfs.File
+	// resumableSize is the size that an interrupted download left.
+	resumableSize int64
+	failure       atomic.Pointer[error]
+}
+
+func (d *download) recordFailure(err error) {
+	if err != nil {
+		d.failure.CompareAndSwap(nil, &err)
+	}
+}
+
+// extent is the position of a block in a download.
+type extent struct {
+	block.Ref
+	download *download
+	offset   int64
+}
+
+func (e extent) writeData(data []byte) {
+	_, err := e.download.output.WriteAt(data, e.offset)
+	e.download.recordFailure(err)
+}
+
+// DownloadFiles makes each Path a durable file with the verified content and its
+// attributes. It fetches only blocks that are neither there already nor in a local file.
+func (t *Transferer) DownloadFiles(ctx context.Context, files []*File) {
+	downloads := t.openDownloads(ctx, files)
+	var fetches, syncs errgroup.Group
+	fetches.SetLimit(parallelFetchCount)
+	var batch []extent
+	var size int64
+	for _, current := range downloads {
+		var offset int64
+		for _, ref := range current.blocks {
+			if size >= batchSize || len(batch) == block.PageLength {
+				fullBatch := batch
+				fetches.Go(func() error { t.fillExtents(ctx, fullBatch); return nil })
+				batch, size = nil, 0
+			}
+			batch, size = append(batch, extent{ref, current, offset}), size+int64(ref.Size)
+			offset += int64(ref.Size)
+		}
+	}
+	t.fillExtents(ctx, batch)
+	_ = fetches.Wait() // Failures are recorded per file.
+	syncs.SetLimit(parallelSyncCount)
+	for _, current := range downloads {
+		syncs.Go(func() error { current.Err = t.finishDownload(current); return nil })
+	}
+	_ = syncs.Wait()
+	t.recordBlocks(files)
+}
+
+func (t *Transferer) openDownloads(ctx context.Context, files []*File) (downloads []*download) {
+	freeBytes := map[string]int64{} // By staging directory.
+	for _, file := range files {
+		directory := path.Dir(file.Path)
+		if _, isKnown := freeBytes[directory]; !isKnown {
+			freeBytes[directory] = t.Filesystem.GetFreeBytes(directory) - reservedBytes
+		}
+		current := &download{File: file}
+		if info, err := t.Filesystem.Stat(file.Path); err == nil {
+			current.resumableSize = info.Size
+		}
+		neededBytes := file.Content.Size - current.resumableSize
+		if neededBytes > max(0, freeBytes[directory]) {
+			file.Err = fmt.Errorf("download needs %d bytes, %d are available: %w (ENOSPC)", neededBytes, max(0, freeBytes[directory]), syscall.ENOSPC)
+			continue
+		}
+		if file.Err = t.openDownload(ctx, current); file.Err == nil {
+			freeBytes[directory] -= neededBytes
+			downloads = append(downloads, current)
+		}
+	}
+	return downloads
+}
+
+func (t *Transferer) openDownload(ctx context.Context, current *download) (err error) {
+	var isFound bool
+	if current.blocks, isFound = t.Database.FindBlockList(current.NodeID, tree.Remote, current.Content.ID); !isFound {
+		state := api.FileState{FileID: current.FileID, Size: current.Content.Size, ContentID: current.Content.ID}
+		if current.blocks, err = t.Server.GetBlockList(ctx, t.Namespace, api.FileInfo{FileState: state, Revision: current.Revision}); err != nil {
+			return err
+		}
+	}
+	if current.resumableSize > current.Content.Size {
+		if err := t.Filesystem.RemoveFile(current.Path); err != nil {
+			return err
+		}
+	}
+	current.output, err = t.Filesystem.OpenWritable(current.Path)
+	return err
+}
+
+// fillExtents writes the blocks of batch, and fetches the ones that the device lacks in one request.
+func (t *Transferer) fillExtents(ctx context.Context, batch []extent) {
+	sources := localSources{transferer: t}
+	defer sources.closeFile()
+	var missing block.List
+	targets := map[block.Hash][]extent{}
+	for _, target := range batch {
+		if target.download.recordFailure(ctx.Err()); target.download.failure.Load() != nil || sources.fillExtent(target) {
+			continue
+		}
+		if targets[target.Hash] = append(targets[target.Hash], target); len(targets[target.Hash]) == 1 {
+			missing = append(missing, target.Ref)
+		}
+	}
+	var receivedCount int
+	err := t.Server.FetchBlocks(ctx, t.Namespace, missing, func(index int, data []byte) error {
+		receivedCount++
+		t.DownloadedBytes.Add(int64(len(data)))
+		for _, target := range targets[missing[index].Hash] {
+			target.writeData(data)
+		}
+		return nil
+	})
+	for _, ref := range missing[receivedCount:] {
+		for _, target := range targets[ref.Hash] {
+			target.download.recordFailure(err)
+		}
+	}
+	if len(batch) > 1 {
+		if first, last := batch[0], batch[len(batch)-1]; first.download == last.download {
+			first.download.output.StartWriteback(first.offset, last.offset+int64(last.Size)-first.offset)
+		}
+	}
+}
+
+func (t *Transferer) finishDownload(current *download) (err error) {
+	if failure := current.failure.Load(); failure != nil {
+		err = *failure
+	} else if err = t.setAttributes(current); err == nil {
+		if err = current.output.Sync(); err != nil {
+			// The page cache no longer shows what is on disk, so the file cannot be resumed.
+			return errors.Join(err, current.output.Close(), t.Filesystem.RemoveFile(current.Path))
+		}
+	}
+	if err = cmp.Or(err, current.output.Close()); errors.Is(err, syscall.ENOSPC) {
+		return errors.Join(fmt.Errorf("%w (ENOSPC)", err), t.Filesystem.RemoveFile(current.Path))
+	}
+	return err
+}
+
+func (t *Transferer) setAttributes(current *download) error {
+	info, err := current.output.Stat()
+	if err != nil {
+		return err
+	}
+	return localfs.SetAttributes(t.Filesystem, current.Path, info, current.Content.ModifiedTime, current.Content.IsExecutable)
+}
+
+// localSources reads blocks from local files. It keeps the last file open.
+type localSources struct {
+	transferer *Transferer
+	nodeID     tree.NodeID
+	file       localfs.File
+}
+
+func (s *localSources) closeFile() {
+	if s.file != nil {
+		s.file.Close()
+		s.file = nil
+	}
+}
+
+// fillExtent reports whether the block was found on this device, with the right hash.
+func (s *localSources) fillExtent(target extent) bool {
+	data := bufferpool.Get(int(target.Size))
+	defer bufferpool.Put(data)
+	readBlock := func(source localfs.File, offset int64) bool {
+		return readFullAt(source, data, offset) == nil && block.Sum(data) == target.Hash
+	}
+	if target.offset < target.download.resumableSize && readBlock(target.download.output, target.offset) {
+		return true
+	}
+	nodeID, offset, isFound := s.transferer.Database.LocateBlock(target.Ref)
+	if !isFound {
+		return false
+	}
+	if nodeID != s.nodeID {
+		s.closeFile()
+		s.nodeID = nodeID
+		if sourcePath := s.transferer.LookupPath(nodeID); sourcePath != "" {
+			s.file, _ = s.transferer.Filesystem.Open(sourcePath) // The block is fetched instead.
+		}
+	}
+	if s.file == nil || !readBlock(s.file, offset) {
+		return false
+	}
+	target.writeData(data)
+	return true
+}

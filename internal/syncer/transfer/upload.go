@@ -1,0 +1,135 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/tree"
+)
+
+// Sending up to maxUnqueriedSize costs less than the round trip that asks whether the server has it.
+const maxUnqueriedSize = 64 << 10
+
+// ErrNeedsHash means that the stored block list of a file is absent or wrong.
+var ErrNeedsHash = errors.New("content must be hashed again")
+
+// UploadFiles sends the blocks that the namespace lacks, and sets Uploaded of each file.
+func (t *Transferer) UploadFiles(ctx context.Context, files []*File) {
+	var batch []*File
+	var size int64
+	var blockCount int
+	for _, file := range files {
+		var isFound bool
+		switch file.blocks, isFound = t.Database.FindBlockList(file.NodeID, tree.Local, file.Content.ID); {
+		case !isFound:
+			file.Err = ErrNeedsHash
+		case file.Content.Size > MaxSmallFileSize || len(file.blocks) > block.PageLength:
+			file.Err = t.uploadLargeFile(ctx, file)
+		default:
+			batch, size, blockCount = append(batch, file), size+file.Content.Size, blockCount+len(file.blocks)
+		}
+		if size >= batchSize || blockCount >= block.PageLength {
+			failFiles(batch, t.uploadSmallFiles(ctx, batch, size))
+			batch, size, blockCount = nil, 0, 0
+		}
+	}
+	failFiles(batch, t.uploadSmallFiles(ctx, batch, size))
+	for _, file := range files {
+		// A write through a memory mapping can change the bytes without changing the fingerprint.
+		if file.blocks = nil; api.GetCode(file.Err) == api.CodeInvalidBlock {
+			file.Err = ErrNeedsHash
+		}
+	}
+}
+
+func (t *Transferer) uploadLargeFile(ctx context.Context, file *File) error {
+	return t.readUnchanged(file, func(source localfs.File, _ localfs.Info) (err error) {
+		file.Uploaded, err = t.Server.UploadContent(ctx, t.Namespace, file.blocks, countingReader{source, &t.UploadedBytes}, nil)
+		return err
+	})
+}
+
+type countingReader struct {
+	source    io.ReaderAt
+	byteCount *atomic.Int64
+}
+
+func (r countingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.source.ReadAt(buffer, offset)
+	r.byteCount.Add(int64(count))
+	return count, err
+}
+
+// uploadSmallFiles uploads files, whose sizes sum to totalSize, in one request.
+func (t *Transferer) uploadSmallFiles(ctx context.Context, files []*File, totalSize int64) error {
+	buffer := bufferpool.Get(int(totalSize))
+	unused := buffer
+	var blocks []block.Block
+	tokens := map[block.Hash]string{}
+	for _, file := range files {
+		data := unused[:file.Content.Size]
+		unused = unused[len(data):]
+		file.Err = t.readUnchanged(file, func(source localfs.File, _ localfs.Info) error { return readFullAt(source, data, 0) })
+		for _, ref := range file.blocks {
+			if _, isDuplicate := tokens[ref.Hash]; !isDuplicate && file.Err == nil {
+				tokens[ref.Hash], blocks = "", append(blocks, block.Block{Ref: ref, Data: data[:ref.Size]})
+			}
+			data = data[ref.Size:]
+		}
+	}
+	if err := t.uploadMissingBlocks(ctx, blocks, tokens); err != nil {
+		return err // The transport may still read buffer, so it is not recycled.
+	}
+	bufferpool.Put(buffer)
+	for _, file := range files {
+		for _, ref := range file.blocks {
+			file.Uploaded.Blocks = append(file.Uploaded.Blocks, api.BlockClaim{Ref: ref, Token: tokens[ref.Hash]})
+		}
+	}
+	return nil
+}
+
+// uploadMissingBlocks stores the upload token of each block that it sends in tokens.
+func (t *Transferer) uploadMissingBlocks(ctx context.Context, blocks []block.Block, tokens map[block.Hash]string) error {
+	refs := make(block.List, len(blocks))
+	for index := range blocks {
+		refs[index] = blocks[index].Ref
+	}
+	if refs.Size() > maxUnqueriedSize {
+		missingHashes, err := t.Server.FindMissingBlocks(ctx, t.Namespace, refs)
+		if err != nil {
+			return err
+		}
+		isMissing := make(map[block.Hash]bool, len(missingHashes))
+		for _, hash := range missingHashes {
+			isMissing[hash] = true
+		}
+		blocks = slices.DeleteFunc(blocks, func(candidate block.Block) bool { return !isMissing[candidate.Hash] })
+	}
+	if len(blocks) == 0 {
+		return nil
+	}
+	uploadTokens, err := t.Server.UploadBlocks(ctx, t.Namespace, blocks)
+	if err != nil {
+		return err
+	}
+	for index, uploaded := range blocks {
+		tokens[uploaded.Hash] = uploadTokens[index]
+		t.UploadedBytes.Add(int64(uploaded.Size))
+	}
+	return nil
+}
+
+func readFullAt(source io.ReaderAt, buffer []byte, offset int64) error {
+	if count, err := source.ReadAt(buffer, offset); count < len(buffer) {
+		return err
+	}
+	return nil
+}
