@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"path"
 	"syscall"
 	"time"
 )
@@ -180,4 +181,18 @@ func SetAttributes(filesystem Filesystem, path string, current Info, modifiedTim
 		}
 	}
 	return filesystem.SetModifiedTime(path, modifiedTime)
+}
+
+// MakeDirectories durably creates directory and its missing ancestors.
+func MakeDirectories(filesystem Filesystem, directory string) error {
+	if _, err := filesystem.Stat(directory); !IsAbsent(err) || directory == "." {
+		return err
+	}
+	if err := MakeDirectories(filesystem, path.Dir(directory)); err != nil {
+		return err
+	}
+	if err := filesystem.MakeDirectory(directory); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return filesystem.SyncDirectory(path.Dir(directory))
 }

@@ -44,6 +44,7 @@ func (p *Planner) decideWithPackage(node *tree.Node) Action {
 		}
 		packageAction := p.decidePackage(root)
 		if decision = packageAction.Kind; decision != None && decision != Wait {
+			p.packages[root] = Wait // One attempt per pass.
 			return packageAction
 		}
 		p.packages[root] = decision

@@ -122,6 +122,8 @@ func (p *Planner) decideMerge(node *tree.Node) Action {
 		return p.decideLocalLocation(node, MoveLocal)
 	case node.Remote.Content != node.Synced.Content:
 		return Action{Kind: Download, Node: node}
+	case node.HasFlag(tree.UnsentConflict):
+		return Action{Kind: MoveRemote, Node: node} // A move to the same location carries the conflict link.
 	}
 	return Action{Node: node}
 }

@@ -48,8 +48,8 @@ type Scanner struct {
 type Result struct {
 	// KeptFileCount and ReplacedFileCount count the synced files that have the same or another identity.
 	KeptFileCount, ReplacedFileCount int
-	// ChangedMountPoint is the path of a synced directory whose volume was mounted or unmounted. Its subtree is left as it was.
-	ChangedMountPoint string
+	// ChangedMountPoint is a synced directory whose volume was mounted or unmounted. Its subtree is left as it was.
+	ChangedMountPoint *tree.Node
 	// IsIncomplete means that a directory was moved or removed while it was scanned.
 	IsIncomplete bool
 }
@@ -207,6 +207,11 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 	}
 }
 
+// IsSyncable reports whether a scan would record the entry at path.
+func (s *Scanner) IsSyncable(path string, info localfs.Info) bool {
+	return !s.Rules.IsIgnored(path, info.Kind == localfs.KindDirectory) && s.validateEntry(path, info) == nil
+}
+
 func (s *Scanner) validateEntry(path string, info localfs.Info) error {
 	if info.Kind == localfs.KindSpecial {
 		return errors.New("sockets, pipes and devices are not synced")
@@ -229,7 +234,7 @@ func (s *Scanner) holdMountChange(node *tree.Node) bool {
 	if s.AcceptsMountChanges || len(s.trees.ListChildren(tree.Local, node)) == 0 {
 		return false
 	}
-	s.result.ChangedMountPoint = node.GetPath(tree.Local)
+	s.result.ChangedMountPoint = node
 	return true
 }
 

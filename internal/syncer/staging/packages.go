@@ -8,8 +8,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 )
 
-const assemblyName = "package" + downloadSuffix
-
 // ErrCannotLink means that a package cannot be assembled, as on a volume without hard links.
 var ErrCannotLink = errors.New("cannot create a hard link")
 
@@ -20,14 +18,18 @@ type PackageEntry struct {
 	Kind localfs.Kind
 	// Source is the path of a durable file with the content, or the target of a symlink.
 	Source string
+	// IsDownload means that Source is a temporary file, which a successful installation removes.
+	IsDownload bool
 }
 
 // InstallPackage assembles entries (parents first) from hard links, and puts the result
 // at targetPath in one step. current is the package that it replaces, or nil. It
 // returns the fingerprint of each entry, or localfs.ErrChanged if targetPath differs from current.
 func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current Snapshot) (map[string]localfs.Fingerprint, error) {
-	assemblyPath := a.getDirectory() + "/" + assemblyName
-	_ = a.removeRecursively(assemblyPath) // Usually absent. If it remains, assembly fails.
+	assemblyPath, err := a.prepareStagedPath("package")
+	if err != nil {
+		return nil, err
+	}
 	staged, err := a.assemblePackage(entries, assemblyPath)
 	if err == nil && current == nil {
 		err = convertRaceError(a.Filesystem.Rename(assemblyPath, targetPath))
@@ -40,6 +42,9 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 	}
 	fingerprints := make(map[string]localfs.Fingerprint, len(entries))
 	for _, entry := range entries {
+		if entry.IsDownload {
+			_ = a.Filesystem.RemoveFile(entry.Source) // Changes the ctime, so it precedes the fingerprint.
+		}
 		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), staged[entry.Path])
 	}
 	return fingerprints, nil

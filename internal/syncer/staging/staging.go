@@ -39,19 +39,22 @@ func (a Area) getDirectory() string {
 	return localfs.JoinPath(a.VolumePath, names.StateDirectory+"/staging")
 }
 
-// CreateDirectory creates the staging directory if it is absent.
-func (a Area) CreateDirectory() error {
-	for _, directory := range []string{path.Dir(a.getDirectory()), a.getDirectory()} {
-		if err := a.Filesystem.MakeDirectory(directory); errors.Is(err, fs.ErrExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		if err := a.Filesystem.SyncDirectory(path.Dir(directory)); err != nil {
-			return err
-		}
+// StageSymlink creates a symlink for InstallFile and returns its path.
+func (a Area) StageSymlink(target string) (string, error) {
+	stagedPath, err := a.prepareStagedPath("symlink")
+	if err != nil {
+		return "", err
 	}
-	return nil
+	return stagedPath, a.Filesystem.MakeSymlink(target, stagedPath)
+}
+
+// prepareStagedPath returns an unoccupied path in the staging directory.
+func (a Area) prepareStagedPath(name string) (string, error) {
+	stagedPath := a.getDirectory() + "/" + name + downloadSuffix
+	if err := a.removeRecursively(stagedPath); err != nil && !localfs.IsAbsent(err) {
+		return "", err
+	}
+	return stagedPath, localfs.MakeDirectories(a.Filesystem, a.getDirectory())
 }
 
 // GetDownloadPath returns the temporary file of a download. It is the same after a restart, so downloads resume.
@@ -120,6 +123,9 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 
 // RemoveEntry removes the entry at targetPath with its subtree, or returns localfs.ErrChanged if it differs from current.
 func (a Area) RemoveEntry(targetPath string, current Snapshot) error {
+	if err := localfs.MakeDirectories(a.Filesystem, a.getDirectory()); err != nil {
+		return err
+	}
 	swapPath := a.getSwapPath(targetPath, current, current)
 	if err := a.Filesystem.Rename(targetPath, swapPath); err != nil {
 		return convertRaceError(err)

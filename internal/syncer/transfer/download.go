@@ -87,6 +87,9 @@ func (t *Transferer) openDownloads(ctx context.Context, files []*File) (download
 	for _, file := range files {
 		directory := path.Dir(file.Path)
 		if _, isKnown := freeBytes[directory]; !isKnown {
+			if file.Err = localfs.MakeDirectories(t.Filesystem, directory); file.Err != nil {
+				continue
+			}
 			freeBytes[directory] = t.Filesystem.GetFreeBytes(directory) - reservedBytes
 		}
 		current := &download{File: file}

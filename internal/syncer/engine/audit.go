@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/syncer/tree"
+)
+
+// planAudit replaces the planner until auditRestore has run. It only hashes the synced files that changed.
+func (e *Engine) planAudit(node *tree.Node) planner.Action {
+	if node.NeedsHash() && node.Synced != nil && !(conditions{e}).IsBusy(node) {
+		return planner.Action{Kind: planner.Hash, Node: node}
+	}
+	return planner.Action{Kind: planner.Wait, Node: node}
+}
+
+// auditRestore decides whether the files were restored from a backup while the client was
+// stopped and its state was not. Deletions and reverts are then undone instead of committed.
+// That discards no data: a reverted file is replaced only if its content is in the history.
+func (e *Engine) auditRestore(ctx context.Context) {
+	reverted, isRestored, err := e.findRevertedFiles(ctx)
+	if err != nil {
+		e.setOfflineError(err)
+		return
+	}
+	e.isAuditing, e.state.AreAllFilesReplaced, e.queue.hasProgress = false, false, true
+	missingCount := len(e.removals.unconfirmedFiles)
+	if !isRestored || len(reverted)+len(e.removals.startTimes) == 0 {
+		return
+	}
+	for _, node := range reverted {
+		e.trees.SetSynced(node, node.Synced.WithContent(node.Local.Content))
+	}
+	e.RestoreDeletions()
+	e.addNotice(".", fmt.Sprintf("looks restored from a backup, so %d older and %d missing files are downloaded again; "+
+		"to commit such changes, start sync with --confirm", len(reverted), missingCount))
+}
+
+// findRevertedFiles returns the files whose local content is a past revision. They come from
+// a backup if one has an older mtime than its base, or if all inodes are new and most contents are not.
+func (e *Engine) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, isRestored bool, err error) {
+	var fileCount, unchangedCount int
+	for node := range e.trees.All() {
+		if node.Kind != localfs.KindFile || node.Local == nil || node.Synced == nil || node.Remote == nil {
+			continue
+		}
+		fileCount++
+		isOlder := node.Local.ModifiedTime < node.Synced.ModifiedTime
+		if node.Local.HasSameData(node.Synced.Content) {
+			unchangedCount++
+		} else if isOlder || e.state.AreAllFilesReplaced {
+			versions, err := e.listPastVersions(ctx, node)
+			if err != nil {
+				return nil, false, err
+			}
+			if slices.ContainsFunc(versions, node.Local.HasSameData) {
+				reverted, isRestored = append(reverted, node), isRestored || isOlder
+			}
+		}
+	}
+	// With a single file, a new inode is an ordinary save.
+	isCopied := e.state.AreAllFilesReplaced && 2*(unchangedCount+len(reverted)) > fileCount && fileCount+len(e.removals.unconfirmedFiles) > 1
+	return reverted, isRestored || isCopied, nil
+}
+
+// listPastVersions returns the contents of the newest api.DefaultListLimit revisions of a remote file.
+func (e *Engine) listPastVersions(ctx context.Context, node *tree.Node) (versions []tree.Content, err error) {
+	history, err := e.config.Server.ListPage(ctx, e.config.Namespace, client.History, client.Query{FileID: node.FileID})
+	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodePurged {
+		return nil, nil
+	}
+	for _, revision := range history.Files {
+		if revision.Revision <= node.Revision && !revision.ContentID.IsZero() {
+			versions = append(versions, convertContent(revision, nil))
+		}
+	}
+	return versions, err
+}

@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/names"
+	"github.com/tessera-drive/tessera/internal/syncer/tree"
+)
+
+// findLockFile returns the file by which an application on this device marks the document at location as open.
+func (e *Engine) findLockFile(location tree.Location) (lock localfs.Info, isFound bool) {
+	directory := location.Parent.GetPath(tree.Local)
+	lockNames := names.ListLockNames(location.Name)
+	if isLockName := names.GetLockMatcher(location.Name); isLockName != nil {
+		siblings, _ := e.config.Filesystem.ReadDirectory(directory) // The replacement that follows reports an error.
+		for _, sibling := range siblings {
+			if isLockName(sibling.Name) {
+				lockNames = append(lockNames, sibling.Name)
+			}
+		}
+	}
+	for _, name := range lockNames {
+		node := e.trees.FindChild(tree.Local, tree.Location{Parent: location.Parent, Name: name})
+		if isDownloaded := node != nil && node.Local == node.Synced && !node.HasFlag(tree.AuthoredHere); isDownloaded {
+			continue
+		}
+		if info, err := e.config.Filesystem.Stat(localfs.JoinPath(directory, name)); err == nil {
+			return info, true
+		}
+	}
+	return localfs.Info{}, false
+}
+
+// rememberStaleEditor records the lock file, if any, of the application whose save of node has just lost a conflict.
+func (e *Engine) rememberStaleEditor(node *tree.Node) {
+	if lock, isLocked := e.findLockFile(node.Local.Location); isLocked {
+		e.conflicts.staleLocks[node] = lock.Identity
+	}
+}
+
+// isSavedByStaleEditor reports whether that application still has the document open.
+// Its next save is then based on the losing version, whatever was on disk in between.
+func (e *Engine) isSavedByStaleEditor(node *tree.Node) bool {
+	identity, isRemembered := e.conflicts.staleLocks[node]
+	if !isRemembered {
+		return false
+	}
+	if lock, isLocked := e.findLockFile(node.Local.Location); !isLocked || lock.Identity != identity {
+		delete(e.conflicts.staleLocks, node)
+		return false
+	}
+	return node.Remote != nil && !node.Local.HasSameData(node.Remote.Content) && e.conflicts.findOwnCopy(node) != nil
+}
