@@ -53,6 +53,9 @@ type Options struct {
 	ExcludedPaths []string
 }
 
+// MinSettleDelay covers the granularity of the kernel's file timestamps, within which a write can go unnoticed.
+const MinSettleDelay = 20 * time.Millisecond
+
 // NewDefaultOptions returns the default settings.
 func NewDefaultOptions() Options {
 	return Options{SettleDelay: 100 * time.Millisecond, RemovalDelay: 3 * time.Second, OpenFileTimeout: 10 * time.Minute, MaxDeletionCount: 500}
@@ -165,7 +168,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	for _, complete := range e.takeCompletions() {
 		complete()
 	}
-	if err := e.scanChanges(); err != nil {
+	if err := e.ScanChanges(); err != nil {
 		return 0, err
 	}
 	if e.local.pauseError != nil || !e.updateRemoteTree(ctx) {
@@ -222,7 +225,8 @@ func (e *Engine) IsSettled() bool {
 	return !e.isAuditing && e.state.Commit == nil && !e.remote.needsJournalRead && e.queue.isSettled()
 }
 
-// GetCursor returns the journal position of the remote tree, if it has been listed.
+// GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.
 func (e *Engine) GetCursor() (cursor api.Cursor, isValid bool) {
-	return api.Cursor{Namespace: e.config.Namespace, Seq: e.state.Cursor, HistoryID: e.state.HistoryID}, e.state.HasRemoteTree
+	isValid = e.state.HasRemoteTree && api.GetCode(e.remote.offlineError) != api.CodeNamespaceNotFound
+	return api.Cursor{Namespace: e.config.Namespace, Seq: e.state.Cursor, HistoryID: e.state.HistoryID}, isValid
 }

@@ -47,10 +47,11 @@ func getDisplayPath(node *tree.Node) string {
 	return ""
 }
 
-// ScanOffline updates the local tree without contacting the server or saving, for the status of a stopped client.
-func (e *Engine) ScanOffline() error {
+// BuildOfflineReport returns the status of a stopped client, without contacting the server or saving. The engine is then discarded.
+func (e *Engine) BuildOfflineReport() (status.Report, error) {
 	e.isAuditing, e.remote.needsJournalRead = false, false
-	return e.scanChanges()
+	err := e.ScanChanges()
+	return e.BuildReport(), err
 }
 
 // BuildReport returns the current status. Its cost is linear in the number of entries.

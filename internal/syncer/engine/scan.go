@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/syncer/ignore"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
@@ -20,14 +21,24 @@ type localState struct {
 	rulesFingerprint      localfs.Fingerprint
 	mountPoints           map[*tree.Node]struct{}
 	mayHaveLeftovers      bool
+	fullScanTime          time.Time
+	fullScanDuration      time.Duration
 }
 
 func newLocalState() localState {
 	return localState{mountPoints: map[*tree.Node]struct{}{}, mayHaveLeftovers: true}
 }
 
-// scanChanges updates the local tree from the inbox.
-func (e *Engine) scanChanges() error {
+// rescanIdleFactor bounds the share of time spent on periodic full scans.
+const rescanIdleFactor = 20
+
+// IsRescanDue reports whether the last full scan is older than interval, and much older than it took.
+func (e *Engine) IsRescanDue(interval time.Duration) bool {
+	return e.config.Now().Sub(e.local.fullScanTime) > max(interval, rescanIdleFactor*e.local.fullScanDuration)
+}
+
+// ScanChanges updates the local tree from the inbox. RunStep calls it.
+func (e *Engine) ScanChanges() error {
 	changes := e.takeChanges()
 	hasNewRules, err := e.loadRules()
 	if e.local.pauseError = err; err != nil {
@@ -44,9 +55,13 @@ func (e *Engine) scanChanges() error {
 		return nil
 	}
 	e.scanner.AcceptsMountChanges = e.local.isConfirmationPending
+	startTime := e.config.Now()
 	result, err := e.scanner.ScanChanges(&changes)
 	if err != nil {
 		return err
+	}
+	if changes.IsFullScan() {
+		e.local.fullScanTime, e.local.fullScanDuration = startTime, e.config.Now().Sub(startTime)
 	}
 	if node := result.ChangedMountPoint; node != nil {
 		e.local.mountPoints[node] = struct{}{}

@@ -44,6 +44,9 @@ func (c *Changes) AddPath(path string, isRecursive bool) {
 // IsEmpty reports whether there is nothing to scan.
 func (c *Changes) IsEmpty() bool { return !c.isRecursive && len(c.children) == 0 }
 
+// IsFullScan reports whether everything is to be scanned.
+func (c *Changes) IsFullScan() bool { return c.isRecursive }
+
 // getChild returns the changes at and beneath name, or nil.
 func (c *Changes) getChild(name string) *Changes {
 	if c.isRecursive {

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/syncer"
+	"github.com/tessera-drive/tessera/internal/syncer/ipc"
+)
+
+// Values of --keep.
+const (
+	keepBoth     = "both"
+	keepOriginal = "original"
+	keepCopy     = "copy"
+)
+
+func init() {
+	var keptVersion string
+	var confirmsDeletions, restoresDeletions bool
+	command := &cobra.Command{
+		Use:   "resolve PATH",
+		Short: "Resolve a conflict, or decide about held deletions",
+		Long: "Resolve the conflict at PATH, which is a conflict copy or its original, as a local path or NAMESPACE:PATH.\n" +
+			"A version that is not kept remains in the history.\n" +
+			"With --confirm-deletes or --restore-deletes, PATH is a synced directory whose client is running.",
+		GroupID: groupSync,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			switch {
+			case confirmsDeletions:
+				return decideDeletions(arguments[0], ipc.ConfirmDeletions)
+			case restoresDeletions:
+				return decideDeletions(arguments[0], ipc.RestoreDeletions)
+			case !slices.Contains([]string{keepBoth, keepOriginal, keepCopy}, keptVersion):
+				return newUsageError("--keep is %q, expected %s, %s or %s", keptVersion, keepBoth, keepOriginal, keepCopy)
+			}
+			return withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+				return resolveConflict(command, sdk, arguments[0], keptVersion)
+			})(command, arguments)
+		},
+	}
+	command.Flags().StringVar(&keptVersion, "keep", keepBoth, "the `version` to keep: both, original, or copy (which takes the original's name)")
+	command.Flags().BoolVar(&confirmsDeletions, "confirm-deletes", false, "delete the held files on the server too")
+	command.Flags().BoolVar(&restoresDeletions, "restore-deletes", false, "download the held files again")
+	command.MarkFlagsMutuallyExclusive("keep", "confirm-deletes", "restore-deletes")
+	rootCommand.AddCommand(command)
+}
+
+func decideDeletions(directory string, decision ipc.Request) error {
+	root, err := syncer.FindRoot(directory)
+	if err != nil {
+		return err
+	}
+	report, err := ipc.Send(root, decision)
+	if errors.Is(err, ipc.ErrNotRunning) {
+		return fmt.Errorf("%w; start it first, or pass --confirm to it", err)
+	} else if err != nil {
+		return err
+	}
+	return printSyncStatus(report)
+}
+
+func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptVersion string) error {
+	target, err := resolveLocalOrRemote(command.Context(), sdk, argument)
+	if err != nil {
+		return err
+	}
+	conflicts, err := sdk.ListConflicts(command.Context(), target.namespace.ID)
+	if err != nil {
+		return err
+	}
+	conflict, err := selectConflict(conflicts, target.path)
+	if err != nil {
+		return err
+	}
+	result, err := sdk.Apply(command.Context(), target.namespace.ID, planResolution(conflict, keptVersion, target.namespace.Seq)...)
+	if err != nil {
+		return err
+	}
+	return printResult(result, "Resolved %s in revision %d, keeping %s.", conflict.Copy.Path, result.Seq, keptVersion)
+}
+
+func selectConflict(conflicts []api.Conflict, selectedPath string) (api.Conflict, error) {
+	var matches []api.Conflict
+	for _, conflict := range conflicts {
+		switch api.FoldName(selectedPath) {
+		case api.FoldName(conflict.Copy.Path):
+			return conflict, nil
+		case api.FoldName(conflict.Original.Path):
+			matches = append(matches, conflict)
+		}
+	}
+	if len(matches) != 1 {
+		return api.Conflict{}, fmt.Errorf("%q has %d unresolved conflicts; name one that \"tessera conflicts\" lists", selectedPath, len(matches))
+	}
+	return matches[0], nil
+}
+
+// planResolution returns operations that conflict if either version has changed since it was listed.
+func planResolution(conflict api.Conflict, keptVersion string, seq api.Seq) []api.Operation {
+	conflictCopy, original := conflict.Copy, conflict.Original
+	switch {
+	case keptVersion == keepOriginal:
+		return []api.Operation{api.NewDeleteOperation(conflictCopy, seq)}
+	case keptVersion == keepBoth || !hasTwoVersions(conflict):
+		return []api.Operation{{Op: api.OpResolve, FileID: conflictCopy.FileID, BaseRevision: conflictCopy.Revision}}
+	case original.Kind == conflictCopy.Kind && original.Kind != api.KindDirectory:
+		// A new revision of the original keeps its history and lock.
+		replacement := api.Operation{Op: api.OpCopy, FileID: original.FileID, BaseRevision: original.Revision, Source: conflictCopy.Path}
+		return []api.Operation{replacement, api.NewDeleteOperation(conflictCopy, seq)}
+	}
+	move := api.Operation{
+		Op: api.OpMove, FileID: conflictCopy.FileID, BaseRevision: conflictCopy.Revision,
+		DestinationParentID: original.ParentID, Destination: path.Base(original.Path),
+	}
+	return append(planResolution(conflict, keepBoth, seq), api.NewDeleteOperation(original, seq), move)
+}

@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/syncer"
+	"github.com/tessera-drive/tessera/internal/syncer/bandwidth"
+	"github.com/tessera-drive/tessera/internal/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/syncer/status"
+)
+
+// syncRetryTimeout is short because the engine retries by itself, and reports that it is offline meanwhile.
+const syncRetryTimeout = 10 * time.Second
+
+type syncFlags struct {
+	config                     syncer.Config
+	excluded, included         []string
+	uploadLimit, downloadLimit string
+}
+
+func init() {
+	flags := syncFlags{config: syncer.Config{Options: engine.NewDefaultOptions(), Logger: slog.Default()}}
+	command := &cobra.Command{
+		Use:   "sync NAMESPACE DIRECTORY [NAMESPACE DIRECTORY]...",
+		Short: "Keep local directories and namespaces identical",
+		Long: "Keep local directories and namespaces identical, in both directions, until interrupted.\n" +
+			"An edit that conflicts with another becomes a conflict copy. State is kept in DIRECTORY/.tessera,\n" +
+			"and DIRECTORY/.tesseraignore lists what is not synced, in gitignore syntax.",
+		GroupID: groupSync,
+		Args:    cobra.MinimumNArgs(2),
+		RunE:    func(command *cobra.Command, arguments []string) error { return flags.runSync(command, arguments) },
+	}
+	set, config := command.Flags(), &flags.config
+	set.BoolVar(&config.IsOnce, "once", false, "exit when done: 0 if synced, 3 after making a conflict copy, otherwise 1")
+	set.StringArrayVar(&flags.excluded, "exclude", nil, "stop syncing this `path` on this device; remembered")
+	set.StringArrayVar(&flags.included, "include", nil, "sync an excluded `path` again")
+	set.StringVar(&flags.uploadLimit, "upload-limit", "0", "upload `bytes` per second, such as 5MB; 0 is unlimited")
+	set.StringVar(&flags.downloadLimit, "download-limit", "0", "download `bytes` per second; 0 is unlimited")
+	set.BoolVar(&config.IsConfirmed, "confirm", false, "commit the mass deletions and reverts that were made while sync was stopped")
+	set.IntVar(&config.MaxDeletionCount, "max-deletes", config.MaxDeletionCount, "ask before deleting more than this `number` of files on the server")
+	set.DurationVar(&config.SettleDelay, "settle-delay", config.SettleDelay, "how long a file must be unchanged before it is uploaded")
+	set.DurationVar(&config.RemovalDelay, "delete-delay", config.RemovalDelay, "how long a deletion or rename waits in case it is part of a save; 0 with --once")
+	set.DurationVar(&config.OpenFileTimeout, "open-file-timeout", config.OpenFileTimeout, "upload a file that is open for writing once it is unchanged for this long")
+	set.BoolVar(&config.IsPolling, "poll", false, "scan periodically instead of watching, as network volumes require")
+	set.BoolVar(&config.HasWindowsNames, "windows-names", false, "block the names that Windows forbids, as on an exFAT or SMB volume")
+	rootCommand.AddCommand(command)
+}
+
+func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err error) {
+	ctx, config := command.Context(), &f.config
+	if len(arguments)%2 != 0 {
+		return newUsageError("namespace %q has no directory", arguments[len(arguments)-1])
+	}
+	if config.SettleDelay < engine.MinSettleDelay || min(config.RemovalDelay, config.OpenFileTimeout) < 0 || config.MaxDeletionCount < 0 {
+		return newUsageError("--settle-delay must be at least %v, and the other delays and --max-deletes must not be negative", engine.MinSettleDelay)
+	}
+	if config.IsOnce && !command.Flags().Changed("delete-delay") {
+		config.RemovalDelay = 0
+	}
+	if config.Client, err = f.newLimitedClient(); err != nil {
+		return err
+	}
+	defer config.Client.Close()
+	for pair := range slices.Chunk(arguments, 2) {
+		if err := f.addDirectory(ctx, pair[0], pair[1]); err != nil {
+			return err
+		}
+	}
+	go syncer.LimitMemory(ctx)
+	reports, err := syncer.Run(ctx, *config)
+	if err != nil || !config.IsOnce {
+		return err
+	}
+	return printFinalReports(reports)
+}
+
+func (f *syncFlags) newLimitedClient() (*client.Client, error) {
+	uploadRate, uploadErr := humanize.ParseBytes(f.uploadLimit)
+	downloadRate, downloadErr := humanize.ParseBytes(f.downloadLimit)
+	if uploadErr != nil || downloadErr != nil || int64(uploadRate|downloadRate) < 0 {
+		return nil, newUsageError("--upload-limit is %q and --download-limit is %q, expected sizes such as 5MB", f.uploadLimit, f.downloadLimit)
+	}
+	current, err := loadProfile()
+	if err != nil {
+		return nil, err
+	}
+	config := client.Config{Gateways: strings.Split(current.URL, ","), Token: current.Token, RetryTimeout: syncRetryTimeout}
+	if config.TLS, err = client.LoadTLSConfig(current.CAFile); err != nil {
+		return nil, err
+	}
+	if uploadRate > 0 || downloadRate > 0 {
+		config.DialContext = bandwidth.LimitDialer((&net.Dialer{Timeout: syncRetryTimeout}).DialContext, int64(uploadRate), int64(downloadRate))
+	}
+	return client.New(config)
+}
+
+// addDirectory needs the server only for a directory that is not yet bound to namespace, so sync can start offline.
+func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) error {
+	namespace = strings.TrimSuffix(namespace, ":")
+	path, err := syncer.ResolvePath(path)
+	if err != nil {
+		return err
+	}
+	binding, err := syncer.ReadBinding(path)
+	isBound := err == nil
+	if err != nil && !errors.Is(err, syncer.ErrNotSynced) {
+		return err
+	}
+	if !isBound || namespace != binding.NamespaceName && namespace != binding.Namespace.String() {
+		resolved, err := f.config.Client.ResolveNamespace(ctx, namespace)
+		if err != nil {
+			return err
+		}
+		if isBound && resolved.ID != binding.Namespace {
+			return fmt.Errorf("%s is synced with namespace %s (%s), not %s", path, binding.NamespaceName, binding.Namespace, resolved.ID)
+		}
+		binding.Namespace, binding.NamespaceName = resolved.ID, resolved.Name
+	}
+	for _, other := range f.config.Directories {
+		if other.Namespace == binding.Namespace || containsPath(other.Path, path) || containsPath(path, other.Path) {
+			return newUsageError("%s and %s overlap or have the same namespace", other.Path, path)
+		}
+	}
+	if binding.ExcludedPaths, err = f.updateExclusions(binding.ExcludedPaths); err != nil {
+		return err
+	}
+	f.config.Directories = append(f.config.Directories, syncer.Directory{Path: path, Binding: binding})
+	return nil
+}
+
+func containsPath(directory, path string) bool {
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relativePath)
+}
+
+func (f *syncFlags) updateExclusions(excludedPaths []string) ([]string, error) {
+	for index, argument := range slices.Concat(f.included, f.excluded) {
+		path := strings.Trim(filepath.ToSlash(filepath.Clean(argument)), "/")
+		if err := api.ValidatePath(path); err != nil {
+			return nil, newUsageError("%q is not a path within the namespace: %w", argument, err)
+		}
+		excludedPaths = slices.DeleteFunc(excludedPaths, func(excluded string) bool { return api.FoldName(excluded) == api.FoldName(path) })
+		if index >= len(f.included) {
+			excludedPaths = append(excludedPaths, path)
+		}
+	}
+	return excludedPaths, nil
+}
+
+// printFinalReports prints the results of --once and returns the error that sets its exit status.
+func printFinalReports(reports []status.Report) error {
+	var failure error
+	var conflictCopyCount int
+	for _, report := range reports {
+		if err := printSyncStatus(report); err != nil {
+			return err
+		}
+		if conflictCopyCount += report.ConflictCopyCount; report.State != status.Synced {
+			failure = errors.Join(failure, fmt.Errorf("%s is not synced: %s", report.Directory, describeSyncState(report)))
+		}
+	}
+	if conflictCopyCount > 0 {
+		return exitError{errors.Join(failure, fmt.Errorf("conflict copies made: %d; see \"tessera conflicts\"", conflictCopyCount)), exitConflict}
+	}
+	return failure
+}

@@ -1,0 +1,73 @@
+// Package bandwidth limits the combined transfer rate of a set of connections.
+// Connections take turns in small chunks, so a small request is not queued behind a bulk transfer.
+package bandwidth
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	chunksPerSecond = 100
+	minChunkSize    = 1 << 10
+	// A smaller read or write, such as a heartbeat, is charged but does not wait.
+	minDelayedSize = 256
+)
+
+// DialFunc opens a connection.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// LimitDialer returns a dialer whose connections share the two limits, in bytes per second. Zero is unlimited.
+func LimitDialer(dial DialFunc, uploadRate, downloadRate int64) DialFunc {
+	writeLimiter, readLimiter := newLimiter(uploadRate), newLimiter(downloadRate)
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return limitedConn{Conn: connection, readLimiter: readLimiter, writeLimiter: writeLimiter}, nil
+	}
+}
+
+func newLimiter(bytesPerSecond int64) *rate.Limiter {
+	if bytesPerSecond == 0 {
+		return nil
+	}
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), int(max(minChunkSize, bytesPerSecond/chunksPerSecond)))
+}
+
+func chargeBytes(limiter *rate.Limiter, byteCount int) {
+	if delay := limiter.ReserveN(time.Now(), byteCount).Delay(); byteCount >= minDelayedSize {
+		time.Sleep(delay)
+	}
+}
+
+type limitedConn struct {
+	net.Conn
+	readLimiter, writeLimiter *rate.Limiter
+}
+
+func (c limitedConn) Read(buffer []byte) (int, error) {
+	if c.readLimiter == nil {
+		return c.Conn.Read(buffer)
+	}
+	count, err := c.Conn.Read(buffer[:min(len(buffer), c.readLimiter.Burst())])
+	chargeBytes(c.readLimiter, count)
+	return count, err
+}
+
+func (c limitedConn) Write(data []byte) (written int, err error) {
+	if c.writeLimiter == nil {
+		return c.Conn.Write(data)
+	}
+	for written < len(data) && err == nil {
+		var count int
+		count, err = c.Conn.Write(data[written:min(len(data), written+c.writeLimiter.Burst())])
+		chargeBytes(c.writeLimiter, count)
+		written += count
+	}
+	return written, err
+}
