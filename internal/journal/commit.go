@@ -115,8 +115,7 @@ func (t *transaction) checkPreconditions(step *operation, target *entry) *refusa
 // getLastChangeBeneath returns the last seq before this commit at which anything
 // that is now beneath directory changed.
 func (t *transaction) getLastChangeBeneath(directory *entry) uint64 {
-	seq := t.getSubtreeSeq(directory.FileId)
-	return max(seq, t.movedSubtreeSeqs[directory.FileId])
+	return max(t.getSubtreeSeq(directory.node), t.movedSubtreeSeqs[directory.FileId])
 }
 
 // createParents resolves all but the last name of path from startID, creating missing directories.

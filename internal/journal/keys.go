@@ -18,7 +18,7 @@ const (
 	prefixUserNamespace  = 'D' // user, NUL, namespace                        empty
 	prefixNode           = 'E' // namespace, file ID                          Node
 	prefixLink           = 'F' // namespace, directory ID, incarnation, name  Link
-	prefixSubtreeSeq     = 'G' // namespace, directory ID                     seq of the last change beneath it
+	prefixSubtreeSeq     = 'G' // namespace, directory ID, incarnation        seq of the last change beneath it
 	prefixOldNode        = 'H' // namespace, file ID, revision                Node
 	prefixOldLink        = 'I' // namespace, directory ID, incarnation, name, NUL, end seq (exclusive)  Link
 	prefixEntry          = 'J' // namespace, seq                              wire.JournalEntry
@@ -70,6 +70,10 @@ func newUserNamespacePrefix(user string) []byte {
 
 func newLinkKey(prefix byte, namespace uint64, directory *node, foldedName string) []byte {
 	return append(newKey(prefix, namespace, directory.FileId, directory.Incarnation), foldedName...)
+}
+
+func newSubtreeSeqKey(namespace uint64, directory *node) []byte {
+	return newKey(prefixSubtreeSeq, namespace, directory.FileId, directory.Incarnation)
 }
 
 func newOldLinkPrefix(namespace uint64, directory *node, foldedName string) []byte {

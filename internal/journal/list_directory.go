@@ -57,7 +57,7 @@ func (v *view) listLinks(directory *node, afterName string, limit int) []namedLi
 			}
 		}
 	}
-	if !v.hasLaterChanges(directory.FileId) {
+	if !v.hasLaterChanges(directory) {
 		return links
 	}
 	upper := kv.PrefixEnd(newLinkKey(prefixOldLink, v.namespace, directory, ""))

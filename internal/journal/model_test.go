@@ -26,8 +26,12 @@ type modelEntry struct {
 type modelTree map[string]modelEntry
 
 func (t modelTree) findEntry(id api.FileID, entryPath string) (modelEntry, bool) {
-	for key, entry := range t {
-		if entry.id == id || (id == 0 && key == api.FoldName(entryPath)) {
+	if id == 0 {
+		entry, found := t[api.FoldName(entryPath)]
+		return entry, found
+	}
+	for _, entry := range t {
+		if entry.id == id {
 			return entry, true
 		}
 	}

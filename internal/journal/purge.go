@@ -26,15 +26,17 @@ func (t *transaction) purgeFile(path string) *refusal {
 		t.eraseRevision(old)
 		t.buffer.setRecord(newKey(prefixOldNode, t.namespace, old.FileId, old.Revision), old)
 	}
-	removeTarget := t.deleteEntry
-	if target == nil {
-		removeTarget = t.writeTombstone
+	if target != nil {
+		t.eraseRevision(target.node)
+		t.deleteEntry(target, api.ChangePurge)
+	} else {
 		if target = t.getCommittedView().findLastState(last.FileId); target == nil {
 			return newRefusal(api.CodeInternal, "the node of file ID %d is unreadable", last.FileId)
 		}
+		t.eraseRevision(target.node)
+		t.writeTombstone(target, api.ChangePurge)
+		t.changedDirectories = nil // The file was already deleted, so no directory changes.
 	}
-	t.eraseRevision(target.node)
-	removeTarget(target, api.ChangePurge)
 	t.addFileResult(target.node)
 	t.head.HasPurgedFiles = true
 	// The next expiry removes the remaining pages of a long file.

@@ -76,6 +76,7 @@ func (t *transaction) undeleteEntry(step *operation, source *entry) (*entry, *re
 	}
 	if target.isDirectory() {
 		target.Incarnation++ // The former children stay deleted.
+		delete(t.movedSubtreeSeqs, target.FileId)
 	}
 	target.IsDeleted, target.ConflictOf = false, step.ConflictOf
 	t.replaceContent(target.node, source.node)

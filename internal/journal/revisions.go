@@ -53,7 +53,7 @@ func (t *transaction) finishRevision(target *entry, op api.ChangeOp) *wire.Chang
 
 func (t *transaction) markAncestorsChanged(target *entry) {
 	for ancestor := target.parent; ancestor != rootEntry; ancestor = ancestor.parent {
-		t.changedDirectoryIDs = append(t.changedDirectoryIDs, ancestor.FileId)
+		t.changedDirectories = append(t.changedDirectories, ancestor.node)
 	}
 }
 

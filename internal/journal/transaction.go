@@ -20,9 +20,9 @@ type transaction struct {
 	// changes become the journal entry with the next seq.
 	changes     []*wire.Change
 	changeBytes int
-	// changedDirectoryIDs may hold duplicates. Their subtree seqs are written
+	// changedDirectories may hold duplicates. Their subtree seqs are written
 	// last, so that operations compare bases with the state before the commit.
-	changedDirectoryIDs []uint64
+	changedDirectories []*node
 	// movedSubtreeSeqs holds, by directory ID, the highest subtree seq among the directories that this commit moved beneath it.
 	movedSubtreeSeqs map[uint64]uint64
 	// sources holds the contents that copies and restores use.
@@ -140,8 +140,8 @@ func (t *transaction) appendEntry() {
 	seq := t.getNextSeq()
 	t.head.Seq, t.head.TimeUnixNano = seq, t.getEntryTime()
 	t.storeHead()
-	for _, directoryID := range t.changedDirectoryIDs {
-		t.buffer.setValue(newKey(prefixSubtreeSeq, t.namespace, directoryID), appendInteger(nil, seq))
+	for _, directory := range t.changedDirectories {
+		t.buffer.setValue(newSubtreeSeqKey(t.namespace, directory), appendInteger(nil, seq))
 	}
 	encoded := encodeRecord(&wire.JournalEntry{
 		Seq: seq, User: t.command.User, Device: t.command.Device, TimeUnixNano: t.head.TimeUnixNano, Changes: t.changes,

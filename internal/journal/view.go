@@ -163,7 +163,7 @@ func (v *view) findLink(directory *node, foldedName string) *journalpb.Link {
 	if link != nil && link.StartSeq <= v.seq {
 		return link
 	}
-	if !v.hasLaterChanges(directory.FileId) {
+	if !v.hasLaterChanges(directory) {
 		return nil
 	}
 	// The intervals of one name are disjoint, so only the first that ends after v.seq can contain it.
@@ -178,16 +178,16 @@ func (v *view) findLink(directory *node, foldedName string) *journalpb.Link {
 }
 
 // hasLaterChanges reports whether anything beneath the directory may have changed after v.seq.
-func (v *view) hasLaterChanges(directoryID uint64) bool {
-	return v.seq < v.head.Seq && v.seq < v.getSubtreeSeq(directoryID)
+func (v *view) hasLaterChanges(directory *node) bool {
+	return v.seq < v.head.Seq && v.seq < v.getSubtreeSeq(directory)
 }
 
 // getSubtreeSeq returns the seq of the last change beneath a directory, whatever v.seq is.
-func (v *view) getSubtreeSeq(directoryID uint64) uint64 {
-	if directoryID == rootID {
+func (v *view) getSubtreeSeq(directory *node) uint64 {
+	if directory.FileId == rootID {
 		return v.head.Seq
 	}
-	value, _ := v.state.Get(newKey(prefixSubtreeSeq, v.namespace, directoryID))
+	value, _ := v.state.Get(newSubtreeSeqKey(v.namespace, directory))
 	_, seq := cutLastInteger(value)
 	return seq
 }
