@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+)
+
+var demoUsers = []string{"alice", "bob"}
+
+// demoState lets a restarted demo keep its devices and namespace.
+type demoState struct {
+	Namespace   api.NamespaceID   `json:"namespace"`
+	TokenByUser map[string]string `json:"tokens"`
+}
+
+// startDemo runs one sync process for each demo user until ctx ends, and prints what to try.
+func startDemo(ctx context.Context, cluster *localcluster.Cluster, executable string, processes *sync.WaitGroup) error {
+	directory := filepath.Join(cluster.Directory, "demo")
+	statePath := filepath.Join(cluster.Directory, "demo.json")
+	var state demoState
+	err := atomicfile.ReadJSON(statePath, &state)
+	if errors.Is(err, os.ErrNotExist) {
+		if state, err = createDemoState(ctx, cluster); err == nil {
+			err = atomicfile.WriteJSON(statePath, state)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for _, user := range demoUsers {
+		root := filepath.Join(directory, user)
+		environment := cluster.BuildClientEnvironment(state.TokenByUser[user])
+		if err := errors.Join(os.MkdirAll(root, 0o755), writeEnvironmentFile(root+".env", environment)); err != nil {
+			return err
+		}
+		command := localcluster.NewChildCommand(ctx, executable, "sync", state.Namespace.String(), root)
+		command.Env, command.Stderr = append(os.Environ(), environment...), os.Stderr
+		command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, 5*time.Second
+		if err := command.Start(); err != nil {
+			return err
+		}
+		processes.Go(func() {
+			if err := command.Wait(); ctx.Err() == nil {
+				fmt.Fprintf(os.Stderr, "The sync process of %s exited: %v\n", user, err)
+			}
+		})
+	}
+	fmt.Printf(`
+alice and bob share the namespace "demo". In another terminal, try:
+
+  cd %s
+  echo 'first cut' > alice/notes.txt; sleep 1; cat bob/notes.txt
+  echo 'by alice' > alice/notes.txt; echo 'by bob' > bob/notes.txt; sleep 2; ls alice bob
+  . ./alice.env; %s log demo:notes.txt
+
+`, quoteForShell(directory), quoteForShell(executable))
+	return nil
+}
+
+func createDemoState(ctx context.Context, cluster *localcluster.Cluster) (demoState, error) {
+	state := demoState{TokenByUser: map[string]string{}}
+	administrator, err := cluster.NewClient(cluster.AdminToken)
+	if err != nil {
+		return state, err
+	}
+	defer administrator.Close()
+	for _, user := range demoUsers {
+		if _, err := administrator.CreateUser(ctx, user); err != nil && api.GetCode(err) != api.CodeAlreadyExists {
+			return state, err
+		}
+		device, err := administrator.CreateDevice(ctx, user, "laptop")
+		if err != nil {
+			return state, err
+		}
+		state.TokenByUser[user] = device.Token
+	}
+	owner, err := cluster.NewClient(state.TokenByUser[demoUsers[0]])
+	if err != nil {
+		return state, err
+	}
+	defer owner.Close()
+	namespace, err := owner.CreateNamespace(ctx, "demo")
+	if err != nil {
+		return state, err
+	}
+	state.Namespace = namespace.ID
+	return state, owner.SetMember(ctx, namespace.ID, demoUsers[1], api.RoleEditor)
+}
+
+func writeEnvironmentFile(path string, environment []string) error {
+	var script []byte
+	for _, assignment := range environment {
+		name, value, _ := strings.Cut(assignment, "=")
+		script = fmt.Appendf(script, "export %s=%s\n", name, quoteForShell(value))
+	}
+	return atomicfile.WriteBytes(path, 0o600, script)
+}
+
+func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/settings"
+)
+
+func init() {
+	var options localcluster.Options
+	var assignments []string
+	var isDemo bool
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a cluster on the loopback interface, with one process for each node, until
+SIGINT or SIGTERM. Failure domains are simulated: all copies share this machine.
+
+Starting the same --dir again keeps its data, nodes, ports and settings. A larger
+node count adds nodes.`,
+		GroupID: groupOperation,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Settings, err = settings.ParseAssignments(assignments); err != nil {
+				return exitError{err, exitUsage}
+			}
+			for _, name := range []string{"storage-nodes", "metadata-nodes", "gateways", "domains"} {
+				if flag := command.Flag(name); flag.Changed && flag.Value.String() == "0" {
+					return newUsageError("--%s is 0, expected a positive count", name)
+				}
+			}
+			if options.Executable, err = os.Executable(); err != nil {
+				return err
+			}
+			if !command.Flags().Changed("port") && localcluster.Exists(options.Directory) {
+				options.Port = 0
+			}
+			return runLocalCluster(command.Context(), options, isDemo)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "tessera-data", "`directory` of the cluster's data, logs and cluster.json")
+	flags.IntVar(&options.Port, "port", 7400, "port of the first gateway; 0 picks free ports")
+	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, fmt.Sprintf("number of storage nodes (default %d)", localcluster.DefaultStorageNodeCount))
+	flags.IntVar(&options.MetadataNodeCount, "metadata-nodes", 0, fmt.Sprintf("number of metadata nodes (default %d)", localcluster.DefaultMetadataNodeCount))
+	flags.IntVar(&options.GatewayCount, "gateways", 0, fmt.Sprintf("number of gateways (default %d)", localcluster.DefaultGatewayCount))
+	flags.IntVar(&options.DomainCount, "domains", 0, fmt.Sprintf("number of simulated failure domains (default %d)", localcluster.DefaultDomainCount))
+	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
+	flags.BoolVar(&options.IsPlaintext, "plaintext", false, "disable TLS")
+	flags.BoolVar(&isDemo, "demo", false, "create two users who share a namespace, and sync it to two directories")
+	rootCommand.AddCommand(command)
+}
+
+func runLocalCluster(ctx context.Context, options localcluster.Options, isDemo bool) (err error) {
+	cluster, err := localcluster.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	fmt.Printf("Cluster is ready: %d storage nodes, %d metadata nodes, %d simulated failure domains on this machine.\n",
+		len(cluster.ListNodes(node.RoleStorage)), len(cluster.ListNodes(node.RoleMetadata)), cluster.DomainCount)
+	fmt.Printf("Gateways: %s\nCredentials and nodes: %s\n", strings.Join(cluster.Gateways, " "), filepath.Join(cluster.Directory, localcluster.ManifestFileName))
+
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, member := range cluster.Nodes {
+		monitors.Go(func() { reportNodeExit(ctx, member) })
+	}
+	if isDemo {
+		if err := startDemo(ctx, cluster, options.Executable, &monitors); err != nil {
+			return fmt.Errorf("start the demo: %w", err)
+		}
+	}
+	fmt.Println("Press Ctrl-C to stop.")
+	<-ctx.Done()
+	return nil
+}
+
+func reportNodeExit(ctx context.Context, member *localcluster.Node) {
+	select {
+	case <-member.Exited():
+	case <-ctx.Done():
+	}
+	if ctx.Err() == nil {
+		fmt.Fprintf(os.Stderr, "Node %s exited and is not restarted. Log: %s\n", member.ID, member.LogFile)
+	}
+}
