@@ -74,9 +74,9 @@ func (r *replica) recordProgress() {
 	})
 }
 
-// convergeMembership takes one step toward the desired nodes. A replacement is
-// promoted before the voter that it replaces is removed, so a group never has
-// fewer voters than intended.
+// convergeMembership takes one step toward the desired nodes. A voter is removed
+// only once its replacement has caught up, and the quorum size never drops
+// below that of the desired voter count.
 func (r *replica) convergeMembership() {
 	r.recordProgress()
 	if r.node.writer.isStalled() && r.remotes[r.id].matchIndex < r.log.commit {
@@ -95,11 +95,11 @@ func (r *replica) convergeMembership() {
 		case member.IsVoter:
 		case !r.isDesired(member):
 			obsolete = member
-		case r.isResponsive(member) && r.getRemote(member).caughtUpTick == r.node.tick:
+		case r.canPromote(member):
 			promotable = member
 		}
 	}
-	switch surplus, joiner := r.findSurplusVoter(), r.findJoiner(); {
+	switch surplus, joiner := r.findSurplusVoter(promotable), r.findJoiner(); {
 	case obsolete != nil:
 		r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, obsolete)
 	case surplus != nil && surplus.ReplicaId == r.id:
@@ -111,6 +111,20 @@ func (r *replica) convergeMembership() {
 	case promotable != nil:
 		r.proposeMembershipChange(raftpb.ConfChangeAddNode, promotable)
 	}
+}
+
+// canPromote requires that learner is caught up, and waits while it is unsettled
+// which of two replicas on one node is the lost one.
+func (r *replica) canPromote(learner *replicapb.Member) bool {
+	voters := r.membership.ListVoters()
+	return r.isResponsive(learner) && r.getRemote(learner).caughtUpTick == r.node.tick &&
+		!slices.ContainsFunc(voters, func(voter *replicapb.Member) bool {
+			return voter.NodeId == learner.NodeId && !r.getRemote(voter).isLost || sharesNode(voter, voters)
+		})
+}
+
+func sharesNode(member *replicapb.Member, others []*replicapb.Member) bool {
+	return slices.ContainsFunc(others, func(other *replicapb.Member) bool { return other != member && other.NodeId == member.NodeId })
 }
 
 func (r *replica) inviteMissingNodes() {
@@ -139,14 +153,22 @@ func (r *replica) findJoiner() *replicapb.Member {
 // findSurplusVoter returns an undesired voter whose removal leaves the desired
 // number of voters and a current majority. Unresponsive voters go first and the
 // leader goes last.
-func (r *replica) findSurplusVoter() *replicapb.Member {
+//
+// A lost voter is removed just before the promotion of a learner on the same
+// node, because one more failure of that node would otherwise cost two votes.
+func (r *replica) findSurplusVoter(promotable *replicapb.Member) *replicapb.Member {
 	voters := r.membership.ListVoters()
-	if len(voters) <= len(r.listDesiredNodes()) {
-		return nil
-	}
+	excessCount := len(voters) - len(r.listDesiredNodes())
 	var surplus *replicapb.Member
 	for _, voter := range voters {
-		if !r.isDesired(voter) && (surplus == nil || surplus.ReplicaId == r.id || !r.isResponsive(voter)) {
+		if r.isDesired(voter) {
+			continue
+		}
+		if excessCount >= 0 && (voter.NodeId == promotable.GetNodeId() || sharesNode(voter, voters)) {
+			surplus = voter
+			break
+		}
+		if excessCount > 0 && (surplus == nil || surplus.ReplicaId == r.id || !r.isResponsive(voter)) {
 			surplus = voter
 		}
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
@@ -9,8 +10,6 @@ import (
 
 type queuedTask struct {
 	state.Task
-	// responses tell Raft that the entries are applied.
-	responses []*raftpb.Message
 	// done is set for a task that replaces the replica's state or identity.
 	done func()
 }
@@ -48,7 +47,6 @@ func (r *replica) queueCommittedEntries(message *raftpb.Message) {
 		task.Entries = append(task.Entries, state.CommittedEntry{Entry: entry, Done: r.takeProposalCallback(entry)})
 		task.ObservedTerm, r.tasks.lastIndex = r.log.term, entry.GetIndex()
 	}
-	task.responses = append(task.responses, message.GetResponses()...)
 }
 
 func (r *replica) startNextTask() {
@@ -69,16 +67,18 @@ func (r *replica) startNextTask() {
 }
 
 func (r *replica) completeApply(task *queuedTask) {
-	for _, entry := range task.Entries {
+	// Tasks merge and split Raft's requests, so its prepared responses do not fit.
+	response := &raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread)}
+	response.Entries = make([]*raftpb.Entry, len(task.Entries))
+	for index, entry := range task.Entries {
+		response.Entries[index] = entry.Entry
 		r.applied = entryID{entry.GetTerm(), entry.GetIndex()}
 		if entry.GetType() == raftpb.EntryConfChange {
 			change, membership := mustDecodeMembershipChange(entry.Entry)
 			r.applyMembershipChange(change, membership)
 		}
 	}
-	for _, response := range task.responses {
-		r.step(response)
-	}
+	r.step(response)
 	r.releaseReads()
 	if r.isRemovedBy(r.membership) {
 		r.leaveGroup(r.membership)

@@ -1,0 +1,203 @@
+package simulation
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/core"
+	"github.com/tessera-drive/tessera/internal/multiraft/group"
+	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
+	"github.com/tessera-drive/tessera/internal/multiraft/state"
+	"github.com/tessera-drive/tessera/internal/multiraft/wal"
+)
+
+type node struct {
+	group.Peer
+	index   int
+	disk    *disk
+	process *process // nil while stopped
+	// images are earlier copies of disk.
+	images []*disk
+	// hasLostData holds from a rollback or wipe until every group has repaired it.
+	hasLostData    bool
+	isClockStopped bool
+}
+
+// process is one run of a node. It implements core.Effects.
+type process struct {
+	*simulation
+	node       *node
+	protocol   *core.Node
+	store      *state.Store
+	log        *wal.Log
+	statuses   []group.Status
+	resumeTime time.Duration
+	// unfinishedWrite is the log write that a crash would interrupt.
+	unfinishedWrite func() error
+}
+
+func (s *simulation) startNode(member *node) {
+	if member.process != nil {
+		return
+	}
+	s.trace("start %s", member.NodeID)
+	log, records, err := wal.Open(member.disk, "/")
+	requireNoError(err)
+	store, states, err := state.Open(member.disk, newCounter)
+	requireNoError(err)
+	started := &process{simulation: s, node: member, store: store, log: log, statuses: make([]group.Status, s.groupCount)}
+	member.process = started
+	started.protocol = core.NewNode(core.Options{
+		Self: member.Peer, Effects: started, Random: s.random, Logger: slog.New(slog.DiscardHandler),
+		GetCheckpointBytes:   func() int { return s.checkpointBytes },
+		GetHashIntervalTicks: func() int { return s.hashIntervalTicks },
+		SkipRestartRecovery:  s.skipRestartRecovery,
+	}, states, records)
+	started.protocol.Flush()
+	started.deliverPlacements()
+	started.scheduleTick(core.TickInterval * time.Duration(80+s.random.IntN(40)) / 100)
+}
+
+// crashNode kills the process, and with isPowerLoss drops the page cache too.
+func (s *simulation) crashNode(member *node, isPowerLoss bool) {
+	if member.process == nil {
+		return
+	}
+	s.trace("crash %s", member.NodeID)
+	if write := member.process.unfinishedWrite; write != nil {
+		s.coverage["torn log writes"]++
+		member.disk.tear = func(size int) int { return min(size, s.random.IntN(2*size)) }
+		_ = write() // always fails
+		member.disk.tear = nil
+	}
+	member.process, member.disk.committed = nil, member.disk.flushed
+	if isPowerLoss {
+		member.disk = member.disk.cloneDurable(s.drawEvent(0.3))
+	}
+}
+
+func (s *simulation) replaceDisk(member *node, image *disk) {
+	s.crashNode(member, true)
+	member.disk, member.hasLostData = image.cloneDurable(false), true
+}
+
+func (s *simulation) setPlacement(id group.ID, placement group.Placement) {
+	s.trace("place group %d on %v", id, placement)
+	s.placements[id] = placement
+	for _, member := range s.nodes {
+		if member.process != nil {
+			member.process.deliverPlacements()
+		}
+	}
+}
+
+func (p *process) deliverPlacements() {
+	p.post(100*p.networkDelay, func() {
+		for id, placement := range p.placements {
+			p.protocol.SetPlacement(group.ID(id), placement)
+		}
+	})
+}
+
+func (p *process) scheduleTick(interval time.Duration) {
+	p.schedule(interval, func() {
+		p.runEvent(func() {
+			if !p.node.isClockStopped {
+				p.protocol.Tick()
+			}
+			p.scheduleTick(interval)
+		})
+	})
+}
+
+// runEvent is the event loop. It sometimes lets several events share a Flush.
+func (p *process) runEvent(run func()) {
+	switch {
+	case p.node.process != p:
+	case p.now < p.resumeTime:
+		p.schedule(p.resumeTime-p.now, func() { p.runEvent(run) })
+	case p.drawEvent(0.2):
+		run()
+		p.schedule(p.networkDelay, func() { p.runEvent(func() {}) })
+	default:
+		run()
+		p.protocol.Flush()
+	}
+}
+
+func (p *process) post(meanDelay time.Duration, run func()) {
+	p.schedule(p.drawDelay(meanDelay), func() { p.runEvent(run) })
+}
+
+func (p *process) Send(to group.Peer, batch *replicapb.Batch) {
+	p.sendMessages(p.node, p.findNode(to.NodeID), batch.Messages)
+}
+
+func (p *process) WriteLog(records []*replicapb.LogRecord, isCheckpoint bool, done func()) {
+	p.unfinishedWrite = func() error { return p.log.Write(records, isCheckpoint) }
+	p.post(p.diskDelay, func() {
+		requireNoError(p.unfinishedWrite())
+		p.unfinishedWrite = nil
+		done()
+	})
+}
+
+func (p *process) RunTask(task *state.Task, done func()) {
+	p.post(p.diskDelay/2, func() {
+		p.checkers[task.Group].checkTask(task, p.coverage)
+		requireNoError(p.store.RunTask(task))
+		if p.drawEvent(0.02) {
+			requireNoError(p.store.Flush()) // as when a memtable fills
+		}
+		p.post(0, done)
+	})
+}
+
+func (p *process) FlushState(done func()) {
+	p.coverage["log truncations"]++
+	p.post(5*p.diskDelay, func() {
+		requireNoError(p.store.Flush())
+		p.post(0, done)
+	})
+}
+
+func (p *process) FetchSnapshot(id group.ID, source group.Peer, done func(*replicapb.AppliedState)) {
+	p.post(p.networkDelay, func() {
+		applied, err := p.store.ReceiveSnapshot(func(sink state.ChunkSink) error {
+			sender := p.findNode(source.NodeID)
+			if sender.process == nil || p.filter != nil && p.filter(sender.index, p.node.index, nil) != deliver {
+				return errors.New("the source is unreachable")
+			}
+			return sender.process.store.SendSnapshot(id, sink)
+		})
+		if err == nil {
+			p.coverage["snapshots while "+string(p.statuses[id].Role)]++
+		}
+		p.post(10*p.networkDelay, func() { done(applied) })
+	})
+}
+
+func (p *process) DiscardSnapshot(keyspace uint32) { requireNoError(p.store.DiscardSnapshot(keyspace)) }
+
+func (p *process) HashState(id group.ID, done func([]byte)) {
+	view, applied, err := p.store.OpenView(id)
+	requireNoError(err)
+	hash, err := state.ComputeHash(view, func() error { return nil })
+	requireNoError(err)
+	p.checkers[id].checkHash(applied.Index, hash)
+	p.coverage["state hashes"]++
+	p.post(p.diskDelay, func() { done(hash) })
+}
+
+func (p *process) PublishStatus(status group.Status) {
+	previous := p.statuses[status.Group]
+	if status.Role != previous.Role || status.Term != previous.Term || len(status.Members) != len(previous.Members) || len(status.WaitingFor) != len(previous.WaitingFor) {
+		p.trace("  %s %+v", p.node.NodeID, status)
+	}
+	if previous.Role == group.RoleLeader && status.Role != group.RoleLeader && status.Term == previous.Term {
+		p.coverage["leaders without quorum"]++
+	}
+	p.statuses[status.Group] = status
+	p.checkers[status.Group].checkStatus(p.node.NodeID, status)
+}
