@@ -66,13 +66,13 @@ func (c *Client) Restore(ctx context.Context, past Location) (result TreeResult,
 	if err != nil && api.GetCode(err) != api.CodeNotFound {
 		return result, err
 	}
-	plan := restorePlan{client: c, namespace: past.Namespace, pastSeq: past.Seq, currentSeq: namespace.Seq}
+	plan := restorePlan{client: c, namespace: past.Namespace, pastSeq: past.Seq, currentSeq: namespace.Seq, isDirectory: map[string]bool{}}
 	if err := plan.compareEntries(ctx, pastRoot, currentRoot); err != nil {
 		return result, err
 	}
 	// Deletions come first, so that an entry moved within the tree is undeleted at its old path with its file ID.
 	for batch := range slices.Chunk(slices.Concat(plan.deletions, plan.restorations), treeBatchLength) {
-		if result.Revision, err = c.commitRestoreBatch(ctx, past.Namespace, batch); err != nil {
+		if result.Revision, err = plan.commitBatch(ctx, batch); err != nil {
 			return result, fmt.Errorf("restore stopped after %d operations: %w", result.OperationCount, err)
 		}
 		result.OperationCount += len(batch)
@@ -85,6 +85,7 @@ type restorePlan struct {
 	namespace               api.NamespaceID
 	pastSeq, currentSeq     api.Seq
 	deletions, restorations []api.Operation
+	isDirectory             map[string]bool // By path at pastSeq.
 }
 
 // compareEntries plans the operations that turn current, which is zero if absent, into past.
@@ -100,6 +101,7 @@ func (p *restorePlan) compareEntries(ctx context.Context, past, current api.File
 	if past.Kind != api.KindDirectory {
 		return nil
 	}
+	p.isDirectory[past.Path] = true
 	currentByName := map[string]api.FileInfo{}
 	if current.FileID != 0 {
 		err := p.client.forEachChild(ctx, Location{p.namespace, current.Path, p.currentSeq}, func(child api.FileInfo) error {
@@ -121,23 +123,25 @@ func (p *restorePlan) compareEntries(ctx context.Context, past, current api.File
 	return err
 }
 
-// commitRestoreBatch commits batch. An entry that was moved out of the tree cannot be undeleted, so it is copied.
-func (c *Client) commitRestoreBatch(ctx context.Context, namespace api.NamespaceID, batch []api.Operation) (api.Seq, error) {
+// commitBatch commits batch. An entry that was moved out of the tree cannot be undeleted, so it is copied.
+func (p *restorePlan) commitBatch(ctx context.Context, batch []api.Operation) (api.Seq, error) {
 	for retryCount := 0; ; retryCount++ {
-		result, err := c.Apply(ctx, namespace, batch...)
+		result, err := p.client.Apply(ctx, p.namespace, batch...)
 		problem, isProblem := errors.AsType[*api.Problem](err)
-		if !isProblem || problem.Code != api.CodeConflict || problem.OperationIndex == nil || !convertUndeleteToCopy(&batch[*problem.OperationIndex]) {
+		if !isProblem || problem.Code != api.CodeConflict || problem.OperationIndex == nil || !p.convertUndeleteToCopy(&batch[*problem.OperationIndex]) {
 			return result.Seq, err
 		}
 		for index := *problem.OperationIndex; retryCount >= maxMovedEntryRetries && index < len(batch); index++ {
-			convertUndeleteToCopy(&batch[index])
+			p.convertUndeleteToCopy(&batch[index])
 		}
 	}
 }
 
-func convertUndeleteToCopy(operation *api.Operation) bool {
+func (p *restorePlan) convertUndeleteToCopy(operation *api.Operation) bool {
 	isUndelete := operation.Op == api.OpRestore && operation.BaseRevision == 0
-	if isUndelete {
+	if isUndelete && p.isDirectory[operation.Path] {
+		operation.Op, operation.SourceRevision = api.OpMkdir, 0
+	} else if isUndelete {
 		operation.Op, operation.Source = api.OpCopy, operation.Path
 	}
 	return isUndelete

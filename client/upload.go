@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -99,8 +101,8 @@ func (c *Client) saveLargeFile(ctx context.Context, namespace api.NamespaceID, s
 	if err != nil {
 		return result, err
 	}
-	err = retryMissingBlocks(func() error {
-		content, err := c.UploadContent(ctx, namespace, list, save.Source, save.OnProgress)
+	err = retryMissingBlocks(func(reportedHashes []block.Hash) error {
+		content, err := c.RepeatUpload(ctx, namespace, list, save.Source, save.OnProgress, reportedHashes)
 		if err != nil {
 			return err
 		}
@@ -112,25 +114,36 @@ func (c *Client) saveLargeFile(ctx context.Context, namespace api.NamespaceID, s
 	return result, err
 }
 
-func retryMissingBlocks(upload func() error) error {
+// retryMissingBlocks repeats upload with every hash that the server has reported as missing.
+func retryMissingBlocks(upload func(reportedHashes []block.Hash) error) error {
+	var reportedHashes []block.Hash
 	for round := 1; ; round++ {
-		if err := upload(); api.GetCode(err) != api.CodeMissingBlocks || round == maxUploadRounds {
+		err := upload(reportedHashes)
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		if !isProblem || problem.Code != api.CodeMissingBlocks || round == maxUploadRounds {
 			return err
 		}
+		reportedHashes = append(reportedHashes, problem.MissingBlocks...)
 	}
 }
 
 // UploadContent uploads the blocks of list that the namespace lacks, in parallel
 // and in bounded memory, and stages pages for a long list. source holds the
 // file's bytes; if they no longer match list, the error has api.CodeInvalidBlock.
-// If the commit then fails with api.CodeMissingBlocks, call it again.
+// If the commit then fails with api.CodeMissingBlocks, call RepeatUpload.
 func (c *Client) UploadContent(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(byteCount int64)) (Content, error) {
+	return c.RepeatUpload(ctx, namespace, list, source, onProgress, nil)
+}
+
+// RepeatUpload is UploadContent that also sends forcedHashes, the MissingBlocks of
+// a refused commit. The namespace may reference a block whose copies are all corrupt.
+func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(byteCount int64), forcedHashes []block.Hash) (Content, error) {
 	if onProgress == nil {
 		onProgress = func(int64) {}
 	}
 	transfer := upload{client: c, namespace: namespace, source: source, onProgress: onProgress, slots: semaphore.NewWeighted(parallelBatchCount)}
 	if len(list) <= block.PageLength {
-		claims, err := transfer.uploadPage(ctx, list, 0)
+		claims, err := transfer.uploadPage(ctx, list, 0, forcedHashes)
 		return Content{Blocks: claims}, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -140,8 +153,8 @@ func (c *Client) UploadContent(ctx context.Context, namespace api.NamespaceID, l
 		offset := nextOffset
 		nextOffset += page.Size()
 		group.Go(func() error {
-			return retryMissingBlocks(func() error {
-				claims, err := transfer.uploadPage(ctx, page, offset)
+			return retryMissingBlocks(func(reportedHashes []block.Hash) error {
+				claims, err := transfer.uploadPage(ctx, page, offset, slices.Concat(forcedHashes, reportedHashes))
 				if err == nil {
 					_, err = c.StagePage(ctx, namespace, claims)
 				}
@@ -163,10 +176,10 @@ type upload struct {
 
 // uploadPage uploads the page that starts at offset in the source. A page of
 // large blocks stages checkpoints, so that a later call finds their blocks.
-func (u *upload) uploadPage(ctx context.Context, page block.List, offset int64) ([]api.BlockClaim, error) {
+func (u *upload) uploadPage(ctx context.Context, page block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
 	claims := make([]api.BlockClaim, 0, len(page))
 	for checkpoint := range splitBySize(page, checkpointSize) {
-		checkpointClaims, err := u.uploadMissingBlocks(ctx, checkpoint, offset)
+		checkpointClaims, err := u.uploadMissingBlocks(ctx, checkpoint, offset, forcedHashes)
 		if err == nil && len(checkpoint) < len(page) {
 			_, err = u.client.StagePage(ctx, u.namespace, checkpointClaims)
 		}
@@ -178,13 +191,13 @@ func (u *upload) uploadPage(ctx context.Context, page block.List, offset int64) 
 	return claims, nil
 }
 
-func (u *upload) uploadMissingBlocks(ctx context.Context, refs block.List, offset int64) ([]api.BlockClaim, error) {
+func (u *upload) uploadMissingBlocks(ctx context.Context, refs block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
 	missingHashes, err := u.client.FindMissingBlocks(ctx, u.namespace, refs)
 	if err != nil {
 		return nil, err
 	}
 	missing := make(map[block.Hash]*missingBlock, len(missingHashes))
-	for _, hash := range missingHashes {
+	for _, hash := range slices.Concat(missingHashes, forcedHashes) {
 		missing[hash] = nil
 	}
 	var distinctRefs block.List

@@ -16,11 +16,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/internal/atomicfile"
+	_ "github.com/tessera-drive/tessera/internal/gateway" // Declares settings that bootstrap validates.
 	"github.com/tessera-drive/tessera/internal/metadata"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/pki"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
+	_ "github.com/tessera-drive/tessera/internal/storage" // Declares settings that bootstrap validates.
 )
 
 // Defaults for a new cluster.
