@@ -142,7 +142,7 @@ func Merge(results []*Result) (*Result, error) {
 			}
 			isMerged[index] = true
 		}
-		sum.add(result)
+		sum.Add(result)
 	}
 	for index := range sum.WorkerCount {
 		if !isMerged[index] {
@@ -152,7 +152,8 @@ func Merge(results []*Result) (*Result, error) {
 	return sum, nil
 }
 
-func (r *Result) add(other *Result) {
+// Add adds the measurements of other to r.
+func (r *Result) Add(other *Result) {
 	r.WorkerIndexes = append(r.WorkerIndexes, other.WorkerIndexes...)
 	r.DeviceCount += other.DeviceCount
 	r.MaxStartDelay = max(r.MaxStartDelay, other.MaxStartDelay)

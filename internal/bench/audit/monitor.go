@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/bench/history"
+)
+
+const scanInterval = 25 * time.Millisecond
+
+// Monitor checks, within about scanInterval of each acknowledgement, that the
+// commit's blocks were written in three domains. An audit at the end of a run
+// cannot show that, because repair adds missing copies in the meantime.
+type Monitor struct {
+	scanMutex sync.Mutex
+	scanner   *scanner
+
+	pendingMutex sync.Mutex
+	pending      block.List
+}
+
+// NewMonitor returns a Monitor of disks. The caller must call Run.
+func NewMonitor(disks []Disk) *Monitor {
+	return &Monitor{scanner: newScanner(disks, func(*os.File, int64, block.Ref) bool { return true })}
+}
+
+// AddBlocks queues the blocks of a commit that was just acknowledged.
+func (m *Monitor) AddBlocks(refs block.List) {
+	m.pendingMutex.Lock()
+	defer m.pendingMutex.Unlock()
+	m.pending = append(m.pending, refs...)
+}
+
+// ModifyDisk runs modify, which may destroy or truncate the files of the
+// stopped node in directory, after noting the copies that they hold.
+func (m *Monitor) ModifyDisk(directory string, modify func() error) error {
+	m.scanMutex.Lock()
+	defer m.scanMutex.Unlock()
+	if err := m.scanner.scanDisks(); err != nil {
+		return err
+	}
+	for _, disk := range m.scanner.disks {
+		if disk.directory == directory {
+			for _, open := range disk.segments {
+				open.offset = 0
+			}
+		}
+	}
+	return modify()
+}
+
+// Run checks queued blocks until ctx ends, and returns the violations.
+func (m *Monitor) Run(ctx context.Context) ([]history.Violation, error) {
+	defer m.scanner.closeSegments()
+	var violations []history.Violation
+	for isLastScan := false; !isLastScan; time.Sleep(scanInterval) {
+		isLastScan = ctx.Err() != nil
+		m.pendingMutex.Lock()
+		refs := m.pending
+		m.pending = nil
+		m.pendingMutex.Unlock()
+
+		m.scanMutex.Lock()
+		err := m.scanner.scanDisks()
+		phase := "after the acknowledgement at " + time.Now().Format(time.StampMilli)
+		violations = append(violations, m.scanner.checkBlocks(refs, phase)...)
+		m.scanMutex.Unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return violations, nil
+}

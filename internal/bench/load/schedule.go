@@ -1,0 +1,113 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/bench/report"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+)
+
+// sleepUntil waits for a readClock value. It returns false if ctx ends first.
+func sleepUntil(ctx context.Context, instant time.Duration) bool {
+	if remaining := instant - readClock(); remaining < pollInterval {
+		time.Sleep(remaining)
+	} else {
+		select {
+		case <-time.After(remaining):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Generate runs the warm-up from warmupStart and then the measured interval,
+// and waits for the requests in flight. The end of ctx only ends the arrivals.
+func (g *Generator) Generate(ctx context.Context, warmupStart time.Time) {
+	untilStart := time.Until(warmupStart)
+	origin := readClock() + untilStart + g.options.Workload.Warmup.Duration()
+	g.recorder.measurementStart.Store(int64(origin))
+	g.recorder.updateResult(func(result *report.Result) { result.MaxStartDelay = max(-untilStart, 0) })
+
+	var schedulers sync.WaitGroup
+	namespacesByGroup := make([][]*namespace, len(g.options.Workload.Groups))
+	for _, space := range g.namespaces {
+		namespacesByGroup[space.GroupIndex] = append(namespacesByGroup[space.GroupIndex], space)
+	}
+	seeds := rand.New(rand.NewPCG(g.options.Workload.Seed, uint64(g.options.WorkerIndex)))
+	for _, namespaces := range namespacesByGroup {
+		if len(namespaces) == 0 {
+			continue
+		}
+		random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+		schedulers.Go(func() { g.scheduleSaves(ctx, random, namespaces, origin) })
+		for _, reconnect := range namespaces[0].group.Reconnects {
+			random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+			schedulers.Go(func() { g.runReconnect(ctx, random, namespaces, reconnect, origin) })
+		}
+	}
+	end := origin + g.recorder.duration
+	schedulers.Go(func() { g.scheduleProbes(ctx, g.options.ReadsPerSecond, end, g.readCurrentRevision) })
+	schedulers.Go(func() { g.scheduleProbes(ctx, g.options.PurgesPerSecond, end, g.purgeDeletedFile) })
+	schedulers.Wait()
+	sleepUntil(ctx, end)
+	g.tasks.waitUntilIdle()
+}
+
+// scheduleSaves is the open loop of one group: arrivals never wait for responses.
+func (g *Generator) scheduleSaves(ctx context.Context, random *rand.Rand, namespaces []*namespace, origin time.Duration) {
+	group, totalShare := namespaces[0].group, 0.0
+	cumulativeShares := make([]float64, len(namespaces))
+	for index, space := range namespaces {
+		totalShare += space.Share
+		cumulativeShares[index] = totalShare
+	}
+	// A worker that starts late omits the missed part of the warm-up, but no measured save.
+	arrival := min(max(-g.options.Workload.Warmup, workload.Seconds((readClock()-origin).Seconds())), 0)
+	for {
+		arrival = group.SampleArrival(random, totalShare, arrival)
+		if arrival >= g.options.Workload.Duration || !sleepUntil(ctx, origin+arrival.Duration()) {
+			return
+		}
+		intendedStart, seed := origin+arrival.Duration(), random.Uint64()
+		space := namespaces[sort.SearchFloat64s(cumulativeShares, random.Float64()*totalShare)]
+		writer := space.devices[random.IntN(group.WritersPerNamespace)]
+		err := g.tasks.startTask(func() {
+			if delay := readClock() - intendedStart; intendedStart >= origin {
+				g.recorder.updateResult(func(result *report.Result) { result.SchedulingDelay.Record(delay) })
+			}
+			writer.runSave(context.WithoutCancel(ctx), seed, intendedStart)
+		})
+		if err != nil {
+			space.recordSave(saveSample{intendedStart: intendedStart, err: err})
+		}
+	}
+}
+
+func (g *Generator) runReconnect(ctx context.Context, random *rand.Rand, namespaces []*namespace, reconnect workload.Reconnect, origin time.Duration) {
+	duration := g.options.Workload.Duration
+	if reconnect.At >= duration || !sleepUntil(ctx, origin+reconnect.At.Duration()) {
+		return
+	}
+	var offline sync.WaitGroup
+	for _, space := range namespaces {
+		for _, member := range space.devices {
+			if random.Float64() < reconnect.DeviceFraction {
+				offline.Go(func() { member.disconnectUntil(ctx, origin+min(reconnect.At+reconnect.Offline, duration).Duration()) })
+			}
+		}
+	}
+	offline.Wait()
+}
+
+// scheduleProbes starts probe at a Poisson rate until the readClock value end.
+func (g *Generator) scheduleProbes(ctx context.Context, rate float64, end time.Duration, probe func(context.Context)) {
+	for rate > 0 && sleepUntil(ctx, min(readClock()+workload.Seconds(rand.ExpFloat64()/rate).Duration(), end)) && readClock() < end {
+		if err := g.tasks.startTask(func() { probe(context.WithoutCancel(ctx)) }); err != nil {
+			g.recorder.recordError("probe", err)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+)
+
+const (
+	initialFilesPerCommit = 100
+	// catchUpTimeout bounds the wait for a device to connect or to reach the end of its journal.
+	catchUpTimeout = 30 * time.Second
+)
+
+func (g *Generator) newClient(token string, deviceIndex int) (*client.Client, error) {
+	return client.New(client.Config{
+		Gateways: g.options.Gateways, Token: token, TLS: g.tlsConfig, Chunking: g.identity.Chunking,
+		DialContext: newDialFunction(g.options.WorkerIndex, deviceIndex),
+	})
+}
+
+// SetUp creates the users, devices, namespaces and initial files, and connects every device.
+func (g *Generator) SetUp(ctx context.Context) error {
+	var err error
+	if g.identity, err = g.administrator.GetIdentity(ctx); err != nil {
+		return fmt.Errorf("contact the cluster: %w", err)
+	}
+	users := g.assignUsers()
+	for _, phase := range []struct {
+		name string
+		run  func() error
+	}{
+		{"create users", func() error { return runInParallel(ctx, users, g.createUser) }},
+		{"create devices", func() error { return runInParallel(ctx, g.devices, g.createDevice) }},
+		{"create namespaces", func() error { return runInParallel(ctx, g.namespaces, g.createNamespace) }},
+		{"add members", func() error { return runInParallel(ctx, g.listMemberBatches(), addMembers) }},
+		{"create initial files", func() error { return runInParallel(ctx, g.listInitialCommits(), createInitialFiles) }},
+		{"connect owners", func() error { return runInParallel(ctx, g.namespaces, connectOwner) }},
+		{"connect devices", func() error { return runInParallel(ctx, g.devices, connectDevice) }},
+	} {
+		start := time.Now()
+		if err := phase.run(); err != nil {
+			return fmt.Errorf("%s: %w", phase.name, err)
+		}
+		slog.Debug("setup phase finished", "worker", g.options.WorkerIndex, "phase", phase.name, "duration", time.Since(start))
+	}
+	return nil
+}
+
+// assignUsers gives the devices two users for every three, round-robin. There
+// are enough users that those of one namespace are distinct.
+func (g *Generator) assignUsers() []string {
+	userCount := (2*len(g.devices) + 2) / 3
+	for _, space := range g.namespaces {
+		userCount = max(userCount, len(space.devices))
+	}
+	users, runID := make([]string, userCount), rand.Uint32()
+	for index := range users {
+		users[index] = fmt.Sprintf("bench-%08x-%d", runID, index)
+	}
+	for index, member := range g.devices {
+		member.user = users[index%userCount]
+	}
+	return users
+}
+
+func (g *Generator) createUser(ctx context.Context, name string) error {
+	_, err := g.administrator.CreateUser(ctx, name)
+	return err
+}
+
+func (g *Generator) createDevice(ctx context.Context, member *device) error {
+	created, err := g.administrator.CreateDevice(ctx, member.user, fmt.Sprintf("device-%d", member.index))
+	if err != nil {
+		return err
+	}
+	member.id = created.ID
+	member.client, err = g.newClient(created.Token, member.index)
+	return err
+}
+
+func (g *Generator) createNamespace(ctx context.Context, space *namespace) error {
+	owner := space.devices[0].client
+	created, err := owner.CreateNamespace(ctx, fmt.Sprintf("%s-%d", space.group.Name, space.Rank))
+	space.id, space.historyID = created.ID, created.HistoryID
+	if err != nil || g.options.PurgesPerSecond == 0 {
+		return err
+	}
+	return owner.SetMember(ctx, space.id, g.identity.User, api.RoleOwner)
+}
+
+// listMemberBatches groups the members so that an owner opens few connections.
+func (g *Generator) listMemberBatches() [][]*device {
+	var batches [][]*device
+	for _, space := range g.namespaces {
+		batches = slices.AppendSeq(batches, slices.Chunk(space.devices[1:], maxDeviceRequests))
+	}
+	return batches
+}
+
+func addMembers(ctx context.Context, members []*device) error {
+	space := members[0].namespace
+	for _, member := range members {
+		if err := space.devices[0].client.SetMember(ctx, space.id, member.user, api.RoleEditor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type initialCommit struct {
+	author    *device
+	fileCount int
+	seed      uint64
+}
+
+func (g *Generator) listInitialCommits() []initialCommit {
+	var commits []initialCommit
+	random := rand.New(rand.NewPCG(^g.options.Workload.Seed, uint64(g.options.WorkerIndex)))
+	for _, space := range g.namespaces {
+		for remaining := space.group.InitialFilesPerNamespace; remaining > 0; remaining -= initialFilesPerCommit {
+			commits = append(commits, initialCommit{space.devices[0], min(remaining, initialFilesPerCommit), random.Uint64()})
+		}
+	}
+	shuffleItems(commits)
+	return commits
+}
+
+// shuffleItems spreads the requests of one device over time, so that it opens few connections.
+func shuffleItems[T any](items []T) {
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+}
+
+func createInitialFiles(ctx context.Context, commit initialCommit) error {
+	steps := commit.author.planSave(rand.New(rand.NewPCG(commit.seed, 0)), commit.fileCount,
+		func(*rand.Rand) workload.Operation { return workload.Create })
+	return commit.author.commitSteps(ctx, steps)
+}
+
+// connectOwner fills the shared model through the owner's watch. The other devices start at its end.
+func connectOwner(ctx context.Context, space *namespace) error {
+	end := api.Seq(len(space.history.Commits))
+	if err := space.devices[0].connectWatch(ctx); err != nil {
+		return err
+	}
+	if !space.devices[0].waitForCursor(ctx, end, readClock()+catchUpTimeout) {
+		return fmt.Errorf("namespace %s: the owner did not receive seq %d within %v", space.id, end, catchUpTimeout)
+	}
+	for _, member := range space.devices[1:] {
+		member.cursor.Store(uint64(space.devices[0].getCursor()))
+	}
+	return nil
+}
+
+// connectDevice opens the watch stream and a request connection, so that no TLS handshake is measured.
+func connectDevice(ctx context.Context, member *device) error {
+	if member != member.namespace.devices[0] {
+		if err := member.connectWatch(ctx); err != nil {
+			return err
+		}
+	}
+	_, err := member.client.GetNamespace(ctx, member.namespace.id)
+	return err
+}
+
+func (d *device) connectWatch(ctx context.Context) error {
+	select {
+	case <-d.startWatch():
+		return nil
+	case <-time.After(catchUpTimeout):
+		return fmt.Errorf("the watch stream of device %s did not start within %v", d.id, catchUpTimeout)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// waitForCursor returns false if d is still waiting for seq at the readClock value deadline.
+func (d *device) waitForCursor(ctx context.Context, seq api.Seq, deadline time.Duration) bool {
+	for d.getCursor() < seq && !d.hasWatchFailed.Load() {
+		if readClock() > deadline || !sleepUntil(ctx, readClock()+time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}

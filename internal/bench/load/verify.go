@@ -1,0 +1,171 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/bench/history"
+	"github.com/tessera-drive/tessera/internal/bench/report"
+)
+
+const revisionsPerReadBack = 64
+
+// Verify checks the history of every namespace against its stored journal,
+// reads revisions back, and returns the worker's result.
+func (g *Generator) Verify(ctx context.Context) (*report.Result, error) {
+	if err := runInParallel(ctx, g.namespaces, verifyJournal); err != nil {
+		return nil, err
+	}
+	g.tasks.waitUntilIdle()
+	g.stopWatches()
+	g.watches.Wait()
+	g.tasks.waitUntilIdle()
+
+	batches := g.listReadBackBatches()
+	var readBackCount, failureCount atomic.Int64
+	err := runInParallel(ctx, batches, func(ctx context.Context, batch readBackBatch) error {
+		// Each failure can take a whole retry timeout, and the run has already failed.
+		if failureCount.Load() >= parallelism/2 {
+			return nil
+		}
+		if batch.readRevisions(ctx) {
+			readBackCount.Add(int64(len(batch.versions)))
+		} else {
+			failureCount.Add(1)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	result := g.recorder.sumShards()
+	result.WorkerIndexes, result.DeviceCount = []int{g.options.WorkerIndex}, len(g.devices)
+	result.ReadBackCount, result.SampledBlocks = readBackCount.Load(), sampleBlocks(batches, g.options.SampledBlockLimit).Pack()
+	return result, nil
+}
+
+func verifyJournal(ctx context.Context, space *namespace) error {
+	stored, err := space.readStoredJournal(ctx)
+	if err != nil {
+		space.recordViolation(history.DurableCommit, "the journal is unreadable: %v", err)
+		return ctx.Err()
+	}
+	deadline := readClock() + catchUpTimeout
+	for _, member := range space.devices {
+		if !member.waitForCursor(ctx, api.Seq(len(stored)), deadline) {
+			space.recordViolation(history.TimelyDelivery, "device %s stopped at seq %d of %d", member.id, member.getCursor(), len(stored))
+		}
+	}
+	journal := *space.journal.Load()
+	if len(journal) > len(stored) {
+		// A commit with an unknown outcome may have been applied after the first read.
+		if stored, err = space.readStoredJournal(ctx); err != nil || len(journal) > len(stored) {
+			space.recordViolation(history.DurableCommit, "devices received seq %d, but the journal ends at %d (error: %v)",
+				len(journal), len(stored), err)
+		}
+	}
+	for index := range max(len(journal), len(stored)) {
+		if index >= len(journal) {
+			space.history.Journal = append(space.history.Journal, &stored[index])
+			continue
+		}
+		delivered := &journal[index].decoded
+		space.history.Journal = append(space.history.Journal, delivered)
+		if index < len(stored) && !history.AreEntriesEqual(delivered, &stored[index], space.isPurged) {
+			space.recordViolation(history.DurableCommit, "devices received %s, but the journal holds %s",
+				history.DescribeEntry(delivered), history.DescribeEntry(&stored[index]))
+		}
+	}
+	for _, violation := range space.history.Check() {
+		space.recordViolation(violation.Promise, "%s", violation.Detail)
+	}
+	return nil
+}
+
+func (n *namespace) readStoredJournal(ctx context.Context) ([]api.JournalEntry, error) {
+	var entries []api.JournalEntry
+	for {
+		cursor := api.Cursor{Namespace: n.id, Seq: api.Seq(len(entries)), HistoryID: n.historyID}
+		page, err := n.devices[0].client.ReadJournal(ctx, cursor, api.MaxListLimit)
+		if err != nil {
+			return nil, err
+		}
+		for _, next := range page.Entries {
+			if entries = append(entries, next); int(next.Seq) != len(entries) {
+				return nil, fmt.Errorf("entry %d has seq %d", len(entries), next.Seq)
+			}
+		}
+		if !page.HasMore {
+			return entries, nil
+		}
+	}
+}
+
+type readBackBatch struct {
+	reader   *device
+	versions []version
+}
+
+// listReadBackBatches selects revisions in random order, including those of overwritten and deleted files.
+func (g *Generator) listReadBackBatches() []readBackBatch {
+	var batches []readBackBatch
+	for _, space := range g.namespaces {
+		var versions []version
+		for _, stored := range space.files {
+			for _, candidate := range stored.versions {
+				if candidate.body != nil && !stored.isPurged && rand.Float64() < g.options.ReadBackFraction {
+					versions = append(versions, candidate)
+				}
+			}
+		}
+		for chunk := range slices.Chunk(versions, revisionsPerReadBack) {
+			batches = append(batches, readBackBatch{space.devices[len(batches)%len(space.devices)], chunk})
+		}
+	}
+	shuffleItems(batches)
+	return batches
+}
+
+// readRevisions looks up each revision by path and seq, and verifies its bytes. It reports whether all were right.
+func (b readBackBatch) readRevisions(ctx context.Context) bool {
+	space, files := b.reader.namespace, make([]api.FileInfo, len(b.versions))
+	for index, expected := range b.versions {
+		info, err := b.reader.client.Stat(ctx, space.id, client.Query{Path: expected.path, Seq: expected.seq})
+		if err != nil || info.FileID != expected.fileID || info.Revision != expected.seq || info.ContentID != expected.body.id {
+			space.recordViolation(history.RevisionRetention,
+				"%s at seq %d is revision %d of file %d with content %s (error: %v), expected file %d with content %s",
+				expected.path, expected.seq, info.Revision, info.FileID, info.ContentID, err, expected.fileID, expected.body.id)
+			return false
+		}
+		files[index] = info
+	}
+	err := b.reader.verifyFiles(ctx, files)
+	if err != nil {
+		space.recordViolation(history.ExactRead, "read back %d revisions: %v", len(files), err)
+	}
+	return err == nil
+}
+
+func sampleBlocks(batches []readBackBatch, limit int) block.List {
+	var refs block.List
+	isSampled := map[block.Ref]bool{}
+	for _, batch := range batches {
+		for _, sampled := range batch.versions {
+			for _, ref := range sampled.body.blocks {
+				if len(refs) == limit {
+					return refs
+				}
+				if !isSampled[ref] {
+					isSampled[ref], refs = true, append(refs, ref)
+				}
+			}
+		}
+	}
+	return refs
+}
