@@ -52,9 +52,11 @@ const WorkerRole = "worker"
 
 // FaultEvent is one injected fault.
 type FaultEvent struct {
-	AtSeconds float64 `json:"at_s"`
-	Action    string  `json:"action"`
-	Node      string  `json:"node"`
+	AtSeconds float64  `json:"at_s"`
+	Action    string   `json:"action"`
+	Nodes     []string `json:"nodes"`
+	// RecoveredAtSeconds is nil if the fault was never undone.
+	RecoveredAtSeconds *float64 `json:"recovered_at_s"`
 }
 
 // Report is the outcome of a run. docs/benchmarking.md defines each key.

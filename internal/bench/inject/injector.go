@@ -1,0 +1,130 @@
+// Package inject applies faults to the processes and disks of a local cluster.
+package inject
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/bench/report"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+)
+
+// Injector applies and undoes faults. Calls for disjoint sets of nodes may be concurrent.
+type Injector struct {
+	Cluster *localcluster.Manifest
+	// Origin is the time from which events are measured.
+	Origin time.Time
+	// ModifyDisk, if set, wraps every direct change of a data directory.
+	ModifyDisk func(directory string, modify func() error) error
+
+	mutex  sync.Mutex
+	active []*Fault
+	events []report.FaultEvent
+}
+
+// Fault is an action on a set of nodes.
+type Fault struct {
+	Action workload.Action
+	Nodes  []*localcluster.Node
+	// SyncDelay and WriteBytesPerSecond are the parameters of workload.SlowDisk.
+	SyncDelay           time.Duration
+	WriteBytesPerSecond int64
+
+	eventIndex int
+}
+
+func (f *Fault) listNodeIDs() []string {
+	var nodeIDs []string
+	for _, member := range f.Nodes {
+		nodeIDs = append(nodeIDs, member.ID)
+	}
+	return nodeIDs
+}
+
+// ApplyFault starts fault. workload.Rollback requires an earlier CaptureImage of each node.
+func (i *Injector) ApplyFault(fault *Fault) error {
+	slog.Debug("applying fault", "action", fault.Action, "nodes", fault.listNodeIDs())
+	i.mutex.Lock()
+	fault.eventIndex, i.active = len(i.events), append(i.active, fault)
+	i.events = append(i.events, report.FaultEvent{
+		AtSeconds: time.Since(i.Origin).Seconds(), Action: string(fault.Action), Nodes: fault.listNodeIDs(),
+	})
+	i.mutex.Unlock()
+
+	var err error
+	switch fault.Action {
+	case workload.Kill:
+		err = localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Kill)
+	case workload.Pause:
+		err = localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Pause)
+	case workload.Wipe:
+		err = i.killAndModifyDisks(fault.Nodes, wipeDisk)
+	case workload.Rollback:
+		err = i.killAndModifyDisks(fault.Nodes, restoreImage)
+	case workload.PowerLoss:
+		err = i.killAndModifyDisks(fault.Nodes, revertUnsyncedWrites)
+	case workload.Corrupt:
+		err = i.modifyDisks(fault.Nodes, flipBits)
+	default:
+		err = i.writeConditions()
+	}
+	if err != nil {
+		return fmt.Errorf("apply %s to %v: %w", fault.Action, fault.listNodeIDs(), err)
+	}
+	return nil
+}
+
+// UndoFault ends fault. Like a service manager, it restarts nodes that exited because of it.
+func (i *Injector) UndoFault(fault *Fault) error {
+	slog.Debug("undoing fault", "action", fault.Action, "nodes", fault.listNodeIDs())
+	i.mutex.Lock()
+	i.active = slices.DeleteFunc(i.active, func(other *Fault) bool { return other == fault })
+	i.events[fault.eventIndex].RecoveredAtSeconds = new(time.Since(i.Origin).Seconds())
+	i.mutex.Unlock()
+
+	switch fault.Action {
+	case workload.Pause:
+		return localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Resume)
+	case workload.Kill, workload.Wipe, workload.Rollback, workload.PowerLoss, workload.Corrupt:
+		return localcluster.ForEachNode(fault.Nodes, startIfExited)
+	case workload.FullDisk, workload.FailFsync:
+		return errors.Join(i.writeConditions(), localcluster.ForEachNode(fault.Nodes, startIfExited))
+	default:
+		return i.writeConditions()
+	}
+}
+
+// ListEvents returns every fault so far.
+func (i *Injector) ListEvents() []report.FaultEvent {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return slices.Clone(i.events)
+}
+
+func startIfExited(member *localcluster.Node) error {
+	if member.IsRunning() {
+		return nil
+	}
+	return member.Start()
+}
+
+func (i *Injector) killAndModifyDisks(nodes []*localcluster.Node, modify func(*localcluster.Node) error) error {
+	if err := localcluster.ForEachNode(nodes, (*localcluster.Node).Kill); err != nil {
+		return err
+	}
+	return i.modifyDisks(nodes, modify)
+}
+
+func (i *Injector) modifyDisks(nodes []*localcluster.Node, modify func(*localcluster.Node) error) error {
+	return localcluster.ForEachNode(nodes, func(member *localcluster.Node) error {
+		if i.ModifyDisk == nil {
+			return modify(member)
+		}
+		return i.ModifyDisk(member.DataDirectory, func() error { return modify(member) })
+	})
+}
