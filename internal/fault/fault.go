@@ -26,6 +26,9 @@ const (
 	DropWatchEvent       Defect = "drop-watch-event"
 )
 
+// Defects lists every Defect.
+var Defects = []Defect{SkipFsync, AcknowledgeTwoCopies, SkipBaseCheck, SkipGCFence, SkipRestartRecovery, DropWatchEvent}
+
 // Conditions are the faults in force on one node. The zero value has none.
 type Conditions struct {
 	// BlockedAddresses are advertised RPC addresses of the nodes that receive nothing from this one, not even replies.

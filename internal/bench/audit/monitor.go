@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
@@ -21,6 +22,7 @@ type Monitor struct {
 
 	pendingMutex sync.Mutex
 	pending      block.List
+	hasViolation atomic.Bool
 }
 
 // NewMonitor returns a Monitor of disks. The caller must call Run.
@@ -69,9 +71,13 @@ func (m *Monitor) Run(ctx context.Context) ([]history.Violation, error) {
 		phase := "after the acknowledgement at " + time.Now().Format(time.StampMilli)
 		violations = append(violations, m.scanner.checkBlocks(refs, phase)...)
 		m.scanMutex.Unlock()
+		m.hasViolation.Store(len(violations) > 0)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return violations, nil
 }
+
+// HasViolation reports whether Run has found a violation so far.
+func (m *Monitor) HasViolation() bool { return m.hasViolation.Load() }

@@ -91,9 +91,9 @@ func (i *Injector) UndoFault(fault *Fault) error {
 	case workload.Pause:
 		return localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Resume)
 	case workload.Kill, workload.Wipe, workload.Rollback, workload.PowerLoss, workload.Corrupt:
-		return localcluster.ForEachNode(fault.Nodes, startIfExited)
+		return localcluster.ForEachNode(fault.Nodes, i.startIfExited)
 	case workload.FullDisk, workload.FailFsync:
-		return errors.Join(i.writeConditions(), localcluster.ForEachNode(fault.Nodes, startIfExited))
+		return errors.Join(i.writeConditions(), localcluster.ForEachNode(fault.Nodes, i.startIfExited))
 	default:
 		return i.writeConditions()
 	}
@@ -106,10 +106,23 @@ func (i *Injector) ListEvents() []report.FaultEvent {
 	return slices.Clone(i.events)
 }
 
-func startIfExited(member *localcluster.Node) error {
+// ListProcesses maps the process ID of each node to its role.
+func (i *Injector) ListProcesses() map[int]string {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	roles := map[int]string{}
+	for _, member := range i.Cluster.Nodes {
+		roles[member.PID] = string(member.Role)
+	}
+	return roles
+}
+
+func (i *Injector) startIfExited(member *localcluster.Node) error {
 	if member.IsRunning() {
 		return nil
 	}
+	i.mutex.Lock() // Start writes member.PID.
+	defer i.mutex.Unlock()
 	return member.Start()
 }
 

@@ -1,6 +1,10 @@
 package report
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tessera-drive/tessera/internal/bench/history"
+)
 
 // The service level objective.
 const (
@@ -169,4 +173,9 @@ func (s *Summary) listSLOFailures() []string {
 		failures = append(failures, fmt.Sprintf("acked_saves_per_s is %.0f, the minimum is %.0f", s.AckedSavesPerSecond, minimum))
 	}
 	return failures
+}
+
+// HasSafetyViolation reports whether any promise other than P7, which overload alone can break, was violated.
+func (r *Report) HasSafetyViolation() bool {
+	return r.ViolationCount > r.Violations[string(history.TimelyDelivery)].Count
 }

@@ -51,6 +51,8 @@ func (w Workload) Validate() error {
 		v.prefix = fmt.Sprintf("faults[%d].", index)
 		requireRange(v, "at_s", fault.At, 0, maxSeconds)
 		requireRange(v, "count", fault.Count, 0, maxCount)
+		requireRange(v, "sync_delay_s", fault.SyncDelay, 0, maxSeconds)
+		requireRange(v, "write_bytes_per_s", fault.WriteBytesPerSecond, 0, maxFileBytes)
 		v.require(slices.Contains(Actions, fault.Action), "action is %q, expected one of %v", fault.Action, Actions)
 		v.require(slices.Contains(roles, fault.Role), "role is %q, expected one of %v", fault.Role, roles)
 		if fault.RecoverAfter != nil {

@@ -104,6 +104,9 @@ type Fault struct {
 	Role         string   `json:"role"`
 	Count        int      `json:"count"`
 	RecoverAfter *Seconds `json:"recover_after_s"`
+	// SyncDelay and WriteBytesPerSecond are the parameters of SlowDisk.
+	SyncDelay           Seconds `json:"sync_delay_s"`
+	WriteBytesPerSecond int64   `json:"write_bytes_per_s"`
 }
 
 // Action is a type of fault.

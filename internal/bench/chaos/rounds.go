@@ -1,0 +1,142 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/bench/history"
+	"github.com/tessera-drive/tessera/internal/bench/inject"
+	"github.com/tessera-drive/tessera/internal/bench/runner"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+)
+
+const (
+	statusInterval = 250 * time.Millisecond
+	// healthyPollCount consecutive answers are required, because the status lags behind a restart.
+	healthyPollCount = 5
+	maxRestartCount  = 3
+)
+
+// diskErrorActions are the faults after which a node may exit to protect its data.
+var diskErrorActions = []workload.Action{workload.FailFsync, workload.FullDisk, workload.Corrupt}
+
+func (r *run) runRounds(ctx context.Context, scenarios []scenario, end time.Time) error {
+	p := &planner{random: rand.New(rand.NewPCG(r.Workload.Seed, r.Workload.Seed)), cluster: r.cluster.Manifest}
+	for time.Now().Before(end) && !r.hasViolation() && ctx.Err() == nil {
+		chosen := scenarios[workload.SampleWeighted(p.random, scenarios, func(s scenario) float64 { return s.weight })]
+		planned := chosen.planRound(p)
+		slog.Debug("starting round", "scenario", chosen.name)
+		if err := r.executeRound(ctx, planned); err != nil {
+			return err
+		}
+		recoveryStart := time.Now()
+		err := r.waitUntilReady(ctx)
+		if planned.outageStart > 0 {
+			r.generator.Outages.End(time.Now())
+		}
+		if err == nil {
+			err = r.waitUntilHealthy(ctx)
+		}
+		if err != nil {
+			r.violations = append(r.violations, history.NewViolation(history.Recovery, "after the %s round that ended at %s: %v",
+				chosen.name, recoveryStart.Format(time.StampMilli), err))
+		}
+		slog.Debug("finished round", "recovery_duration", time.Since(recoveryStart))
+	}
+	return ctx.Err()
+}
+
+func (r *run) executeRound(ctx context.Context, planned round) error {
+	for _, fault := range planned.faults {
+		if fault.Action == workload.Rollback {
+			if err := localcluster.ForEachNode(fault.Nodes, inject.CaptureImage); err != nil {
+				return err
+			}
+		}
+		if slices.Contains(diskErrorActions, fault.Action) {
+			r.damagedNodes = append(r.damagedNodes, fault.Nodes...)
+		}
+	}
+	start := time.Now()
+	var group errgroup.Group
+	for _, fault := range planned.faults {
+		group.Go(func() error {
+			runner.SleepUntil(ctx, start.Add(fault.start))
+			if err := r.injector.ApplyFault(&fault.Fault); err != nil {
+				return err
+			}
+			runner.SleepUntil(ctx, start.Add(fault.start+fault.duration))
+			return r.injector.UndoFault(&fault.Fault)
+		})
+	}
+	if planned.outageStart > 0 {
+		runner.SleepUntil(ctx, start.Add(planned.outageStart))
+		r.generator.Outages.Begin(time.Now())
+	}
+	return group.Wait()
+}
+
+// waitUntilReady waits for every node. Like a service manager, it restarts one
+// that exits after a disk error. Any other exit is an error.
+func (r *run) waitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.RecoveryTimeout)
+	defer cancel()
+	return localcluster.ForEachNode(r.cluster.Nodes, func(member *localcluster.Node) error {
+		for restartCount := 0; ; restartCount++ {
+			err := member.WaitUntilReady(ctx)
+			if err == nil || member.IsRunning() || restartCount == maxRestartCount || !slices.Contains(r.damagedNodes, member) {
+				return err
+			}
+			slog.Debug("restarting a node after a disk error", "error", err)
+			if err := member.Start(); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (r *run) waitUntilHealthy(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.RecoveryTimeout)
+	defer cancel()
+	var lastError error
+	for healthyCount := 0; healthyCount < healthyPollCount; healthyCount++ {
+		if err := r.waitUntilReady(ctx); err != nil {
+			return errors.Join(err, lastError)
+		}
+		if status, err := r.cluster.Administrator.GetCluster(ctx); err != nil {
+			healthyCount, lastError = -1, err
+		} else if !status.Healthy {
+			healthyCount, lastError = -1, fmt.Errorf("status is %+v", status)
+		}
+		if !runner.SleepUntil(ctx, time.Now().Add(statusInterval)) {
+			return fmt.Errorf("the cluster is not healthy after %v: %w", r.RecoveryTimeout, lastError)
+		}
+	}
+	return nil
+}
+
+// checkLogs reports crashes that a restart has hidden.
+func (r *run) checkLogs() error {
+	for _, member := range r.cluster.Nodes {
+		log, err := os.ReadFile(member.LogFile)
+		if err != nil {
+			return err
+		}
+		for _, marker := range []string{"WARNING: DATA RACE", "panic: ", "panic serving", "fatal error: "} {
+			if _, trace, isFound := strings.Cut(string(log), marker); isFound {
+				r.violations = append(r.violations, history.NewViolation(history.Recovery, "node %s: %s%.600s", member.ID, marker, trace))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+// Package runner runs a workload against a cluster: it starts the cluster and
+// the worker processes, injects the workload's faults, and builds the report.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/bench/inject"
+	"github.com/tessera-drive/tessera/internal/bench/report"
+	"github.com/tessera-drive/tessera/internal/bench/usage"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+)
+
+// A device holds two connections, and more during a stall. These sizes fit a limit of 20,000 descriptors per process.
+const (
+	devicesPerGateway       = 6000
+	devicesPerWorker        = 5000
+	savesPerSecondPerWorker = 5000
+	startDelay              = 100 * time.Millisecond
+)
+
+// Options configures Run.
+type Options struct {
+	Workload workload.Workload
+	Cluster  ClusterOptions
+	// WorkerCount is derived from the workload if it is 0.
+	WorkerCount      int
+	ReadBackFraction float64
+	// ProfileDirectory, if set, receives profiles of the measured interval.
+	ProfileDirectory string
+}
+
+func (o Options) applyDefaults() Options {
+	lastDevice := o.Workload.CountDevices() - 1
+	o.WorkerCount = cmp.Or(o.WorkerCount, 1+max(lastDevice/devicesPerWorker, int(o.Workload.SumSaveRates())/savesPerSecondPerWorker))
+	o.Cluster.NeedsFaultBuild = slices.ContainsFunc(o.Workload.Faults, func(fault workload.Fault) bool { return fault.Action.NeedsFaultBuild() })
+	if o.Cluster.ManifestPath == "" {
+		o.Cluster.GatewayCount = cmp.Or(o.Cluster.GatewayCount, max(localcluster.DefaultGatewayCount, 1+lastDevice/devicesPerGateway))
+		settings := map[string]string{"repair.out_delay": "5s"}
+		maps.Copy(settings, o.Cluster.Settings)
+		o.Cluster.Settings = settings
+	}
+	return o
+}
+
+// run is the state of one call of Run. Each observer goroutine writes its own fields.
+type run struct {
+	Options
+	cluster  *Cluster
+	workers  *workerProcesses
+	injector *inject.Injector
+
+	roles          map[string]report.RoleUsage
+	unrelatedCores float64
+	repairSeconds  *float64
+}
+
+// Run executes options.Workload. Violations are in the report, not in the error.
+func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
+	r := &run{Options: options.applyDefaults()}
+	if r.cluster, err = OpenCluster(ctx, r.Cluster); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	if len(r.Workload.Faults) > 0 && !r.cluster.IsLocal() {
+		return nil, errRemoteFaults
+	}
+	directory, err := os.MkdirTemp(r.Cluster.Directory, "tessera-bench-results-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+
+	setupStart := time.Now()
+	if r.workers, err = startWorkers(ctx, r.Options, r.cluster.ManifestPath, directory); err != nil {
+		return nil, err
+	}
+	defer r.workers.killProcesses()
+	if err := r.workers.waitUntilReady(); err != nil {
+		return nil, err
+	}
+	slog.Info("devices are connected", "device_count", r.Workload.CountDevices(), "duration", time.Since(setupStart))
+	result, err := r.measureLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.buildReport(result)
+}
+
+func (r *run) measureLoad(ctx context.Context) (result *report.Result, err error) {
+	if err := r.captureImages(); err != nil {
+		return nil, err
+	}
+	start, duration := time.Now().Add(startDelay), r.Workload.Duration.Duration()
+	origin := start.Add(r.Workload.Warmup.Duration())
+	r.injector = &inject.Injector{Cluster: r.cluster.Manifest, Origin: origin}
+	if err := r.workers.sendStartTime(start); err != nil {
+		return nil, err
+	}
+	SleepUntil(ctx, origin)
+	measured, cancel := context.WithDeadline(ctx, origin.Add(duration))
+	defer cancel()
+	var observers errgroup.Group
+	observers.Go(func() error { return r.injectFaults(measured) })
+	observers.Go(func() error { r.measureRepair(ctx, origin.Add(duration)); return nil })
+	observers.Go(func() error { r.roles, r.unrelatedCores = usage.Measure(measured, r.newProcessLister()); return nil })
+	if r.ProfileDirectory != "" && r.cluster.IsLocal() {
+		observers.Go(func() error { profileNodes(ctx, r.cluster.Nodes, duration, r.ProfileDirectory); return nil })
+	}
+	result, err = r.workers.waitForResult()
+	slog.Info("workers have verified their histories", "duration", time.Since(origin)-duration)
+	return result, errors.Join(err, observers.Wait())
+}
+
+func (r *run) newProcessLister() func() map[int]string {
+	isLocal := r.cluster.IsLocal()
+	return func() map[int]string {
+		roles := map[int]string{}
+		if isLocal {
+			roles = r.injector.ListProcesses()
+		}
+		for _, pid := range r.workers.pids {
+			roles[pid] = report.WorkerRole
+		}
+		return roles
+	}
+}
+
+func (r *run) buildReport(result *report.Result) (_ *report.Report, err error) {
+	// The disk of a killed node still counts as a copy. A destroyed copy may not have been repaired yet.
+	destroysCopies := slices.ContainsFunc(r.Workload.Faults, func(fault workload.Fault) bool {
+		return isStorageFault(fault, workload.Wipe, workload.Rollback, workload.Corrupt)
+	})
+	auditedCount := 0
+	if r.cluster.IsLocal() && !destroysCopies {
+		if auditedCount, err = r.cluster.AuditCopies(result); err != nil {
+			return nil, err
+		}
+	}
+	built := report.New(result)
+	built.SetUsage(r.roles, r.unrelatedCores)
+	built.Faults, built.RepairSeconds, built.AuditedBlockCount = r.injector.ListEvents(), r.repairSeconds, auditedCount
+	return built, nil
+}

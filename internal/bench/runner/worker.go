@@ -1,0 +1,95 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/bench/load"
+	"github.com/tessera-drive/tessera/internal/bench/report"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+)
+
+const (
+	readyLine = "ready\n"
+	// auditedBlockCount is the size of the sample that all workers together draw for the copy audit.
+	auditedBlockCount = 20_000
+	// A worker trades memory for CPU time, which it may share with the servers.
+	workerGCPercent   = 300
+	workerBallastSize = 64 << 20
+)
+
+// WorkerOptions configures one load process.
+type WorkerOptions struct {
+	Workload         workload.Workload
+	Index, Count     int
+	ManifestPath     string
+	ReadBackFraction float64
+	ProfileDirectory string
+	// StartTime is the start of the warm-up. If it is zero, the worker writes
+	// "ready" to Output after setup and reads Unix nanoseconds from Input.
+	StartTime time.Time
+	Input     io.Reader
+	Output    io.Writer
+}
+
+// RunWorker generates and checks one worker's share of a workload.
+func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, error) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(workerGCPercent)
+		defer runtime.KeepAlive(make([]byte, workerBallastSize))
+	}
+	manifest, err := localcluster.LoadManifest(options.ManifestPath)
+	if err != nil {
+		return nil, err
+	}
+	generator, err := load.New(load.Options{
+		Workload: options.Workload, WorkerIndex: options.Index, WorkerCount: options.Count,
+		Gateways: manifest.Gateways, CAFile: manifest.CAFile, AdministratorToken: manifest.AdminToken,
+		ReadBackFraction: options.ReadBackFraction, SampledBlockLimit: auditedBlockCount / options.Count,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer generator.Close()
+	if err := generator.SetUp(ctx); err != nil {
+		return nil, err
+	}
+	runtime.GC()
+	start, err := options.waitForStartTime()
+	if err != nil {
+		return nil, err
+	}
+	var profiler errgroup.Group
+	if options.ProfileDirectory != "" {
+		profiler.Go(func() error { return profileWorker(ctx, options, start.Add(options.Workload.Warmup.Duration())) })
+	}
+	generator.Generate(ctx, start)
+	if err := profiler.Wait(); err != nil {
+		return nil, err
+	}
+	return generator.Verify(ctx)
+}
+
+func (o WorkerOptions) waitForStartTime() (time.Time, error) {
+	if !o.StartTime.IsZero() {
+		slog.Info("setup finished", "worker", o.Index, "time_until_start", time.Until(o.StartTime))
+		return o.StartTime, nil
+	}
+	if _, err := io.WriteString(o.Output, readyLine); err != nil {
+		return time.Time{}, err
+	}
+	var unixNanoseconds int64
+	if _, err := fmt.Fscanln(o.Input, &unixNanoseconds); err != nil {
+		return time.Time{}, fmt.Errorf("read the start time from standard input: %w", err)
+	}
+	return time.Unix(0, unixNanoseconds), nil
+}
