@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/bench/audit"
 	"github.com/tessera-drive/tessera/internal/bench/history"
@@ -144,7 +145,7 @@ func (r *run) runFaultsUnderLoad(ctx context.Context, scenarios []scenario) erro
 func (r *run) runGCCycles(ctx context.Context) {
 	for runner.SleepUntil(ctx, time.Now().Add(gcCyclePause)) {
 		cycleContext, cancel := context.WithTimeout(ctx, gcCycleTimeout)
-		if _, err := r.cluster.Administrator.RunGC(cycleContext); err == nil {
+		if _, err := r.cluster.Administrator.RunGC(cycleContext, api.GCRequest{}); err == nil {
 			r.gcCycleCount++
 		} else {
 			slog.Debug("GC cycle failed", "error", err)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/inject"
 	"github.com/tessera-drive/tessera/internal/bench/runner"
@@ -116,7 +117,8 @@ func (r *run) waitUntilHealthy(ctx context.Context) error {
 		if status, err := r.cluster.Administrator.GetCluster(ctx); err != nil {
 			healthyCount, lastError = -1, err
 		} else if !status.Healthy {
-			healthyCount, lastError = -1, fmt.Errorf("status is %+v", status)
+			healthyCount, lastError = -1, fmt.Errorf("partitions %+v, alarms %v, unhealthy groups %+v", status.Partitions, status.Alarms,
+				slices.DeleteFunc(status.Groups, func(group api.Group) bool { return group.Healthy }))
 		}
 		if !runner.SleepUntil(ctx, time.Now().Add(statusInterval)) {
 			return fmt.Errorf("the cluster is not healthy after %v: %w", r.RecoveryTimeout, lastError)
