@@ -1,0 +1,64 @@
+// Package chaos_test runs the load generator and the fault injector against real processes.
+package chaos_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/bench/chaos"
+	"github.com/tessera-drive/tessera/internal/bench/history"
+	"github.com/tessera-drive/tessera/internal/bench/runner"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/fault"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testcluster"
+)
+
+const workloadPath = "testdata/small.json"
+
+func newChaosOptions(t *testing.T, duration workload.Seconds, scenarios ...string) chaos.Options {
+	t.Helper()
+	small, err := workload.Load(workloadPath)
+	require.NoError(t, err)
+	small.Duration = duration
+	return chaos.Options{
+		Workload: small, Scenarios: scenarios, RecoveryTimeout: testcluster.Timeout,
+		Cluster: runner.ClusterOptions{Options: localcluster.Options{
+			Executable: testcluster.BuildCommand(t, "tessera"), Directory: t.TempDir(), StorageNodeCount: 5, GatewayCount: 2, ShardCount: 2,
+		}},
+	}
+}
+
+// P7 is a bound on elapsed time, so only "tessera-bench chaos" on an adequate machine enforces it.
+func TestRandomFaultsBreakNoSafetyPromise(t *testing.T) {
+	outcome, err := chaos.Run(t.Context(), newChaosOptions(t, 25))
+	require.NoError(t, err)
+	require.False(t, outcome.HasSafetyViolation(), "%s\nfaults: %+v", outcome.FormatText(), outcome.Faults)
+	require.NotEmpty(t, outcome.Faults)
+	require.Positive(t, outcome.ReadBackCount)
+	require.Positive(t, outcome.AuditedBlockCount)
+}
+
+func TestDeliberateDefectIsDetected(t *testing.T) {
+	for _, testCase := range []struct {
+		defect   fault.Defect
+		scenario string
+		expected history.Promise
+	}{
+		{fault.SkipFsync, "power-loss", history.ThreeCopies},
+		{fault.AcknowledgeTwoCopies, "gateway-pause", history.ThreeCopies},
+		{fault.SkipBaseCheck, "gateway-pause", history.BaseCheck},
+		{fault.SkipGCFence, "gateway-pause", history.ThreeCopies},
+		{fault.SkipRestartRecovery, "stale-majority", history.DurableCommit},
+		{fault.DropWatchEvent, "gateway-pause", history.TotalOrder},
+	} {
+		t.Run(string(testCase.defect), func(t *testing.T) {
+			options := newChaosOptions(t, 3, testCase.scenario)
+			options.Defect = testCase.defect
+			outcome, err := chaos.Run(t.Context(), options)
+			require.NoError(t, err)
+			require.Contains(t, outcome.Violations, string(testCase.expected), outcome.FormatText())
+		})
+	}
+}
