@@ -15,7 +15,6 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/bench/history"
-	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 )
 
