@@ -101,6 +101,31 @@ func TestReconciliationDuringASweepDoesNotRestoreGarbage(t *testing.T) {
 	})
 }
 
+func TestGarbageWithUnequalStampsIsReclaimedByTheNextCycle(t *testing.T) {
+	s := newScenario(t)
+	s.pinOn(s.members...)
+	cycle, _ := s.startAndAdvance(1, s.collectGarbage)
+	s.pinOn(s.members[0])
+	s.finish(cycle)
+	cycle, _ = s.startAndAdvance(1, s.collectGarbage)
+	s.reconcileMembers()
+	require.Equal(t, 3, s.countDomains(s.content))
+	s.finish(cycle)
+	require.Zero(t, s.countDomains(s.content))
+}
+
+func TestReplacementOfACorruptPinnedCopyIsNotSwept(t *testing.T) {
+	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+		cycle, isDone := s.startAndAdvance(stepCount, s.collectGarbage)
+		require.NoError(t, s.commitFile(s.scopes[0], s.pinOn(s.members...), nil, s.content))
+		s.members[0].store.Quarantine(s.content.Hash)
+		s.reconcileMembers()
+		s.finish(cycle)
+		require.NoError(t, s.checkCopies(3), "%d cycle steps", stepCount)
+		return isDone
+	})
+}
+
 func TestRestoreDuringACycleStopsTheSweep(t *testing.T) {
 	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
 		s.pinOn(s.members...)

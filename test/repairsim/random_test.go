@@ -180,12 +180,13 @@ func (s *simulation) isHealthy() bool {
 	return !slices.ContainsFunc(s.nodes, isFailed) && !slices.ContainsFunc(s.clusterMap.Table, isDegraded)
 }
 
-// hasSurplus reports whether a live node is a former member or holds a block outside its partitions.
-func (s *simulation) hasSurplus() bool {
+// hasMisplacedCopy reports whether a live node is a former member, or a stored block, referenced or
+// not, is anywhere but on exactly its members.
+func (s *simulation) hasMisplacedCopy() bool {
 	for _, content := range s.contents {
-		entry := s.clusterMap.Table.Locate(content.Hash)
+		entry, isStored := s.clusterMap.Table.Locate(content.Hash), s.countDomains(content) > 0
 		for _, node := range s.nodes {
-			if !node.isDestroyed && (entry.IsFormerMember(node.ID) || !entry.IsMember(node.ID) && node.holds(content)) {
+			if !node.isDestroyed && (entry.IsFormerMember(node.ID) || node.holds(content) != (isStored && entry.IsMember(node.ID))) {
 				return true
 			}
 		}
@@ -215,7 +216,7 @@ func (s *simulation) runUntil(description string, condition func() bool) error {
 	return nil
 }
 
-// checkConvergence ends all faults. Repair and then two GC cycles, with reconciliation running
+// checkConvergence ends all faults. Repair and then one GC cycle, with reconciliation running
 // throughout, must leave exactly the referenced blocks on exactly the members.
 func (s *simulation) checkConvergence() error {
 	s.finishProcesses()
@@ -230,17 +231,14 @@ func (s *simulation) checkConvergence() error {
 	}
 	s.intervals = repair.Intervals{Reconcile: time.Second}
 	if err := s.runUntil("repair", func() bool {
-		return s.isHealthy() && !s.hasSurplus() && s.checkCopies(placement.MemberCount) == nil
+		return s.isHealthy() && !s.hasMisplacedCopy() && s.checkCopies(placement.MemberCount) == nil
 	}); err != nil {
 		return err
 	}
-	// A repair copy that arrives after its destination was marked survives the first cycle.
-	for range 2 {
-		s.finishProcesses()
-		cycle := s.spawn(s.collectGarbage)
-		if err := s.runUntil("a GC cycle", func() bool { return cycle.isDone }); err != nil {
-			return err
-		}
+	s.finishProcesses()
+	cycle := s.spawn(s.collectGarbage)
+	if err := s.runUntil("a GC cycle", func() bool { return cycle.isDone }); err != nil {
+		return err
 	}
 	report, storedCount := s.runFsck(), uint64(0)
 	for _, node := range s.nodes {
