@@ -176,17 +176,15 @@ func (w *writer) indexBatch(batch []*writeRequest) {
 func (w *writer) createSegment() error {
 	filesystem, directory := w.store.options.FS, w.store.options.Directory
 	// After a failure the next attempt replaces the empty file.
-	file, err := filesystem.Create(w.store.files.getPath(w.lastSegmentID+1, segmentSuffix), writeCategory)
-	if err != nil {
+	if err := w.appender.open(filesystem, w.store.files.getPath(w.lastSegmentID+1, segmentSuffix), w.store.options.WriteMode); err != nil {
 		return err
 	}
 	if err := errors.Join(syncDirectory(filesystem, directory), syncDirectory(filesystem, filesystem.PathDir(directory))); err != nil {
-		file.Close()
+		w.appender.close()
 		return err
 	}
 	w.lastSegmentID++
 	w.active = w.store.files.add(w.lastSegmentID, true)
-	w.appender.reset(file)
 	return nil
 }
 

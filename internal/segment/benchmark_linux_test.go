@@ -1,0 +1,73 @@
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkPut writes to ten stores on one disk, as in a local cluster.
+func BenchmarkPut(b *testing.B) {
+	for _, load := range []struct{ size, writersPerStore int }{{8 << 10, 16}, {64 << 10, 2}, {64 << 10, 8}, {64 << 10, 64}} {
+		for _, mode := range []WriteMode{WriteBuffered, WritePreallocated, WriteDirect, WriteDirectPreallocated} {
+			b.Run(fmt.Sprintf("size=%d/writers=%d/%s", load.size, load.writersPerStore, mode), func(b *testing.B) {
+				var writers sync.WaitGroup
+				var writeCount atomic.Int64
+				template, cpuTimeBefore := makeBlock(newRandom(1), load.size), getCPUTime(b)
+				for range 10 {
+					store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), PartitionCount: 64, WriteMode: mode})
+					require.NoError(b, err)
+					b.Cleanup(func() { store.Close() })
+					for range load.writersPerStore {
+						writers.Go(func() {
+							for blocks := []Block{template}; writeCount.Add(1) <= int64(b.N); {
+								binary.LittleEndian.PutUint64(blocks[0].Hash[8:], rand.Uint64())
+								assert.NoError(b, store.Put(blocks, 1))
+							}
+						})
+					}
+				}
+				writers.Wait()
+				b.SetBytes(int64(load.size))
+				b.ReportMetric(float64((getCPUTime(b)-cpuTimeBefore).Microseconds())/float64(b.N), "cpu-us/op")
+			})
+		}
+	}
+}
+
+// BenchmarkOpen measures the start-up time and the index memory for five million blocks.
+func BenchmarkOpen(b *testing.B) {
+	const blockCount = 5_000_000
+	options := Options{FS: vfs.Default, Directory: b.TempDir(), PartitionCount: 48}
+	store, err := Open(options)
+	require.NoError(b, err)
+	for random := newRandom(1); store.live.count.Load() < blockCount; {
+		require.NoError(b, store.Put(makeBlocks(random, 50_000, 16), 1))
+	}
+	for b.Loop() {
+		require.NoError(b, store.Close())
+		store, err = Open(options)
+		require.NoError(b, err)
+	}
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapInuse)/float64(store.Stats().BlockCount), "heap-bytes/block")
+	require.NoError(b, store.Close())
+}
