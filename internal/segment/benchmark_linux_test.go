@@ -25,29 +25,27 @@ func getCPUTime(b *testing.B) time.Duration {
 // BenchmarkPut writes to ten stores on one disk, as in a local cluster.
 func BenchmarkPut(b *testing.B) {
 	for _, load := range []struct{ size, writersPerStore int }{{8 << 10, 16}, {64 << 10, 2}, {64 << 10, 8}, {64 << 10, 64}} {
-		for _, mode := range []WriteMode{WriteBuffered, WritePreallocated, WriteDirect, WriteDirectPreallocated} {
-			b.Run(fmt.Sprintf("size=%d/writers=%d/%s", load.size, load.writersPerStore, mode), func(b *testing.B) {
-				var writers sync.WaitGroup
-				var writeCount atomic.Int64
-				template, cpuTimeBefore := makeBlock(newRandom(1), load.size), getCPUTime(b)
-				for range 10 {
-					store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), PartitionCount: 64, WriteMode: mode})
-					require.NoError(b, err)
-					b.Cleanup(func() { store.Close() })
-					for range load.writersPerStore {
-						writers.Go(func() {
-							for blocks := []Block{template}; writeCount.Add(1) <= int64(b.N); {
-								binary.LittleEndian.PutUint64(blocks[0].Hash[8:], rand.Uint64())
-								assert.NoError(b, store.Put(blocks, 1))
-							}
-						})
-					}
+		b.Run(fmt.Sprintf("size=%d/writers=%d", load.size, load.writersPerStore), func(b *testing.B) {
+			var writers sync.WaitGroup
+			var writeCount atomic.Int64
+			template, cpuTimeBefore := makeBlock(newRandom(1), load.size), getCPUTime(b)
+			for range 10 {
+				store, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), PartitionCount: 64})
+				require.NoError(b, err)
+				b.Cleanup(func() { store.Close() })
+				for range load.writersPerStore {
+					writers.Go(func() {
+						for blocks := []Block{template}; writeCount.Add(1) <= int64(b.N); {
+							binary.LittleEndian.PutUint64(blocks[0].Hash[8:], rand.Uint64())
+							assert.NoError(b, store.Put(blocks, 1))
+						}
+					})
 				}
-				writers.Wait()
-				b.SetBytes(int64(load.size))
-				b.ReportMetric(float64((getCPUTime(b)-cpuTimeBefore).Microseconds())/float64(b.N), "cpu-us/op")
-			})
-		}
+			}
+			writers.Wait()
+			b.SetBytes(int64(load.size))
+			b.ReportMetric(float64((getCPUTime(b)-cpuTimeBefore).Microseconds())/float64(b.N), "cpu-us/op")
+		})
 	}
 }
 

@@ -12,18 +12,9 @@ func evictPageCache(file vfs.File) {
 	}
 }
 
-// openDirect returns a descriptor for path with O_DIRECT, or nil if the system does not support it with pageSize.
-func openDirect(filesystem vfs.FS, path string) vfs.File {
-	if unix.Getpagesize() != pageSize {
-		return nil
+// releasePreallocation frees the space allocated beyond size.
+func releasePreallocation(file vfs.File, size int64) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Ftruncate(int(descriptor), size) // After a failure, compaction frees the space.
 	}
-	file, err := filesystem.OpenReadWrite(path, writeCategory)
-	if err != nil {
-		return nil
-	}
-	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
-		file.Close()
-		return nil
-	}
-	return file
 }

@@ -6,4 +6,4 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 func evictPageCache(vfs.File) {}
 
-func openDirect(vfs.FS, string) vfs.File { return nil }
+func releasePreallocation(vfs.File, int64) {}

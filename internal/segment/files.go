@@ -88,11 +88,15 @@ func (s *fileSet) list() []*segmentFile {
 	return files
 }
 
-// dereference notes that the index no longer refers to stored.
-func (s *fileSet) dereference(stored record) {
+func (s *fileSet) get(id uint32) *segmentFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.files[stored.segmentID].referenced.add(-1, -stored.getDiskSize())
+	return s.files[id]
+}
+
+// dereference notes that the index no longer refers to stored.
+func (s *fileSet) dereference(stored record) {
+	s.get(stored.segmentID).referenced.add(-1, -stored.getDiskSize())
 }
 
 // remove deletes a sealed segment that no index entry refers to. Reads in progress finish.

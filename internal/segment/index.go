@@ -85,10 +85,8 @@ func (p *partitionIndex) removeTrashTime(hash block.Hash) {
 func (s *Store) insertRecord(file *segmentFile, stored record, epoch uint64) {
 	partition := s.lockPartition(stored.Hash)
 	defer partition.mutex.Unlock()
-	found := partition.find(&stored.Hash)
-	if found == nil {
-		found = partition.insert(&stored.Hash)
-	} else {
+	found := partition.findOrInsert(&stored.Hash)
+	if found.getSize() != 0 {
 		s.detachEntryLocked(partition, found)
 	}
 	found.location, found.sizeAndFlags = stored.location, stored.Size

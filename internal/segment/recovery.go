@@ -4,10 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+
+	"github.com/tessera-drive/tessera/internal/placement"
 )
+
+const minRecordsPerLoader = 16 << 10
 
 // recoverSegments indexes every segment, oldest first so that a replacement copy wins, and returns the highest ID in use.
 func (s *Store) recoverSegments() (lastID uint32, err error) {
@@ -33,6 +39,7 @@ func (s *Store) recoverSegments() (lastID uint32, err error) {
 		}
 		lastID = max(lastID, uint32(id))
 	}
+	s.countLoadedEntries()
 	return lastID, nil
 }
 
@@ -48,15 +55,43 @@ func (s *Store) recoverSegment(id uint32) error {
 	if err != nil {
 		return err
 	}
-	file := s.files.add(id, false)
-	file.size.Store(info.Size())
-	for stored := range entries.iterateRecords(id) {
-		// A copy of a running node's directory can hold a summary that is newer than its segment.
-		if int64(stored.offset)+stored.getDiskSize() <= info.Size() {
-			s.insertRecord(file, stored, 0)
+	s.files.add(id, false).size.Store(info.Size())
+	s.loadSummary(id, entries, info.Size())
+	return nil
+}
+
+// loadSummary fills the tables in parallel. It takes no lock, because each worker has its own
+// partitions, and leaves the totals to countLoadedEntries.
+func (s *Store) loadSummary(id uint32, entries summary, fileSize int64) {
+	workerCount := min(1+entries.countRecords()/minRecordsPerLoader, runtime.GOMAXPROCS(0))
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		firstID, endID := worker*len(s.partitions)/workerCount, (worker+1)*len(s.partitions)/workerCount
+		workers.Go(func() {
+			for stored := range entries.iterateRecords(id) {
+				partitionID := int(placement.FindPartition(stored.Hash, len(s.partitions)))
+				// A copy of a running node's directory can hold a summary that is newer than its segment.
+				if partitionID >= firstID && partitionID < endID && int64(stored.offset)+stored.getDiskSize() <= fileSize {
+					loaded := s.partitions[partitionID].findOrInsert(&stored.Hash)
+					loaded.location, loaded.sizeAndFlags = stored.location, stored.Size
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (s *Store) countLoadedEntries() {
+	for index := range s.partitions {
+		partition, file := &s.partitions[index], &segmentFile{}
+		for loaded := range partition.iterateEntries() {
+			if file.id != loaded.segmentID {
+				file = s.files.get(loaded.segmentID)
+			}
+			file.referenced.add(1, loaded.getRecord().getDiskSize())
+			s.countEntryLocked(partition, loaded, 1)
 		}
 	}
-	return nil
 }
 
 // rebuildSummary scans a segment that was active at a crash, or whose summary is damaged.
@@ -72,6 +107,7 @@ func (s *Store) rebuildSummary(id uint32, fileSize int64) (summary, error) {
 		return nil, err
 	}
 	evictPageCache(file)
+	releasePreallocation(file, fileSize)
 	entries, err := scanRecords(file, fileSize)
 	if err == nil {
 		s.saveSummary(id, entries)

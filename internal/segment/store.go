@@ -44,8 +44,6 @@ type Options struct {
 	SegmentSize int64
 	// ReservedBytes is the free space that only compaction may use. Zero selects twice SegmentSize.
 	ReservedBytes int64
-	// WriteMode is WriteDirect if empty.
-	WriteMode WriteMode
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnDamage, if set, is called for each quarantined block. It must not block.
@@ -67,9 +65,6 @@ func (o *Options) applyDefaults() error {
 	}
 	if o.ReservedBytes == 0 {
 		o.ReservedBytes = 2 * o.SegmentSize
-	}
-	if o.WriteMode == "" {
-		o.WriteMode = WriteDirect
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

@@ -213,7 +213,7 @@ func TestTableMatchesMap(t *testing.T) {
 		}
 		// Phases of growth and shrinkage exercise both directions of resizing.
 		if isGrowing := step/20_000%2 == 0; !isPresent && isGrowing {
-			actual.insert(&hash).stamp, expected[hash] = step, step
+			actual.findOrInsert(&hash).stamp, expected[hash] = step, step
 		} else if isPresent && (!isGrowing || random.IntN(4) == 0) {
 			actual.remove(hash)
 			delete(expected, hash)

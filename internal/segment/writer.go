@@ -176,7 +176,7 @@ func (w *writer) indexBatch(batch []*writeRequest) {
 func (w *writer) createSegment() error {
 	filesystem, directory := w.store.options.FS, w.store.options.Directory
 	// After a failure the next attempt replaces the empty file.
-	if err := w.appender.open(filesystem, w.store.files.getPath(w.lastSegmentID+1, segmentSuffix), w.store.options.WriteMode); err != nil {
+	if err := w.appender.open(filesystem, w.store.files.getPath(w.lastSegmentID+1, segmentSuffix)); err != nil {
 		return err
 	}
 	if err := errors.Join(syncDirectory(filesystem, directory), syncDirectory(filesystem, filesystem.PathDir(directory))); err != nil {
