@@ -66,7 +66,8 @@ func (r *replica) recordLeaderContact(term uint64) {
 }
 
 func (r *replica) startCampaign() {
-	_ = r.raft.Campaign() // never fails; a learner ignores it
+	// Neither call fails. A learner only forgets its leader, and then starts to probe.
+	_, _ = r.raft.ForgetLeader(), r.raft.Campaign()
 	r.scheduleEarlyElection()
 	if r.isLeaderlessFor(responseTimeoutTicks) {
 		r.scheduleElection(electionTicks) // allows for slow disks and networks
@@ -76,7 +77,11 @@ func (r *replica) startCampaign() {
 func (r *replica) observeElection(soft *raft.SoftState, previousTerm, previousVote uint64) {
 	isNewTerm := r.log.term != previousTerm
 	if r.log.vote != raft.None && (isNewTerm || r.log.vote != previousVote) {
-		r.scheduleElection(electionTicks)
+		if r.log.vote == r.id {
+			r.scheduleElection(retryTicks) // a split vote is retried before the voters time out
+		} else {
+			r.scheduleElection(electionTicks)
+		}
 		r.election.backoffTicks = min(r.election.backoffTicks+2, maxElectionBackoffTicks)
 	}
 	r.isStatusStale = r.isStatusStale || isNewTerm || soft != nil
@@ -106,6 +111,8 @@ func (r *replica) advanceElectionTimers() {
 	switch {
 	case r.isLeader():
 		r.raft.Tick()
+	case r.election.leader == raft.None && !r.isLogDurable():
+		r.election.campaignTick++ // time spent on a slow disk does not count toward the timeout
 	case r.node.tick >= r.election.campaignTick && r.isLogDurable():
 		r.startCampaign()
 	case r.election.leader != raft.None:

@@ -95,7 +95,7 @@ func (r *replica) convergeMembership() {
 		case member.IsVoter:
 		case !r.isDesired(member):
 			obsolete = member
-		case r.canPromote(member):
+		case r.isResponsive(member) && r.getRemote(member).caughtUpTick == r.node.tick:
 			promotable = member
 		}
 	}
@@ -108,19 +108,19 @@ func (r *replica) convergeMembership() {
 		r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, surplus)
 	case joiner != nil:
 		r.proposeMembershipChange(raftpb.ConfChangeAddLearnerNode, joiner)
-	case promotable != nil:
+	case promotable != nil && r.canPromote(promotable):
 		r.proposeMembershipChange(raftpb.ConfChangeAddNode, promotable)
 	}
 }
 
-// canPromote requires that learner is caught up, and waits while it is unsettled
-// which of two replicas on one node is the lost one.
+// canPromote lets a node hold two votes only if the group is short of voters and
+// the older replica is lost. That one is removed before any further promotion.
 func (r *replica) canPromote(learner *replicapb.Member) bool {
 	voters := r.membership.ListVoters()
-	return r.isResponsive(learner) && r.getRemote(learner).caughtUpTick == r.node.tick &&
-		!slices.ContainsFunc(voters, func(voter *replicapb.Member) bool {
-			return voter.NodeId == learner.NodeId && !r.getRemote(voter).isLost || sharesNode(voter, voters)
-		})
+	isShort := len(voters) < len(r.listDesiredNodes())
+	return !slices.ContainsFunc(voters, func(voter *replicapb.Member) bool {
+		return voter.NodeId == learner.NodeId && (!isShort || !r.getRemote(voter).isLost) || sharesNode(voter, voters)
+	})
 }
 
 func sharesNode(member *replicapb.Member, others []*replicapb.Member) bool {

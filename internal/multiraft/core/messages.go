@@ -148,7 +148,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		sent := entryID{encoded.Term, encoded.Index + uint64(len(encoded.Entries))}
-		canWait, to.lastSent = len(encoded.Entries) == 0 && sent == to.lastSent, sent
+		canWait = len(encoded.Entries) == 0 && sent == to.lastSent && !r.log.hasChangeBetween(r.applied.index, encoded.Commit)
+		to.lastSent = sent
 	case raftpb.MsgAppResp:
 		if !encoded.Reject {
 			acknowledged := entryID{encoded.Term, encoded.Index}

@@ -58,11 +58,14 @@ type checker struct {
 	membership    *replicapb.Membership
 	// lastVersionByNode is the last membership version that listed each node.
 	lastVersionByNode map[string]uint64
+	// lastShortVersion is the last membership version with fewer than voterCount voters.
+	lastShortVersion uint64
+	voterCount       int
 }
 
-func newChecker(id group.ID) *checker {
+func newChecker(id group.ID, voterCount int) *checker {
 	return &checker{
-		group: id, entriesByIndex: make(map[uint64]entryContent), hashesByIndex: make(map[uint64]string),
+		group: id, voterCount: voterCount, entriesByIndex: make(map[uint64]entryContent), hashesByIndex: make(map[uint64]string),
 		leadersByTerm: make(map[uint64]string), outcomes: make(map[string]uint64), lastVersionByNode: make(map[string]uint64),
 	}
 }
@@ -95,6 +98,9 @@ func (c *checker) checkTask(task *state.Task, coverage map[string]int) {
 func (c *checker) recordMembership(membership *replicapb.Membership) (isNew bool) {
 	if isNew = membership.IsNewerThan(c.membership); isNew {
 		c.membership = membership
+		if len(membership.ListVoters()) < c.voterCount {
+			c.lastShortVersion = membership.Version
+		}
 		for _, member := range membership.Members {
 			c.lastVersionByNode[member.NodeId] = membership.Version
 		}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -208,7 +209,7 @@ func (s *simulation) isRepaired(member *node) bool {
 	}
 	for _, c := range s.checkers {
 		report := member.process.protocol.GetReport(c.group)
-		if len(c.membership.ListVoters()) < s.voterCount {
+		if !s.hasFullMembership(c) {
 			return false
 		}
 		lastVersion := c.lastVersionByNode[member.NodeID]
@@ -222,6 +223,16 @@ func (s *simulation) isRepaired(member *node) bool {
 		}
 	}
 	return true
+}
+
+// hasFullMembership reports that no voter can still act on a membership that
+// lacks a voter, which tolerates fewer losses.
+func (s *simulation) hasFullMembership(c *checker) bool {
+	return c.lastShortVersion == 0 || !slices.ContainsFunc(c.membership.ListVoters(), func(voter *replicapb.Member) bool {
+		running := s.findNode(voter.NodeId).process
+		return running == nil || running.unfinishedWrite != nil ||
+			running.protocol.GetReport(c.group).CommittedMembership.GetVersion() <= c.lastShortVersion
+	})
 }
 
 func (s *simulation) moveReplica() {

@@ -105,7 +105,7 @@ func (s *simulation) bootstrap() {
 	}
 	for id := range group.ID(s.groupCount) {
 		s.placements = append(s.placements, placement)
-		s.checkers = append(s.checkers, newChecker(id))
+		s.checkers = append(s.checkers, newChecker(id, s.voterCount))
 	}
 	for _, member := range s.nodes {
 		s.startNode(member)
