@@ -46,6 +46,10 @@ type admissionQueue struct {
 	cost     int
 }
 
+func newAdmissionQueue() *admissionQueue {
+	return &admissionQueue{queueByNamespace: map[uint64]*namespaceQueue{}}
+}
+
 func (q *admissionQueue) isEmpty() bool { return len(q.rotation) == 0 }
 
 func (q *admissionQueue) pushCommand(namespace uint64, command pendingCommand) error {

@@ -23,12 +23,12 @@ type proposer struct {
 	metrics *serviceMetrics
 
 	mutex         sync.Mutex
-	queue         admissionQueue
+	queue         *admissionQueue
 	inFlightCount int
 }
 
 func newProposer(propose proposeFunc, metrics *serviceMetrics) *proposer {
-	return &proposer{propose: propose, metrics: metrics, queue: admissionQueue{queueByNamespace: map[uint64]*namespaceQueue{}}}
+	return &proposer{propose: propose, metrics: metrics, queue: newAdmissionQueue()}
 }
 
 // submitCommand either returns an error, or replies to the command's requester later. It does not block.
