@@ -118,9 +118,8 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 	if reason != nil {
 		return reason
 	}
-	isOpening := query.Type == journalpb.Query_OPEN_FILE
 	file, reason := selected.selectEntry(query.FileId, query.Path)
-	if isOpening && v.head.HasPurgedFiles && reason.GetCode() == string(api.CodeNotFound) {
+	if v.head.HasPurgedFiles && reason.GetCode() == string(api.CodeNotFound) {
 		if last := selected.findLastSelected(query); last != nil && last.IsPurged {
 			return checkNotPurged(last)
 		}
@@ -129,7 +128,7 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 		return reason
 	}
 	appendFileInfo(answer, file, "")
-	if isOpening {
+	if query.Type == journalpb.Query_OPEN_FILE {
 		answer.Contents = append(answer.Contents, v.getContent(file.node))
 	}
 	return nil

@@ -57,8 +57,8 @@ func (s Selector) newQuery(queryType journalpb.Query_Type) *journalpb.Query {
 	return &journalpb.Query{Type: queryType, FileId: uint64(s.FileID), Path: s.Path, Seq: uint64(s.Seq)}
 }
 
-// StatFile describes an entry. It gives api.CodeNotFound if the entry did not
-// exist at the selected seq, and api.CodePurged if it existed and is purged.
+// StatFile describes an entry. It gives api.CodePurged if the entry, or the last
+// one at an unoccupied path, is purged. Any other absent entry gives api.CodeNotFound.
 func (c *Client) StatFile(ctx context.Context, scope Scope, selector Selector) (api.FileInfo, error) {
 	answer, err := c.queryNamespace(ctx, scope, selector.newQuery(journalpb.Query_STAT_FILE))
 	if err != nil {
@@ -67,9 +67,7 @@ func (c *Client) StatFile(ctx context.Context, scope Scope, selector Selector) (
 	return getOnlyElement(decodeFiles(answer.Entries))
 }
 
-// OpenFile is StatFile that also returns the content, which is empty for a
-// directory or symlink. It also gives api.CodePurged if the selected path is
-// unoccupied and its last file was purged.
+// OpenFile is StatFile that also returns the content, which is empty for a directory or symlink.
 func (c *Client) OpenFile(ctx context.Context, scope Scope, selector Selector) (api.FileInfo, Content, error) {
 	answer, err := c.queryNamespace(ctx, scope, selector.newQuery(journalpb.Query_OPEN_FILE))
 	if err != nil {
