@@ -63,7 +63,7 @@ func (c *Client) Restore(ctx context.Context, past Location) (result TreeResult,
 		return result, err
 	}
 	currentRoot, err := c.statLocation(ctx, Location{Namespace: past.Namespace, Path: past.Path, Seq: namespace.Seq})
-	if err != nil && api.GetCode(err) != api.CodeNotFound {
+	if err != nil && api.GetCode(err) != api.CodeNotFound && api.GetCode(err) != api.CodePurged {
 		return result, err
 	}
 	plan := restorePlan{client: c, namespace: past.Namespace, pastSeq: past.Seq, currentSeq: namespace.Seq, isDirectory: map[string]bool{}}
