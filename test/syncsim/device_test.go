@@ -1,0 +1,175 @@
+package syncsim
+
+import (
+	"errors"
+	"log/slog"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/memfs"
+	"github.com/tessera-drive/tessera/internal/syncer/names"
+	"github.com/tessera-drive/tessera/internal/syncer/statedb"
+)
+
+var errCrashed = errors.New("the client has crashed")
+
+// directoryMarker is the value of a directory in a snapshot.
+const directoryMarker = "<directory>"
+
+// snapshot maps each path to its data or symlink target.
+type snapshot map[string]string
+
+// device is a disk with a sync client, which may be stopped.
+type device struct {
+	world   *world
+	name    string
+	disk    memfs.FS // The user's access, which is not intercepted.
+	stateFS *vfs.MemFS
+	options engine.Options
+	// intercept, if set, is called before each disk operation and request of the client.
+	intercept func(operation, path string) error
+	isOffline bool
+
+	engine     *engine.Engine
+	database   *statedb.Database
+	jobs       []func()
+	hasCrashed atomic.Bool
+}
+
+func (d *device) traceEvent(format string, arguments ...any) {
+	d.world.traceEvent(d.name+": "+format, arguments...)
+}
+
+func (d *device) interceptOperation(operation, entryPath string) (err error) {
+	if d.intercept != nil && !d.hasCrashed.Load() {
+		err = d.intercept(operation, entryPath)
+	}
+	if d.hasCrashed.Load() {
+		return errCrashed
+	}
+	return err
+}
+
+func (d *device) interceptRequest(request string) error {
+	if d.isOffline {
+		return errUnreachable
+	}
+	return d.interceptOperation(request, "")
+}
+
+func (d *device) startClient() {
+	d.traceEvent("start")
+	logger := slog.New(slog.NewTextHandler(&d.world.trace, nil)).With("device", d.name)
+	var err error
+	d.database, err = statedb.Open(d.stateFS, "", logger)
+	require.NoError(d.world.t, err)
+	inbox := engine.NewInbox()
+	d.disk.OnChange = func(entryPath string, isRecursive bool) {
+		if !strings.HasPrefix(entryPath, names.StateDirectory) {
+			inbox.RequestScan(entryPath, isRecursive)
+		}
+	}
+	scope := shard.Scope{Namespace: namespaceID, User: d.name, Device: d.name + "-laptop"}
+	d.engine, err = engine.New(engine.Config{
+		Options: d.options, Namespace: namespaceID, Database: d.database, Logger: logger, Now: d.world.getTime,
+		Server:     connection{d.world.server, scope, d.interceptRequest, d.traceEvent},
+		Filesystem: memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
+		StartJob:   func(job func()) { d.jobs = append(d.jobs, job) },
+	}, inbox)
+	require.NoError(d.world.t, err)
+}
+
+// crashClient may be called in the middle of a step. The unsynced state is lost, and all later operations of the client fail.
+func (d *device) crashClient() {
+	if d.database != nil && !d.hasCrashed.Swap(true) {
+		d.traceEvent("crash")
+		d.stateFS = d.stateFS.CrashClone(vfs.CrashCloneCfg{})
+	}
+}
+
+func (d *device) stopClient() {
+	if d.engine != nil {
+		require.NoError(d.world.t, d.database.Close())
+		d.engine, d.database, d.jobs, d.disk.OnChange = nil, nil, nil, nil
+		d.hasCrashed.Store(false)
+	}
+}
+
+// runStep pushes the new journal entries to the client and runs one step.
+func (d *device) runStep() {
+	if d.engine == nil {
+		return
+	}
+	if cursor, isValid := d.engine.GetCursor(); isValid && !d.isOffline {
+		page, err := d.world.observer.ReadJournal(d.world.t.Context(), cursor, 0)
+		if d.engine.DeliverEntries(page.Entries); err != nil {
+			d.engine.ReportReconnection()
+		}
+	}
+	d.runStepWithoutPush()
+}
+
+func (d *device) runStepWithoutPush() {
+	if _, err := d.engine.RunStep(d.world.t.Context()); d.hasCrashed.Load() {
+		d.stopClient()
+	} else {
+		require.NoError(d.world.t, err)
+	}
+}
+
+func (d *device) runJob(index int) {
+	job := d.jobs[index]
+	d.jobs = slices.Delete(d.jobs, index, index+1)
+	job()
+}
+
+func (d *device) writeFile(filePath, data string) {
+	require.NoError(d.world.t, localfs.MakeDirectories(d.disk, path.Dir(filePath)))
+	require.NoError(d.world.t, d.disk.WriteFile(filePath, []byte(data)))
+}
+
+// moveEntry replaces any entry at newPath.
+func (d *device) moveEntry(oldPath, newPath string) {
+	if !strings.EqualFold(oldPath, newPath) {
+		d.removeEntry(newPath)
+	}
+	require.NoError(d.world.t, d.disk.Rename(oldPath, newPath))
+}
+
+// removeEntry removes a subtree, if it exists.
+func (d *device) removeEntry(entryPath string) {
+	entries, _ := d.disk.ReadDirectory(entryPath)
+	for _, entry := range entries {
+		d.removeEntry(localfs.JoinPath(entryPath, entry.Name))
+	}
+	if entryPath != "." {
+		_, _ = d.disk.RemoveFile(entryPath), d.disk.RemoveDirectory(entryPath)
+	}
+}
+
+// takeSnapshot reads the subtree at rootPath, without the state directory.
+func (d *device) takeSnapshot(rootPath string) snapshot {
+	result := snapshot{}
+	var visit func(entryPath string)
+	visit = func(entryPath string) {
+		if data, err := d.disk.ReadFile(entryPath); err == nil {
+			result[entryPath] = string(data)
+		} else if entries, err := d.disk.ReadDirectory(entryPath); err == nil && entryPath != names.StateDirectory {
+			result[entryPath] = directoryMarker
+			for _, entry := range entries {
+				visit(localfs.JoinPath(entryPath, entry.Name))
+			}
+		}
+	}
+	visit(rootPath)
+	delete(result, ".")
+	return result
+}

@@ -1,0 +1,205 @@
+package syncsim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of the random tests")
+	seedCount = flag.Uint64("seeds", 40, "number of seeds of each random test")
+)
+
+const eventsPerSeed = 600
+
+// randomRun drives a world with random file operations, scheduling and faults.
+type randomRun struct {
+	*world
+	random  *rand.Rand
+	names   []string
+	writers []*device
+	// faultRate is the chance of each kind of fault before a disk operation or request of a client.
+	faultRate float64
+	// retained holds the contents that a user wrote and that no user has overwritten or deleted.
+	retained     map[string]bool
+	contentCount int
+}
+
+func runSeeds(t *testing.T, run func(*randomRun)) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			r := &randomRun{world: newWorld(t, 3), random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c.txt"}, retained: map[string]bool{}}
+			r.faultRate = pickElement(r, []float64{0, 0.002, 0.01})
+			if r.drawChance(0.4) {
+				r.names = append(r.names, "p.fcpbundle")
+			}
+			r.devices[2].disk.VolumeTraits.IsCaseInsensitive = r.drawChance(0.5)
+			run(r)
+		})
+	}
+}
+
+func TestRandomOperationsConvergeAndLoseNoContent(t *testing.T) {
+	runSeeds(t, func(r *randomRun) {
+		if r.writers = r.devices; r.drawChance(0.5) {
+			r.names = append(r.names, "A", "C.TXT")
+		}
+		r.runEvents()
+		for _, data := range r.requireConvergence() {
+			delete(r.retained, data)
+		}
+		r.excuseConflictCopyRevisions()
+		require.Empty(r.t, r.retained, "contents are lost")
+	})
+}
+
+func TestRandomOperationsOfOneUserAreReproducedExactly(t *testing.T) {
+	runSeeds(t, func(r *randomRun) {
+		r.writers = r.devices[:1]
+		r.runEvents()
+		expected := r.devices[0].takeSnapshot(".")
+		r.requireConvergence()
+		require.Equal(r.t, expected, r.readServer())
+		require.Empty(r.t, r.listConflicts())
+		for _, commit := range r.server.commits {
+			require.Equal(r.t, r.devices[0].name, commit.scope.User, "a device without a user made a commit")
+		}
+	})
+}
+
+// excuseConflictCopyRevisions accounts for a losing save that a later one replaced in the same conflict copy.
+func (r *randomRun) excuseConflictCopyRevisions() {
+	page, err := r.observer.ReadJournal(r.t.Context(), api.Cursor{HistoryID: r.server.historyID}, api.MaxListLimit)
+	require.NoError(r.t, err)
+	for _, entry := range page.Entries {
+		for _, change := range entry.Changes {
+			if change.Op != api.ChangeDelete && (change.ConflictOf != 0 || strings.Contains(change.Path, ").fcpbundle/")) {
+				delete(r.retained, r.readRevision(api.FileInfo{FileState: change.FileState, Revision: entry.Seq}))
+			}
+		}
+	}
+}
+
+func (r *randomRun) drawChance(probability float64) bool { return r.random.Float64() < probability }
+
+func pickElement[Element any](r *randomRun, elements []Element) Element {
+	return elements[r.random.IntN(len(elements))]
+}
+
+// runEvents ends with all faults healed.
+func (r *randomRun) runEvents() {
+	for _, current := range r.devices {
+		current.options.RemovalDelay = pickElement(r, []time.Duration{0, current.options.RemovalDelay})
+		current.intercept = func(operation, _ string) error { return r.injectFault(current, operation) }
+	}
+	operationRate := pickElement(r, []float64{0.05, 0.15, 0.3})
+	for range eventsPerSeed {
+		r.now = r.now.Add(time.Duration(r.random.IntN(300)) * time.Millisecond)
+		switch current := pickElement(r, r.devices); {
+		case r.drawChance(operationRate):
+			r.runUserOperation(pickElement(r, r.writers))
+		case current.engine == nil:
+			current.disk.CutPower(r.random.IntN(3))
+			current.startClient()
+		case r.drawChance(0.02) || current.isOffline && r.drawChance(0.1):
+			current.isOffline = !current.isOffline
+			current.engine.ReportReconnection()
+			current.traceEvent("offline=%v", current.isOffline)
+		case len(current.jobs) > 0 && r.drawChance(0.7):
+			current.runJob(r.random.IntN(len(current.jobs)))
+		case r.drawChance(0.2):
+			current.runStepWithoutPush()
+		default:
+			current.runStep()
+		}
+	}
+	for _, current := range r.devices {
+		if current.intercept, current.isOffline = nil, false; current.engine == nil || current.hasCrashed.Load() {
+			current.stopClient()
+			current.startClient()
+		}
+		current.engine.ReportReconnection()
+	}
+	r.traceEvent("healed")
+}
+
+func (r *randomRun) injectFault(current *device, operation string) error {
+	switch {
+	case operation == "setattr": // Called concurrently, so it must not draw from the seed.
+	case r.drawChance(r.faultRate):
+		current.traceEvent("before %s:", operation)
+		current.crashClient()
+	case r.drawChance(3*r.faultRate) && slices.Contains(r.writers, current):
+		current.traceEvent("before %s:", operation)
+		r.runUserOperation(current)
+	case slices.Contains([]string{"reply", "commit", "fetch", "upload"}, operation) && r.drawChance(5*r.faultRate):
+		return errUnreachable
+	}
+	return nil
+}
+
+func (r *randomRun) runUserOperation(current *device) {
+	before := current.takeSnapshot(".")
+	existing := append(slices.Sorted(maps.Keys(before)), "absent")
+	directories := append(slices.DeleteFunc(slices.Clone(existing), func(entryPath string) bool { return before[entryPath] != directoryMarker }), ".", ".")
+	oldPath, newPath := pickElement(r, existing), localfs.JoinPath(pickElement(r, directories), pickElement(r, r.names))
+	r.contentCount++
+	data := fmt.Sprintf("content-%04d", r.contentCount)
+	kind := pickElement(r, []string{"create", "create", "edit", "edit", "save", "mkdir", "mkdir", "move", "move", "swap", "delete", "symlink", "chmod"})
+	if err := applyUserOperation(current, kind, oldPath, newPath, data); err == nil {
+		current.traceEvent("USER %s old=%q new=%q %s", kind, oldPath, newPath, data)
+	}
+	require.NoError(r.t, current.disk.SyncDirectory("."))
+	after := slices.Collect(maps.Values(current.takeSnapshot(".")))
+	if slices.Contains(after, data) {
+		r.retained[data] = true
+	}
+	for _, earlier := range before {
+		if index := slices.Index(after, earlier); index >= 0 {
+			after = slices.Delete(after, index, index+1)
+		} else {
+			delete(r.retained, earlier)
+		}
+	}
+}
+
+func applyUserOperation(current *device, kind, oldPath, newPath, data string) error {
+	switch disk := current.disk; kind {
+	case "create":
+		return disk.WriteFile(newPath, []byte(data))
+	case "save":
+		_ = disk.RemoveFile(oldPath) // The file gets a new inode.
+		fallthrough
+	case "edit":
+		return disk.WriteFile(oldPath, []byte(data))
+	case "mkdir":
+		return disk.MakeDirectory(newPath)
+	case "move":
+		_ = disk.RemoveFile(newPath)
+		return disk.Rename(oldPath, newPath)
+	case "swap":
+		if strings.HasPrefix(api.FoldName(oldPath), api.FoldName(newPath)) {
+			return localfs.ErrChanged
+		}
+		return disk.Exchange(oldPath, newPath)
+	case "symlink":
+		return disk.MakeSymlink(data, newPath)
+	case "chmod":
+		return disk.SetPermissions(oldPath, 0o755)
+	}
+	current.removeEntry(oldPath)
+	return nil
+}

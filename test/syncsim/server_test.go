@@ -1,0 +1,175 @@
+package syncsim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/shard/shardtest"
+)
+
+const (
+	namespaceID api.NamespaceID = 1
+	uploadToken                 = "uploaded"
+)
+
+var (
+	chunking       = block.Chunking{Chunker: block.Fixed, BlockSize: 1024}
+	userNames      = []string{"ana", "ben", "cy"}
+	ownerScope     = shard.Scope{Namespace: namespaceID, User: "owner", Device: "owner"}
+	errUnreachable = errors.New("network is unreachable")
+)
+
+// server is the real journal state machine with a map for a block store.
+type server struct {
+	shards    *shard.Client
+	historyID string
+	blocks    sync.Map
+	commits   []recordedCommit
+}
+
+type recordedCommit struct {
+	scope  shard.Scope
+	commit shard.Commit
+}
+
+// restoreBackup starts a new history that has only the first commitCount commits.
+func (s *server) restoreBackup(now func() time.Time, commitCount int) error {
+	ctx := context.Background()
+	s.shards, s.historyID, s.commits = shardtest.NewClient(1, now), s.historyID+"h", s.commits[:commitCount]
+	_, err := s.shards.CreateNamespace(ctx, ownerScope, "shared")
+	for _, user := range userNames {
+		err = errors.Join(err, s.shards.SetMember(ctx, ownerScope, user, api.RoleEditor))
+	}
+	for _, recorded := range s.commits {
+		_, commitErr := s.shards.Commit(ctx, recorded.scope, recorded.commit)
+		err = errors.Join(err, commitErr)
+	}
+	return err
+}
+
+// connection implements engine.Server for one device.
+type connection struct {
+	*server
+	scope shard.Scope
+	// intercept is called before each request, and with "reply" after a commit. An error fails the request.
+	intercept func(request string) error
+	trace     func(format string, arguments ...any)
+}
+
+func (c connection) GetIdentity(context.Context) (api.Identity, error) {
+	if err := c.intercept("identity"); err != nil {
+		return api.Identity{}, err
+	}
+	return api.Identity{User: c.scope.User, Device: c.scope.Device, DeviceName: "laptop", Chunking: chunking}, nil
+}
+
+func (c connection) checkHistory(request, historyID string) error {
+	if err := c.intercept(request); err != nil || historyID == c.historyID {
+		return err
+	}
+	return api.NewProblem(api.CodeHistoryMismatch, "history is %q", c.historyID)
+}
+
+func (c connection) ListPage(ctx context.Context, _ api.NamespaceID, kind client.ListingKind, query client.Query) (listing api.Listing, err error) {
+	if err := c.intercept("list"); err != nil {
+		return listing, err
+	}
+	pagination := shard.Pagination{Token: query.PageToken, Limit: query.Limit}
+	if kind == client.History {
+		return c.shards.ListHistory(ctx, c.scope, shard.Selector{FileID: query.FileID, Path: query.Path}, pagination)
+	}
+	listing, err = c.shards.ListTree(ctx, c.scope, 0, pagination)
+	listing.HistoryID = c.historyID
+	return listing, err
+}
+
+func (c connection) ReadJournal(ctx context.Context, cursor api.Cursor, limit int) (page api.JournalPage, err error) {
+	if err := c.checkHistory("journal", cursor.HistoryID); err != nil {
+		return page, err
+	}
+	journalRange, err := c.shards.ReadJournal(ctx, c.scope, cursor.Seq, limit, 0)
+	for _, encoded := range journalRange.Entries {
+		entry, decodeErr := wire.DecodeEntry(encoded)
+		page.Entries, err = append(page.Entries, entry), errors.Join(err, decodeErr)
+	}
+	page.HasMore = journalRange.HasMore
+	return page, err
+}
+
+func (c connection) Commit(ctx context.Context, _ api.NamespaceID, request client.Commit) (api.CommitResult, error) {
+	if err := c.checkHistory("commit", request.HistoryID); err != nil {
+		return api.CommitResult{}, err
+	}
+	isProven := map[block.Ref]bool{}
+	for _, operation := range request.Operations {
+		c.trace("  %s id=%d %d/%s -> %d/%s", operation.Op, operation.FileID, operation.ParentID, operation.Path, operation.DestinationParentID, operation.Destination)
+		for _, claim := range operation.Blocks {
+			isProven[claim.Ref] = isProven[claim.Ref] || claim.Token == uploadToken
+		}
+	}
+	commit := shard.Commit{IdempotencyKey: request.IdempotencyKey, Operations: request.Operations}
+	commit.Pins.IsProven = func(ref block.Ref) bool { return isProven[ref] }
+	result, err := c.shards.Commit(ctx, c.scope, commit)
+	if c.trace("commit: %v %v", result, err); err == nil {
+		c.commits = append(c.commits, recordedCommit{c.scope, commit})
+	}
+	if err := c.intercept("reply"); err != nil {
+		return api.CommitResult{}, err
+	}
+	return result, err
+}
+
+func (c connection) FindMissingBlocks(ctx context.Context, _ api.NamespaceID, refs block.List) ([]block.Hash, error) {
+	if err := c.intercept("missing"); err != nil {
+		return nil, err
+	}
+	return c.shards.FindMissingBlocks(ctx, c.scope, refs)
+}
+
+func (c connection) UploadBlocks(_ context.Context, _ api.NamespaceID, blocks []block.Block) (tokens []string, err error) {
+	if err := c.intercept("upload"); err != nil {
+		return nil, err
+	}
+	for _, uploaded := range blocks {
+		if err := uploaded.Verify(); err != nil {
+			return nil, api.NewProblem(api.CodeInvalidBlock, "%v", err)
+		}
+		c.blocks.Store(uploaded.Hash, string(uploaded.Data))
+		tokens = append(tokens, uploadToken)
+	}
+	return tokens, nil
+}
+
+func (connection) UploadContent(_ context.Context, _ api.NamespaceID, list block.List, _ io.ReaderAt, _ func(int64)) (client.Content, error) {
+	return client.Content{}, fmt.Errorf("file has %d bytes; large files are tested against a cluster", list.Size())
+}
+
+func (c connection) GetBlockList(ctx context.Context, _ api.NamespaceID, file api.FileInfo) (block.List, error) {
+	if err := c.intercept("block list"); err != nil {
+		return nil, err
+	}
+	_, content, err := c.shards.OpenFile(ctx, c.scope, shard.Selector{FileID: file.FileID, Seq: file.Revision})
+	return content.Blocks, err
+}
+
+func (c connection) FetchBlocks(_ context.Context, _ api.NamespaceID, refs block.List, receive func(int, []byte) error) error {
+	for index, ref := range refs {
+		if err := c.intercept("fetch"); err != nil {
+			return err
+		}
+		data, _ := c.blocks.Load(ref.Hash)
+		if err := receive(index, []byte(data.(string))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package syncsim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/syncer/memfs"
+	"github.com/tessera-drive/tessera/internal/syncer/status"
+)
+
+const (
+	roundDuration = 50 * time.Millisecond
+	// convergenceTimeout is simulated time.
+	convergenceTimeout = 2 * time.Minute
+)
+
+type world struct {
+	t        *testing.T
+	now      time.Time
+	server   *server
+	observer connection
+	devices  []*device
+	trace    bytes.Buffer
+}
+
+// newWorld returns deviceCount stopped devices and an empty namespace.
+func newWorld(t *testing.T, deviceCount int) *world {
+	w := &world{t: t, now: time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC), server: &server{}}
+	w.observer = connection{w.server, ownerScope, func(string) error { return nil }, w.traceEvent}
+	require.NoError(t, w.server.restoreBackup(w.getTime, 0))
+	for _, name := range userNames[:deviceCount] {
+		w.devices = append(w.devices, &device{
+			world: w, name: name, disk: memfs.FS{Volume: memfs.NewVolume(w.getTime)}, stateFS: vfs.NewCrashableMem(), options: engine.NewDefaultOptions(),
+		})
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(w.trace.String()[:min(w.trace.Len(), 100_000)])
+		}
+		for _, current := range w.devices {
+			current.stopClient()
+		}
+	})
+	return w
+}
+
+// newSyncedPair returns two running devices that both have files.
+func newSyncedPair(t *testing.T, files snapshot) (w *world, ana, ben *device) {
+	t.Parallel()
+	w = newWorld(t, 2)
+	ana, ben = w.devices[0], w.devices[1]
+	for filePath, data := range files {
+		ana.writeFile(filePath, data)
+	}
+	ana.startClient()
+	ben.startClient()
+	w.requireConvergence()
+	return w, ana, ben
+}
+
+func (w *world) getTime() time.Time { return w.now }
+
+func (w *world) traceEvent(format string, arguments ...any) {
+	fmt.Fprintf(&w.trace, format+"\n", arguments...)
+}
+
+// runFor runs every client and all its jobs once per round.
+func (w *world) runFor(duration time.Duration) {
+	for deadline := w.now.Add(duration); w.now.Before(deadline); w.now = w.now.Add(roundDuration) {
+		for _, current := range w.devices {
+			for current.runStep(); len(current.jobs) > 0; {
+				current.runJob(0)
+			}
+		}
+	}
+}
+
+func (w *world) getSeq() api.Seq {
+	namespace, err := w.server.shards.GetNamespace(w.t.Context(), ownerScope)
+	require.NoError(w.t, err)
+	return namespace.Seq
+}
+
+// runUntilSynced fails unless every client comes to report that it is synced at the end of the journal.
+func (w *world) runUntilSynced() {
+	w.t.Helper()
+	for deadline, isSynced := w.now.Add(convergenceTimeout), false; !isSynced; {
+		w.runFor(4 * roundDuration)
+		isSynced = true
+		for _, current := range w.devices {
+			if report := current.engine.BuildReport(); report.State != status.Synced || report.Cursor != w.getSeq() || !current.engine.IsSettled() {
+				require.True(w.t, w.now.Before(deadline), "%s does not converge: %s %s %+v %+v", current.name, report.State, report.Reason, report.Pending, report.Blocked)
+				isSynced = false
+			}
+		}
+	}
+}
+
+// requireConvergence also checks that every disk equals the server and that idle
+// clients make no commits. It returns the files, without the directories.
+func (w *world) requireConvergence() snapshot {
+	w.t.Helper()
+	w.runUntilSynced()
+	expected, seq := w.readServer(), w.getSeq()
+	for _, current := range w.devices {
+		current.engine.RequestScan(".", true)
+	}
+	w.runUntilSynced()
+	require.Equal(w.t, seq, w.getSeq(), "an idle client made a commit")
+	for _, current := range w.devices {
+		require.Equal(w.t, expected, current.takeSnapshot("."), "disk of %s", current.name)
+	}
+	maps.DeleteFunc(expected, func(_, data string) bool { return data == directoryMarker })
+	return expected
+}
+
+func (w *world) listFiles(kind client.ListingKind, query client.Query) []api.FileInfo {
+	query.Limit = api.MaxListLimit
+	listing, err := w.observer.ListPage(w.t.Context(), namespaceID, kind, query)
+	require.NoError(w.t, err)
+	return listing.Files
+}
+
+func (w *world) readServer() snapshot {
+	result := snapshot{}
+	for _, file := range w.listFiles(client.Tree, client.Query{}) {
+		result[file.Path] = w.readRevision(file)
+	}
+	return result
+}
+
+func (w *world) readRevision(file api.FileInfo) (data string) {
+	switch file.Kind {
+	case api.KindDirectory:
+		return directoryMarker
+	case api.KindSymlink:
+		return file.Target
+	}
+	list, err := w.observer.GetBlockList(w.t.Context(), namespaceID, file)
+	require.NoError(w.t, err)
+	require.NoError(w.t, w.observer.FetchBlocks(w.t.Context(), namespaceID, list, func(_ int, part []byte) error { data += string(part); return nil }))
+	return data
+}
+
+// readHistory returns the data of each revision of the file at filePath, newest first.
+func (w *world) readHistory(filePath string) (versions []string) {
+	for _, revision := range w.listFiles(client.History, client.Query{Path: filePath}) {
+		if revision.Op != api.ChangeDelete {
+			versions = append(versions, w.readRevision(revision))
+		}
+	}
+	return versions
+}
+
+func (w *world) listConflicts() []api.Conflict {
+	conflicts, err := w.server.shards.ListConflicts(w.t.Context(), ownerScope)
+	require.NoError(w.t, err)
+	return conflicts
+}
