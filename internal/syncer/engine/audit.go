@@ -12,12 +12,14 @@ import (
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
 )
 
-// planAudit replaces the planner until auditRestore has run. It only hashes the synced files that changed.
-func (e *Engine) planAudit(node *tree.Node) planner.Action {
-	if node.NeedsHash() && node.Synced != nil && !(conditions{e}).IsBusy(node) {
-		return planner.Action{Kind: planner.Hash, Node: node}
+// isAllowedBeforeAudit selects the actions that establish what changed while the client was stopped.
+// They run against the stored remote tree, before newer journal entries are read. A download
+// that a crash left unrecorded then matches its remote entry, and is not taken for a local change.
+func (e *Engine) isAllowedBeforeAudit(action planner.Action) bool {
+	if action.Kind == planner.Hash {
+		return action.Node.Synced != nil || e.trees.FindChild(tree.Remote, action.Node.Local.Location) != nil
 	}
-	return planner.Action{Kind: planner.Wait, Node: node}
+	return action.Kind == planner.SetBase || action.Kind == planner.Rebind
 }
 
 // auditRestore decides whether the files were restored from a backup while the client was
@@ -81,4 +83,16 @@ func (e *Engine) listPastVersions(ctx context.Context, node *tree.Node) (version
 		}
 	}
 	return versions, err
+}
+
+// maxAuditAttempts ends the wait for a directory that changes continuously.
+const maxAuditAttempts = 64
+
+// isReadyForAudit reports whether the actions that isAllowedBeforeAudit selects are done.
+func (e *Engine) isReadyForAudit() bool {
+	if len(e.jobs.running) > 0 || len(e.queue.stack) > 0 {
+		return false
+	}
+	e.auditAttemptCount++
+	return e.queue.isSettled() && (!e.queue.hasProgress || len(e.queue.deferred) == 0) || e.auditAttemptCount > maxAuditAttempts
 }

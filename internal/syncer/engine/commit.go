@@ -208,6 +208,7 @@ func (e *Engine) handleRefusal(commit *statedb.PendingCommit, problem *api.Probl
 			e.queue.pushNode(node)
 		case problem.Code == api.CodeMissingBlocks:
 			e.jobs.forgetNode(node)
+			e.jobs.missingBlocks[node] = problem.MissingBlocks
 			fallthrough
 		case problem.Code == api.CodeConflict:
 			e.queue.delayNode(node, delayBrief, problem.Error(), e.config.Now())

@@ -30,12 +30,13 @@ func (s *conflictState) trackNode(node *tree.Node) {
 	setMembership(s.copies, node, node.ConflictOf != 0 && (node.Local != nil || node.Remote != nil))
 }
 
-// findOwnCopy returns this device's unresolved conflict copy of original, or nil.
-func (s *conflictState) findOwnCopy(original *tree.Node) (ownCopy *tree.Node) {
-	for node := range s.copies {
+// findOwnCopy returns this device's unresolved conflict copy of original, unless a user has moved or renamed it.
+func (e *Engine) findOwnCopy(original *tree.Node) (ownCopy *tree.Node) {
+	for node := range e.conflicts.copies {
 		isDeleted := node.Local == nil || node.Remote == nil && node.Synced != nil
 		isMatch := node != original && node.ConflictOf == original.FileID && node.HasFlag(tree.OwnConflictCopy) && !isDeleted
-		if isMatch && node.Local.Parent == original.Local.Parent && (ownCopy == nil || node.ID > ownCopy.ID) {
+		isMatch = isMatch && node.Local.Parent == original.Local.Parent && names.IsConflictName(node.Local.Name, e.getAuthor())
+		if isMatch && (ownCopy == nil || node.ID > ownCopy.ID) {
 			ownCopy = node
 		}
 	}
@@ -87,12 +88,14 @@ func (e *Engine) makeConflictCopy(node *tree.Node) error {
 	e.rememberStaleEditor(node)
 	e.reportConflictCopy(node, location, "was changed here and on another device")
 	entry := node.Local.WithLocation(location)
-	// The requested scan finds the members of a package again, beneath the copy.
+	conflictCopy.Fingerprint = node.Fingerprint
+	// The requested scan finds the members of a package again as new entries. The copy waits for it.
+	e.queue.delayNode(conflictCopy, delayBrief, "new conflict copy", e.config.Now())
 	for _, member := range slices.Backward(e.trees.ListSubtree(tree.Local, node)) {
+		member.Fingerprint = localfs.Fingerprint{}
 		e.trees.SetEntries(member, nil, nil, member.Remote)
 	}
 	e.forgetLocalDeletions(e.trees.ListSubtree(tree.Remote, node))
-	conflictCopy.Fingerprint, node.Fingerprint = node.Fingerprint, localfs.Fingerprint{}
 	e.trees.SetLocal(conflictCopy, entry)
 	return nil
 }
@@ -100,7 +103,7 @@ func (e *Engine) makeConflictCopy(node *tree.Node) error {
 // vacateOwnCopy returns the location for a losing version of node. If that is the location
 // of an existing copy, it removes the copy's committed version from disk and returns its node.
 func (e *Engine) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Location, error) {
-	ownCopy := e.conflicts.findOwnCopy(node)
+	ownCopy := e.findOwnCopy(node)
 	if ownCopy == nil || e.queue.isDelayed(ownCopy) && e.queue.delays[ownCopy].class != delayBrief {
 		return nil, e.findConflictLocation(node), nil
 	}
@@ -126,10 +129,13 @@ func (e *Engine) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Location, erro
 	return ownCopy, location, nil
 }
 
+func (e *Engine) getAuthor() names.Author {
+	return names.Author{User: e.remote.identity.User, Device: e.remote.identity.DeviceName}
+}
+
 func (e *Engine) findConflictLocation(node *tree.Node) tree.Location {
-	author := names.Author{User: e.remote.identity.User, Device: e.remote.identity.DeviceName}
 	return e.findFreeLocation(node.Local.Parent, func(attempt int) string {
-		return names.FormatConflictName(node.Local.Name, author, e.config.Now(), attempt)
+		return names.FormatConflictName(node.Local.Name, e.getAuthor(), e.config.Now(), attempt)
 	})
 }
 

@@ -7,8 +7,9 @@
 //
 // Durability order:
 //
-//  1. A downloaded file, and then its directory, is fsynced before the state records it.
-//  2. A commit is in the state, fsynced, before it is sent. After a crash it is
+//  1. A remote change is in the state, fsynced, before the disk is changed for it.
+//  2. A downloaded file, and then its directory, is fsynced before the state records it.
+//  3. A commit is in the state, fsynced, before it is sent. After a crash it is
 //     sent again under the same idempotency key before anything else happens.
 package engine
 
@@ -97,7 +98,9 @@ type Engine struct {
 	conflicts conflictState
 
 	// isAuditing is set from the start until auditRestore has run.
-	isAuditing bool
+	isAuditing        bool
+	auditAttemptCount int
+	durableCursor     api.Seq
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
 	unsyncedDirectories map[*tree.Node]struct{}
 }
@@ -174,13 +177,18 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	if e.local.pauseError != nil || !e.updateRemoteTree(ctx) {
 		return maxIdleTime, e.saveState()
 	}
+	if e.state.Cursor != e.durableCursor {
+		if err := e.saveState(); err != nil {
+			return 0, err
+		}
+	}
 	e.planActions(ctx)
 	e.launchBatchedJobs(ctx)
 	if e.state.Commit = e.batch.takeCommit(); e.state.Commit != nil {
 		return 0, e.saveState() // The next step sends it.
 	}
 	e.releaseIdleResources()
-	if e.hasChanges() || e.remote.needsJournalRead || len(e.queue.stack) > 0 && e.jobs.hasCapacity() {
+	if e.hasChanges() || e.remote.needsJournalRead && !e.isAuditing || len(e.queue.stack) > 0 && e.jobs.hasCapacity() {
 		return 0, e.saveState()
 	}
 	return min(maxIdleTime, e.queue.getWakeTime().Sub(e.config.Now())), e.saveState()
@@ -188,7 +196,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 
 // saveState makes the engine's changes to directories durable, and then records them.
 func (e *Engine) saveState() error {
-	isDurable := len(e.unsyncedDirectories) > 0 || e.state.Commit != nil
+	isDurable := len(e.unsyncedDirectories) > 0 || e.state.Commit != nil || e.state.Cursor != e.durableCursor
 	for _, directory := range listSortedNodes(e.unsyncedDirectories) {
 		if directory.Local != nil {
 			if err := e.config.Filesystem.SyncDirectory(directory.GetPath(tree.Local)); localfs.IsAbsent(err) && e.state.Commit == nil {
@@ -201,6 +209,7 @@ func (e *Engine) saveState() error {
 		}
 		delete(e.unsyncedDirectories, directory)
 	}
+	e.durableCursor = e.state.Cursor
 	return e.config.Database.Save(e.state, isDurable)
 }
 
@@ -222,7 +231,7 @@ func (e *Engine) IsSettled() bool {
 	if e.local.pauseError != nil || e.remote.offlineError != nil {
 		return true
 	}
-	return !e.isAuditing && e.state.Commit == nil && !e.remote.needsJournalRead && e.queue.isSettled()
+	return !e.isAuditing && e.state.Commit == nil && !e.remote.needsJournalRead && e.queue.isSettled() && e.queue.holdEndTime.Equal(never)
 }
 
 // GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.

@@ -60,18 +60,20 @@ type observation struct {
 }
 
 type jobState struct {
-	running      map[*tree.Node]jobKind
-	laneCounts   map[lane]int
-	batches      map[jobKind]*job // Not yet launched.
-	uploads      map[*tree.Node]upload
-	staged       map[*tree.Node]*transfer.File // Downloaded and not yet installed.
-	observations map[*tree.Node]observation
+	running       map[*tree.Node]jobKind
+	laneCounts    map[lane]int
+	batches       map[jobKind]*job // Not yet launched.
+	uploads       map[*tree.Node]upload
+	staged        map[*tree.Node]*transfer.File // Downloaded and not yet installed.
+	observations  map[*tree.Node]observation
+	missingBlocks map[*tree.Node][]block.Hash // From a refused commit.
 }
 
 func newJobState() jobState {
 	return jobState{
 		running: map[*tree.Node]jobKind{}, laneCounts: map[lane]int{}, batches: map[jobKind]*job{},
 		uploads: map[*tree.Node]upload{}, staged: map[*tree.Node]*transfer.File{}, observations: map[*tree.Node]observation{},
+		missingBlocks: map[*tree.Node][]block.Hash{},
 	}
 }
 
@@ -94,6 +96,7 @@ func (s *jobState) forgetNode(node *tree.Node) {
 	delete(s.uploads, node)
 	delete(s.staged, node)
 	delete(s.observations, node)
+	delete(s.missingBlocks, node)
 }
 
 // startJob hands node to a job, or returns errPostponed if its lane is full.
@@ -133,6 +136,7 @@ func (e *Engine) describeFile(kind jobKind, node *tree.Node) *transfer.File {
 		}
 	}
 	file := &transfer.File{NodeID: node.ID, Path: node.GetPath(tree.Local), Fingerprint: node.Fingerprint, Content: node.Local.Content}
+	file.ForcedHashes = e.jobs.missingBlocks[node]
 	if earlier, isObserved := e.jobs.observations[node]; isObserved && earlier.fingerprint == node.Fingerprint {
 		file.IsSettled = !e.config.Now().Before(earlier.settleTime)
 		file.MayBeOpen = e.config.Now().Sub(earlier.time) >= e.config.OpenFileTimeout

@@ -48,5 +48,5 @@ func (e *Engine) isSavedByStaleEditor(node *tree.Node) bool {
 		delete(e.conflicts.staleLocks, node)
 		return false
 	}
-	return node.Remote != nil && !node.Local.HasSameData(node.Remote.Content) && e.conflicts.findOwnCopy(node) != nil
+	return node.Remote != nil && !node.Local.HasSameData(node.Remote.Content) && e.findOwnCopy(node) != nil
 }

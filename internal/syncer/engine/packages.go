@@ -71,7 +71,8 @@ func needsDownload(node *tree.Node) bool {
 
 // downloadPackage replaces a package in one step, once all its changed files are staged.
 func (e *Engine) downloadPackage(ctx context.Context, root *tree.Node, members []*tree.Node) (err error) {
-	if err := e.startMemberJobs(ctx, downloadJob, members, needsDownload); err != nil {
+	needsJob := func(member *tree.Node) bool { return needsDownload(member) && e.jobs.findStagedPath(member) == "" }
+	if err := e.startMemberJobs(ctx, downloadJob, members, needsJob); err != nil {
 		return err
 	}
 	var current staging.Snapshot

@@ -72,7 +72,7 @@ func (e *Engine) planActions(ctx context.Context) {
 		}
 		actionCount += e.advanceNode(ctx, node, pass.PlanNode)
 	}
-	if e.isAuditing && len(e.jobs.running) == 0 && e.queue.isSettled() && !e.hasChanges() {
+	if e.isAuditing && e.isReadyForAudit() {
 		e.auditRestore(ctx)
 	}
 	e.queue.requeueDeferred(e.config.Now())
@@ -81,11 +81,12 @@ func (e *Engine) planActions(ctx context.Context) {
 
 // advanceNode executes actions until node is in sync or must wait. It returns their number.
 func (e *Engine) advanceNode(ctx context.Context, node *tree.Node, planNode func(*tree.Node) planner.Action) (actionCount int) {
-	if e.isAuditing {
-		planNode = e.planAudit
-	}
 	for ; ; actionCount++ {
-		switch action := planNode(node); {
+		action := planNode(node)
+		if e.isAuditing && !e.isAllowedBeforeAudit(action) {
+			action.Kind = planner.Wait
+		}
+		switch {
 		case action.Kind == planner.None && action.Node == node:
 			e.finishNode(node)
 		case action.Kind == planner.Skip && action.Node == node:

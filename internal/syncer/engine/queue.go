@@ -186,7 +186,7 @@ func (q *workQueue) isSettled() bool {
 			return false
 		}
 	}
-	return len(q.stack) == 0 && q.holdEndTime.Equal(never)
+	return len(q.stack) == 0
 }
 
 func getEarlier(left, right time.Time) time.Time {

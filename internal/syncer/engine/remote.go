@@ -80,6 +80,10 @@ func (e *Engine) exchangeChanges(ctx context.Context, pushed []api.JournalEntry)
 	if err := e.sendPendingCommit(ctx); err != nil {
 		return err
 	}
+	if e.isAuditing && e.state.Cursor >= e.state.CommittedSeq {
+		e.remote.needsJournalRead = true
+		return nil
+	}
 	if err := e.applyEntries(pushed); err != nil {
 		return err
 	}
@@ -110,6 +114,7 @@ func (e *Engine) listRemoteTree(ctx context.Context) error {
 			e.trees.SetEntries(node, node.Local, nil, nil)
 		}
 	}
+	e.state.Cursor, e.state.CommittedSeq = 0, 0
 	for query := (client.Query{Limit: listingPageLength}); ; {
 		page, err := e.config.Server.ListPage(ctx, e.config.Namespace, client.Tree, query)
 		if err != nil {
@@ -120,8 +125,9 @@ func (e *Engine) listRemoteTree(ctx context.Context) error {
 				return err
 			}
 		}
-		e.state.HistoryID, e.state.Cursor, e.state.CommittedSeq = page.HistoryID, page.Seq, 0
-		query.PageToken, e.state.HasRemoteTree = page.NextPageToken, page.NextPageToken == ""
+		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			e.state.HasRemoteTree, e.state.HistoryID, e.state.Cursor = true, page.HistoryID, page.Seq
+		}
 		if err := e.saveState(); err != nil || e.state.HasRemoteTree {
 			return err
 		}

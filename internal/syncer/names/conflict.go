@@ -27,10 +27,19 @@ type Author struct {
 	Device string
 }
 
+func (a Author) formatLabel() string {
+	return fmt.Sprintf("conflict %s %s ", sanitizeLabel(a.User), sanitizeLabel(a.Device))
+}
+
+// IsConflictName reports whether name has the conflict suffix of author.
+func IsConflictName(name string, author Author) bool {
+	return strings.Contains(name, " ("+author.formatLabel())
+}
+
 // FormatConflictName returns a name such as "cut (conflict ana laptop 2027-01-08).prproj".
 // It replaces an existing conflict suffix. An attempt above 1 is appended to make the name unique.
 func FormatConflictName(name string, author Author, date time.Time, attempt int) string {
-	label := fmt.Sprintf("conflict %s %s %s", sanitizeLabel(author.User), sanitizeLabel(author.Device), date.Format(time.DateOnly))
+	label := author.formatLabel() + date.Format(time.DateOnly)
 	if attempt > 1 {
 		label += fmt.Sprintf(" %d", attempt)
 	}

@@ -66,27 +66,21 @@ func (p *Planner) needsLocation(root *tree.Node) bool {
 
 // decidePackage returns None if the members are to be planned one by one.
 func (p *Planner) decidePackage(root *tree.Node) Action {
-	members, crossesBoundary := p.listChangedMembers(root)
-	var hasLocalChange, hasRemoteChange bool
-	for _, member := range members {
-		if p.isMemberUnsettled(member) {
-			return Action{Kind: Wait, Node: root}
-		}
-		hasLocalChange = hasLocalChange || member.Local.DiffersFrom(member.Synced)
-		hasRemoteChange = hasRemoteChange || member.Remote.DiffersFrom(member.Synced)
-	}
-	action := Action{Node: root, Members: members}
-	switch {
-	case hasLocalChange && hasRemoteChange && root.Local != nil && root.Remote != nil:
+	changes := p.findPackageChanges(root)
+	action := Action{Node: root, Members: changes.members}
+	switch isConcurrent := changes.isLocal && changes.isRemote; {
+	case slices.ContainsFunc(changes.members, p.isMemberUnsettled):
+		action.Kind = Wait
+	case isConcurrent && root.Local != nil && root.Remote != nil:
 		action.Kind = CopyConflict
-	case hasLocalChange && hasRemoteChange && root.IsDeletedLocally():
+	case isConcurrent && root.IsDeletedLocally():
 		action.Kind = KeepRemote
-	case hasLocalChange && hasRemoteChange && root.Synced != nil:
+	case isConcurrent && root.Synced != nil:
 		action.Kind = KeepLocal
-	case crossesBoundary || hasLocalChange && hasRemoteChange:
-	case hasLocalChange && root.Local != nil:
+	case isConcurrent || changes.crossesBoundary:
+	case changes.isLocal && root.Local != nil:
 		action.Kind = UploadPackage
-	case hasRemoteChange && root.Remote != nil && !p.conditions.IsExcluded(root):
+	case changes.isRemote && root.Remote != nil && !p.conditions.IsExcluded(root):
 		action.Kind = DownloadPackage
 	}
 	return action
@@ -97,19 +91,38 @@ func (p *Planner) isMemberUnsettled(member *tree.Node) bool {
 	return p.conditions.IsBusy(member) || hasLeft && p.conditions.IsRemovalHeld(member) || isPreparation(p.decideNode(member).Kind)
 }
 
-// listChangedMembers returns the nodes beneath root on either side that are not in
-// sync, root included, and whether one of them moves into or out of the package.
-func (p *Planner) listChangedMembers(root *tree.Node) (members []*tree.Node, crossesBoundary bool) {
+// packageChanges describes how a package differs between the trees.
+type packageChanges struct {
+	// members are the nodes that are not in sync, the package directory included.
+	members           []*tree.Node
+	isLocal, isRemote bool
+	// crossesBoundary is set if an entry moves into or out of the package.
+	crossesBoundary bool
+}
+
+func (p *Planner) findPackageChanges(root *tree.Node) (changes packageChanges) {
+	subtrees := slices.Concat(p.trees.ListSubtree(tree.Local, root), p.trees.ListSubtree(tree.Remote, root))
 	sideCounts := map[*tree.Node]int{}
-	for _, node := range slices.Concat(p.trees.ListSubtree(tree.Local, root), p.trees.ListSubtree(tree.Remote, root)) {
-		if node.IsInSync() || node.Local == nil && p.conditions.IsExcluded(node) {
-			continue
-		}
-		if sideCounts[node]++; sideCounts[node] == 1 {
-			members = append(members, node)
+	for _, node := range subtrees {
+		if sideCounts[node]++; sideCounts[node] == 1 && !node.IsInSync() && (node.Local != nil || !p.conditions.IsExcluded(node)) {
+			changes.members = append(changes.members, node)
 		}
 	}
-	return members, slices.ContainsFunc(members, func(node *tree.Node) bool {
-		return node.Local != nil && node.Remote != nil && (sideCounts[node] == 1 || p.conditions.IsExcluded(node))
-	})
+	// What the other side did to an entry that one side moved in is no change to the package.
+	isMovedIn := func(side tree.Side, node *tree.Node) bool {
+		for ; node != root && sideCounts[node] == 1 && node.GetEntry(side) != nil; node = node.GetEntry(side).Parent {
+			if node.IsMoved(side) && sideCounts[node.Synced.Parent] == 0 && sideCounts[node.GetEntry(side).Parent] > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	for _, node := range changes.members {
+		isMovedInLocally, isMovedInRemotely := isMovedIn(tree.Local, node), isMovedIn(tree.Remote, node)
+		changes.isLocal = changes.isLocal || node.Local.DiffersFrom(node.Synced) && !isMovedInRemotely
+		changes.isRemote = changes.isRemote || node.Remote.DiffersFrom(node.Synced) && !isMovedInLocally
+		changes.crossesBoundary = changes.crossesBoundary || isMovedInLocally || isMovedInRemotely ||
+			node.Local != nil && node.Remote != nil && (sideCounts[node] == 1 || p.conditions.IsExcluded(node))
+	}
+	return changes
 }

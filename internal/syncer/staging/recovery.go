@@ -48,7 +48,7 @@ func (a Area) RecoverDisplaced() (recoveredNames []string, err error) {
 		swapPath := a.getDirectory() + "/" + entry.Name
 		snapshot, snapshotErr := a.TakeSnapshot(swapPath)
 		if checksum := fmt.Sprintf("%x", snapshot.computeChecksum()); snapshotErr == nil && (checksum == fields[1] || checksum == fields[2]) {
-			err = errors.Join(err, a.removeRecursively(swapPath))
+			err = errors.Join(err, a.discardEntry(swapPath, snapshot))
 			continue
 		}
 		err = errors.Join(err, a.keepEntry(swapPath, localfs.JoinPath(a.VolumePath, fields[3])))

@@ -110,7 +110,7 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 	err := a.Filesystem.Exchange(swapPath, targetPath)
 	if err == nil {
 		if a.matchesSnapshot(swapPath, current) {
-			_ = a.removeRecursively(swapPath) // The exchange stands; RecoverDisplaced removes what is left.
+			_ = a.discardEntry(swapPath, current) // The exchange stands; RecoverDisplaced removes what is left.
 			return nil
 		}
 		err = errors.Join(localfs.ErrChanged, a.Filesystem.Exchange(swapPath, targetPath))
@@ -131,12 +131,24 @@ func (a Area) RemoveEntry(targetPath string, current Snapshot) error {
 		return convertRaceError(err)
 	}
 	if a.matchesSnapshot(swapPath, current) {
-		return a.removeRecursively(swapPath)
+		return a.discardEntry(swapPath, current)
 	}
 	if a.Filesystem.Rename(swapPath, targetPath) != nil {
 		return errors.Join(localfs.ErrChanged, a.keepEntry(swapPath, targetPath))
 	}
 	return localfs.ErrChanged
+}
+
+// discardEntry renames a directory first. Half removed, it would not match its checksum after a crash.
+func (a Area) discardEntry(swapPath string, snapshot Snapshot) error {
+	if snapshot["."].Kind != localfs.KindDirectory {
+		return a.Filesystem.RemoveFile(swapPath)
+	}
+	discardedPath, err := a.prepareStagedPath("discarded")
+	if err != nil {
+		return err
+	}
+	return errors.Join(a.Filesystem.Rename(swapPath, discardedPath), a.removeRecursively(discardedPath))
 }
 
 func (a Area) removeRecursively(entryPath string) error {

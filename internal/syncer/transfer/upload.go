@@ -51,7 +51,7 @@ func (t *Transferer) UploadFiles(ctx context.Context, files []*File) {
 
 func (t *Transferer) uploadLargeFile(ctx context.Context, file *File) error {
 	return t.readUnchanged(file, func(source localfs.File, _ localfs.Info) (err error) {
-		file.Uploaded, err = t.Server.UploadContent(ctx, t.Namespace, file.blocks, countingReader{source, &t.UploadedBytes}, nil)
+		file.Uploaded, err = t.Server.UploadContent(ctx, t.Namespace, file.blocks, countingReader{source, &t.UploadedBytes}, nil, file.ForcedHashes...)
 		return err
 	})
 }
@@ -84,7 +84,8 @@ func (t *Transferer) uploadSmallFiles(ctx context.Context, files []*File, totalS
 			data = data[ref.Size:]
 		}
 	}
-	if err := t.uploadMissingBlocks(ctx, blocks, tokens); err != nil {
+	isForced := slices.ContainsFunc(files, func(file *File) bool { return len(file.ForcedHashes) > 0 })
+	if err := t.uploadMissingBlocks(ctx, blocks, isForced, tokens); err != nil {
 		return err // The transport may still read buffer, so it is not recycled.
 	}
 	bufferpool.Put(buffer)
@@ -97,12 +98,12 @@ func (t *Transferer) uploadSmallFiles(ctx context.Context, files []*File, totalS
 }
 
 // uploadMissingBlocks stores the upload token of each block that it sends in tokens.
-func (t *Transferer) uploadMissingBlocks(ctx context.Context, blocks []block.Block, tokens map[block.Hash]string) error {
+func (t *Transferer) uploadMissingBlocks(ctx context.Context, blocks []block.Block, isForced bool, tokens map[block.Hash]string) error {
 	refs := make(block.List, len(blocks))
 	for index := range blocks {
 		refs[index] = blocks[index].Ref
 	}
-	if refs.Size() > maxUnqueriedSize {
+	if !isForced && refs.Size() > maxUnqueriedSize {
 		missingHashes, err := t.Server.FindMissingBlocks(ctx, t.Namespace, refs)
 		if err != nil {
 			return err
