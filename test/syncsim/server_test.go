@@ -149,7 +149,7 @@ func (c connection) UploadBlocks(_ context.Context, _ api.NamespaceID, blocks []
 	return tokens, nil
 }
 
-func (connection) UploadContent(_ context.Context, _ api.NamespaceID, list block.List, _ io.ReaderAt, _ func(int64), _ ...block.Hash) (client.Content, error) {
+func (connection) RepeatUpload(_ context.Context, _ api.NamespaceID, list block.List, _ io.ReaderAt, _ func(int64), _ []block.Hash) (client.Content, error) {
 	return client.Content{}, fmt.Errorf("file has %d bytes; large files are tested against a cluster", list.Size())
 }
 

@@ -56,21 +56,38 @@ func (e *Engine) resolveEditConflict(ctx context.Context, node *tree.Node) error
 		e.trees.SetSynced(node, base.WithContent(node.Remote.Content))
 		return nil
 	}
-	versions, err := e.listPastVersions(ctx, node)
-	if err != nil {
+	if isDownloaded, err := e.isUnrecordedDownload(ctx, node); err != nil {
 		return err
-	}
-	if slices.Contains(versions, node.Local.Content) {
+	} else if isDownloaded {
 		e.trees.SetSynced(node, base.WithContent(node.Local.Content))
 		return nil
 	}
 	return e.makeConflictCopy(node)
 }
 
+// isUnrecordedDownload reports whether a local file that predates this run is a revision newer than its base.
+func (e *Engine) isUnrecordedDownload(ctx context.Context, node *tree.Node) (bool, error) {
+	info, err := localfs.StatExpected(e.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint)
+	if err != nil || info.ChangeTime > e.startTime.UnixNano() {
+		return false, err
+	}
+	versions, err := e.listPastVersions(ctx, node)
+	if node.Synced != nil {
+		if baseIndex := slices.Index(versions, node.Synced.Content); baseIndex >= 0 {
+			versions = versions[:baseIndex]
+		}
+	}
+	return slices.Contains(versions, node.Local.Content), err
+}
+
 // makeConflictCopy moves the local version of a file or package aside, and leaves node to be downloaded.
 // The version becomes the next revision of this device's unresolved copy, if there is one.
 func (e *Engine) makeConflictCopy(node *tree.Node) error {
 	if _, err := localfs.StatExpected(e.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint); err != nil {
+		return err
+	}
+	snapshot, err := e.getStagingArea(node.Local.Parent).TakeSnapshot(node.GetPath(tree.Local))
+	if err != nil {
 		return err
 	}
 	conflictCopy, location, err := e.vacateOwnCopy(node)
@@ -97,7 +114,19 @@ func (e *Engine) makeConflictCopy(node *tree.Node) error {
 	}
 	e.forgetLocalDeletions(e.trees.ListSubtree(tree.Remote, node))
 	e.trees.SetLocal(conflictCopy, entry)
+	e.recordCopyChecksum(conflictCopy, snapshot.ComputeChecksum())
 	return nil
+}
+
+// recordCopyChecksum also drops the checksums of resolved copies.
+func (e *Engine) recordCopyChecksum(conflictCopy *tree.Node, checksum uint64) {
+	checksums := map[tree.NodeID]uint64{conflictCopy.ID: checksum}
+	for node := range e.conflicts.copies {
+		if node != conflictCopy && node.HasFlag(tree.OwnConflictCopy) {
+			checksums[node.ID] = e.state.CopyChecksums[node.ID]
+		}
+	}
+	e.state.CopyChecksums = checksums
 }
 
 // vacateOwnCopy returns the location for a losing version of node. If that is the location
@@ -116,8 +145,8 @@ func (e *Engine) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Location, erro
 	members := e.trees.ListSubtree(tree.Local, ownCopy)
 	snapshot, err := e.takeVerifiedSnapshot(ownCopy)
 	hasUncommittedData := len(snapshot) != len(members) || slices.ContainsFunc(members, func(member *tree.Node) bool { return !member.IsInSync() })
-	if err != nil || hasUncommittedData {
-		return nil, e.findConflictLocation(node), nil // The user is working on the copy.
+	if err != nil || hasUncommittedData || snapshot.ComputeChecksum() != e.state.CopyChecksums[ownCopy.ID] {
+		return nil, e.findConflictLocation(node), nil // Someone is working on the copy.
 	}
 	location := ownCopy.Local.Location
 	if err := e.getStagingArea(location.Parent).RemoveEntry(ownCopy.GetPath(tree.Local), snapshot); err != nil {

@@ -84,6 +84,7 @@ type Config struct {
 type Engine struct {
 	*Inbox
 	config     Config
+	startTime  time.Time
 	state      *statedb.State
 	trees      *tree.Tree
 	scanner    *scanner.Scanner
@@ -112,7 +113,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		Inbox: inbox, config: config, state: state, trees: state.Trees,
+		Inbox: inbox, config: config, startTime: config.Now(), state: state, trees: state.Trees,
 		scanner: scanner.New(config.Filesystem, state.Trees),
 		transferer: &transfer.Transferer{
 			Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem,

@@ -73,6 +73,8 @@ func (f FS) MakeHardLink(oldPath, newPath string) error {
 	return f.withTwoSlots("link", oldPath, newPath, func(source, target slot) error {
 		if target.inode != nil {
 			return fs.ErrExist
+		} else if source.inode.info.Kind == localfs.KindDirectory {
+			return fs.ErrPermission
 		}
 		f.assignSlots([]slot{target}, source.inode)
 		return nil

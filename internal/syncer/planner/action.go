@@ -65,6 +65,7 @@ const (
 // Dependencies on Action.Other. PlanNode follows them and never returns one.
 const (
 	awaitNode       Kind = "await node"
+	awaitPackage    Kind = "await package"
 	awaitDescendant Kind = "await descendant"
 	awaitLocalName  Kind = "await local name"
 	awaitRemoteName Kind = "await remote name"
@@ -82,7 +83,7 @@ type Action struct {
 }
 
 func (a Action) isDependency() bool {
-	return a.Kind == awaitNode || a.Kind == awaitDescendant || a.Kind == awaitLocalName || a.Kind == awaitRemoteName
+	return a.Kind == awaitNode || a.Kind == awaitPackage || a.Kind == awaitDescendant || a.Kind == awaitLocalName || a.Kind == awaitRemoteName
 }
 
 // Conditions is the planner's input besides the trees.

@@ -40,7 +40,7 @@ func (p *Planner) decideWithPackage(node *tree.Node) Action {
 			if node == root {
 				return action
 			}
-			return Action{Kind: awaitNode, Node: node, Other: root}
+			return Action{Kind: awaitPackage, Node: node, Other: root}
 		}
 		packageAction := p.decidePackage(root)
 		if decision = packageAction.Kind; decision != None && decision != Wait {

@@ -35,19 +35,19 @@ func New(trees *tree.Tree, conditions Conditions) *Planner {
 
 // PlanNode returns the next action for node, or for a node on which it depends.
 func (p *Planner) PlanNode(node *tree.Node) Action {
-	return followDependencies(node, p.decideWithPackage)
+	return p.followDependencies(node, p.decideWithPackage)
 }
 
 // PlanMember is PlanNode for the members of a package action that is being executed.
-func (p *Planner) PlanMember(node *tree.Node) Action { return followDependencies(node, p.decideNode) }
+func (p *Planner) PlanMember(node *tree.Node) Action { return p.followDependencies(node, p.decideNode) }
 
-func followDependencies(node *tree.Node, decide func(*tree.Node) Action) Action {
+func (p *Planner) followDependencies(node *tree.Node, decide func(*tree.Node) Action) Action {
 	var chain []Action
 	action := decide(node)
 	for action.isDependency() {
 		chain = append(chain, action)
 		if start := slices.IndexFunc(chain, func(link Action) bool { return link.Node == action.Other }); start >= 0 {
-			action = breakCycle(chain[start:])
+			action = p.breakCycle(chain[start:])
 		} else {
 			action = decide(action.Other)
 		}
@@ -58,7 +58,10 @@ func followDependencies(node *tree.Node, decide func(*tree.Node) Action) Action 
 
 // breakCycle frees a name if the cycle waits for one, as in a swap. Otherwise
 // the two sides moved directories into each other, and a local move is undone.
-func breakCycle(cycle []Action) Action {
+func (p *Planner) breakCycle(cycle []Action) Action {
+	if index := slices.IndexFunc(cycle, func(link Action) bool { return link.Kind == awaitPackage }); index >= 0 {
+		return p.PlanMember(cycle[index].Node) // The package cannot move until this member has.
+	}
 	for _, link := range cycle {
 		switch link.Kind {
 		case awaitLocalName:

@@ -47,7 +47,7 @@ func (a Area) RecoverDisplaced() (recoveredNames []string, err error) {
 		}
 		swapPath := a.getDirectory() + "/" + entry.Name
 		snapshot, snapshotErr := a.TakeSnapshot(swapPath)
-		if checksum := fmt.Sprintf("%x", snapshot.computeChecksum()); snapshotErr == nil && (checksum == fields[1] || checksum == fields[2]) {
+		if checksum := fmt.Sprintf("%x", snapshot.ComputeChecksum()); snapshotErr == nil && (checksum == fields[1] || checksum == fields[2]) {
 			err = errors.Join(err, a.discardEntry(swapPath, snapshot))
 			continue
 		}

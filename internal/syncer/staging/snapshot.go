@@ -54,8 +54,8 @@ func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
 	return true
 }
 
-// computeChecksum covers the paths, sizes and mtimes of the files and symlinks, in any order.
-func (s Snapshot) computeChecksum() (checksum uint64) {
+// ComputeChecksum covers the paths, sizes and mtimes of the files and symlinks, in any order.
+func (s Snapshot) ComputeChecksum() (checksum uint64) {
 	for relativePath, info := range s {
 		if info.Kind != localfs.KindDirectory {
 			hash := fnv.New64a()

@@ -64,7 +64,7 @@ func (a Area) GetDownloadPath(nodeID uint32, contentID block.Hash) string {
 
 func (a Area) getSwapPath(targetPath string, current, staged Snapshot) string {
 	name := names.TruncateName(path.Base(targetPath), maxDisplacedNameBytes)
-	return fmt.Sprintf("%s/%s%x-%x-%s", a.getDirectory(), swapPrefix, current.computeChecksum(), staged.computeChecksum(), name)
+	return fmt.Sprintf("%s/%s%x-%x-%s", a.getDirectory(), swapPrefix, current.ComputeChecksum(), staged.ComputeChecksum(), name)
 }
 
 // InstallFile moves a durable staged file or symlink to targetPath. current is

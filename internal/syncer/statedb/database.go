@@ -57,6 +57,8 @@ type Metadata struct {
 	Cursor        api.Seq `json:"cursor"`
 	// CommittedSeq is this device's last commit. Nothing is planned until Cursor reaches it.
 	CommittedSeq api.Seq `json:"committed_seq"`
+	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
+	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
 	// AreAllFilesReplaced records that a start-up scan found only new inodes, until the files are examined.
 	AreAllFilesReplaced bool            `json:"all_files_replaced,omitempty"`
 	Notices             []status.Notice `json:"notices,omitempty"`

@@ -26,7 +26,7 @@ const batchSize = 4 << 20
 type Server interface {
 	FindMissingBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List) ([]block.Hash, error)
 	UploadBlocks(ctx context.Context, namespace api.NamespaceID, blocks []block.Block) ([]string, error)
-	UploadContent(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(int64), forcedHashes ...block.Hash) (client.Content, error)
+	RepeatUpload(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(int64), forcedHashes []block.Hash) (client.Content, error)
 	GetBlockList(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) (block.List, error)
 	FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error
 }

@@ -51,7 +51,7 @@ func (t *Transferer) UploadFiles(ctx context.Context, files []*File) {
 
 func (t *Transferer) uploadLargeFile(ctx context.Context, file *File) error {
 	return t.readUnchanged(file, func(source localfs.File, _ localfs.Info) (err error) {
-		file.Uploaded, err = t.Server.UploadContent(ctx, t.Namespace, file.blocks, countingReader{source, &t.UploadedBytes}, nil, file.ForcedHashes...)
+		file.Uploaded, err = t.Server.RepeatUpload(ctx, t.Namespace, file.blocks, countingReader{source, &t.UploadedBytes}, nil, file.ForcedHashes)
 		return err
 	})
 }
