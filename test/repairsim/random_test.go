@@ -180,13 +180,18 @@ func (s *simulation) isHealthy() bool {
 	return !slices.ContainsFunc(s.nodes, isFailed) && !slices.ContainsFunc(s.clusterMap.Table, isDegraded)
 }
 
-// hasMisplacedCopy reports whether a live node is a former member, or a stored block, referenced or
-// not, is anywhere but on exactly its members.
+// hasMisplacedCopy reports whether a live node is a former member, a non-member holds a block, or
+// a member lacks a block, referenced or not, that another node holds and has not condemned.
 func (s *simulation) hasMisplacedCopy() bool {
 	for _, content := range s.contents {
-		entry, isStored := s.clusterMap.Table.Locate(content.Hash), s.countDomains(content) > 0
+		entry := s.clusterMap.Table.Locate(content.Hash)
 		for _, node := range s.nodes {
-			if !node.isDestroyed && (entry.IsFormerMember(node.ID) || node.holds(content) != (isStored && entry.IsMember(node.ID))) {
+			if node.isDestroyed {
+				continue
+			}
+			retained, _ := node.running.ListBlocks(entry.ID)
+			isUnderReplicated := slices.Contains(retained, content.Ref()) && s.countDomains(content) < placement.MemberCount
+			if isUnderReplicated || entry.IsFormerMember(node.ID) || (node.holds(content) && !entry.IsMember(node.ID)) {
 				return true
 			}
 		}
