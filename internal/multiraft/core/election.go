@@ -11,8 +11,10 @@ import (
 // election holds the election timer. Only a leader's RawNode is ticked: Raft's
 // own timer draws from an unseeded random source and cannot be shortened.
 type election struct {
-	state  raft.StateType
-	leader uint64
+	// incarnation differs for every RawNode.
+	incarnation uint64
+	state       raft.StateType
+	leader      uint64
 	// changeTick is when leader last changed.
 	changeTick int
 	// contactTick is when a leader was last heard.
@@ -122,6 +124,27 @@ func (r *replica) advanceElectionTimers() {
 	if r.isLeaderlessFor(electionTicks) && r.node.tick%retryTicks == 0 {
 		r.probeVoters() // a removed replica learns of its removal from the reports
 	}
+}
+
+// recordPreVote reports whether a grant belongs to the current round. Raft would
+// also count one from an earlier round, whose sender may be two terms behind.
+func (r *replica) recordPreVote(voter *remote, grant *replicapb.Message) bool {
+	r.processReady()
+	if grant.Term != r.log.term+1 {
+		return false
+	}
+	voter.preVoteTerm, voter.preVoteIncarnation = grant.Term, grant.VoterIncarnation
+	return true
+}
+
+// canAnswerVoteRequest admits a request only if its candidate had this
+// incarnation's PreVote when it started the election. Every member of a winning
+// quorum is then at T-1 or above from before the first vote until its own, so a
+// voter that recovers in between finds that term (journal/restart-recovery.md).
+// A leadership transfer has no PreVote, but a quorum has already voted in T-1.
+func (r *replica) canAnswerVoteRequest(request *replicapb.Message) bool {
+	isTransfer := len(request.Context) > 0
+	return raftpb.MessageType(request.Type) == raftpb.MsgPreVote || isTransfer || request.VoterIncarnation == r.election.incarnation
 }
 
 // prepareForVoteRequest ends an expired lease, and raises the term to T-1 before

@@ -116,13 +116,11 @@ func (r *replica) handleRaftMessage(sender *remote, message *replicapb.Message) 
 	case raftpb.MsgSnap:
 		isAccepted = r.handleSnapshotOffer(sender, entryID{message.LogTerm, message.Index})
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		r.prepareForVoteRequest(message)
-		isAccepted = true
+		if isAccepted = r.canAnswerVoteRequest(message); isAccepted {
+			r.prepareForVoteRequest(message)
+		}
 	case raftpb.MsgPreVoteResp:
-		// Raft would count a grant from an earlier round, whose sender may be
-		// two terms behind this campaign. Recovery allows for only one.
-		r.processReady()
-		isAccepted = message.Reject || message.Term == r.log.term+1
+		isAccepted = message.Reject || r.recordPreVote(sender, message)
 	case raftpb.MsgReadIndex:
 		r.processReady()
 		isAccepted = r.isLeader() && r.canRequestReadIndex()
@@ -154,6 +152,12 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		if !encoded.Reject {
 			acknowledged := entryID{encoded.Term, encoded.Index}
 			canWait, to.lastAcknowledged = acknowledged == to.lastAcknowledged, acknowledged
+		}
+	case raftpb.MsgPreVoteResp:
+		encoded.VoterIncarnation = r.election.incarnation
+	case raftpb.MsgVote:
+		if to.preVoteTerm == encoded.Term {
+			encoded.VoterIncarnation = to.preVoteIncarnation
 		}
 	case raftpb.MsgSnap:
 		metadata := message.GetSnapshot().GetMetadata()

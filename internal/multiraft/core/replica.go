@@ -61,6 +61,8 @@ type remote struct {
 	// isLost is set when the replica's node reports that it no longer has it.
 	isLost                     bool
 	lastSent, lastAcknowledged entryID
+	// The last PreVote that the replica granted to this one.
+	preVoteTerm, preVoteIncarnation uint64
 	// The leader maintains the remaining fields in recordProgress.
 	targetIndex  uint64
 	targetTick   int
@@ -139,7 +141,7 @@ func (r *replica) startRaft() {
 		panic(fmt.Sprintf("start Raft for group %d: %v", r.group, err))
 	}
 	r.raft, r.recovery, r.isStatusStale = rawNode, nil, true
-	r.election = election{changeTick: r.node.tick}
+	r.election = election{incarnation: r.node.generateID(), changeTick: r.node.tick}
 	r.markDirty()
 	r.scheduleEarlyElection()
 }

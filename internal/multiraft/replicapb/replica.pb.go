@@ -301,25 +301,28 @@ func (x *Batch) GetMessages() []*Message {
 
 // Message is a Raft message unless one of its last four fields is set.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Type          int32                  `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool                   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*Entry               `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
-	Probe         *Probe                 `protobuf:"bytes,13,opt,name=probe,proto3" json:"probe,omitempty"`
-	Report        *Report                `protobuf:"bytes,14,opt,name=report,proto3" json:"report,omitempty"`
-	LogRequest    *LogRequest            `protobuf:"bytes,15,opt,name=log_request,json=logRequest,proto3" json:"log_request,omitempty"`
-	LogPage       *LogPage               `protobuf:"bytes,16,opt,name=log_page,json=logPage,proto3" json:"log_page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	From       uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To         uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Type       int32                  `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
+	Term       uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Commit     uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool                   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
+	Entries    []*Entry               `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
+	// In a granted PreVote, identifies this run of the voter. The candidate
+	// repeats it in its vote request.
+	VoterIncarnation uint64      `protobuf:"varint,17,opt,name=voter_incarnation,json=voterIncarnation,proto3" json:"voter_incarnation,omitempty"`
+	Probe            *Probe      `protobuf:"bytes,13,opt,name=probe,proto3" json:"probe,omitempty"`
+	Report           *Report     `protobuf:"bytes,14,opt,name=report,proto3" json:"report,omitempty"`
+	LogRequest       *LogRequest `protobuf:"bytes,15,opt,name=log_request,json=logRequest,proto3" json:"log_request,omitempty"`
+	LogPage          *LogPage    `protobuf:"bytes,16,opt,name=log_page,json=logPage,proto3" json:"log_page,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -434,6 +437,13 @@ func (x *Message) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Message) GetVoterIncarnation() uint64 {
+	if x != nil {
+		return x.VoterIncarnation
+	}
+	return 0
 }
 
 func (x *Message) GetProbe() *Probe {
@@ -1248,7 +1258,7 @@ const file_internal_multiraft_replicapb_replica_proto_rawDesc = "" +
 	"\ffrom_address\x18\x02 \x01(\tR\vfromAddress\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x03 \x01(\tR\btoNodeId\x126\n" +
-	"\bmessages\x18\x04 \x03(\v2\x1a.tessera.multiraft.MessageR\bmessages\"\x95\x04\n" +
+	"\bmessages\x18\x04 \x03(\v2\x1a.tessera.multiraft.MessageR\bmessages\"\xc2\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1263,7 +1273,8 @@ const file_internal_multiraft_replicapb_replica_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x122\n" +
-	"\aentries\x18\f \x03(\v2\x18.tessera.multiraft.EntryR\aentries\x12.\n" +
+	"\aentries\x18\f \x03(\v2\x18.tessera.multiraft.EntryR\aentries\x12+\n" +
+	"\x11voter_incarnation\x18\x11 \x01(\x04R\x10voterIncarnation\x12.\n" +
 	"\x05probe\x18\r \x01(\v2\x18.tessera.multiraft.ProbeR\x05probe\x121\n" +
 	"\x06report\x18\x0e \x01(\v2\x19.tessera.multiraft.ReportR\x06report\x12>\n" +
 	"\vlog_request\x18\x0f \x01(\v2\x1d.tessera.multiraft.LogRequestR\n" +

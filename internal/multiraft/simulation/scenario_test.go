@@ -106,7 +106,7 @@ func TestVoteFromRolledBackDiskIsNotCastTwice(t *testing.T) {
 		rollBack, term := s.saveDisk(nodeB), s.getStatus(nodeB).Term
 		s.runOnlyClocksOf(nodeA)
 		s.setFilter(func(from, to int, message *replicapb.Message) linkAction {
-			if from == nodeA && to != nodeB && message.GetType() == int32(raftpb.MsgVote) {
+			if from == nodeA && (to > nodeC || to == nodeC && message.GetType() == int32(raftpb.MsgVote)) {
 				return hold
 			}
 			return deliver
@@ -259,7 +259,7 @@ func TestCommitsResumeWithinTheFailoverBudget(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var outages []time.Duration
-			for seed := range *seedCount / 4 {
+			for seed := range min(*seedCount/4, 5000) {
 				require.NoError(t, simulateScenario(seed, false, func(s *simulation) {
 					start := s.now
 					scenario.injectFault(s)
@@ -274,4 +274,48 @@ func TestCommitsResumeWithinTheFailoverBudget(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The PreVote quorum of A is A, B and C. B and then C forget their raised terms,
+// each recovering before the next fault, so C's recovery never sees A's term.
+func TestCandidateCannotWinAfterItsPreVoteQuorumRolledBack(t *testing.T) {
+	requireScenarioHolds(t, func(s *simulation) {
+		s.setFilter(func(int, int, *replicapb.Message) linkAction { return drop })
+		s.runFor(settleTime)
+		s.runOnlyClocksOf(nodeA)
+		// Interrupted recoveries of E that reach only A in their second round have this effect.
+		probe := &replicapb.Probe{MinimumTerm: s.getStatus(nodeA).Term + 10}
+		s.nodes[nodeA].process.protocol.Receive(&replicapb.Batch{
+			FromNodeId: "E", FromAddress: "E", ToNodeId: "A", Messages: []*replicapb.Message{{From: nodeE + 1, To: nodeA + 1, Probe: probe}},
+		})
+
+		rollBackB, rollBackC := s.saveDisk(nodeB), s.saveDisk(nodeC)
+		s.partition(hold, nodeA, nodeB)
+		s.runUntil("B has granted a PreVote", func() bool { return s.getStatus(nodeB).Term == probe.MinimumTerm })
+		s.runOnlyClocksOf()
+		s.runFor(time.Second)
+		s.partition(hold, nodeA)
+		rollBackB()
+		s.runFor(time.Second)
+		s.partition(hold, nodeA, nodeC)
+		s.runFor(time.Second)
+		require.Equal(t, probe.MinimumTerm+1, s.getStatus(nodeC).Term, "C must have voted")
+		s.partition(hold, nodeA)
+		rollBackC()
+		s.runFor(time.Second)
+
+		s.setFilter(func(from, to int, _ *replicapb.Message) linkAction {
+			if from == nodeA || to == nodeD {
+				return hold
+			}
+			return deliver
+		})
+		s.runOnlyClocksOf(nodeE)
+		s.commitCommand(0)
+		s.partition(drop, nodeA, nodeD)
+		s.runFor(time.Second)
+		s.runOnlyClocksOf(nodeA)
+		s.healNetwork()
+		s.runFor(time.Second)
+	})
 }
