@@ -51,7 +51,7 @@ type testNode struct {
 
 // testCluster runs real hosts, with Pebble, on in-memory disks and sockets.
 type testCluster struct {
-	t            *testing.T
+	t            testing.TB
 	network      *simnet.Network
 	settings     settings.Store
 	nodes        []*testNode
@@ -59,8 +59,10 @@ type testCluster struct {
 	acknowledged [groupCount][]string
 }
 
-func startCluster(t *testing.T, nodeCount, voterCount int) *testCluster {
-	t.Parallel()
+func startCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	cluster := &testCluster{t: t, network: simnet.New()}
 	require.NoError(t, cluster.settings.Replace(map[string]string{"metadata.log_size": "16KiB", "metadata.hash_interval": "1s"}))
 	for index := range nodeCount {

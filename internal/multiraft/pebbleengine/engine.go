@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -80,12 +81,11 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure fu
 // isDamaged classifies an error of pebble.Open. Pebble does not mark every
 // parse error as corruption, so anything but a failed system call counts.
 func isDamaged(err error) bool {
-	var pathError *fs.PathError
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !errors.As(err, &pathError)
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !errors.As(err, new(syscall.Errno))
 }
 
 func (e *Engine) fail(err error) {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if e.failure.CompareAndSwap(nil, &err) {

@@ -1,0 +1,34 @@
+package multiraft_test
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/multiraft"
+)
+
+// BenchmarkReplication measures the runtime alone: five voters in one process,
+// on in-memory disks and sockets, with 256 proposals of 200 bytes in flight.
+func BenchmarkReplication(b *testing.B) {
+	cluster := startCluster(b, 5, 5)
+	require.NoError(b, cluster.settings.Replace(nil))
+	var leaders []*multiraft.Group
+	for id := range multiraft.GroupID(groupCount) {
+		leaders = append(leaders, cluster.getLeaderGroup(id))
+	}
+	outcomes := make(chan error, 256)
+	for range cap(outcomes) {
+		outcomes <- nil
+	}
+	command := make([]byte, 200)
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		if err := <-outcomes; err != nil {
+			b.Fatal(err)
+		}
+		binary.BigEndian.PutUint64(command, uint64(index))
+		leaders[index%groupCount].ProposeAsync(command, func(_ any, err error) { outcomes <- err })
+	}
+}
