@@ -115,7 +115,7 @@ func (g *Gateway) serveEndpoint(route *endpoint, writer http.ResponseWriter, req
 func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			g.runtime.Logger.Error("handler panicked", "endpoint", route.pattern, "value", value, "stack", string(debug.Stack()))
+			g.runtime.Logger.Error("panic serving a request", "endpoint", route.pattern, "value", value, "stack", string(debug.Stack()))
 			err = api.NewProblem(api.CodeInternal, "internal error; the log of %s has the details", g.runtime.NodeID)
 		}
 	}()
