@@ -24,6 +24,9 @@ const (
 
 // Read reads the request body. Its only errors are io.EOF and *api.Problem.
 func (c *call) Read(buffer []byte) (int, error) {
+	if c.bodyError != nil {
+		return 0, c.bodyError // net/http would follow a truncation error with io.EOF.
+	}
 	c.hasReadBody = true
 	count, err := c.request.Body.Read(buffer)
 	c.watchdog.recordProgress()
@@ -31,10 +34,11 @@ func (c *call) Read(buffer []byte) (int, error) {
 	case err == nil || errors.Is(err, io.EOF):
 		return count, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return count, errNoProgress
+		c.bodyError = errNoProgress
 	default:
-		return count, api.NewProblem(api.CodeInvalidRequest, "request body is truncated: %v", err)
+		c.bodyError = api.NewProblem(api.CodeInvalidRequest, "request body is truncated: %v", err)
 	}
+	return count, c.bodyError
 }
 
 // readBody returns the whole body, which is valid until the handler returns.

@@ -28,6 +28,7 @@ type call struct {
 	query     url.Values
 
 	hasReadBody   bool
+	bodyError     error
 	body          []byte // pooled
 	bufferLimiter *admission.Limiter
 	reservedBytes int64

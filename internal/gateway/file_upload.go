@@ -70,8 +70,11 @@ func (g *Gateway) uploadFile(ctx context.Context, call *call, operation api.Oper
 	if err == nil && !isSingleBatch {
 		err = upload.dispatchRemainder()
 	}
-	// A task's error is the cause of a cancellation that readBody observed.
-	if err = cmp.Or(upload.tasks.Wait(), err); err != nil {
+	// A failed task cancels readBody, and a failed read cancels the tasks. The cause is reported.
+	if taskError := upload.tasks.Wait(); api.GetCode(err) == "" {
+		err = cmp.Or(taskError, err)
+	}
+	if err != nil {
 		return api.CommitResult{}, err
 	}
 	var attached []chain.Block

@@ -138,12 +138,15 @@ func (r *pinRound) startQueuedPins() {
 // dedup hits that staging has not verified.
 func (r *pinRound) addPage(page block.Hash, isCarriedOver bool) {
 	r.startTask(func() {
-		refs, err := r.gateway.shards.ReadPage(r.ctx, r.call.scope, page)
-		if err != nil {
+		refs, isCommitted, err := r.gateway.shards.DescribePage(r.ctx, r.call.scope, page)
+		switch {
+		case err != nil:
 			r.recordResult(chain.PinResult{}, err)
-			return
+		case isCommitted && !isCarriedOver:
+			r.pinRefs(refs, chain.PinVerified)
+		default:
+			r.pinRefs(refs, chain.PinFromMemory)
 		}
-		r.pinRefs(refs, chain.PinFromMemory)
 	})
 }
 

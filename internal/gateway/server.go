@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -44,25 +45,34 @@ func (g *Gateway) serveDevices(ctx context.Context) error {
 		server.TLSConfig.DynamicRecordSizingDisabled = true
 		listener = tls.NewListener(listener, server.TLSConfig)
 	}
-	serveResult := make(chan error, 1)
-	go func() { serveResult <- server.Serve(listener) }()
-	g.runtime.SetReady(true)
 	g.runtime.Logger.Info("serving devices", "url", g.runtime.URL)
-
-	select {
-	case err := <-serveResult:
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	g.reportReadiness(ctx)
+	g.drainConnections(server)
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("accept devices at %s: %w", g.runtime.URL, err)
-	case <-ctx.Done():
 	}
-	g.runtime.SetReady(false)
-	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	return nil
+}
+
+// reportReadiness reports ready until ctx ends, except while an operator drains the node.
+func (g *Gateway) reportReadiness(ctx context.Context) {
+	defer g.runtime.SetReady(false)
+	var err error
+	for clusterMap := g.control.Map(); err == nil; clusterMap, err = g.control.WaitForChange(ctx, clusterMap.Version) {
+		self, isRegistered := clusterMap.Nodes[g.runtime.NodeID]
+		g.runtime.SetReady(isRegistered && !self.IsDraining)
+	}
+}
+
+func (g *Gateway) drainConnections(server *http.Server) {
+	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	server.RegisterOnShutdown(func() { g.hub.Reset(errShuttingDown) })
 	if err := server.Shutdown(drainContext); err != nil {
 		g.runtime.Logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout)
 		_ = server.Close() // The only error is that of the closed listener.
 	}
-	<-serveResult
 	g.hub.Drain(drainContext, errShuttingDown)
-	return nil
 }
