@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 )

@@ -1,0 +1,1830 @@
+openapi: 3.0.3
+info:
+  title: Tessera Drive
+  version: "1"
+  license: {name: Apache-2.0}
+  description: |
+    A 4xx status means that the attempt changed nothing. After a 5xx status or a lost connection the
+    outcome is unknown, and a retry with the same `Idempotency-Key` returns the original result.
+    Readers ignore unknown fields and unknown values of `op`. Limits are in docs/http-api.md.
+servers:
+  - url: https://127.0.0.1:7400
+security:
+  - deviceToken: []
+paths:
+  /v1/me:
+    get:
+      operationId: getIdentity
+      tags: [Accounts]
+      summary: Describe the caller
+      description: "Answered without the metadata service, so it also serves as a liveness probe."
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Identity"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces:
+    get:
+      operationId: listNamespaces
+      tags: [Namespaces]
+      summary: List the caller's namespaces
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NamespaceList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: createNamespace
+      tags: [Namespaces]
+      summary: Create a namespace
+      description: The caller becomes its owner.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CreateNamespaceRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Namespace"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: getNamespace
+      tags: [Namespaces]
+      summary: Describe a namespace
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Namespace"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/members:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listMembers
+      tags: [Namespaces]
+      summary: List members
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MemberList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/members/{user}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/user"
+    put:
+      operationId: setMember
+      tags: [Namespaces]
+      summary: Add a member or change a role
+      description: Owners only. The last owner cannot be demoted.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Member"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Member"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: removeMember
+      tags: [Namespaces]
+      summary: Remove a member
+      description: >-
+        Owners remove anyone but the last owner, and other members remove themselves. The member's watch streams
+        end.
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/files/{path}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/path"
+    get:
+      operationId: getFile
+      tags: [Files]
+      summary: Download a file
+      description: >-
+        With `revision`, the file that was at the path as of that seq, even if it has since been moved or
+        deleted. HEAD is also supported. A failure after the first byte aborts the connection.
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/range"
+        - $ref: "#/components/parameters/if_range"
+        - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/if_none_match"
+      responses:
+        "200":
+          description: OK
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "206":
+          description: The selected range
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "304":
+          description: Not modified
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "416": {$ref: "#/components/responses/RangeNotSatisfiable"}
+        "default": {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: putFile
+      tags: [Files]
+      summary: Create or replace a file
+      description: >-
+        Requires `If-None-Match: *` or `If-Match: "REVISION"`. The body is streamed. The file and its new parent
+        directories take one seq, even if the bytes are unchanged.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/if_none_match"
+      requestBody:
+        content:
+          application/octet-stream: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: OK
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FileResult"}}
+        "201":
+          description: Created
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FileResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "423": {$ref: "#/components/responses/Locked"}
+        "428": {$ref: "#/components/responses/PreconditionRequired"}
+        "507": {$ref: "#/components/responses/StorageFull"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: deleteFile
+      tags: [Files]
+      summary: Delete a file or directory
+      description: >-
+        Requires `If-Match`. For a directory it names a seq after which nothing beneath it has changed. Earlier
+        revisions stay readable.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/if_match"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FileResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "423": {$ref: "#/components/responses/Locked"}
+        "428": {$ref: "#/components/responses/PreconditionRequired"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/commits:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: createCommit
+      tags: [Files]
+      summary: Apply operations atomically
+      description: >-
+        A body of type `application/vnd.tessera.commit.v1` is a big-endian 32-bit length, a CommitRequest as
+        JSON of that length, and then block frames, so a small save is one request. Each referenced block needs
+        its frame, its upload token, or an existing reference in the namespace.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CommitRequest"}}
+          application/vnd.tessera.commit.v1: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CommitResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/KeyReused"}
+        "423": {$ref: "#/components/responses/Locked"}
+        "507": {$ref: "#/components/responses/StorageFull"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/purge:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: purgeFile
+      tags: [Files]
+      summary: Erase every revision of a file
+      description: "Irreversible. Administrators only, and only while the setting `purge.enabled` is true."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/PurgeRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FileResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/blocks:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: uploadBlocks
+      tags: [Blocks]
+      summary: Upload blocks
+      description: >-
+        The body is a sequence of block frames: the block's SHA-256 (32 bytes), its size (big-endian, 4 bytes)
+        and its bytes. Blocks that no page or commit references within `gc.grace_period` may be collected.
+      requestBody:
+        required: true
+        content:
+          application/vnd.tessera.blocks.v1: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UploadResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "507": {$ref: "#/components/responses/StorageFull"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/blocks/missing:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: findMissingBlocks
+      tags: [Blocks]
+      summary: Find the blocks that need an upload
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/BlockQuery"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/MissingBlocks"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/blocks/fetch:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: fetchBlocks
+      tags: [Blocks]
+      summary: Download blocks
+      description: Returns block frames in request order. The namespace must reference every block.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/BlockQuery"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/vnd.tessera.blocks.v1: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/pages:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: stagePage
+      tags: [Blocks]
+      summary: Stage part of a long block list
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/StagePageRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/StagePageResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/block-list:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: readBlockList
+      tags: [Blocks]
+      summary: Read a revision's block list
+      description: "Returns at most 1,024 references."
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/offset"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/BlockListPage"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/stat:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: statFile
+      tags: [Listings]
+      summary: Describe an entry
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/revision"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FileInfo"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/children:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listChildren
+      tags: [Listings]
+      summary: List one directory by name
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/seq"
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/tree:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listTree
+      tags: [Listings]
+      summary: "List every entry, parents first"
+      description: "A new device reads all pages and then watches from the listing's `seq`."
+      parameters:
+        - $ref: "#/components/parameters/seq"
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/deleted:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listDeleted
+      tags: [Listings]
+      summary: "List deleted entries, newest first"
+      parameters:
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/history:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listHistory
+      tags: [Listings]
+      summary: "List an entry's revisions, newest first"
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/conflicts:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listConflicts
+      tags: [Listings]
+      summary: List unresolved conflicts
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ConflictList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/seq:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: findSeq
+      tags: [Journal]
+      summary: Find the seq at a time
+      parameters:
+        - $ref: "#/components/parameters/time"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SeqResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/journal:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: readJournal
+      tags: [Journal]
+      summary: Read journal entries
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/history_id"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/JournalPage"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/watch:
+    get:
+      operationId: watchNamespaces
+      tags: [Journal]
+      summary: Stream journal entries
+      description: >-
+        Server-sent events: `entries` with a WatchEvent, `heartbeat` at least every second, and a final `error`
+        with a Problem if the server ends the stream. Each namespace's entries arrive in order without gaps.
+        After the stream ends or is silent for 1.5 seconds, reconnect to another gateway with the last received
+        seqs. With `Accept: application/vnd.tessera.watch.v1` the stream is a sequence of frames with big-endian
+        integers: a 32-bit length of 0 for a heartbeat, or the 32-bit length of what follows, a 64-bit namespace
+        ID, a 64-bit seq and a JournalEntry of wire/wire.proto.
+      parameters:
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content:
+            text/event-stream: {schema: {type: string}}
+            application/vnd.tessera.watch.v1: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/locks:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listLocks
+      tags: [Locks]
+      summary: List locks
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LockList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/locks/{path}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/path"
+    put:
+      operationId: acquireLock
+      tags: [Locks]
+      summary: Lock a file
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Lock"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "423": {$ref: "#/components/responses/Locked"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: releaseLock
+      tags: [Locks]
+      summary: Unlock a file
+      description: "With `force`, an owner breaks another user's lock, which the journal and the audit log record."
+      parameters:
+        - $ref: "#/components/parameters/force"
+      responses:
+        "204":
+          description: No content
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "423": {$ref: "#/components/responses/Locked"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/users:
+    get:
+      operationId: listUsers
+      tags: [Accounts]
+      summary: List users by name
+      description: Administrators only.
+      parameters:
+        - $ref: "#/components/parameters/after_name"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UserList"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: createUser
+      tags: [Accounts]
+      summary: Create a user
+      description: Administrators only.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CreateUserRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/User"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/users/{user}:
+    parameters:
+      - $ref: "#/components/parameters/user"
+    patch:
+      operationId: updateUser
+      tags: [Accounts]
+      summary: "Disable, enable, promote or demote a user"
+      description: Administrators only.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/UpdateUserRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/User"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/users/{user}/devices:
+    parameters:
+      - $ref: "#/components/parameters/user"
+    get:
+      operationId: listDevices
+      tags: [Accounts]
+      summary: List a user's devices
+      description: For that user and administrators.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: createDevice
+      tags: [Accounts]
+      summary: Create a device and its token
+      description: For that user and administrators.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CreateDeviceRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Device"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/users/{user}/devices/{device}:
+    parameters:
+      - $ref: "#/components/parameters/user"
+      - $ref: "#/components/parameters/device"
+    delete:
+      operationId: revokeDevice
+      tags: [Accounts]
+      summary: Revoke a device
+      description: For that user and administrators. The device's watch streams end.
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/audit:
+    get:
+      operationId: listAuditEvents
+      tags: [Operation]
+      summary: Read the audit log
+      description: Administrators only.
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [Operation]
+      summary: Report the cluster's health
+      description: Administrators only.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Cluster"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/partitions:
+    get:
+      operationId: listPartitions
+      tags: [Operation]
+      summary: List partitions
+      description: Administrators only.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/PartitionList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/settings:
+    get:
+      operationId: listSettings
+      tags: [Operation]
+      summary: List settings
+      description: Administrators only.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SettingList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+    patch:
+      operationId: updateSettings
+      tags: [Operation]
+      summary: Change settings
+      description: Administrators only. The body maps keys to values.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, additionalProperties: {type: string}}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SettingList"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/nodes/{node}:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    patch:
+      operationId: updateNode
+      tags: [Operation]
+      summary: Start or cancel the drain of a node
+      description: Administrators only.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/UpdateNodeRequest"}}
+      responses:
+        "204":
+          description: No content
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: removeNode
+      tags: [Operation]
+      summary: Remove a node
+      description: "Administrators only. With `force`, the node's data is declared destroyed."
+      parameters:
+        - $ref: "#/components/parameters/force"
+      responses:
+        "204":
+          description: No content
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/force-recover:
+    post:
+      operationId: forceRecover
+      tags: [Operation]
+      summary: Recover groups that have lost their quorum
+      description: Administrators only. Changes the history ID.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/ForceRecoverRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ForceRecoverResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/gc/runs:
+    post:
+      operationId: runGC
+      tags: [Operation]
+      summary: Run one garbage collection cycle
+      description: Administrators only.
+      requestBody:
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/GCRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/GCReport"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/gc/resume:
+    post:
+      operationId: resumeGC
+      tags: [Operation]
+      summary: Resume suspended garbage collection
+      description: Administrators only.
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/fsck:
+    post:
+      operationId: runFsck
+      tags: [Operation]
+      summary: Check every referenced block
+      description: Administrators only.
+      requestBody:
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/FsckRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FsckReport"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+components:
+  securitySchemes:
+    deviceToken: {type: http, scheme: bearer}
+  headers:
+    ETag:
+      description: The file's own revision in double quotes.
+      schema: {type: string}
+  parameters:
+    namespace:
+      name: namespace
+      in: path
+      required: true
+      schema: {$ref: "#/components/schemas/NamespaceID"}
+    path:
+      name: path
+      in: path
+      required: true
+      description: "Percent-encoded names joined by slashes, without a leading slash."
+      schema: {type: string}
+    user:
+      name: user
+      in: path
+      required: true
+      schema: {type: string}
+    device:
+      name: device
+      in: path
+      required: true
+      description: The device's ID.
+      schema: {type: string}
+    node:
+      name: node
+      in: path
+      required: true
+      schema: {type: string}
+    path_query:
+      name: path
+      in: query
+      description: "Without `path` and `file_id`, the root directory."
+      schema: {type: string}
+    file_id:
+      name: file_id
+      in: query
+      description: "Takes precedence over `path`."
+      schema: {$ref: "#/components/schemas/FileID"}
+    revision:
+      name: revision
+      in: query
+      description: Read as of this seq. Omitted or 0 is the current state.
+      schema: {type: integer, format: int64, minimum: 0}
+    seq:
+      name: seq
+      in: query
+      description: List as of this seq. Omitted or 0 is the current state.
+      schema: {type: integer, format: int64, minimum: 0}
+    offset:
+      name: offset
+      in: query
+      description: Index of the first block.
+      schema: {type: integer, format: int64, minimum: 0}
+    page_token:
+      name: page_token
+      in: query
+      description: "The `next_page_token` of the previous page."
+      schema: {type: string}
+    limit:
+      name: limit
+      in: query
+      description: "A value above 10,000 is reduced to that. A page may be shorter."
+      schema: {type: integer, minimum: 0, default: 1000}
+    after:
+      name: after
+      in: query
+      description: Exclusive seq. 0 is the start.
+      schema: {type: integer, format: int64, minimum: 0}
+    after_name:
+      name: after
+      in: query
+      description: Exclusive user name.
+      schema: {type: string}
+    history_id:
+      name: history_id
+      in: query
+      description: Refuse the request unless this is the cluster's history ID.
+      schema: {type: string}
+    time:
+      name: time
+      in: query
+      required: true
+      schema: {type: string, format: date-time}
+    force:
+      name: force
+      in: query
+      schema: {type: boolean}
+    cursor:
+      name: cursor
+      in: query
+      required: true
+      description: "`NAMESPACE:SEQ` or `NAMESPACE:SEQ:HISTORY_ID`, once per namespace. SEQ is exclusive."
+      schema: {type: array, minItems: 1, maxItems: 1024, items: {type: string}}
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        Makes a retry return the original result. Keys of commits are scoped to a device and namespace, and are
+        kept at least 7 days.
+      schema: {type: string, maxLength: 255}
+    if_match:
+      name: If-Match
+      in: header
+      description: The expected revision in double quotes.
+      schema: {type: string}
+    if_none_match:
+      name: If-None-Match
+      in: header
+      description: "`*` creates a file with PUT. With GET, the revision that the client has cached."
+      schema: {type: string}
+    range:
+      name: Range
+      in: header
+      description: "One byte range. With several, the whole file is sent."
+      schema: {type: string}
+    if_range:
+      name: If-Range
+      in: header
+      description: "Apply `Range` only if the file has this revision."
+      schema: {type: string}
+  responses:
+    BadRequest:
+      description: "`invalid_request`, `invalid_path` or `invalid_block`."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Unauthenticated:
+      description: "`unauthenticated`: the token is absent, unknown or revoked."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Forbidden:
+      description: "`forbidden`: the caller's role does not allow the request."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    NotFound:
+      description: >-
+        `not_found`, or `namespace_not_found` for an unknown namespace and for a caller who is not a member.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    InvalidState:
+      description: "`future_cursor`, `history_mismatch`, `missing_blocks`, `already_exists` or `invalid_state`."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Purged:
+      description: "`purged`: an administrator has erased the file."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Conflict:
+      description: "`conflict`: the base is not `current_revision`, which is 0 for an absent path."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    TooLarge:
+      description: "`too_large`: a size or count exceeds its limit."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    RangeNotSatisfiable:
+      description: "`range_not_satisfiable`: the range starts beyond the file."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    KeyReused:
+      description: "`idempotency_key_reused`: the key belongs to a different request."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Locked:
+      description: "`locked`: another user holds `lock`."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    PreconditionRequired:
+      description: "`precondition_required`: the request names no base revision."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    StorageFull:
+      description: "`storage_full`: too few nodes have free space."
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Failure:
+      description: >-
+        `overloaded` (429), `internal` (500) or `unavailable` (503). Retry 429 and 503 after `Retry-After`
+        seconds, with the same idempotency key.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+  schemas:
+    NamespaceID: {type: string, pattern: "^[0-9a-f]{16}$"}
+    FileID: {type: string, pattern: "^[0-9]+$", description: Stable across moves and revisions. The root directory is 1.}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$", description: SHA-256.}
+    Seq: {type: integer, format: int64, minimum: 0, description: A position in a journal. A revision is the seq of a commit.}
+    AlarmKind:
+      type: string
+      enum: [no_quorum, no_table, mass_failure, last_copy, unwritable, disk_full, node_fault, replica_fault,
+        gc_suspended]
+    Op:
+      type: string
+      description: >-
+        `put` creates or replaces a file with `blocks` or `pages`, and `symlink` a link to `target`. `mkdir`
+        succeeds if the directory exists. `delete` includes everything beneath a directory. `move` needs an
+        unoccupied `destination`. `copy` takes `source` as of `source_revision` (0 is current). `restore` gives
+        the target its state at `source_revision`, and undeletes it if `base_revision` is 0. `resolve` clears
+        `conflict_of`.
+      enum: [put, symlink, mkdir, delete, move, copy, restore, resolve]
+    Kind:
+      type: string
+      enum: [file, directory, symlink]
+    ChangeOp:
+      type: string
+      description: Readers skip values that they do not know. Moving or deleting a directory is one change.
+      enum: [create, update, delete, move, mkdir, purge, lock, unlock, break_lock]
+    Role:
+      type: string
+      enum: [viewer, editor, owner]
+    Code:
+      type: string
+      enum: [invalid_request, invalid_path, invalid_block, unauthenticated, forbidden, not_found,
+        namespace_not_found, method_not_allowed, already_exists, invalid_state, future_cursor, history_mismatch,
+        missing_blocks, purged, conflict, too_large, range_not_satisfiable, idempotency_key_reused, locked,
+        precondition_required, overloaded, internal, unavailable, storage_full]
+    BlockClaim:
+      description: >-
+        References a block in a commit or page. A hash alone grants nothing: the request must carry the block's
+        frame or its `token`, or the namespace must already reference the block.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Ref"}]
+      properties:
+        token:
+          description: "From an UploadResult, and proves that this user sent the bytes."
+          type: string
+    UploadResult:
+      description: "Has one upload token for each uploaded frame, in order."
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {type: string}}
+    BlockQuery:
+      description: Names blocks to look up or fetch.
+      type: object
+      required: [blocks]
+      properties:
+        blocks: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+    MissingBlocks:
+      description: Holds the queried blocks that the namespace does not reference.
+      type: object
+      required: [missing]
+      properties:
+        missing: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+    StagePageRequest:
+      description: >-
+        Stages 1 to 1,024 references. The namespace references them until the page expires, so an interrupted
+        upload can resume.
+      type: object
+      required: [blocks]
+      properties:
+        blocks: {type: array, items: {$ref: "#/components/schemas/BlockClaim"}}
+    StagePageResult:
+      description: Holds the SHA-256 of the concatenated frame headers of a staged page.
+      type: object
+      required: [page]
+      properties:
+        page: {$ref: "#/components/schemas/Hash"}
+    BlockListPage:
+      description: "Part of a revision's block list, from the requested block offset."
+      type: object
+      required: [blocks, block_count]
+      properties:
+        blocks: {type: array, items: {$ref: "#/components/schemas/Ref"}}
+        block_count:
+          description: Length of the whole list.
+          type: integer
+    Cluster:
+      description: The reply to GET /v1/cluster.
+      type: object
+      required: [healthy, is_stale, history_id, map_version, gc_epoch, alarms, partitions, repair, groups,
+        nodes]
+      properties:
+        healthy:
+          description: >-
+            True when every partition has three reconciled live members and every group has all its voters.
+          type: boolean
+        is_stale:
+          description: "True if the control group did not answer, so nodes and partitions are as last known."
+          type: boolean
+        history_id: {type: string}
+        map_version: {type: integer, format: int64}
+        gc_epoch: {type: integer, format: int64}
+        alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+        partitions: {$ref: "#/components/schemas/PartitionSummary"}
+        repair: {$ref: "#/components/schemas/RepairProgress"}
+        groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Alarm:
+      description: A condition that needs an operator's attention.
+      type: object
+      required: [kind, message]
+      properties:
+        kind: {$ref: "#/components/schemas/AlarmKind"}
+        message: {type: string}
+    PartitionSummary:
+      description: "Counts partitions. `healthy`, `reconciling`, `degraded` and `critical` add up to `total`."
+      type: object
+      required: [total, healthy, reconciling, degraded, critical, unwritable]
+      properties:
+        total: {type: integer}
+        healthy: {type: integer}
+        reconciling:
+          description: "`reconciling` partitions have three live members, not all of them reconciled."
+          type: integer
+        degraded:
+          description: "`degraded` partitions have two live members."
+          type: integer
+        critical:
+          description: "`critical` partitions have at most one live member."
+          type: integer
+        unwritable:
+          description: "`unwritable` partitions have writable nodes in fewer than three failure domains."
+          type: integer
+    RepairProgress:
+      description: Sums the repair backlog that the storage nodes have found.
+      type: object
+      required: [pending_blocks, pending_bytes, bytes_per_s]
+      properties:
+        pending_blocks: {type: integer, format: int64}
+        pending_bytes: {type: integer, format: int64}
+        bytes_per_s: {type: number}
+        remaining_s:
+          description: An estimate. It is absent without a backlog or a measured rate.
+          type: number
+    Group:
+      description: "The state of a Raft group: 0 is the control group and the others are journal shards."
+      type: object
+      required: [id, healthy, leader, term, applied_index, voters, current_voters, waiting_for]
+      properties:
+        id: {type: integer}
+        healthy: {type: boolean}
+        leader:
+          description: "A node ID, or empty while the group has no leader."
+          type: string
+        term: {type: integer, format: int64}
+        applied_index: {type: integer, format: int64}
+        voters:
+          description: "The desired voters, and `current_voters` the actual ones that respond and are caught up."
+          type: array
+          items: {type: string}
+        current_voters: {type: array, items: {type: string}}
+        waiting_for:
+          description: Lists the nodes that the group lacks for a leader or for full health.
+          type: array
+          items: {type: string}
+    Node:
+      description: The state of a registered server process.
+      type: object
+      required: [id, role, domain, host, address, weight, state, is_draining, is_full, assignment_count,
+        used_bytes, capacity_bytes, block_count]
+      properties:
+        id: {type: string}
+        role: {type: string}
+        domain: {type: string}
+        host: {type: string}
+        address: {type: string}
+        weight: {type: number}
+        state:
+          description: "`up`, `down` or `out`."
+          type: string
+        is_draining: {type: boolean}
+        is_full: {type: boolean}
+        assignment_count:
+          description: The number of partitions held or groups joined. A drain ends at 0.
+          type: integer
+        used_bytes: {type: integer, format: int64}
+        capacity_bytes: {type: integer, format: int64}
+        block_count: {type: integer, format: int64}
+    UpdateNodeRequest:
+      description: "The body of PATCH /v1/cluster/nodes/{id}."
+      type: object
+      required: [is_draining]
+      properties:
+        is_draining: {type: boolean}
+    Partition:
+      description: Lists the holders of one range of block hashes by node ID.
+      type: object
+      required: [id, version, members]
+      properties:
+        id: {type: integer}
+        version: {type: integer, format: int64}
+        members: {type: array, items: {type: string}}
+        standbys: {type: array, items: {type: string}}
+        former_members: {type: array, items: {type: string}}
+        reconciled: {type: array, items: {type: string}}
+    PartitionList:
+      description: The reply to GET /v1/cluster/partitions.
+      type: object
+      required: [partitions]
+      properties:
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+    Setting:
+      description: A cluster-wide setting.
+      type: object
+      required: [key, value, default, description]
+      properties:
+        key: {type: string}
+        value: {type: string}
+        default: {type: string}
+        description: {type: string}
+    SettingList:
+      description: The reply to GET and PATCH /v1/cluster/settings.
+      type: object
+      required: [settings]
+      properties:
+        settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
+    ForceRecoverRequest:
+      description: The body of POST /v1/cluster/force-recover.
+      type: object
+      required: [accept_data_loss]
+      properties:
+        accept_data_loss:
+          description: "`accept_data_loss` must be true: commits that only the absent nodes hold are lost."
+          type: boolean
+        force:
+          description: Changes the history ID even if every group has a leader.
+          type: boolean
+    ForceRecoverResult:
+      description: Holds the current history ID and the groups that were recovered.
+      type: object
+      required: [history_id, groups]
+      properties:
+        history_id: {type: string}
+        groups: {type: array, items: {type: integer}}
+    Operation:
+      description: >-
+        One step of a commit. Steps run in order, and each sees the effect of those before it. Missing parent
+        directories are created.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Attributes"}]
+      required: [op]
+      properties:
+        op: {$ref: "#/components/schemas/Op"}
+        file_id:
+          description: >-
+            Selects an existing target wherever it now is; `path` is then ignored. Otherwise the target is
+            `path`, relative to `parent_id` or to the root.
+          allOf: [{$ref: "#/components/schemas/FileID"}]
+        parent_id: {$ref: "#/components/schemas/FileID"}
+        path: {type: string}
+        base_revision:
+          description: >-
+            The target's revision before this commit; 0 requires that it does not exist. For a directory it is
+            any `seq` that the author has seen: a move conflicts if the directory itself changed later, and a
+            delete also if anything beneath it did.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        blocks:
+          description: >-
+            The content of a file of at most 1,024 blocks. A longer file names staged `pages` instead, all full
+            except the last.
+          type: array
+          items: {$ref: "#/components/schemas/BlockClaim"}
+        pages: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+        conflict_of:
+          description: >-
+            Marks the target of a put, symlink, mkdir or move as a conflict copy of another entry, which may be
+            deleted. Later revisions keep the mark.
+          allOf: [{$ref: "#/components/schemas/FileID"}]
+        destination_parent_id:
+          description: "`destination` is relative to `destination_parent_id` or to the root."
+          allOf: [{$ref: "#/components/schemas/FileID"}]
+        destination: {type: string}
+        source: {type: string}
+        source_revision: {$ref: "#/components/schemas/Seq"}
+    CommitRequest:
+      description: >-
+        An atomic list of operations that takes one `seq`, or none if it is refused or changes nothing. Under an
+        idempotency key, two requests are the same if they differ only in upload tokens and attached block
+        frames.
+      type: object
+      required: [operations]
+      properties:
+        operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+        history_id:
+          description: >-
+            `history_id`, if set, refuses the commit unless the base revisions belong to the current history.
+          type: string
+    FileResult:
+      description: Identifies the revision that an operation produced.
+      type: object
+      required: [file_id, revision]
+      properties:
+        file_id: {$ref: "#/components/schemas/FileID"}
+        revision: {$ref: "#/components/schemas/Seq"}
+    CommitResult:
+      description: Acknowledges a durable commit.
+      type: object
+      required: [seq, files]
+      properties:
+        seq: {$ref: "#/components/schemas/Seq"}
+        files:
+          description: Has one element for each operation.
+          type: array
+          items: {$ref: "#/components/schemas/FileResult"}
+    Attributes:
+      description: The properties of a revision that its author chooses.
+      type: object
+      properties:
+        mtime:
+          description: The mtime on the author's device. It decides nothing on the server.
+          type: string
+          format: date-time
+        executable: {type: boolean}
+        target:
+          description: The text of a symlink. The server never follows it.
+          type: string
+    FileState:
+      description: A tree entry as of one revision.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Attributes"}]
+      required: [file_id, path, size]
+      properties:
+        file_id: {$ref: "#/components/schemas/FileID"}
+        parent_id: {$ref: "#/components/schemas/FileID"}
+        path:
+          description: "The full path as of the `seq` that was read. Its last component is the entry's name."
+          type: string
+        kind: {$ref: "#/components/schemas/Kind"}
+        size: {type: integer, format: int64}
+        content_id:
+          description: The SHA-256 of the concatenated page hashes of a file's blocks.
+          allOf: [{$ref: "#/components/schemas/Hash"}]
+        blocks:
+          description: The whole block list if it has at most 2 references.
+          type: array
+          items: {$ref: "#/components/schemas/Ref"}
+        conflict_of:
+          description: The original's ID while this entry is an unresolved conflict copy.
+          allOf: [{$ref: "#/components/schemas/FileID"}]
+    FileInfo:
+      description: A FileState with the commit that produced it.
+      type: object
+      allOf: [{$ref: "#/components/schemas/FileState"}]
+      required: [revision]
+      properties:
+        revision:
+          description: "`revision` of a directory is the `seq` that created or last moved it."
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        user: {type: string}
+        device: {type: string}
+        time: {type: string, format: date-time}
+        op:
+          description: >-
+            Set in history and deleted listings. With `delete`, `revision` is the `seq` of the deletion, and the
+            last state is readable at `revision`-1.
+          allOf: [{$ref: "#/components/schemas/ChangeOp"}]
+    Listing:
+      description: >-
+        One page of entries. All pages of a directory or tree listing describe the same `seq`. The root
+        directory is not listed.
+      type: object
+      required: [seq, history_id, files]
+      properties:
+        seq: {$ref: "#/components/schemas/Seq"}
+        history_id: {type: string}
+        files: {type: array, items: {$ref: "#/components/schemas/FileInfo"}}
+        next_page_token: {type: string}
+    SeqResult:
+      description: "The last `seq` committed at or before a time, or 0."
+      type: object
+      required: [seq]
+      properties:
+        seq: {$ref: "#/components/schemas/Seq"}
+    Lock:
+      description: >-
+        Gives one user the sole right to change, move or delete a file. Taking or releasing it adds a journal
+        entry but leaves the file's revision unchanged.
+      type: object
+      required: [file_id, path, user, device, time]
+      properties:
+        file_id: {$ref: "#/components/schemas/FileID"}
+        path: {type: string}
+        user: {type: string}
+        device: {type: string}
+        time: {type: string, format: date-time}
+    LockList:
+      description: Holds every lock of a namespace.
+      type: object
+      required: [locks]
+      properties:
+        locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
+    Conflict:
+      description: >-
+        Links an unresolved conflict copy to its original. Deleting the copy, or `resolve` on it, ends the
+        conflict.
+      type: object
+      required: [copy, original]
+      properties:
+        copy: {$ref: "#/components/schemas/FileInfo"}
+        original:
+          description: "Has `op` `delete` if it is deleted, as when an edit outlived a concurrent delete."
+          allOf: [{$ref: "#/components/schemas/FileInfo"}]
+    ConflictList:
+      description: Holds every unresolved conflict of a namespace.
+      type: object
+      required: [conflicts]
+      properties:
+        conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+    PurgeRequest:
+      description: "Asks to erase every revision of the file that is, or last was, at `path`."
+      type: object
+      required: [path, confirm]
+      properties:
+        path: {type: string}
+        confirm: {type: boolean}
+    Change:
+      description: "The effect of a commit on one entry, with the entry's state after it."
+      type: object
+      allOf: [{$ref: "#/components/schemas/FileState"}]
+      required: [op]
+      properties:
+        op: {$ref: "#/components/schemas/ChangeOp"}
+        old_path: {type: string}
+    JournalEntry:
+      description: One commit.
+      type: object
+      required: [seq, user, device, time, changes]
+      properties:
+        seq: {$ref: "#/components/schemas/Seq"}
+        user: {type: string}
+        device:
+          description: The device's ID.
+          type: string
+        time: {type: string, format: date-time}
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+    JournalPage:
+      description: A contiguous range of a journal.
+      type: object
+      required: [history_id, has_more, entries]
+      properties:
+        history_id: {type: string}
+        has_more: {type: boolean}
+        entries: {type: array, items: {$ref: "#/components/schemas/JournalEntry"}}
+    WatchEvent:
+      description: "The data of an \"entries\" event: the next entries of one namespace."
+      type: object
+      required: [namespace, entries]
+      properties:
+        namespace: {$ref: "#/components/schemas/NamespaceID"}
+        entries: {type: array, items: {$ref: "#/components/schemas/JournalEntry"}}
+    GCRequest:
+      description: The body of POST /v1/gc/runs.
+      type: object
+      properties:
+        grace_period:
+          description: A Go duration that replaces the gc.grace_period setting for this cycle.
+          type: string
+    GCReport:
+      description: Describes one completed garbage collection cycle.
+      type: object
+      required: [epoch, referenced_blocks, trashed_copies, reclaimed_bytes, skipped_nodes, duration_s]
+      properties:
+        epoch:
+          description: "The fence of the cycle: unreferenced copies last pinned before it were trashed."
+          type: integer
+          format: int64
+        referenced_blocks: {type: integer, format: int64}
+        trashed_copies: {type: integer, format: int64}
+        reclaimed_bytes: {type: integer, format: int64}
+        skipped_nodes:
+          description: Maps each storage node that did not complete the cycle to the reason.
+          type: object
+          additionalProperties: {type: string}
+        duration_s: {type: number}
+    FsckRequest:
+      description: The body of POST /v1/fsck.
+      type: object
+      properties:
+        quick:
+          description: Checks the storage nodes' indexes without reading the blocks.
+          type: boolean
+    FsckReport:
+      description: The result of checking every referenced block against the disks.
+      type: object
+      required: [damaged, checked_blocks, lost_blocks, under_replicated_blocks, corrupt_copies,
+        copies_by_domain, skipped_nodes, blocks, truncated, duration_s]
+      properties:
+        damaged:
+          description: "True if a block is lost or under-replicated, or if a copy was corrupt."
+          type: boolean
+        checked_blocks: {type: integer, format: int64}
+        lost_blocks:
+          description: "`lost_blocks` have no valid copy on any reachable node."
+          type: integer
+          format: int64
+        under_replicated_blocks:
+          description: "`under_replicated_blocks` have valid copies in one or two failure domains."
+          type: integer
+          format: int64
+        corrupt_copies:
+          description: "`corrupt_copies` failed verification during this check and were quarantined."
+          type: integer
+          format: int64
+        copies_by_domain:
+          description: Counts the valid copies in each failure domain.
+          type: object
+          additionalProperties: {type: integer, format: int64}
+        skipped_nodes:
+          description: Maps each unreachable holder to the reason. Its copies are not counted.
+          type: object
+          additionalProperties: {type: string}
+        blocks:
+          description: "Lists the damaged blocks, those with the fewest valid copies first."
+          type: array
+          items: {$ref: "#/components/schemas/FsckBlock"}
+        truncated:
+          description: "True if `blocks` or their revisions exceeded a limit."
+          type: boolean
+        duration_s: {type: number}
+    FsckBlock:
+      description: Describes one damaged block.
+      type: object
+      required: [hash, valid_copies, corrupt_copies, revisions]
+      properties:
+        hash: {type: string}
+        valid_copies: {type: array, items: {$ref: "#/components/schemas/FsckCopy"}}
+        corrupt_copies: {type: array, items: {$ref: "#/components/schemas/FsckCopy"}}
+        revisions: {type: array, items: {$ref: "#/components/schemas/FsckRevision"}}
+    FsckCopy:
+      description: The location of one copy.
+      type: object
+      required: [node, domain]
+      properties:
+        node: {type: string}
+        domain: {type: string}
+    FsckRevision:
+      description: Names a revision that contains a damaged block.
+      type: object
+      required: [namespace, namespace_name, path, file_id, revision]
+      properties:
+        namespace: {$ref: "#/components/schemas/NamespaceID"}
+        namespace_name: {type: string}
+        path: {type: string}
+        file_id: {$ref: "#/components/schemas/FileID"}
+        revision: {$ref: "#/components/schemas/Seq"}
+    Identity:
+      description: "Describes the caller, and the cluster settings that a device needs."
+      type: object
+      required: [user, device, device_name, administrator, home_namespace, chunking]
+      properties:
+        user: {type: string}
+        device:
+          description: The device's ID.
+          type: string
+        device_name: {type: string}
+        administrator: {type: boolean}
+        home_namespace: {$ref: "#/components/schemas/NamespaceID"}
+        chunking: {$ref: "#/components/schemas/Chunking"}
+    CreateNamespaceRequest:
+      description: Names a new namespace. Names need not be unique.
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+    Namespace:
+      description: Describes a namespace as its caller sees it. A home namespace is named after its user.
+      type: object
+      required: [id, name, role, seq, history_id]
+      properties:
+        id: {$ref: "#/components/schemas/NamespaceID"}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        seq:
+          description: The end of the journal.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        history_id: {type: string}
+    NamespaceList:
+      description: Holds every namespace of which the caller is a member.
+      type: object
+      required: [namespaces]
+      properties:
+        namespaces: {type: array, items: {$ref: "#/components/schemas/Namespace"}}
+    Member:
+      description: "One user's role in a namespace. Changing it takes no `seq`."
+      type: object
+      required: [role]
+      properties:
+        user: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+    MemberList:
+      description: "Holds every member of a namespace, ordered by user."
+      type: object
+      required: [members]
+      properties:
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    Problem:
+      description: "The body of every error response (RFC 9457), and the error type of the SDK."
+      type: object
+      required: [status, title, code, detail]
+      properties:
+        status: {type: integer}
+        title: {type: string}
+        code: {$ref: "#/components/schemas/Code"}
+        detail: {type: string}
+        current_revision:
+          description: "Accompanies `conflict`. It is 0 if the target does not exist."
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        operation_index:
+          description: The first operation of a commit that was refused.
+          type: integer
+        missing_blocks:
+          description: "`missing_blocks` and `missing_pages` accompany `missing_blocks`."
+          type: array
+          items: {$ref: "#/components/schemas/Hash"}
+        missing_pages: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+        lock:
+          description: "Accompanies `locked`."
+          allOf: [{$ref: "#/components/schemas/Lock"}]
+    CreateUserRequest:
+      description: The body of POST /v1/users.
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        is_administrator: {type: boolean}
+    UpdateUserRequest:
+      description: "The body of PATCH /v1/users/{name}. An omitted field keeps its value."
+      type: object
+      properties:
+        is_administrator: {type: boolean}
+        is_disabled: {type: boolean}
+    User:
+      description: An account. Its name is immutable.
+      type: object
+      required: [name, is_administrator, is_disabled, home_namespace, created_at]
+      properties:
+        name: {type: string}
+        is_administrator: {type: boolean}
+        is_disabled: {type: boolean}
+        home_namespace: {$ref: "#/components/schemas/NamespaceID"}
+        created_at: {type: string, format: date-time}
+    UserList:
+      description: "One page of GET /v1/users, ordered by name."
+      type: object
+      required: [users, has_more]
+      properties:
+        users: {type: array, items: {$ref: "#/components/schemas/User"}}
+        has_more: {type: boolean}
+    CreateDeviceRequest:
+      description: "The body of POST /v1/users/{name}/devices."
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+    Device:
+      description: A client with its own revocable token.
+      type: object
+      required: [id, user, name, created_at]
+      properties:
+        id: {type: string}
+        user: {type: string}
+        name: {type: string}
+        created_at: {type: string, format: date-time}
+        token:
+          description: Present only in the reply that creates the device.
+          type: string
+    DeviceList:
+      description: "The reply to GET /v1/users/{name}/devices, oldest first."
+      type: object
+      required: [devices]
+      properties:
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    AuditEvent:
+      description: "Records a change of sharing, a purge, a broken lock or an administrative action."
+      type: object
+      required: [seq, time, user, device, action, target, detail]
+      properties:
+        seq: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        user: {type: string}
+        device: {type: string}
+        action: {type: string}
+        target: {type: string}
+        detail: {type: string}
+    AuditPage:
+      description: "One page of GET /v1/audit, oldest first."
+      type: object
+      required: [events, has_more]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
+        has_more: {type: boolean}
+    Ref:
+      description: Identifies one block.
+      type: object
+      required: [hash, size]
+      properties:
+        hash: {$ref: "#/components/schemas/Hash"}
+        size: {type: integer}
