@@ -1828,3 +1828,10 @@ components:
       properties:
         hash: {$ref: "#/components/schemas/Hash"}
         size: {type: integer}
+    Chunking:
+      description: The cluster's rule for splitting files. Other block boundaries are accepted, but deduplicate less.
+      type: object
+      required: [chunker, block_size]
+      properties:
+        chunker: {type: string, enum: [fixed, content-defined]}
+        block_size: {type: integer}

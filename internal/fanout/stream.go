@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -209,10 +210,16 @@ func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
 		return nil
 	}
 	s.hub.pageReadCount.Add(1)
-	encodedEntries, err := s.hub.config.Journal.ReadEntries(s.hub.ctx, s.identity.User, topic.namespace, afterSeq)
+	ctx, cancel := context.WithTimeout(s.hub.ctx, s.hub.config.FeedTimeout)
+	defer cancel()
+	encodedEntries, err := s.hub.config.Journal.ReadEntries(ctx, s.identity.User, topic.namespace, afterSeq)
 	switch {
 	case isRefusal(err):
 		s.Close(newAccessRemovedProblem(topic.namespace))
+		return nil
+	case err != nil && ctx.Err() != nil:
+		// Heartbeats must not hold a device on a gateway that cannot send its entries.
+		s.Close(errStaleFeed)
 		return nil
 	case err != nil:
 		return err

@@ -42,6 +42,7 @@ type Gateway struct {
 	blocks   *chain.Client
 	cache    *blockcache.Cache
 	hub      *fanout.Hub
+	probes   []*shardProbe // by shard
 	listener *httpstream.Listener
 	mux      *http.ServeMux
 	metrics  *metrics

@@ -70,7 +70,7 @@ func (g *Gateway) newHub(ctx context.Context) *fanout.Hub {
 	return hub
 }
 
-// startFeeds runs the hub and one feed per shard in group until feedContext ends.
+// startFeeds runs the hub and one feed and probe per shard in group until feedContext ends.
 // It returns when every feed has been confirmed, or after feedTimeout: a shard
 // without a quorum must not keep the gateway from serving the others.
 func (g *Gateway) startFeeds(ctx, feedContext context.Context, group *errgroup.Group) error {
@@ -82,6 +82,9 @@ func (g *Gateway) startFeeds(ctx, feedContext context.Context, group *errgroup.G
 	})
 	confirmations := make(chan struct{}, shardCount)
 	for index := range shardCount {
+		probe := &shardProbe{requests: make(chan struct{})}
+		g.probes = append(g.probes, probe)
+		group.Go(func() error { return probe.run(feedContext, g.shards, index) })
 		reportConfirmed := sync.OnceFunc(func() { confirmations <- struct{}{} })
 		group.Go(func() error {
 			g.shards.Subscribe(feedContext, index, func(batch *shard.FeedBatch) {

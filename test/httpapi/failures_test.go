@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -66,6 +65,23 @@ func TestIsolatedGatewayEndsStreamsAndRecovers(t *testing.T) {
 	stream = isolated.openWatch(map[string]int{id: 0})
 	isolated.createFile(prefix, "after", "partition")
 	stream.readUntilSeq(t, id, 2)
+}
+
+func TestGatewayThatCannotSendReportsIsolation(t *testing.T) {
+	cluster := testcluster.Start(t, localcluster.Options{Settings: map[string]string{"storage.request_timeout": "1h"}})
+	owner := newAdministrator(t, cluster)
+	_, prefix := owner.createNamespace()
+	owner.createFile(prefix, "file", "content")
+	var conditions fault.Conditions
+	for _, member := range cluster.Nodes {
+		conditions.BlockedAddresses = append(conditions.BlockedAddresses, member.Address)
+	}
+	require.NoError(t, cluster.ListNodes(node.RoleGateway)[0].SetConditions(conditions))
+	testcluster.WaitUntil(t, "the partition applies", func() bool { return owner.send("GET", prefix, nil).StatusCode == 503 })
+	for _, method := range []string{"GET", "PUT"} {
+		problem := owner.send(method, prefix+"/files/file", "edit", "If-Match", `"1"`).requireProblem(503, "unavailable")
+		require.Contains(t, problem["detail"], "another gateway")
+	}
 }
 
 func TestShutdownEndsStreamsAndFinishesRequests(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // entryOverheadBytes approximates the memory of an entry apart from its data.
 const entryOverheadBytes = 320
 
-// FetchFunc reads a verified block from storage within its own timeout.
+// FetchFunc reads a verified block from storage.
 type FetchFunc func(ctx context.Context, ref block.Ref) ([]byte, error)
 
 type entry struct {
@@ -24,6 +24,8 @@ type entry struct {
 	data    []byte
 	err     error
 	element *list.Element // nil during the fetch
+	// isAbandoned reports that the fetching reader was cancelled, so a waiting one takes over.
+	isAbandoned bool
 }
 
 // Cache is a least-recently-used cache with a capacity in bytes.
@@ -49,20 +51,24 @@ func New(fetch FetchFunc, getCapacity func() int64) *Cache {
 
 // Read returns the block's bytes, which the caller must not modify.
 func (c *Cache) Read(ctx context.Context, ref block.Ref) ([]byte, error) {
-	cached, isNew := c.findOrInsert(ref)
-	if isNew {
-		c.missCount.Add(1)
-		// Other readers wait for this fetch, so it outlives this caller's context.
-		cached.data, cached.err = c.fetch(context.WithoutCancel(ctx), ref)
-		c.completeFetch(cached)
-		return cached.data, cached.err
-	}
-	c.hitCount.Add(1)
-	select {
-	case <-cached.done:
-		return cached.data, cached.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	for {
+		cached, isNew := c.findOrInsert(ref)
+		if isNew {
+			c.missCount.Add(1)
+			cached.data, cached.err = c.fetch(ctx, ref)
+			cached.isAbandoned = cached.err != nil && ctx.Err() != nil
+			c.completeFetch(cached)
+			return cached.data, cached.err
+		}
+		select {
+		case <-cached.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if !cached.isAbandoned {
+			c.hitCount.Add(1)
+			return cached.data, cached.err
+		}
 	}
 }
 

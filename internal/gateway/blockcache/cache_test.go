@@ -39,7 +39,7 @@ func TestConcurrentReadersShareOneFetchAfterFirstReaderCancels(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		require.EqualValues(t, 1, cache.GetMissCount())
+		require.EqualValues(t, 2, cache.GetMissCount(), "the cancelled fetch and one shared fetch")
 	})
 }
 

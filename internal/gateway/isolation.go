@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/shard"
+)
+
+// isolationTimeout is how long a shard may leave this gateway unanswered before
+// waiting requests fail. It exceeds an election, which delays every gateway alike.
+const isolationTimeout = 2 * time.Second
+
+var errIsolated = api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of the namespace's shard; retry at another gateway")
+
+// shardProbe detects a gateway that receives a shard's feed but cannot send. It
+// makes round trips only while some request is stalled.
+type shardProbe struct {
+	requests chan struct{}
+
+	mu        sync.Mutex
+	startTime time.Time // of the unanswered round trip, or zero
+}
+
+// isIsolated reports whether the shard is unreachable in either direction.
+func (g *Gateway) isIsolated(shardIndex int) bool {
+	probe := g.probes[shardIndex]
+	select {
+	case probe.requests <- struct{}{}:
+	default:
+	}
+	probe.mu.Lock()
+	defer probe.mu.Unlock()
+	// The stalled request had waited for watchdogInterval when it started the probe.
+	isUnanswered := !probe.startTime.IsZero() && time.Since(probe.startTime) >= isolationTimeout-watchdogInterval
+	return isUnanswered || g.hub.GetFeedAge(shardIndex) >= isolationTimeout
+}
+
+func (p *shardProbe) run(ctx context.Context, shards *shard.Client, shardIndex int) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-p.requests:
+		}
+		p.setStartTime(time.Now())
+		// The ID selects the shard, and the expected refusal counts as an answer.
+		_, _ = shards.GetNamespace(ctx, shard.Scope{Namespace: api.NamespaceID(shardIndex)})
+		p.setStartTime(time.Time{})
+	}
+}
+
+func (p *shardProbe) setStartTime(startTime time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.startTime = startTime
+}
