@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/shard"
 	"github.com/tessera-drive/tessera/internal/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/memfs"
@@ -31,6 +30,7 @@ type snapshot map[string]string
 type device struct {
 	world   *world
 	name    string
+	server  serverAPI
 	disk    memfs.FS // The user's access, which is not intercepted.
 	stateFS *vfs.MemFS
 	options engine.Options
@@ -77,10 +77,9 @@ func (d *device) startClient() {
 			inbox.RequestScan(entryPath, isRecursive)
 		}
 	}
-	scope := shard.Scope{Namespace: namespaceID, User: d.name, Device: d.name + "-laptop"}
 	d.engine, err = engine.New(engine.Config{
-		Options: d.options, Namespace: namespaceID, Database: d.database, Logger: logger, Now: d.world.getTime,
-		Server:     connection{d.world.server, scope, d.interceptRequest, d.traceEvent},
+		Options: d.options, Namespace: d.world.namespace, Database: d.database, Logger: logger, Now: d.world.getTime,
+		Server:     interceptedServer{d.server, d},
 		Filesystem: memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
 		StartJob:   func(job func()) { d.jobs = append(d.jobs, job) },
 	}, inbox)
@@ -134,6 +133,27 @@ func (d *device) runJob(index int) {
 func (d *device) writeFile(filePath, data string) {
 	require.NoError(d.world.t, localfs.MakeDirectories(d.disk, path.Dir(filePath)))
 	require.NoError(d.world.t, d.disk.WriteFile(filePath, []byte(data)))
+}
+
+func (d *device) writeFiles(files snapshot) {
+	for filePath, data := range files {
+		if data != directoryMarker {
+			d.writeFile(filePath, data)
+		}
+	}
+}
+
+func (d *device) readFile(filePath string) string { return d.takeSnapshot(filePath)[filePath] }
+
+// runOnceBefore runs action before the client's next operation of that name on entryPath, which is "" for a request.
+func (d *device) runOnceBefore(operation, entryPath string, action func()) {
+	d.intercept = func(actualOperation, actualPath string) error {
+		if actualOperation == operation && actualPath == entryPath {
+			d.intercept = nil
+			action()
+		}
+		return nil
+	}
 }
 
 // moveEntry replaces any entry at newPath.

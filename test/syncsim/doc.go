@@ -1,6 +1,7 @@
-// Package syncsim runs sync engines against the real journal state machine, on
-// in-memory disks and a fake clock. A seed replays any failure:
+// Package syncsim runs sync engines on in-memory disks and a fake clock. The
+// scenarios use a real cluster. The random tests use the journal state machine
+// in memory, so that a seed replays any failure:
 //
-//	go test ./test/syncsim -run Random -seeds 10000
+//	go test ./test/syncsim -run Random -seeds 10000 -timeout 1h
 //	go test ./test/syncsim -run Random -first-seed 1234 -seeds 1
 package syncsim

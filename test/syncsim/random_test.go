@@ -27,6 +27,7 @@ const eventsPerSeed = 600
 // randomRun drives a world with random file operations, scheduling and faults.
 type randomRun struct {
 	*world
+	server  *server
 	random  *rand.Rand
 	names   []string
 	writers []*device
@@ -41,7 +42,8 @@ func runSeeds(t *testing.T, run func(*randomRun)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			r := &randomRun{world: newWorld(t, 3), random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c.txt"}, retained: map[string]bool{}}
+			r := &randomRun{random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c.txt"}, retained: map[string]bool{}}
+			r.world, r.server = newSimulatedWorld(t, 3)
 			r.faultRate = pickElement(r, []float64{0, 0.002, 0.01})
 			if r.drawChance(0.4) {
 				r.names = append(r.names, "p.fcpbundle")

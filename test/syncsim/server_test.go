@@ -56,33 +56,24 @@ func (s *server) restoreBackup(now func() time.Time, commitCount int) error {
 	return err
 }
 
-// connection implements engine.Server for one device.
+// connection implements serverAPI for one device.
 type connection struct {
 	*server
 	scope shard.Scope
-	// intercept is called before each request, and with "reply" after a commit. An error fails the request.
-	intercept func(request string) error
-	trace     func(format string, arguments ...any)
 }
 
 func (c connection) GetIdentity(context.Context) (api.Identity, error) {
-	if err := c.intercept("identity"); err != nil {
-		return api.Identity{}, err
-	}
 	return api.Identity{User: c.scope.User, Device: c.scope.Device, DeviceName: "laptop", Chunking: chunking}, nil
 }
 
-func (c connection) checkHistory(request, historyID string) error {
-	if err := c.intercept(request); err != nil || historyID == c.historyID {
-		return err
+func (c connection) checkHistory(historyID string) error {
+	if historyID == c.historyID {
+		return nil
 	}
 	return api.NewProblem(api.CodeHistoryMismatch, "history is %q", c.historyID)
 }
 
 func (c connection) ListPage(ctx context.Context, _ api.NamespaceID, kind client.ListingKind, query client.Query) (listing api.Listing, err error) {
-	if err := c.intercept("list"); err != nil {
-		return listing, err
-	}
 	pagination := shard.Pagination{Token: query.PageToken, Limit: query.Limit}
 	if kind == client.History {
 		return c.shards.ListHistory(ctx, c.scope, shard.Selector{FileID: query.FileID, Path: query.Path}, pagination)
@@ -93,7 +84,7 @@ func (c connection) ListPage(ctx context.Context, _ api.NamespaceID, kind client
 }
 
 func (c connection) ReadJournal(ctx context.Context, cursor api.Cursor, limit int) (page api.JournalPage, err error) {
-	if err := c.checkHistory("journal", cursor.HistoryID); err != nil {
+	if err := c.checkHistory(cursor.HistoryID); err != nil {
 		return page, err
 	}
 	journalRange, err := c.shards.ReadJournal(ctx, c.scope, cursor.Seq, limit, 0)
@@ -106,12 +97,11 @@ func (c connection) ReadJournal(ctx context.Context, cursor api.Cursor, limit in
 }
 
 func (c connection) Commit(ctx context.Context, _ api.NamespaceID, request client.Commit) (api.CommitResult, error) {
-	if err := c.checkHistory("commit", request.HistoryID); err != nil {
+	if err := c.checkHistory(request.HistoryID); err != nil {
 		return api.CommitResult{}, err
 	}
 	isProven := map[block.Ref]bool{}
 	for _, operation := range request.Operations {
-		c.trace("  %s id=%d %d/%s -> %d/%s", operation.Op, operation.FileID, operation.ParentID, operation.Path, operation.DestinationParentID, operation.Destination)
 		for _, claim := range operation.Blocks {
 			isProven[claim.Ref] = isProven[claim.Ref] || claim.Token == uploadToken
 		}
@@ -119,26 +109,17 @@ func (c connection) Commit(ctx context.Context, _ api.NamespaceID, request clien
 	commit := shard.Commit{IdempotencyKey: request.IdempotencyKey, Operations: request.Operations}
 	commit.Pins.IsProven = func(ref block.Ref) bool { return isProven[ref] }
 	result, err := c.shards.Commit(ctx, c.scope, commit)
-	if c.trace("commit: %v %v", result, err); err == nil {
+	if err == nil {
 		c.commits = append(c.commits, recordedCommit{c.scope, commit})
-	}
-	if err := c.intercept("reply"); err != nil {
-		return api.CommitResult{}, err
 	}
 	return result, err
 }
 
 func (c connection) FindMissingBlocks(ctx context.Context, _ api.NamespaceID, refs block.List) ([]block.Hash, error) {
-	if err := c.intercept("missing"); err != nil {
-		return nil, err
-	}
 	return c.shards.FindMissingBlocks(ctx, c.scope, refs)
 }
 
 func (c connection) UploadBlocks(_ context.Context, _ api.NamespaceID, blocks []block.Block) (tokens []string, err error) {
-	if err := c.intercept("upload"); err != nil {
-		return nil, err
-	}
 	for _, uploaded := range blocks {
 		if err := uploaded.Verify(); err != nil {
 			return nil, api.NewProblem(api.CodeInvalidBlock, "%v", err)
@@ -154,22 +135,24 @@ func (connection) RepeatUpload(_ context.Context, _ api.NamespaceID, list block.
 }
 
 func (c connection) GetBlockList(ctx context.Context, _ api.NamespaceID, file api.FileInfo) (block.List, error) {
-	if err := c.intercept("block list"); err != nil {
-		return nil, err
-	}
 	_, content, err := c.shards.OpenFile(ctx, c.scope, shard.Selector{FileID: file.FileID, Seq: file.Revision})
 	return content.Blocks, err
 }
 
 func (c connection) FetchBlocks(_ context.Context, _ api.NamespaceID, refs block.List, receive func(int, []byte) error) error {
 	for index, ref := range refs {
-		if err := c.intercept("fetch"); err != nil {
-			return err
-		}
 		data, _ := c.blocks.Load(ref.Hash)
 		if err := receive(index, []byte(data.(string))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c connection) GetNamespace(ctx context.Context, _ api.NamespaceID) (api.Namespace, error) {
+	return c.shards.GetNamespace(ctx, c.scope)
+}
+
+func (c connection) ListConflicts(ctx context.Context, _ api.NamespaceID) ([]api.Conflict, error) {
+	return c.shards.ListConflicts(ctx, c.scope)
 }

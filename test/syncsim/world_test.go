@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/shard"
 	"github.com/tessera-drive/tessera/internal/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/syncer/memfs"
 	"github.com/tessera-drive/tessera/internal/syncer/status"
@@ -24,22 +25,31 @@ const (
 )
 
 type world struct {
-	t        *testing.T
-	now      time.Time
-	server   *server
-	observer connection
-	devices  []*device
-	trace    bytes.Buffer
+	t         *testing.T
+	now       time.Time
+	namespace api.NamespaceID
+	observer  serverAPI
+	devices   []*device
+	trace     bytes.Buffer
 }
 
-// newWorld returns deviceCount stopped devices and an empty namespace.
-func newWorld(t *testing.T, deviceCount int) *world {
-	w := &world{t: t, now: time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC), server: &server{}}
-	w.observer = connection{w.server, ownerScope, func(string) error { return nil }, w.traceEvent}
-	require.NoError(t, w.server.restoreBackup(w.getTime, 0))
+// newSimulatedWorld returns a world on an in-memory server.
+func newSimulatedWorld(t *testing.T, deviceCount int) (*world, *server) {
+	simulated := &server{}
+	w := newWorld(t, namespaceID, deviceCount, func(user string) serverAPI {
+		return connection{simulated, shard.Scope{Namespace: namespaceID, User: user, Device: user + "-laptop"}}
+	})
+	require.NoError(t, simulated.restoreBackup(w.getTime, 0))
+	return w, simulated
+}
+
+// newWorld returns deviceCount stopped devices with empty disks.
+func newWorld(t *testing.T, namespace api.NamespaceID, deviceCount int, connect func(user string) serverAPI) *world {
+	w := &world{t: t, now: time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC), namespace: namespace, observer: connect(userNames[0])}
 	for _, name := range userNames[:deviceCount] {
 		w.devices = append(w.devices, &device{
-			world: w, name: name, disk: memfs.FS{Volume: memfs.NewVolume(w.getTime)}, stateFS: vfs.NewCrashableMem(), options: engine.NewDefaultOptions(),
+			world: w, name: name, server: connect(name),
+			disk: memfs.FS{Volume: memfs.NewVolume(w.getTime)}, stateFS: vfs.NewCrashableMem(), options: engine.NewDefaultOptions(),
 		})
 	}
 	t.Cleanup(func() {
@@ -53,18 +63,27 @@ func newWorld(t *testing.T, deviceCount int) *world {
 	return w
 }
 
-// newSyncedPair returns two running devices that both have files.
-func newSyncedPair(t *testing.T, files snapshot) (w *world, ana, ben *device) {
-	t.Parallel()
-	w = newWorld(t, 2)
+// startWithFiles starts the first two devices and syncs files to both.
+func (w *world) startWithFiles(files snapshot) (ana, ben *device) {
 	ana, ben = w.devices[0], w.devices[1]
-	for filePath, data := range files {
-		ana.writeFile(filePath, data)
-	}
+	ana.writeFiles(files)
 	ana.startClient()
 	ben.startClient()
 	w.requireConvergence()
-	return w, ana, ben
+	return ana, ben
+}
+
+// editOffline runs edit while the devices are disconnected, and then reconnects them in order.
+func (w *world) editOffline(edit func(), devices ...*device) {
+	for _, current := range devices {
+		current.isOffline = true
+	}
+	edit()
+	for _, current := range devices {
+		w.runFor(5 * time.Second)
+		current.isOffline = false
+		current.engine.ReportReconnection()
+	}
 }
 
 func (w *world) getTime() time.Time { return w.now }
@@ -85,7 +104,7 @@ func (w *world) runFor(duration time.Duration) {
 }
 
 func (w *world) getSeq() api.Seq {
-	namespace, err := w.server.shards.GetNamespace(w.t.Context(), ownerScope)
+	namespace, err := w.observer.GetNamespace(w.t.Context(), w.namespace)
 	require.NoError(w.t, err)
 	return namespace.Seq
 }
@@ -125,7 +144,7 @@ func (w *world) requireConvergence() snapshot {
 
 func (w *world) listFiles(kind client.ListingKind, query client.Query) []api.FileInfo {
 	query.Limit = api.MaxListLimit
-	listing, err := w.observer.ListPage(w.t.Context(), namespaceID, kind, query)
+	listing, err := w.observer.ListPage(w.t.Context(), w.namespace, kind, query)
 	require.NoError(w.t, err)
 	return listing.Files
 }
@@ -145,9 +164,9 @@ func (w *world) readRevision(file api.FileInfo) (data string) {
 	case api.KindSymlink:
 		return file.Target
 	}
-	list, err := w.observer.GetBlockList(w.t.Context(), namespaceID, file)
+	list, err := w.observer.GetBlockList(w.t.Context(), w.namespace, file)
 	require.NoError(w.t, err)
-	require.NoError(w.t, w.observer.FetchBlocks(w.t.Context(), namespaceID, list, func(_ int, part []byte) error { data += string(part); return nil }))
+	require.NoError(w.t, w.observer.FetchBlocks(w.t.Context(), w.namespace, list, func(_ int, part []byte) error { data += string(part); return nil }))
 	return data
 }
 
@@ -162,7 +181,7 @@ func (w *world) readHistory(filePath string) (versions []string) {
 }
 
 func (w *world) listConflicts() []api.Conflict {
-	conflicts, err := w.server.shards.ListConflicts(w.t.Context(), ownerScope)
+	conflicts, err := w.observer.ListConflicts(w.t.Context(), w.namespace)
 	require.NoError(w.t, err)
 	return conflicts
 }

@@ -84,7 +84,6 @@ type Config struct {
 type Engine struct {
 	*Inbox
 	config     Config
-	startTime  time.Time
 	state      *statedb.State
 	trees      *tree.Tree
 	scanner    *scanner.Scanner
@@ -98,6 +97,8 @@ type Engine struct {
 	removals  removalState
 	conflicts conflictState
 
+	// trackingStartTime is when the engine started, or last discarded the synced tree.
+	trackingStartTime time.Time
 	// isAuditing is set from the start until auditRestore has run.
 	isAuditing        bool
 	auditAttemptCount int
@@ -113,7 +114,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		Inbox: inbox, config: config, startTime: config.Now(), state: state, trees: state.Trees,
+		Inbox: inbox, config: config, trackingStartTime: config.Now(), state: state, trees: state.Trees,
 		scanner: scanner.New(config.Filesystem, state.Trees),
 		transferer: &transfer.Transferer{
 			Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem,

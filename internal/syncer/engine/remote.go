@@ -114,7 +114,7 @@ func (e *Engine) listRemoteTree(ctx context.Context) error {
 			e.trees.SetEntries(node, node.Local, nil, nil)
 		}
 	}
-	e.state.Cursor, e.state.CommittedSeq = 0, 0
+	e.state.Cursor, e.state.CommittedSeq, e.trackingStartTime = 0, 0, e.config.Now()
 	for query := (client.Query{Limit: listingPageLength}); ; {
 		page, err := e.config.Server.ListPage(ctx, e.config.Namespace, client.Tree, query)
 		if err != nil {
