@@ -101,7 +101,9 @@ func (s *supervisor) claimDirectory() (*flock.Flock, error) {
 	binding := s.directory.Binding
 	binding.FormatVersion = formatVersion
 	if stored, _ := ReadBinding(s.directory.Path); !reflect.DeepEqual(stored, binding) {
-		if err := atomicfile.WriteJSON(getStatePath(s.directory.Path, bindingName), binding); err != nil {
+		// The .gitignore keeps the state out of a repository at the root.
+		err := os.WriteFile(getStatePath(s.directory.Path, ".gitignore"), []byte("*\n"), 0o600)
+		if err = errors.Join(err, atomicfile.WriteJSON(getStatePath(s.directory.Path, bindingName), binding)); err != nil {
 			return nil, errors.Join(err, lock.Close())
 		}
 	}

@@ -23,7 +23,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -108,10 +110,14 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Database, 
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	store, err := pebble.Open(directory, options)
-	if err != nil {
-		return nil, classifyError(err)
+	if err == nil {
+		return &Database{store: store}, nil
 	}
-	return &Database{store: store}, nil
+	// Pebble does not mark every inconsistency, such as a table of the wrong size, as corruption.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil, err
 }
 
 func classifyError(err error) error {

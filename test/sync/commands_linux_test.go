@@ -1,0 +1,147 @@
+package sync
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/testcluster"
+)
+
+func newResolutionScenario(keptVersion, expectedContents string) scenario {
+	return func(t *testing.T, ana, ben *device) {
+		ana.runShell("echo r1 > f.txt")
+		ana.syncOnce(0)
+		ben.syncOnce(0)
+		ana.runShell("echo ana > f.txt")
+		ben.runShell("echo ben > f.txt")
+		require.Equal(t, status.Pending, ben.getStatus().State)
+		ana.syncOnce(0)
+		ben.syncOnce(3)
+		ben.syncOnce(0)
+		ben.runShell("rm -r .tessera *")
+		for _, current := range []*device{ana, ben} {
+			current.syncOnce(0)
+			require.Equal(t, 1, current.getStatus().ConflictCount)
+			require.Regexp(t, `f \(conflict ben laptop [-0-9]+\)\.txt`, current.runCLI(0, "conflicts", current.root))
+		}
+		ana.runCLI(0, "resolve", "--keep", keptVersion, filepath.Join(ana.root, "f.txt"))
+		ben.syncOnce(0)
+		require.Zero(t, ben.getStatus().ConflictCount)
+		require.Equal(t, expectedContents, ben.runShell("test -f f.txt; sort *"))
+	}
+}
+
+var commandScenarios = map[string]scenario{
+	"conflict is resolved by keeping both":         newResolutionScenario("both", "ana\nben\n"),
+	"conflict is resolved by keeping the copy":     newResolutionScenario("copy", "ben\n"),
+	"conflict is resolved by keeping the original": newResolutionScenario("original", "ana\n"),
+	"package conflict is resolved by keeping the copy": func(t *testing.T, ana, ben *device) {
+		ana.runShell("mkdir a.logicx; echo ana > a.logicx/x")
+		ben.runShell("mkdir a.logicx; echo ben > a.logicx/y")
+		ana.syncOnce(0)
+		ben.syncOnce(3)
+		ana.runCLI(0, "resolve", "--keep", "copy", ana.namespace.String()+":a.logicx")
+		startBoth(ana, ben)
+		require.Equal(t, "a.logicx/y\n", ana.runShell("ls */*"))
+		require.Zero(t, ana.getStatus().ConflictCount)
+	},
+	"invalid use is refused": func(t *testing.T, ana, _ *device) {
+		ana.syncOnce(2, "--upload-limit", "fast")
+		ana.syncOnce(2, "--exclude", "../x")
+		require.Contains(t, ana.runCLI(1, "status", ana.root), "not a synced directory")
+		ana.startSync()
+		ana.waitForState(status.Synced)
+		require.Contains(t, ana.syncOnce(1), "in use")
+		require.Contains(t, ana.runCLI(1, "sync", "ana", ana.root), "is synced with namespace")
+	},
+	"control characters are escaped and a pipe blocks only itself": func(t *testing.T, ana, _ *device) {
+		ana.runShell("mkfifo '\x1b[2Jpipe'; echo r1 > f")
+		output := ana.syncOnce(1)
+		require.Contains(t, output, "[2Jpipe")
+		require.NotContains(t, output, "\x1b")
+		require.Equal(t, 1, ana.countRevisions("f"))
+	},
+	"locked file shows the holder and syncs after the unlock": func(t *testing.T, ana, ben *device) {
+		ana.runShell("echo r1 > f")
+		startBoth(ana, ben)
+		ana.runCLI(0, "lock", ana.namespace.String()+":f")
+		ben.runShell("echo ben > f; echo r1 > other")
+		require.Contains(t, ben.waitForState(status.Blocked).Blocked[0].Reason, `"ana"`)
+		ana.waitForFile("other")
+		ana.runCLI(0, "unlock", ana.namespace.String()+":f")
+		requireConvergence(ana, ben)
+	},
+	"viewer keeps local edits and still downloads": func(t *testing.T, ana, ben *device) {
+		require.NoError(t, ana.SetMember(t.Context(), ana.namespace, "ben", api.RoleViewer))
+		ana.runShell("echo ana > f; echo ana > g")
+		ben.runShell("echo ben > f")
+		ana.syncOnce(0)
+		require.Contains(t, ben.syncOnce(3), "forbidden")
+		require.Equal(t, "ana\nana\nben\n", ben.runShell("sort *"))
+	},
+	"small save overtakes a limited bulk upload": func(t *testing.T, ana, ben *device) {
+		ana.runShell("head -c 200000000 /dev/urandom > bulk")
+		ana.startSync("--upload-limit", "500kB")
+		ben.startSync()
+		ana.waitForReport("the upload runs", func(report status.Report) bool { return report.UploadedBytes > 0 })
+		ana.runShell("echo r1 > small")
+		ben.waitForFile("small")
+		require.NoFileExists(t, filepath.Join(ben.root, "bulk"))
+	},
+	"move between namespaces commits the destination first": func(t *testing.T, ana, ben *device) {
+		home := ben.cluster.CreateNamespace(ben.Client, "home")
+		arguments := []string{home.String(), ben.root + "-home", "--delete-delay", "1s"}
+		ben.runShell("mkdir job; head -c 3000000 /dev/urandom > job/f; touch marker")
+		ben.syncOnce(0, arguments...)
+		ben.runShell("mv job ../root-home/; rm marker")
+		seq := ben.getSeq()
+		ben.startSync(append(arguments, "--upload-limit", "10kB")...)
+		testcluster.WaitUntil(t, "the unrelated deletion is committed", func() bool { return ben.getSeq() > seq })
+		ben.killSync()
+		_, err := ana.Stat(t.Context(), ana.namespace, client.Query{Path: "job/f"})
+		require.NoError(t, err)
+
+		ben.syncOnce(0, arguments...)
+		_, err = ben.Stat(t.Context(), home, client.Query{Path: "job/f"})
+		require.NoError(t, err)
+		deleted, err := ana.ListPage(t.Context(), ana.namespace, client.Deleted, client.Query{})
+		require.NoError(t, err)
+		require.Equal(t, []string{"job", "ben"}, []string{deleted.Files[0].Path, deleted.Files[0].User})
+	},
+}
+
+func TestSyncSurvivesFailoversAndWorksOffline(t *testing.T) {
+	cluster := testcluster.Start(t, localcluster.Options{GatewayCount: 2})
+	ana, ben := createDevices(t, cluster)
+	startBoth(ana, ben)
+	var gateways []*localcluster.Node
+	saveCount := 0
+	for _, member := range cluster.Nodes {
+		if member.Role == "storage" {
+			continue
+		} else if member.Role == "gateway" {
+			gateways = append(gateways, member)
+		}
+		ana.runShell("echo save >> f")
+		require.NoError(t, member.Kill())
+		requireConvergence(ana, ben)
+		cluster.StartNodes(member)
+		cluster.WaitUntilHealthy()
+		saveCount++
+	}
+	require.NoError(t, localcluster.ForEachNode(gateways, (*localcluster.Node).Kill))
+	ben.waitForState(status.Offline)
+	ana.stopSync()
+	ana.runShell("echo offline >> f")
+	ana.startSync()
+	ana.waitForState(status.Offline)
+	cluster.StartNodes(gateways...)
+	requireConvergence(ana, ben)
+	require.Equal(t, saveCount+1, ana.countRevisions("f"))
+}
