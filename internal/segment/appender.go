@@ -8,8 +8,8 @@ import (
 
 const (
 	writeCategory vfs.DiskWriteCategory = "segment"
-	// maxWriteSize bounds one system call, and so the buffer.
-	maxWriteSize = 1 << 20
+	// maxWriteSize bounds one system call, so that the kernel copies the buffer from the CPU cache.
+	maxWriteSize = 256 << 10
 	// Space is allocated ahead in proportion to the file's size, so a node with little data reserves none.
 	preallocationDivisor = 8
 	minPreallocationSize = 1 << 20

@@ -44,6 +44,9 @@ type Options struct {
 	SegmentSize int64
 	// ReservedBytes is the free space that only compaction may use. Zero selects twice SegmentSize.
 	ReservedBytes int64
+	// GetSyncInterval, if set, returns the shortest time between the starts of two batches while
+	// writes are concurrent. An fsync costs more CPU than the small writes that it covers.
+	GetSyncInterval func() time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnDamage, if set, is called for each quarantined block. It must not block.

@@ -12,6 +12,8 @@ import (
 const (
 	// maxBatchSize bounds the bytes that share one fsync, and so the latency of the first of them.
 	maxBatchSize = 16 << 20
+	// sufficientBatchSize queued bytes are written without waiting for the sync interval.
+	sufficientBatchSize = 1 << 20
 	// maxSegmentRecords bounds the summary that the writer holds in memory, to 5 MiB.
 	maxSegmentRecords = 128 << 10
 )
@@ -23,9 +25,10 @@ type writer struct {
 	signal  chan struct{}
 	stopped chan struct{}
 
-	mutex    sync.Mutex
-	queue    []*writeRequest
-	isClosed bool
+	mutex       sync.Mutex
+	queue       []*writeRequest
+	queuedBytes int64
+	isClosed    bool
 
 	// These fields belong to the goroutine.
 	lastSegmentID uint32
@@ -42,15 +45,18 @@ func startWriter(store *Store, lastSegmentID uint32) *writer {
 
 func (w *writer) enqueue(request *writeRequest) {
 	w.mutex.Lock()
-	isClosed := w.isClosed
-	if !isClosed {
-		w.queue = append(w.queue, request)
-	}
-	w.mutex.Unlock()
-	if isClosed {
+	if w.isClosed {
+		w.mutex.Unlock()
 		request.finish(ErrClosed)
+		return
 	}
-	w.wake()
+	previousBytes := w.queuedBytes
+	w.queue, w.queuedBytes = append(w.queue, request), previousBytes+request.getDiskSize()
+	shouldWake := len(w.queue) == 1 || previousBytes < sufficientBatchSize && w.queuedBytes >= sufficientBatchSize
+	w.mutex.Unlock()
+	if shouldWake {
+		w.wake()
+	}
 }
 
 func (w *writer) enqueueAndWait(request *writeRequest) error {
@@ -79,10 +85,15 @@ func (w *writer) run() {
 	defer close(w.stopped)
 	defer w.sealSegment()
 	var requests, batch []*writeRequest
+	var batchTime time.Time
 	for isClosed := false; !isClosed; {
 		<-w.signal
+		if getInterval := w.store.options.GetSyncInterval; getInterval != nil && len(requests) > 1 {
+			w.waitForBatch(getInterval() - time.Since(batchTime))
+		}
+		batchTime = time.Now()
 		w.mutex.Lock()
-		requests, w.queue, isClosed = w.queue, requests[:0], w.isClosed
+		requests, w.queue, w.queuedBytes, isClosed = w.queue, requests[:0], 0, w.isClosed
 		w.mutex.Unlock()
 		for remaining := requests; len(remaining) > 0; {
 			batch, remaining = w.admitBatch(batch[:0], remaining)
@@ -90,6 +101,19 @@ func (w *writer) run() {
 			clear(batch)
 		}
 		clear(requests)
+	}
+}
+
+// waitForBatch returns after timeout, or as soon as the queue is worth an fsync.
+func (w *writer) waitForBatch(timeout time.Duration) {
+	w.mutex.Lock()
+	isReady := w.queuedBytes >= sufficientBatchSize || w.isClosed
+	w.mutex.Unlock()
+	if !isReady && timeout > 0 {
+		select {
+		case <-w.signal:
+		case <-time.After(timeout):
+		}
 	}
 }
 

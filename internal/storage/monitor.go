@@ -22,6 +22,7 @@ type monitor struct {
 	mutex   sync.Mutex
 	store   *segment.Store
 	service *chain.Service
+	heap    heapTuner
 }
 
 func newMonitor(registerer prometheus.Registerer) *monitor {
@@ -63,6 +64,7 @@ func (m *monitor) fillNodeStats(nodeStats *control.NodeStats) {
 		return
 	}
 	stats := m.store.Stats()
+	m.heap.adjust(stats.BlockCount + stats.TrashedCount)
 	nodeStats.UsedBytes, nodeStats.CapacityBytes = uint64(stats.DiskBytes), uint64(stats.DiskBytes+stats.AvailableBytes)
 	nodeStats.BlockCount, nodeStats.IsFull = uint64(stats.BlockCount), stats.IsFull
 	if count := m.service.CountTrashReads(); count > 0 {

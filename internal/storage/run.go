@@ -14,9 +14,14 @@ import (
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/segment"
+	"github.com/tessera-drive/tessera/internal/settings"
 )
 
 const startupRetryDelay = 500 * time.Millisecond
+
+// SyncInterval trades latency under load for CPU time and disk flushes. See journal/segment-engine.md.
+var SyncInterval = settings.Duration("storage.sync_interval", 4*time.Millisecond,
+	"Shortest time between two fsyncs of a busy storage node. Writes wait for their fsync at any value.")
 
 // Run serves blocks until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
@@ -40,10 +45,11 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 	}
 	background := newMaintenance(runtime, controlClient)
 	store, err := openStore(ctx, segment.Options{
-		FS:             runtime.FS,
-		Directory:      runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
-		PartitionCount: len(controlClient.Map().Table),
-		Logger:         runtime.Logger,
+		FS:              runtime.FS,
+		Directory:       runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
+		PartitionCount:  len(controlClient.Map().Table),
+		GetSyncInterval: func() time.Duration { return SyncInterval.Get(runtime.Settings) },
+		Logger:          runtime.Logger,
 		OnDamage: func(hash block.Hash) {
 			status.damageCount.Inc()
 			background.reportDamage(hash)
