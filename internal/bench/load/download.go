@@ -23,7 +23,7 @@ func (d *device) startDownload(received *entry, changeIndex int, start time.Dura
 		return
 	}
 	err := generator.tasks.startTask(func() {
-		err := d.runRequest(generator.watchContext, change.Size, func(ctx context.Context) error {
+		err := d.runRequest(context.Background(), change.Size, func(ctx context.Context) error {
 			return d.verifyFiles(ctx, []api.FileInfo{{FileState: change.FileState, Revision: received.decoded.Seq}})
 		})
 		if err != nil && d.namespace.isPurged(change.FileID) {

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -14,78 +15,82 @@ import (
 	"github.com/tessera-drive/tessera/internal/bench/report"
 )
 
-const revisionsPerReadBack = 64
+const (
+	revisionsPerReadBack = 64
+	// maxFailedChecks ends a phase early: each failure can take a whole retry timeout, and the run has already failed.
+	maxFailedChecks = 8
+)
+
+// runChecks calls check for each item, until maxFailedChecks calls have returned false.
+func runChecks[T any](ctx context.Context, items []T, check func(T, context.Context) bool) error {
+	var failureCount atomic.Int64
+	return runInParallel(ctx, items, func(ctx context.Context, item T) error {
+		if failureCount.Load() < maxFailedChecks && !check(item, ctx) {
+			failureCount.Add(1)
+		}
+		return ctx.Err()
+	})
+}
 
 // Verify checks the history of every namespace against its stored journal,
 // reads revisions back, and returns the worker's result.
 func (g *Generator) Verify(ctx context.Context) (*report.Result, error) {
-	if err := runInParallel(ctx, g.namespaces, verifyJournal); err != nil {
+	slog.Debug("checking journals", "worker", g.options.WorkerIndex)
+	if err := runChecks(ctx, g.namespaces, (*namespace).verifyJournal); err != nil {
 		return nil, err
 	}
-	g.tasks.waitUntilIdle()
 	g.stopWatches()
 	g.watches.Wait()
 	g.tasks.waitUntilIdle()
 
+	slog.Debug("reading revisions back", "worker", g.options.WorkerIndex)
 	batches := g.listReadBackBatches()
-	var readBackCount, failureCount atomic.Int64
-	err := runInParallel(ctx, batches, func(ctx context.Context, batch readBackBatch) error {
-		// Each failure can take a whole retry timeout, and the run has already failed.
-		if failureCount.Load() >= parallelism/2 {
-			return nil
-		}
-		if batch.readRevisions(ctx) {
-			readBackCount.Add(int64(len(batch.versions)))
-		} else {
-			failureCount.Add(1)
-		}
-		return nil
-	})
-	if err != nil {
+	if err := runChecks(ctx, batches, readBackBatch.readRevisions); err != nil {
 		return nil, err
 	}
 	result := g.recorder.sumShards()
 	result.WorkerIndexes, result.DeviceCount = []int{g.options.WorkerIndex}, len(g.devices)
-	result.ReadBackCount, result.SampledBlocks = readBackCount.Load(), sampleBlocks(batches, g.options.SampledBlockLimit).Pack()
+	result.SampledBlocks = sampleBlocks(batches, g.options.SampledBlockLimit).Pack()
 	return result, nil
 }
 
-func verifyJournal(ctx context.Context, space *namespace) error {
-	stored, err := space.readStoredJournal(ctx)
+// verifyJournal returns false if it ran into a timeout.
+func (n *namespace) verifyJournal(ctx context.Context) bool {
+	stored, err := n.readStoredJournal(ctx)
 	if err != nil {
-		space.recordViolation(history.DurableCommit, "the journal is unreadable: %v", err)
-		return ctx.Err()
+		n.recordViolation(history.DurableCommit, "the journal is unreadable: %v", err)
+		return false
 	}
 	deadline := readClock() + catchUpTimeout
-	for _, member := range space.devices {
+	for _, member := range n.devices {
 		if !member.waitForCursor(ctx, api.Seq(len(stored)), deadline) {
-			space.recordViolation(history.TimelyDelivery, "device %s stopped at seq %d of %d", member.id, member.getCursor(), len(stored))
+			n.recordViolation(history.TimelyDelivery, "device %s stopped at seq %d of %d", member.id, member.getCursor(), len(stored))
 		}
 	}
-	journal := *space.journal.Load()
+	journal := *n.journal.Load()
 	if len(journal) > len(stored) {
 		// A commit with an unknown outcome may have been applied after the first read.
-		if stored, err = space.readStoredJournal(ctx); err != nil || len(journal) > len(stored) {
-			space.recordViolation(history.DurableCommit, "devices received seq %d, but the journal ends at %d (error: %v)",
+		if stored, err = n.readStoredJournal(ctx); err != nil || len(journal) > len(stored) {
+			n.recordViolation(history.DurableCommit, "devices received seq %d, but the journal ends at %d (error: %v)",
 				len(journal), len(stored), err)
 		}
 	}
 	for index := range max(len(journal), len(stored)) {
 		if index >= len(journal) {
-			space.history.Journal = append(space.history.Journal, &stored[index])
+			n.history.Journal = append(n.history.Journal, &stored[index])
 			continue
 		}
 		delivered := &journal[index].decoded
-		space.history.Journal = append(space.history.Journal, delivered)
-		if index < len(stored) && !history.AreEntriesEqual(delivered, &stored[index], space.isPurged) {
-			space.recordViolation(history.DurableCommit, "devices received %s, but the journal holds %s",
+		n.history.Journal = append(n.history.Journal, delivered)
+		if index < len(stored) && !history.AreEntriesEqual(delivered, &stored[index], n.isPurged) {
+			n.recordViolation(history.DurableCommit, "devices received %s, but the journal holds %s",
 				history.DescribeEntry(delivered), history.DescribeEntry(&stored[index]))
 		}
 	}
-	for _, violation := range space.history.Check() {
-		space.recordViolation(violation.Promise, "%s", violation.Detail)
+	for _, violation := range n.history.Check() {
+		n.recordViolation(violation.Promise, "%s", violation.Detail)
 	}
-	return nil
+	return readClock() < deadline
 }
 
 func (n *namespace) readStoredJournal(ctx context.Context) ([]api.JournalEntry, error) {
@@ -145,11 +150,12 @@ func (b readBackBatch) readRevisions(ctx context.Context) bool {
 		}
 		files[index] = info
 	}
-	err := b.reader.verifyFiles(ctx, files)
-	if err != nil {
+	if err := b.reader.verifyFiles(ctx, files); err != nil {
 		space.recordViolation(history.ExactRead, "read back %d revisions: %v", len(files), err)
+		return false
 	}
-	return err == nil
+	space.generator.recorder.updateResult(func(result *report.Result) { result.ReadBackCount += int64(len(files)) })
+	return true
 }
 
 func sampleBlocks(batches []readBackBatch, limit int) block.List {
