@@ -18,15 +18,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/segment"
 )
 
-// unmarkedSet holds the local blocks of one partition that the mark of one cycle did not list.
+// unmarkedSet holds the local blocks of one partition that a mark did not list.
 type unmarkedSet struct {
 	historyID string
-	epoch     uint64
-	hashes    map[block.Hash]struct{}
-}
-
-func (u *unmarkedSet) belongsTo(scope *gcpb.Scope) bool {
-	return u != nil && u.historyID == scope.HistoryId && u.epoch == scope.Epoch
+	// epochs holds the epoch of the newest mark that covered each block.
+	epochs map[block.Hash]uint64
 }
 
 // Sweeper is the storage node's side of a cycle. A block is condemned while it is unmarked and both
@@ -44,7 +40,7 @@ type Sweeper struct {
 	// respect to ListBlocks. A reconciliation at a new version therefore counts no block that a
 	// sweep admitted under the old version then trashes.
 	mu       sync.RWMutex
-	unmarked map[placement.PartitionID]*unmarkedSet
+	unmarked map[placement.PartitionID]unmarkedSet
 }
 
 // NewSweeper returns the sweeper of store. getMap must return a map that was read linearizably
@@ -52,7 +48,7 @@ type Sweeper struct {
 func NewSweeper(store *segment.Store, getMap func() *control.Map, getTime func() time.Time) *Sweeper {
 	return &Sweeper{
 		store: store, getMap: getMap, getTime: getTime, startEpoch: getMap().GCEpoch,
-		damageEpochs: make([]atomic.Uint64, len(getMap().Table)), unmarked: map[placement.PartitionID]*unmarkedSet{},
+		damageEpochs: make([]atomic.Uint64, len(getMap().Table)), unmarked: map[placement.PartitionID]unmarkedSet{},
 	}
 }
 
@@ -72,13 +68,14 @@ func (s *Sweeper) Mark(_ context.Context, request *gcpb.MarkRequest) (*gcpb.Mark
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.unmarked[partition].belongsTo(scope) {
-		s.unmarked[partition] = &unmarkedSet{
-			historyID: strings.Clone(scope.HistoryId), epoch: scope.Epoch, hashes: map[block.Hash]struct{}{},
-		}
+	set := s.unmarked[partition]
+	if set.epochs == nil || set.historyID != scope.HistoryId {
+		set = unmarkedSet{historyID: strings.Clone(scope.HistoryId), epochs: map[block.Hash]uint64{}}
+		s.unmarked[partition] = set
 	}
+	maps.DeleteFunc(set.epochs, func(hash block.Hash, epoch uint64) bool { return epoch <= scope.Epoch && window.Covers(hash) })
 	for _, stored := range unmarked {
-		s.unmarked[partition].hashes[stored.Hash] = struct{}{}
+		set.epochs[stored.Hash] = max(set.epochs[stored.Hash], scope.Epoch)
 	}
 	return &gcpb.MarkResponse{}, nil
 }
@@ -97,7 +94,7 @@ func decodeWindow(request *gcpb.MarkRequest) (*references.Window, error) {
 	return &references.Window{First: block.Hash(request.FirstHash), Last: block.Hash(request.LastHash), Refs: refs}, nil
 }
 
-// Sweep trashes the blocks that the mark of the same cycle condemned.
+// Sweep trashes the blocks that the marks up to the epoch of scope condemned.
 func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepResponse, error) {
 	partition, err := s.checkScope(scope)
 	if err != nil {
@@ -105,29 +102,36 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	response := &gcpb.SweepResponse{}
-	if set := s.unmarked[partition]; set.belongsTo(scope) {
-		delete(s.unmarked, partition)
-		if s.getMinimumStamp(partition) < set.epoch {
-			response.TrashedCopies = uint64(s.store.Trash(slices.Collect(maps.Keys(set.hashes)), set.epoch, s.getTime()))
-		}
+	set := s.unmarked[partition]
+	if set.historyID != scope.HistoryId {
+		return &gcpb.SweepResponse{}, nil
 	}
-	return response, nil
+	minimumStamp, trashedCount := s.getMinimumStamp(partition), 0
+	maps.DeleteFunc(set.epochs, func(hash block.Hash, epoch uint64) bool {
+		if minimumStamp < epoch && epoch <= scope.Epoch {
+			trashedCount += s.store.Trash([]block.Hash{hash}, epoch, s.getTime())
+		}
+		return epoch <= scope.Epoch
+	})
+	if len(set.epochs) == 0 {
+		delete(s.unmarked, partition)
+	}
+	return &gcpb.SweepResponse{TrashedCopies: uint64(trashedCount)}, nil
 }
 
 // ListBlocks returns the live blocks of a partition, split by whether they are condemned.
 func (s *Sweeper) ListBlocks(partition placement.PartitionID) (retained, condemned block.List) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	set := s.unmarked[partition]
-	if set == nil || s.getMinimumStamp(partition) >= set.epoch || set.historyID != s.getMap().HistoryID {
-		set = &unmarkedSet{}
+	set, minimumStamp := s.unmarked[partition], s.getMinimumStamp(partition)
+	if set.historyID != s.getMap().HistoryID {
+		set = unmarkedSet{}
 	}
 	blocks := s.store.List(partition)
 	retained = make(block.List, 0, len(blocks))
 	for _, stored := range blocks {
 		ref := block.Ref{Hash: stored.Hash, Size: stored.Size}
-		if _, isUnmarked := set.hashes[stored.Hash]; isUnmarked && stored.Stamp < set.epoch {
+		if max(stored.Stamp, minimumStamp) < set.epochs[stored.Hash] {
 			condemned = append(condemned, ref)
 		} else {
 			retained = append(retained, ref)
