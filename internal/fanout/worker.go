@@ -9,8 +9,8 @@ import (
 
 const (
 	// heartbeatInterval is the age at which a stream's heartbeat is due. Together
-	// with heartbeatTick it leaves 125 ms of slack below the promised second.
-	heartbeatInterval = 850 * time.Millisecond
+	// with heartbeatTick it leaves 225 ms of slack below the promised second.
+	heartbeatInterval = 750 * time.Millisecond
 	heartbeatTick     = 25 * time.Millisecond
 	// heartbeatCheckCount is the number of queued flushes between two checks for
 	// due heartbeats, so that a long queue cannot delay them.

@@ -59,9 +59,6 @@ func (g *Gateway) newMux() *http.ServeMux {
 
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if g.listener.IsNearLimit() && request.ProtoMajor == 1 {
-		writer.Header().Set("Connection", "close") // leaves the descriptors to watch streams
-	}
 	// ServeMux would redirect "a/../b" to "b", and the client would write another file.
 	if requested := request.URL.Path; requested != "/" && path.Clean(requested) != strings.TrimSuffix(requested, "/") {
 		writeProblem(writer, api.NewProblem(api.CodeInvalidPath, `URL path %q has an empty, "." or ".." component`, requested))

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,7 @@ func (g *Gateway) serveDevices(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           g,
 		ConnContext:       httpstream.AttachConnection,
+		ConnState:         g.listener.TrackState,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -45,6 +47,7 @@ func (g *Gateway) serveDevices(ctx context.Context) error {
 		server.TLSConfig = g.runtime.HTTPTLS.Clone()
 		server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
 		server.TLSConfig.DynamicRecordSizingDisabled = true
+		httpstream.LimitHandshakes(server.TLSConfig, max(1, runtime.GOMAXPROCS(0)/4))
 		listener = tls.NewListener(listener, server.TLSConfig)
 	}
 	g.runtime.Logger.Info("serving devices", "url", g.runtime.URL)

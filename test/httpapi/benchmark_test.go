@@ -128,3 +128,29 @@ func BenchmarkPopularFile(b *testing.B) {
 	b.ReportMetric(readGatewayMetric(b, cluster, "tessera_gateway_cache_misses_total"), "storage-reads")
 	reportGatewayUsage(b, cluster)
 }
+
+// BenchmarkIdleStreams measures the memory of 10,000 watch streams and the CPU time of their heartbeats.
+func BenchmarkIdleStreams(b *testing.B) {
+	const streamCount = 10_000
+	cluster := startBenchmarkCluster(b, localcluster.Options{})
+	owner := newAdministrator(b, cluster)
+	id, _ := owner.createNamespace()
+	readMetric := func(name string) float64 { return readGatewayMetric(b, cluster, name) }
+	initialMemory := readMetric("process_resident_memory_bytes")
+	var openers errgroup.Group
+	openers.SetLimit(8)
+	for range streamCount {
+		openers.Go(func() error {
+			_, err := owner.startRequest(b.Context(), "GET", "/v1/watch?cursor="+id+":0", nil)
+			return err
+		})
+	}
+	require.NoError(b, openers.Wait())
+	initialCPU, initialWrites := readMetric("process_cpu_seconds_total"), readMetric("tessera_gateway_watch_writes_total")
+	for b.Loop() {
+		time.Sleep(5 * time.Second)
+	}
+	writeCount := readMetric("tessera_gateway_watch_writes_total") - initialWrites
+	b.ReportMetric((readMetric("process_cpu_seconds_total")-initialCPU)*1e6/writeCount, "CPU-µs/heartbeat")
+	b.ReportMetric((readMetric("process_resident_memory_bytes")-initialMemory)/1024/streamCount, "KiB/stream")
+}

@@ -7,7 +7,10 @@
 package httpstream
 
 import (
+	"container/list"
 	"net"
+	"net/http"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -19,10 +22,14 @@ type Listener struct {
 	net.Listener
 	connectionLimit int64
 	connectionCount atomic.Int64
+
+	mu              sync.Mutex
+	idleConnections list.List // of *connection, longest idle first
 }
 
-// NewListener wraps inner. It closes each connection beyond connectionLimit at
-// once, so that the device tries another gateway.
+// NewListener wraps inner. At connectionLimit a new connection replaces the one
+// that has been idle longest. If none is idle, the new one is closed at once, so
+// that the device tries another gateway.
 func NewListener(inner net.Listener, connectionLimit int64) *Listener {
 	return &Listener{Listener: inner, connectionLimit: connectionLimit}
 }
@@ -30,9 +37,38 @@ func NewListener(inner net.Listener, connectionLimit int64) *Listener {
 // GetConnectionCount returns the number of open connections.
 func (l *Listener) GetConnectionCount() int64 { return l.connectionCount.Load() }
 
-// IsNearLimit reports whether fewer than 3% of the connections are free.
-func (l *Listener) IsNearLimit() bool {
-	return l.connectionCount.Load() > l.connectionLimit-l.connectionLimit/32
+// TrackState is the http.Server.ConnState that tells the listener which connections are idle.
+func (l *Listener) TrackState(served net.Conn, state http.ConnState) {
+	tracked := unwrapConnection(served)
+	if tracked == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if tracked.idleElement != nil {
+		l.idleConnections.Remove(tracked.idleElement)
+		tracked.idleElement = nil
+	}
+	if state == http.StateIdle {
+		tracked.idleElement = l.idleConnections.PushBack(tracked)
+	}
+}
+
+// closeOldestIdle reports whether there was an idle connection to close.
+func (l *Listener) closeOldestIdle() bool {
+	l.mu.Lock()
+	oldest := l.idleConnections.Front()
+	if oldest != nil {
+		l.idleConnections.Remove(oldest)
+	}
+	l.mu.Unlock()
+	if oldest != nil {
+		// Close waits for the connection's reader to run, which must not delay Accept.
+		evicted := oldest.Value.(*connection)
+		evicted.recordClose()
+		go evicted.Close()
+	}
+	return oldest != nil
 }
 
 // Accept implements net.Listener.
@@ -43,7 +79,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if !isTCP {
 			return accepted, err
 		}
-		if raw, err := socket.SyscallConn(); err == nil && l.connectionCount.Load() < l.connectionLimit {
+		if raw, err := socket.SyscallConn(); err == nil && (l.connectionCount.Load() < l.connectionLimit || l.closeOldestIdle()) {
 			l.connectionCount.Add(1)
 			return &connection{Conn: netio.NewConn(socket), socket: socket, raw: raw, listener: l}, nil
 		}
@@ -60,10 +96,14 @@ type connection struct {
 	listener *Listener
 	capture  *[]byte
 	isClosed atomic.Bool
+	heldGate atomic.Pointer[handshakeGate]
+
+	idleElement *list.Element // guarded by listener.mu
 }
 
 func (c *connection) Write(data []byte) (int, error) {
 	if c.capture == nil {
+		c.releaseHandshakeSlot()
 		return c.Conn.Write(data)
 	}
 	*c.capture = append(*c.capture, data...)
@@ -74,8 +114,13 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) CloseWrite() error { return c.socket.CloseWrite() }
 
 func (c *connection) Close() error {
+	c.releaseHandshakeSlot()
+	c.recordClose()
+	return c.socket.Close()
+}
+
+func (c *connection) recordClose() {
 	if !c.isClosed.Swap(true) {
 		c.listener.connectionCount.Add(-1)
 	}
-	return c.socket.Close()
 }

@@ -24,11 +24,17 @@ type Stream interface {
 type connectionKey struct{}
 
 // AttachConnection is the http.Server.ConnContext that Serve needs to hijack.
-func AttachConnection(ctx context.Context, accepted net.Conn) context.Context {
-	if tlsConnection, isTLS := accepted.(*tls.Conn); isTLS {
-		accepted = tlsConnection.NetConn()
+func AttachConnection(ctx context.Context, served net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, unwrapConnection(served))
+}
+
+// unwrapConnection returns nil unless a Listener accepted the connection.
+func unwrapConnection(served net.Conn) *connection {
+	if tlsConnection, isTLS := served.(*tls.Conn); isTLS {
+		served = tlsConnection.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, accepted)
+	accepted, _ := served.(*connection)
+	return accepted
 }
 
 // findHTTP1Connection returns the connection of an HTTP/1.1 request that a Listener accepted, or nil.

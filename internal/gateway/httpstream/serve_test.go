@@ -70,7 +70,7 @@ func TestSinkDoesNotBlockOnStalledReaderAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestListenerClosesConnectionsBeyondLimit(t *testing.T) {
+func TestListenerAtLimitReplacesOnlyIdleConnections(t *testing.T) {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	listener := NewListener(inner, 1)
@@ -87,12 +87,14 @@ func TestListenerClosesConnectionsBeyondLimit(t *testing.T) {
 		t.Cleanup(func() { connection.Close() })
 		return connection
 	}
-	dialListener()
+	firstClient := dialListener()
 	first := <-accepted
 	_, err = dialListener().Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
-	require.NoError(t, first.Close())
+	listener.TrackState(first, http.StateIdle)
 	dialListener()
 	require.NoError(t, (<-accepted).Close())
+	_, err = firstClient.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 	require.Zero(t, listener.GetConnectionCount())
 }

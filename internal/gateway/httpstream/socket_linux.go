@@ -1,6 +1,7 @@
 package httpstream
 
 import (
+	"errors"
 	"math"
 	"syscall"
 	"unsafe"
@@ -36,4 +37,13 @@ func GetDefaultConnectionLimit() int64 {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // On failure there is no known limit.
 	descriptorCount := int64(min(limit.Cur, math.MaxInt32))
 	return descriptorCount - min(descriptorCount/10, 4096)
+}
+
+// hasPeerClosed reports whether the next read would return io.EOF or a reset.
+func (c *connection) hasPeerClosed() (hasClosed bool) {
+	err := c.raw.Control(func(descriptor uintptr) {
+		count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+		hasClosed = count == 0 || errors.Is(err, syscall.ECONNRESET)
+	})
+	return hasClosed || err != nil
 }

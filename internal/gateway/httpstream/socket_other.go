@@ -11,3 +11,6 @@ func (c *connection) writeAvailable([]byte) (int, error) {
 
 // GetDefaultConnectionLimit leaves the limit to the operating system.
 func GetDefaultConnectionLimit() int64 { return math.MaxInt32 }
+
+// hasPeerClosed leaves the detection to the next read.
+func (c *connection) hasPeerClosed() bool { return false }
