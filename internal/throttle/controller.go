@@ -7,7 +7,7 @@ const (
 	controlInterval = 100 * time.Millisecond
 	// A window is congested when its mean foreground latency exceeds
 	// baseline*latencyTolerance + latencySlack.
-	latencyTolerance = 1.25
+	latencyTolerance = 1.5
 	latencySlack     = time.Millisecond
 	// baselineGain is the weight of one window in the moving average of the baseline.
 	baselineGain   = 0.05
@@ -26,9 +26,8 @@ type Limits struct {
 
 // window holds the observations since the last adjustment.
 type window struct {
-	latencySum      time.Duration
-	sampleCount     int
-	backgroundBytes float64
+	latencySum, latencySquareSum float64
+	backgroundBytes              float64
 	// wasLimited is set when a request had to wait for tokens or was bounded by the batch size.
 	wasLimited bool
 }
@@ -45,8 +44,9 @@ type controller struct {
 // adjust updates the rate from the observations of a window that lasted elapsed.
 func (c *controller) adjust(observed window, elapsed time.Duration, limits Limits) {
 	isCongested := false
-	if observed.sampleCount > 0 {
-		latency := observed.latencySum.Seconds() / float64(observed.sampleCount)
+	if observed.latencySum > 0 {
+		// Each batch is weighted by its duration, because a longer batch delays more saves.
+		latency := observed.latencySquareSum / observed.latencySum
 		isAtFloor := c.rate <= limits.Floor || observed.backgroundBytes <= limits.Floor*elapsed.Seconds()
 		if c.baseline == 0 {
 			c.baseline = latency

@@ -31,10 +31,11 @@ const (
 var classWeights = [classCount]float64{LastCopy: 256, Repair: 16, Maintenance: 4, Scrub: 1}
 
 const (
-	// batchDuration is the share of the rate that one batch takes. A foreground write can queue
-	// behind one batch, so batches shrink with the rate.
-	batchDuration = 8 * time.Millisecond
-	minBatchBytes = 32 << 10
+	// A foreground write can queue behind a batch, so a batch holds only the bytes that the rate
+	// allows in batchLatencyShare of the baseline latency, or in minBatchDuration if that is longer.
+	batchLatencyShare = 0.33
+	minBatchDuration  = 2 * time.Millisecond
+	minBatchBytes     = 64 << 10
 	// MaxBatchBytes is the upper bound of BatchBytes.
 	MaxBatchBytes = 1 << 20
 	// lastCopyHold keeps the higher floor between consecutive LastCopy requests.
@@ -80,8 +81,8 @@ func NewScheduler(getLimits func() Limits) *Scheduler {
 func (s *Scheduler) ObserveForeground(latency time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.window.latencySum += latency
-	s.window.sampleCount++
+	s.window.latencySum += latency.Seconds()
+	s.window.latencySquareSum += latency.Seconds() * latency.Seconds()
 	s.advanceLocked(time.Now())
 }
 
@@ -116,10 +117,15 @@ func (s *Scheduler) Rate() float64 {
 }
 
 // BatchBytes returns the number of bytes that one request should cover at the current rate.
-func (s *Scheduler) BatchBytes() int { return computeBatchBytes(s.Rate()) }
+func (s *Scheduler) BatchBytes() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int(s.getBatchBytesLocked(time.Now()))
+}
 
-func computeBatchBytes(rate float64) int {
-	return min(max(int(rate*batchDuration.Seconds()), minBatchBytes), MaxBatchBytes)
+func (s *Scheduler) getBatchBytesLocked(now time.Time) float64 {
+	batchSeconds := max(s.controller.baseline*batchLatencyShare, minBatchDuration.Seconds())
+	return min(max(s.getRateLocked(now)*batchSeconds, minBatchBytes), MaxBatchBytes)
 }
 
 func (s *Scheduler) getRateLocked(now time.Time) float64 {
@@ -133,7 +139,7 @@ func (s *Scheduler) getRateLocked(now time.Time) float64 {
 // advanceLocked refills the bucket and closes the latency window if it is complete.
 func (s *Scheduler) advanceLocked(now time.Time) {
 	rate := s.getRateLocked(now)
-	s.tokens = min(s.tokens+rate*now.Sub(s.refillTime).Seconds(), rate*batchDuration.Seconds())
+	s.tokens = min(s.tokens+rate*now.Sub(s.refillTime).Seconds(), rate*minBatchDuration.Seconds())
 	s.refillTime = now
 	if elapsed := now.Sub(s.windowStart); elapsed >= controlInterval {
 		s.limits = s.getLimits()
@@ -158,7 +164,7 @@ func (s *Scheduler) dispatchLocked() {
 		s.virtualTime = request.finishTag
 		s.tokens -= request.byteCount
 		s.window.backgroundBytes += request.byteCount
-		if 2*int(request.byteCount) >= computeBatchBytes(s.controller.rate) {
+		if 2*request.byteCount >= s.getBatchBytesLocked(now) {
 			s.window.wasLimited = true
 		}
 		if class == LastCopy {

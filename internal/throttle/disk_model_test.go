@@ -1,0 +1,152 @@
+package throttle
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The model has the node count, save rate and file sizes of workloads/repair-capped.json.
+const (
+	modelNodeCount       = 11
+	modelWritesPerSecond = 3800
+	modelBlockSize       = 64 << 10
+	modelTransferCount   = 6
+	modelPhaseDuration   = 15 * time.Second
+)
+
+type diskWrite struct {
+	size         int
+	isForeground bool
+	queueTime    time.Time
+	pending      *sync.WaitGroup
+}
+
+// modelDisk serves all queued writes with one fsync, as the segment writer does.
+type modelDisk struct {
+	*Scheduler
+	queue chan diskWrite
+}
+
+func (d modelDisk) submitWrite(size int, isForeground bool, pending *sync.WaitGroup) {
+	pending.Add(1)
+	d.queue <- diskWrite{size, isForeground, time.Now(), pending}
+}
+
+func (d modelDisk) serveWrites(bandwidth float64, random *rand.Rand) {
+	var queued []diskWrite
+	for {
+		for len(queued) == 0 || len(d.queue) > 0 {
+			write, isOpen := <-d.queue
+			if !isOpen {
+				return
+			}
+			queued = append(queued, write)
+		}
+		var batch []diskWrite
+		batch, queued = SelectWrites(batch, queued, func(write diskWrite) QueuedWrite {
+			return QueuedWrite{Size: int64(write.size), IsBackground: !write.isForeground, Age: time.Since(write.queueTime)}
+		})
+		size := 0
+		for _, write := range batch {
+			size += write.size
+		}
+		syncSeconds := 0.0007 + 0.0005*random.ExpFloat64()
+		time.Sleep(time.Duration((float64(size)/bandwidth + syncSeconds) * float64(time.Second)))
+		if index := slices.IndexFunc(batch, func(write diskWrite) bool { return write.isForeground }); index >= 0 {
+			d.ObserveForeground(time.Since(batch[index].queueTime))
+		}
+		for _, write := range batch {
+			write.pending.Done()
+		}
+	}
+}
+
+func drawFileSize(random *rand.Rand) int {
+	bounds := []float64{100, 2048, 16384, 131072, 1048576}
+	bucket, _ := slices.BinarySearch([]float64{0.55, 0.91, 0.99}, random.Float64())
+	return int(bounds[bucket] * math.Pow(bounds[bucket+1]/bounds[bucket], random.Float64()))
+}
+
+// runSaves offers saves for one phase and returns their p99 latency and the bytes written.
+func runSaves(disks []modelDisk, random *rand.Rand) (p99 time.Duration, byteCount int) {
+	latencies := make([]time.Duration, int(modelPhaseDuration.Seconds()*modelWritesPerSecond))
+	var saves sync.WaitGroup
+	for index := range latencies {
+		time.Sleep(time.Duration(random.ExpFloat64() * float64(time.Second) / modelWritesPerSecond))
+		startTime, pending := time.Now(), &sync.WaitGroup{}
+		for size := drawFileSize(random); size > 0; size -= modelBlockSize {
+			for _, diskIndex := range random.Perm(len(disks))[:3] {
+				disks[diskIndex].submitWrite(min(size, modelBlockSize), true, pending)
+				byteCount += min(size, modelBlockSize)
+			}
+		}
+		saves.Go(func() {
+			pending.Wait()
+			latencies[index] = time.Since(startTime)
+		})
+	}
+	saves.Wait()
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100], byteCount
+}
+
+// simulateRepair returns the p99 of saves during repair over the p99 before it, and the share of
+// the spare write bandwidth that repair used. It runs on a fake clock.
+func simulateRepair(t *testing.T, bandwidth float64, limits Limits) (latencyRatio, spareShare float64) {
+	synctest.Test(t, func(t *testing.T) {
+		disks := make([]modelDisk, modelNodeCount)
+		for index := range disks {
+			disks[index] = modelDisk{NewScheduler(func() Limits { return limits }), make(chan diskWrite, 1<<14)}
+			go disks[index].serveWrites(bandwidth, rand.New(rand.NewPCG(1, uint64(index))))
+			defer close(disks[index].queue)
+		}
+		before, _ := runSaves(disks, rand.New(rand.NewPCG(2, 0)))
+
+		ctx, cancel := context.WithCancel(t.Context())
+		var transfers sync.WaitGroup
+		var repairedBytes atomic.Int64
+		for index := range modelNodeCount * modelTransferCount {
+			transfers.Go(func() {
+				destination := disks[index%len(disks)]
+				for rotation := 0; ; rotation++ {
+					size, source := destination.BatchBytes(), disks[(index+1+index/len(disks)+rotation%2)%len(disks)]
+					if source.Acquire(ctx, Repair, size) != nil || destination.Acquire(ctx, Repair, size) != nil {
+						return
+					}
+					var pending sync.WaitGroup
+					destination.submitWrite(size, false, &pending)
+					pending.Wait()
+					repairedBytes.Add(int64(size))
+				}
+			})
+		}
+		during, savedBytes := runSaves(disks, rand.New(rand.NewPCG(2, 0)))
+		cancel()
+		transfers.Wait()
+		latencyRatio = during.Seconds() / before.Seconds()
+		spareShare = float64(repairedBytes.Load()) / (bandwidth*modelNodeCount*modelPhaseDuration.Seconds() - float64(savedBytes))
+		t.Logf("%.0f to %.0f MiB/s: p99 %v before, ratio %.2f, %.0f%% of the spare bandwidth",
+			limits.Floor/mebibyte, limits.Ceiling/mebibyte, before, latencyRatio, 100*spareShare)
+	})
+	return latencyRatio, spareShare
+}
+
+func TestAdaptiveRateUsesSpareBandwidthWithinTheLatencyBound(t *testing.T) {
+	latencyRatio, spareShare := simulateRepair(t, 32*mebibyte, Limits{Floor: 4 * mebibyte, Ceiling: 1024 * mebibyte})
+	require.Less(t, latencyRatio, 1.5)
+	require.Greater(t, spareShare, 0.5)
+}
+
+func TestUnthrottledRepairExceedsTheLatencyBound(t *testing.T) {
+	latencyRatio, _ := simulateRepair(t, 32*mebibyte, Limits{Floor: 1024 * mebibyte, Ceiling: 1024 * mebibyte})
+	require.Greater(t, latencyRatio, 1.5)
+}
