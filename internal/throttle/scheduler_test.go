@@ -82,7 +82,7 @@ func TestFloorsHoldWhileForegroundLatencyRises(t *testing.T) {
 				latency += latency / 400
 				return latency
 			}
-			require.InEpsilon(t, expected, measureRates(scheduler, getRisingLatency, class)[class], 0.02)
+			require.InDelta(t, expected, measureRates(scheduler, getRisingLatency, class)[class], 2*MaxBatchBytes)
 		})
 	}
 }
