@@ -180,7 +180,7 @@ func (r *replica) raiseTerm(term uint64) {
 		r.persist(nil)
 		return
 	}
-	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
+	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(syntheticSenderID), Term: &term})
 	r.processReady()
 }
 

@@ -74,7 +74,8 @@ func (r *replica) recordHash(replicaID, index uint64, hash []byte) {
 		check.verifiedIndex, check.alarm = index, ""
 	case hasMajority:
 		r.raiseHashAlarm(fmt.Sprintf("state hash at index %d differed from the majority; the replica was discarded", index))
-		r.leaveGroup(r.buildReport().CommittedMembership)
+		report := r.buildReport()
+		r.leaveGroup(report.CommittedMembership, report.Term)
 	case answerCount == len(voters):
 		r.raiseHashAlarm(fmt.Sprintf("no majority of voters agrees on the state hash at index %d", index))
 	}

@@ -75,8 +75,8 @@ func (r *replica) recordProgress() {
 }
 
 // convergeMembership takes one step toward the desired nodes. A voter is removed
-// only once its replacement has caught up, and the quorum size never drops
-// below that of the desired voter count.
+// only once its replacement has caught up. The replacement is promoted first,
+// unless both are on one node, whose next failure would then cost two votes.
 func (r *replica) convergeMembership() {
 	r.recordProgress()
 	if r.node.writer.isStalled() && r.remotes[r.id].matchIndex < r.log.commit {
@@ -96,10 +96,12 @@ func (r *replica) convergeMembership() {
 		case !r.isDesired(member):
 			obsolete = member
 		case r.isResponsive(member) && r.getRemote(member).caughtUpTick == r.node.tick:
-			promotable = member
+			if promotable == nil || r.findVoterOnSameNode(member) == nil {
+				promotable = member
+			}
 		}
 	}
-	switch surplus, joiner := r.findSurplusVoter(promotable), r.findJoiner(); {
+	switch surplus, joiner, predecessor := r.findSurplusVoter(), r.findJoiner(), r.findVoterOnSameNode(promotable); {
 	case obsolete != nil:
 		r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, obsolete)
 	case surplus != nil && surplus.ReplicaId == r.id:
@@ -108,23 +110,21 @@ func (r *replica) convergeMembership() {
 		r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, surplus)
 	case joiner != nil:
 		r.proposeMembershipChange(raftpb.ConfChangeAddLearnerNode, joiner)
-	case promotable != nil && r.canPromote(promotable):
+	case predecessor != nil && r.getRemote(predecessor).isLost:
+		r.proposeMembershipChange(raftpb.ConfChangeRemoveNode, predecessor)
+	case predecessor == nil && promotable != nil:
 		r.proposeMembershipChange(raftpb.ConfChangeAddNode, promotable)
 	}
 }
 
-// canPromote lets a node hold two votes only if the group is short of voters and
-// the older replica is lost. That one is removed before any further promotion.
-func (r *replica) canPromote(learner *replicapb.Member) bool {
-	voters := r.membership.ListVoters()
-	isShort := len(voters) < len(r.listDesiredNodes())
-	return !slices.ContainsFunc(voters, func(voter *replicapb.Member) bool {
-		return voter.NodeId == learner.NodeId && (!isShort || !r.getRemote(voter).isLost) || sharesNode(voter, voters)
-	})
-}
-
-func sharesNode(member *replicapb.Member, others []*replicapb.Member) bool {
-	return slices.ContainsFunc(others, func(other *replicapb.Member) bool { return other != member && other.NodeId == member.NodeId })
+// findVoterOnSameNode returns the voter that learner replaces on its own node, or nil.
+func (r *replica) findVoterOnSameNode(learner *replicapb.Member) *replicapb.Member {
+	for _, voter := range r.membership.ListVoters() {
+		if voter.NodeId == learner.GetNodeId() {
+			return voter
+		}
+	}
+	return nil
 }
 
 func (r *replica) inviteMissingNodes() {
@@ -153,22 +153,14 @@ func (r *replica) findJoiner() *replicapb.Member {
 // findSurplusVoter returns an undesired voter whose removal leaves the desired
 // number of voters and a current majority. Unresponsive voters go first and the
 // leader goes last.
-//
-// A lost voter is removed just before the promotion of a learner on the same
-// node, because one more failure of that node would otherwise cost two votes.
-func (r *replica) findSurplusVoter(promotable *replicapb.Member) *replicapb.Member {
+func (r *replica) findSurplusVoter() *replicapb.Member {
 	voters := r.membership.ListVoters()
-	excessCount := len(voters) - len(r.listDesiredNodes())
+	if len(voters) <= len(r.listDesiredNodes()) {
+		return nil
+	}
 	var surplus *replicapb.Member
 	for _, voter := range voters {
-		if r.isDesired(voter) {
-			continue
-		}
-		if excessCount >= 0 && (voter.NodeId == promotable.GetNodeId() || sharesNode(voter, voters)) {
-			surplus = voter
-			break
-		}
-		if excessCount > 0 && (surplus == nil || surplus.ReplicaId == r.id || !r.isResponsive(voter)) {
+		if !r.isDesired(voter) && (surplus == nil || surplus.ReplicaId == r.id || !r.isResponsive(voter)) {
 			surplus = voter
 		}
 	}
@@ -186,7 +178,7 @@ func (r *replica) findSurplusVoter(promotable *replicapb.Member) *replicapb.Memb
 
 func (r *replica) proposeMembershipChange(kind raftpb.ConfChangeType, subject *replicapb.Member) {
 	next := proto.CloneOf(r.membership)
-	next.Version++
+	next.Version, next.Term = next.Version+1, r.log.term
 	switch kind {
 	case raftpb.ConfChangeAddLearnerNode:
 		next.Members = append(next.Members, proto.CloneOf(subject))

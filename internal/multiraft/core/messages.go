@@ -10,6 +10,10 @@ import (
 	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
 )
 
+// syntheticSenderID is the sender of messages that only adjust a RawNode's term
+// or commit index. Raft accepts it without a member of that ID.
+const syntheticSenderID = raft.LocalAppendThread
+
 // outbox collects the messages of all groups for one node.
 type outbox struct {
 	group.Peer
@@ -136,6 +140,9 @@ func (r *replica) handleRaftMessage(sender *remote, message *replicapb.Message) 
 // sendRaftMessage defers what only announces or acknowledges a commit index:
 // it then shares the next batch to that node instead of causing its own.
 func (r *replica) sendRaftMessage(message *raftpb.Message) {
+	if message.GetTo() == syntheticSenderID {
+		return
+	}
 	to := r.remotes[message.GetTo()]
 	encoded := &replicapb.Message{
 		Type: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(),

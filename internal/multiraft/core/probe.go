@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessera-drive/tessera/internal/multiraft/group"
 	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
@@ -15,7 +17,7 @@ func (n *Node) GetReport(id group.ID) *replicapb.Report { return n.getReplica(id
 func (r *replica) buildReport() *replicapb.Report {
 	r.processReady()
 	report := &replicapb.Report{
-		AddressedReplicaId: r.id, ReplicaId: r.id, IsJoining: r.isJoining, CommittedMembership: r.membership,
+		AddressedReplicaId: r.id, ReplicaId: r.id, IsJoining: r.isJoining, CommittedMembership: r.membership, Term: r.tombstoneTerm,
 	}
 	if !r.hasState() {
 		return report
@@ -75,8 +77,11 @@ func (r *replica) fenceOlderTerms(term uint64) {
 func (r *replica) handleReport(sender *remote, report *replicapb.Report) {
 	r.processReady()
 	if r.isRemovedBy(report.CommittedMembership) {
-		r.leaveGroup(report.CommittedMembership)
+		r.leaveGroup(report.CommittedMembership, report.Term)
 		return
+	}
+	if r.raft != nil && r.election.leader == raft.None {
+		r.learnCommittedMembership(report)
 	}
 	if addressed := r.remotes[report.AddressedReplicaId]; addressed != nil && report.ReplicaId != addressed.id {
 		addressed.isLost = true
@@ -91,6 +96,23 @@ func (r *replica) handleReport(sender *remote, report *replicapb.Report) {
 	}
 }
 
+// learnCommittedMembership advances the commit index to a pending membership
+// change that another replica knows to be committed. A removed replica deletes
+// itself, so the previous membership may no longer have a quorum to commit it.
+func (r *replica) learnCommittedMembership(report *replicapb.Report) {
+	position := slices.IndexFunc(r.log.changes, func(change membershipChange) bool {
+		return change.index > r.log.commit && proto.Equal(change.membership, report.CommittedMembership)
+	})
+	if position < 0 {
+		return
+	}
+	r.raiseTerm(report.Term) // no leader that lacks the entry may be told of this commit index
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(syntheticSenderID), Term: new(r.log.term), Commit: new(r.log.changes[position].index),
+	})
+	_ = r.raft.ForgetLeader() // never fails on a follower
+}
+
 // isRemovedBy reports whether a committed membership proves this replica's removal.
 func (r *replica) isRemovedBy(committed *replicapb.Membership) bool {
 	if committed.FindMember(r.id) != nil || r.membership.IsNewerThan(committed) {
@@ -102,16 +124,17 @@ func (r *replica) isRemovedBy(committed *replicapb.Membership) bool {
 }
 
 // leaveGroup deletes the replica and keeps membership as a tombstone, which
-// redirects replicas that return with an old disk.
-func (r *replica) leaveGroup(membership *replicapb.Membership) {
+// redirects replicas that return with an old disk. membership was committed no
+// later than in term.
+func (r *replica) leaveGroup(membership *replicapb.Membership, term uint64) {
 	r.getLogger().Info("leaving group", "epoch", membership.Epoch, "membership_version", membership.Version)
 	r.stopRaft()
-	r.id, r.recovery = 0, nil
+	r.id, r.recovery, r.tombstoneTerm = 0, nil, term
 	r.setMembership(membership)
 	// While a forced recovery has few copies, this one stays on disk until a
 	// snapshot replaces it.
 	if len(membership.Survivors) == 0 {
-		r.replaceState(&replicapb.AppliedState{Membership: membership}, func() {})
+		r.replaceState(&replicapb.AppliedState{Membership: membership, ObservedTerm: term}, func() {})
 	}
 }
 

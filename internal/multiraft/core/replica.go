@@ -31,7 +31,9 @@ type replica struct {
 	lastBatch  *logBatch
 	applied    entryID
 	membership *replicapb.Membership // as of applied; the last one known when absent
-	remotes    map[uint64]*remote
+	// tombstoneTerm is reported with membership while the replica has no state.
+	tombstoneTerm uint64
+	remotes       map[uint64]*remote
 
 	isJoining          bool
 	isReplacingState   bool
@@ -104,7 +106,7 @@ func (r *replica) adoptState(applied *replicapb.AppliedState) {
 	r.setMembership(applied.Membership)
 	r.hashCheck = hashCheck{startTick: r.node.tick, alarm: r.hashCheck.alarm}
 	if r.id == 0 {
-		r.log = nil
+		r.log, r.tombstoneTerm = nil, applied.ObservedTerm
 		return
 	}
 	if r.log == nil || r.log.replicaID != r.id {

@@ -81,7 +81,7 @@ func (r *replica) completeApply(task *queuedTask) {
 	r.step(response)
 	r.releaseReads()
 	if r.isRemovedBy(r.membership) {
-		r.leaveGroup(r.membership)
+		r.leaveGroup(r.membership, r.log.term)
 	} else if task.endsWithHashCheck() {
 		r.startHashCheck()
 	}

@@ -99,7 +99,9 @@ type Membership struct {
 	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// The nodes named by a forced recovery. Proposals are refused until enough
 	// of them vote again, which clears the list.
-	Survivors     []*Member `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	Survivors []*Member `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// The term of the proposing leader. With version, it identifies the log entry.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Membership) GetSurvivors() []*Member {
 		return x.Survivors
 	}
 	return nil
+}
+
+func (x *Membership) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type Entry struct {
@@ -1240,13 +1249,14 @@ const file_internal_multiraft_replicapb_replica_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_voter\x18\x04 \x01(\bR\aisVoter\"\xaa\x01\n" +
+	"\bis_voter\x18\x04 \x01(\bR\aisVoter\"\xbe\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
 	"\amembers\x18\x03 \x03(\v2\x19.tessera.multiraft.MemberR\amembers\x127\n" +
-	"\tsurvivors\x18\x04 \x03(\v2\x19.tessera.multiraft.MemberR\tsurvivors\"w\n" +
+	"\tsurvivors\x18\x04 \x03(\v2\x19.tessera.multiraft.MemberR\tsurvivors\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"w\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
