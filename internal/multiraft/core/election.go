@@ -115,7 +115,7 @@ func (r *replica) advanceElectionTimers() {
 		r.raft.Tick()
 	case r.election.leader == raft.None && !r.isLogDurable():
 		r.election.campaignTick++ // time spent on a slow disk does not count toward the timeout
-	case r.node.tick >= r.election.campaignTick && r.isLogDurable():
+	case r.node.tick >= r.election.campaignTick+r.getBacklogDelayTicks() && r.isLogDurable():
 		r.startCampaign()
 	case r.election.leader != raft.None:
 		r.requestPreferredLeadership()
@@ -124,6 +124,15 @@ func (r *replica) advanceElectionTimers() {
 	if r.isLeaderlessFor(electionTicks) && r.node.tick%retryTicks == 0 {
 		r.probeVoters() // a removed replica learns of its removal from the reports
 	}
+}
+
+// getBacklogDelayTicks lets other replicas campaign first while this one still
+// applies old entries, as after a restart, because it could answer no proposal yet.
+func (r *replica) getBacklogDelayTicks() int {
+	if r.applied.index < r.log.commit {
+		return electionTicks
+	}
+	return 0
 }
 
 // recordPreVote reports whether a grant belongs to the current round. Raft would

@@ -38,7 +38,7 @@ const (
 	maxInflightBytes    = 8 << 20
 	maxInflightMessages = 1024
 	maxApplyBytes       = 4 << 20
-	// maxUnappliedBytes bounds one group's proposals that are queued or not yet applied.
+	// maxUnappliedBytes bounds one group's queued proposals, and its entries that are not yet applied.
 	maxUnappliedBytes = 32 << 20
 	// maxUnwrittenBytes bounds the entries of all groups that wait for the disk.
 	maxUnwrittenBytes = 128 << 20

@@ -114,7 +114,7 @@ func (r *replica) handleRaftMessage(sender *remote, message *replicapb.Message) 
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.recordLeaderContact(message.Term)
-		isAccepted = len(message.Entries) == 0 || !r.node.writer.isFull()
+		isAccepted = len(message.Entries) == 0 || !r.node.writer.isFull() && !r.tasks.isFull
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow:
 		isAccepted = true
 	case raftpb.MsgSnap:

@@ -76,6 +76,7 @@ func (r *replica) retryRecovery() {
 	case transfer == nil:
 		r.sendRecoveryProbes()
 	case r.isFetchingSnapshot:
+		r.probeVoters() // the leader keeps more entries for a responsive member
 	case r.node.tick-transfer.progressTick >= responseTimeoutTicks:
 		r.startRecoveryRound()
 	case (r.node.tick-transfer.progressTick)%retryTicks == 0:

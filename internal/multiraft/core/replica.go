@@ -176,6 +176,7 @@ func (r *replica) advanceTimers() {
 		r.advanceElectionTimers()
 		r.expireProposals()
 		r.expireReads()
+		r.measureApplyBacklog()
 		r.advanceHashCheck()
 		if r.isLeader() {
 			r.convergeMembership()

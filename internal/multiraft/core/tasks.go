@@ -19,6 +19,8 @@ type queuedTask struct {
 type taskQueue struct {
 	queue     []*queuedTask
 	isRunning bool
+	// isFull makes a follower whose state machine lags drop further entries.
+	isFull bool
 	// lastIndex is the index of the last entry queued since the state was adopted.
 	lastIndex uint64
 }
@@ -47,6 +49,11 @@ func (r *replica) queueCommittedEntries(message *raftpb.Message) {
 		task.Entries = append(task.Entries, state.CommittedEntry{Entry: entry, Done: r.takeProposalCallback(entry)})
 		task.ObservedTerm, r.tasks.lastIndex = r.log.term, entry.GetIndex()
 	}
+}
+
+func (r *replica) measureApplyBacklog() {
+	backlog := r.log.getEntriesAfter(r.applied.index)[:r.log.commit-r.applied.index]
+	r.tasks.isFull = len(limitEntries(backlog, maxUnappliedBytes)) < len(backlog)
 }
 
 func (r *replica) startNextTask() {
@@ -138,7 +145,10 @@ func (r *replica) fetchSnapshot(source *remote) {
 		applied.ReplicaId = r.id
 		r.replaceState(applied, func() {
 			if r.recovery != nil {
-				r.startRecoveryRound()
+				// New reports would move the target, perhaps past the source's log again.
+				r.recovery.copy = nil
+				r.recovery.addReport(r.buildReport())
+				r.advanceRecovery()
 			} else {
 				r.startRaft()
 			}

@@ -22,6 +22,8 @@ type node struct {
 	// hasLostData holds from a rollback or wipe until every group has repaired it.
 	hasLostData    bool
 	isClockStopped bool
+	// taskDelay is added to each state machine task.
+	taskDelay time.Duration
 }
 
 // process is one run of a node. It implements core.Effects.
@@ -150,7 +152,7 @@ func (p *process) RunTask(task *state.Task, done func()) {
 		if p.drawEvent(0.02) {
 			requireNoError(p.store.Flush()) // as when a memtable fills
 		}
-		p.post(0, done)
+		p.schedule(p.node.taskDelay+p.drawDelay(0), func() { p.runEvent(done) })
 	})
 }
 

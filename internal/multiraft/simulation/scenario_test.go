@@ -253,8 +253,13 @@ func TestCommitsResumeWithinTheFailoverBudget(t *testing.T) {
 		injectFault func(*simulation)
 		budget      time.Duration
 	}{
-		"leader dies":       {func(s *simulation) { s.crashNode(s.nodes[nodeA], true) }, 2 * time.Second},
-		"leader restarts":   {func(s *simulation) { s.saveDisk(nodeA)() }, time.Second},
+		"leader dies":     {func(s *simulation) { s.crashNode(s.nodes[nodeA], true) }, 2 * time.Second},
+		"leader restarts": {func(s *simulation) { s.saveDisk(nodeA)() }, time.Second},
+		"leader restarts and replays slowly": {func(s *simulation) {
+			s.nodes[nodeA].taskDelay = 10 * time.Second
+			s.saveDisk(nodeA)()
+			s.schedule(time.Second, func() { s.nodes[nodeA].taskDelay = 0 })
+		}, 2 * time.Second},
 		"follower restarts": {func(s *simulation) { s.saveDisk(nodeB)() }, 300 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
