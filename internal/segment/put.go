@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/throttle"
 )
 
 // Put stores blocks durably and stamps them with epoch. A block that is already stored is pinned
@@ -56,6 +58,8 @@ type writeRequest struct {
 	shouldSeal bool
 	// startTime is set for foreground writes.
 	startTime time.Time
+	// deferTime is when the writer first considered the request.
+	deferTime time.Time
 	finish    func(error)
 }
 
@@ -64,6 +68,13 @@ func (r *writeRequest) getDiskSize() (size int64) {
 		size += headerSize + int64(len(r.blocks[index].Data))
 	}
 	return size
+}
+
+func (r *writeRequest) describe(now time.Time) throttle.QueuedWrite {
+	if r.deferTime.IsZero() {
+		r.deferTime = now
+	}
+	return throttle.QueuedWrite{Size: r.getDiskSize(), IsBackground: r.startTime.IsZero(), Age: now.Sub(r.deferTime)}
 }
 
 func (r *writeRequest) validate() error {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/throttle"
 )
 
 const (
@@ -84,17 +86,24 @@ func (w *writer) stop() {
 func (w *writer) run() {
 	defer close(w.stopped)
 	defer w.sealSegment()
-	var requests, batch []*writeRequest
+	var requests, deferred, batch []*writeRequest
 	var batchTime time.Time
-	for isClosed := false; !isClosed; {
-		<-w.signal
-		if getInterval := w.store.options.GetSyncInterval; getInterval != nil && len(requests) > 1 {
-			w.waitForBatch(getInterval() - time.Since(batchTime))
+	for isClosed := false; !isClosed || len(deferred) > 0; {
+		if len(deferred) == 0 {
+			<-w.signal
+			if getInterval := w.store.options.GetSyncInterval; getInterval != nil && len(requests) > 1 {
+				w.waitForBatch(getInterval() - time.Since(batchTime))
+			}
 		}
 		batchTime = time.Now()
 		w.mutex.Lock()
-		requests, w.queue, w.queuedBytes, isClosed = w.queue, requests[:0], 0, w.isClosed
+		deferred = append(deferred, w.queue...)
+		clear(w.queue)
+		w.queue, w.queuedBytes, isClosed = w.queue[:0], 0, w.isClosed
 		w.mutex.Unlock()
+		requests, deferred = throttle.SelectWrites(requests[:0], deferred, func(request *writeRequest) throttle.QueuedWrite {
+			return request.describe(batchTime)
+		})
 		for remaining := requests; len(remaining) > 0; {
 			batch, remaining = w.admitBatch(batch[:0], remaining)
 			w.processBatch(batch)
