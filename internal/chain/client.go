@@ -100,6 +100,11 @@ func (c *Client) getHedgeDelay(traffic *lane) time.Duration {
 	return traffic.latency.getHedgeDelay(MinHedgeDelay.Get(c.settings))
 }
 
+// computeDueTime returns when a request that is bypassed now becomes overdue.
+func (c *Client) computeDueTime(traffic *lane) time.Time {
+	return time.Now().Add(graceFactor * c.getHedgeDelay(traffic))
+}
+
 // isSuperseded reports whether the client's map has a newer version of the partition of list.
 func (c *Client) isSuperseded(list *holderList) bool {
 	return c.cluster.Map().Table[list.partition.ID].Version != list.partition.Version

@@ -9,8 +9,10 @@ import (
 const (
 	// failureBackoff is how long a node is avoided after it failed a request.
 	failureBackoff = time.Second
-	// A node that answers after a hedge has bypassed it is avoided for latenessFactor times the
-	// difference. A node that stays slow thus sees under a tenth of its writes.
+	// A request that a hedge has bypassed is overdue after graceFactor further hedge delays. Without
+	// that margin, the ordinary jitter of a saturated cluster diverts a quarter of its writes to standbys.
+	graceFactor = 2
+	// A node is avoided for latenessFactor times as long as its answer was overdue.
 	latenessFactor     = 10
 	maxLatenessBackoff = 5 * time.Second
 	maxHedgeDelay      = 2 * time.Second
@@ -18,9 +20,9 @@ const (
 
 // nodeHealth is one client's recent experience of a storage node. It only affects which nodes are tried first.
 type nodeHealth struct {
-	// overdueCount is the number of unanswered requests that a hedge has bypassed.
-	overdueCount atomic.Int64
-	avoidUntil   atomic.Pointer[time.Time]
+	// dueTime is when the node becomes suspect unless it answers one of its bypassed requests.
+	dueTime    atomic.Pointer[time.Time]
+	avoidUntil atomic.Pointer[time.Time]
 }
 
 func (h *nodeHealth) isSuspect() bool {
@@ -30,7 +32,8 @@ func (h *nodeHealth) isSuspect() bool {
 		}
 		h.avoidUntil.CompareAndSwap(deadline, nil)
 	}
-	return h.overdueCount.Load() > 0
+	dueTime := h.dueTime.Load()
+	return dueTime != nil && time.Since(*dueTime) > 0
 }
 
 func (h *nodeHealth) avoidFor(duration time.Duration) {
@@ -40,11 +43,12 @@ func (h *nodeHealth) avoidFor(duration time.Duration) {
 	}
 }
 
-func (h *nodeHealth) startOverdue() { h.overdueCount.Add(1) }
+// recordBypass must be followed by recordLateReply with the same dueTime.
+func (h *nodeHealth) recordBypass(dueTime time.Time) { h.dueTime.CompareAndSwap(nil, &dueTime) }
 
-func (h *nodeHealth) finishOverdue(bypassTime time.Time) {
-	h.avoidFor(min(latenessFactor*time.Since(bypassTime), maxLatenessBackoff))
-	h.overdueCount.Add(-1)
+func (h *nodeHealth) recordLateReply(dueTime time.Time) {
+	h.avoidFor(min(latenessFactor*time.Since(dueTime), maxLatenessBackoff))
+	h.dueTime.Store(nil)
 }
 
 // latencyEstimator tracks the moving mean and mean deviation of one kind of request, as TCP does for round trips.

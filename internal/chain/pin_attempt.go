@@ -29,8 +29,8 @@ type pinCall struct {
 	isAwaited  bool
 	isAnswered bool
 	startTime  time.Time
-	// bypassTime is when the attempt went on without the answer.
-	bypassTime time.Time
+	// dueTime is set once the attempt has ended without the answer.
+	dueTime time.Time
 }
 
 // pinAttempt finds out, under one map, which nodes hold each block.
@@ -104,9 +104,9 @@ func (a *pinAttempt) run(ctx context.Context, deadline time.Time) error {
 		return a.err
 	}
 	for _, call := range a.calls {
-		if call.isAwaited && !call.isAnswered && a.unconfirmedCount > 0 {
-			call.bypassTime = time.Now()
-			call.target.health.startOverdue()
+		if call.isAwaited && !call.isAnswered {
+			call.dueTime = client.computeDueTime(&client.pins)
+			call.target.health.recordBypass(call.dueTime)
 		}
 	}
 	return nil
@@ -215,8 +215,8 @@ func (a *pinAttempt) handleReply(call *pinCall, body []byte, err error) {
 	if call.isAwaited {
 		a.awaitedCallCount--
 	}
-	if !call.bypassTime.IsZero() {
-		call.target.health.finishOverdue(call.bypassTime)
+	if !call.dueTime.IsZero() {
+		call.target.health.recordLateReply(call.dueTime)
 	} else if err == nil && call.isAwaited && a.unconfirmedCount > 0 && a.mode == PinFromMemory {
 		a.view.client.pins.latency.observe(time.Since(call.startTime))
 	}

@@ -43,8 +43,8 @@ type blockWrite struct {
 	original nodeSet
 	// failed nodes returned an error in this hedge round, which for full nodes was DiskFull.
 	failed, full nodeSet
-	// bypassTime is when the block was written without its late nodes.
-	bypassTime time.Time
+	// dueTime is set once the block is written without its late nodes.
+	dueTime time.Time
 }
 
 func (w *blockWrite) isFinished() bool { return w.phase >= phaseWritten }
@@ -238,7 +238,7 @@ func (a *writeAttempt) handleChainReply(write *blockWrite, quorum nodeSet, body 
 // observeLatencyLocked records the latency of an original request that no hedge bypassed. The
 // latency of a hedged write includes the hedge delay, and would raise that delay without limit.
 func (a *writeAttempt) observeLatencyLocked(write *blockWrite) {
-	if write.bypassTime.IsZero() {
+	if write.dueTime.IsZero() {
 		a.traffic.latency.observe(time.Since(a.startTime))
 	}
 }
@@ -249,7 +249,7 @@ func (a *writeAttempt) handleDirectReply(write *blockWrite, index int, body []by
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if write.phase == phaseWritten && write.late.contains(index) {
-		health.finishOverdue(write.bypassTime)
+		health.recordLateReply(write.dueTime)
 	}
 	if err == nil && write.original.contains(index) {
 		a.observeLatencyLocked(write)
@@ -296,8 +296,8 @@ func (a *writeAttempt) finishLocked(write *blockWrite, err error) {
 			a.view.client.standbyWriteCount.Inc()
 		}
 		for index := range write.late.iterateIndexes() {
-			write.bypassTime = time.Now()
-			write.list.holders[index].health.startOverdue()
+			write.dueTime = a.view.client.computeDueTime(a.traffic)
+			write.list.holders[index].health.recordBypass(write.dueTime)
 		}
 	}
 	if a.unfinishedCount--; a.unfinishedCount == 0 {
