@@ -1,6 +1,7 @@
 package sync
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -50,6 +51,20 @@ var commandScenarios = map[string]scenario{
 		startBoth(ana, ben)
 		require.Equal(t, "a.logicx/y\n", ana.runShell("ls */*"))
 		require.Zero(t, ana.getStatus().ConflictCount)
+	},
+	"deleted directory is restored and purged file is removed on devices": func(t *testing.T, ana, ben *device) {
+		ana.runShell("mkdir -p d/e; echo r1 > d/e/f; echo r1 > d/secret")
+		startBoth(ana, ben)
+		revision := fmt.Sprint(ana.getSeq())
+		ben.runShell("rm -r d")
+		requireConvergence(ana, ben)
+		ben.stopSync()
+		ana.runCLI(0, "restore", "--revision", revision, ana.namespace.String()+":d")
+		_, err := ana.cluster.Admin.Purge(t.Context(), ana.namespace, "d/secret")
+		require.NoError(t, err)
+		ben.startSync()
+		requireConvergence(ana, ben)
+		require.Equal(t, "d/e/f\n", ben.runShell("find d -type f"))
 	},
 	"invalid use is refused": func(t *testing.T, ana, _ *device) {
 		ana.syncOnce(2, "--upload-limit", "fast")

@@ -28,7 +28,7 @@ import (
 type scenario func(t *testing.T, ana, ben *device)
 
 func TestSyncProcess(t *testing.T) {
-	cluster := testcluster.Start(t, localcluster.Options{})
+	cluster := testcluster.Start(t, localcluster.Options{Settings: map[string]string{"purge.enabled": "true"}})
 	for _, scenarios := range []map[string]scenario{commandScenarios, detectionScenarios, volumeScenarios, programScenarios} {
 		for name, run := range scenarios {
 			t.Run(name, func(t *testing.T) {

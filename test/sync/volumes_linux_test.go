@@ -49,8 +49,10 @@ var volumeScenarios = map[string]scenario{
 	},
 	"nested volume syncs and its absence pauses sync": func(t *testing.T, ana, ben *device) {
 		unmount := ana.mountVolume("d", 16)
-		ben.runShell("mkdir d; echo r1 > d/f")
+		ben.runShell("mkdir d f; echo r1 > f/g")
 		startBoth(ana, ben)
+		ben.runShell("mv f d/")
+		requireConvergence(ana, ben)
 		unmount()
 		ana.waitForState(status.Paused)
 		require.Equal(t, "f\n", ben.runShell("ls d"))

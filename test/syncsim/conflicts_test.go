@@ -19,6 +19,8 @@ var conflictScenarios = map[string]scenario{
 		w.runFor(2 * time.Second)
 		require.Equal(t, "r1", ben.readFile("p.psd"))
 		require.Equal(t, status.Pending, ben.engine.BuildReport().State)
+		require.NoError(t, ben.disk.SetUsage("p.psd", localfs.Unused))
+		w.runFor(time.Second)
 		ben.writeFile("p.psd", "edit of r1")
 		require.Equal(t, snapshot{"p.psd": "r2", formatCopyName("p", "ben", ".psd"): "edit of r1"}, w.requireConvergence())
 	},

@@ -72,6 +72,16 @@ var damageScenarios = map[string]scenario{
 		w.requireConvergence()
 		require.Equal(t, seq, w.getSeq())
 	},
+	"unreadable block blocks only its own file": func(t *testing.T, w *world) {
+		ana, ben := w.startWithFiles(nil)
+		files := generateFiles("d", 40)
+		ben.unreadableData = files["d/00020"]
+		ana.writeFiles(files)
+		w.runFor(10 * time.Second)
+		files["d"] = directoryMarker
+		delete(files, "d/00020")
+		require.Equal(t, files, ben.takeSnapshot("."))
+	},
 	"power failures during a download commit nothing": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(nil)
 		ben.stopClient()

@@ -37,6 +37,8 @@ type device struct {
 	// intercept, if set, is called before each disk operation and request of the client.
 	intercept func(operation, path string) error
 	isOffline bool
+	// unreadableData is a block that fails every download request that includes it.
+	unreadableData string
 
 	engine     *engine.Engine
 	database   *statedb.Database

@@ -63,6 +63,9 @@ func (s interceptedServer) FetchBlocks(ctx context.Context, namespace api.Namesp
 		if err := s.device.interceptRequest("fetch"); err != nil {
 			return err
 		}
+		if string(data) == s.device.unreadableData {
+			return errUnreachable
+		}
 		return receive(index, data)
 	})
 }

@@ -130,7 +130,10 @@ func (e *Engine) batchDeletion(node *tree.Node) error {
 		if err := errors.Join(e.scanner.GetListingError(location.Parent), e.verifyDirectory(location.Parent)); err != nil {
 			return err
 		}
-		if info, err := e.config.Filesystem.Stat(location.GetPath(tree.Local)); err == nil && info.Identity == node.Fingerprint.Identity {
+		path := location.GetPath(tree.Local)
+		if info, err := e.config.Filesystem.Stat(path); err != nil && !localfs.IsAbsent(err) {
+			return err
+		} else if err == nil && e.scanner.IsSyncable(path, info) && !e.isOccupied(tree.Local, location) {
 			return localfs.ErrChanged
 		}
 	}

@@ -18,12 +18,14 @@ type conflictState struct {
 	// copies are the nodes with a conflict link.
 	copies map[*tree.Node]struct{}
 	// staleLocks holds the identity of a lock file; see isSavedByStaleEditor.
-	staleLocks   map[*tree.Node]uint64
+	staleLocks map[*tree.Node]uint64
+	// waitCounts limits how often a losing save waits for the previous one to sync.
+	waitCounts   map[*tree.Node]int
 	createdCount int
 }
 
 func newConflictState() conflictState {
-	return conflictState{copies: map[*tree.Node]struct{}{}, staleLocks: map[*tree.Node]uint64{}}
+	return conflictState{copies: map[*tree.Node]struct{}{}, staleLocks: map[*tree.Node]uint64{}, waitCounts: map[*tree.Node]int{}}
 }
 
 func (s *conflictState) trackNode(node *tree.Node) {
@@ -102,6 +104,7 @@ func (e *Engine) makeConflictCopy(node *tree.Node) error {
 		conflictCopy.SetFlag(tree.OwnConflictCopy, true)
 		e.linkConflict(conflictCopy, node)
 	}
+	delete(e.conflicts.waitCounts, node)
 	e.rememberStaleEditor(node)
 	e.reportConflictCopy(node, location, "was changed here and on another device")
 	entry := node.Local.WithLocation(location)
@@ -137,10 +140,10 @@ func (e *Engine) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Location, erro
 		return nil, e.findConflictLocation(node), nil
 	}
 	if !ownCopy.IsInSync() || (conditions{e}).IsBusy(ownCopy) {
-		if pending := e.queue.delays[node]; pending != nil && pending.attemptCount >= maxBriefAttempts-1 && e.jobs.running[ownCopy] == "" {
-			return nil, e.findConflictLocation(node), nil
+		if e.conflicts.waitCounts[node]++; e.conflicts.waitCounts[node] < maxBriefAttempts || e.jobs.running[ownCopy] != "" {
+			return nil, tree.Location{}, errCopyUnsettled
 		}
-		return nil, tree.Location{}, errCopyUnsettled
+		return nil, e.findConflictLocation(node), nil
 	}
 	members := e.trees.ListSubtree(tree.Local, ownCopy)
 	snapshot, err := e.takeVerifiedSnapshot(ownCopy)

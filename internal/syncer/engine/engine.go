@@ -83,11 +83,11 @@ type Config struct {
 // Engine syncs one directory. Except for those of Inbox, its methods belong to one goroutine.
 type Engine struct {
 	*Inbox
-	config     Config
-	state      *statedb.State
-	trees      *tree.Tree
-	scanner    *scanner.Scanner
-	transferer *transfer.Transferer
+	config    Config
+	state     *statedb.State
+	trees     *tree.Tree
+	scanner   *scanner.Scanner
+	transfers *transfer.Manager
 
 	local     localState
 	remote    remoteState
@@ -116,7 +116,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 	e := &Engine{
 		Inbox: inbox, config: config, trackingStartTime: config.Now(), state: state, trees: state.Trees,
 		scanner: scanner.New(config.Filesystem, state.Trees),
-		transferer: &transfer.Transferer{
+		transfers: &transfer.Manager{
 			Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem,
 			Database: config.Database, LookupPath: state.Trees.LookupLocalPath,
 		},

@@ -22,10 +22,11 @@ const (
 )
 
 const (
-	// Files of up to transfer.MaxSmallFileSize share a job.
-	maxFilesPerBatch = 128
-	maxBytesPerBatch = 4 << 20
-	maxBatchJobCount = 8
+	// Files of up to maxBatchedFileSize share a job.
+	maxBatchedFileSize = 16 << 20
+	maxFilesPerBatch   = 128
+	maxBytesPerBatch   = 4 << 20
+	maxBatchJobCount   = 8
 	// A larger file has its own job, in a lane by kind and size, so that it never waits for a much larger one.
 	maxJobsPerLane = 2
 	laneSizeFactor = 16
@@ -66,6 +67,7 @@ type jobState struct {
 	uploads       map[*tree.Node]upload
 	staged        map[*tree.Node]*transfer.File // Downloaded and not yet installed.
 	observations  map[*tree.Node]observation
+	lastUseTimes  map[*tree.Node]time.Time    // See checkUnused.
 	missingBlocks map[*tree.Node][]block.Hash // From a refused commit.
 }
 
@@ -73,7 +75,7 @@ func newJobState() jobState {
 	return jobState{
 		running: map[*tree.Node]jobKind{}, laneCounts: map[lane]int{}, batches: map[jobKind]*job{},
 		uploads: map[*tree.Node]upload{}, staged: map[*tree.Node]*transfer.File{}, observations: map[*tree.Node]observation{},
-		missingBlocks: map[*tree.Node][]block.Hash{},
+		missingBlocks: map[*tree.Node][]block.Hash{}, lastUseTimes: map[*tree.Node]time.Time{},
 	}
 }
 
@@ -97,13 +99,14 @@ func (s *jobState) forgetNode(node *tree.Node) {
 	delete(s.staged, node)
 	delete(s.observations, node)
 	delete(s.missingBlocks, node)
+	delete(s.lastUseTimes, node)
 }
 
 // startJob hands node to a job, or returns errPostponed if its lane is full.
 func (e *Engine) startJob(ctx context.Context, kind jobKind, node *tree.Node) error {
 	file := e.describeFile(kind, node)
-	if file.Content.Size > transfer.MaxSmallFileSize {
-		selected := lane{kind, transfer.MaxSmallFileSize}
+	if file.Content.Size > maxBatchedFileSize {
+		selected := lane{kind, maxBatchedFileSize}
 		for selected.maxSize < file.Content.Size {
 			selected.maxSize *= laneSizeFactor
 		}
@@ -122,10 +125,18 @@ func (e *Engine) startJob(ctx context.Context, kind jobKind, node *tree.Node) er
 	}
 	batch := e.jobs.batches[kind]
 	batch.nodes, batch.files, batch.size = append(batch.nodes, node), append(batch.files, file), batch.size+file.Content.Size
-	if e.jobs.running[node] = kind; len(batch.files) == maxFilesPerBatch || batch.size >= maxBytesPerBatch {
+	if e.jobs.running[node] = kind; len(batch.files) >= e.getBatchLimit(node) || batch.size >= maxBytesPerBatch {
 		e.launchBatch(ctx, kind)
 	}
 	return nil
+}
+
+// getBatchLimit shrinks with each failure of node, which isolates a file that makes its whole batch fail.
+func (e *Engine) getBatchLimit(node *tree.Node) int {
+	if failure := e.queue.delays[node]; failure != nil && failure.class == delayBlocked {
+		return maxFilesPerBatch >> (3 * (failure.attemptCount + 1))
+	}
+	return maxFilesPerBatch
 }
 
 func (e *Engine) describeFile(kind jobKind, node *tree.Node) *transfer.File {
@@ -162,11 +173,11 @@ func (e *Engine) launchJob(ctx context.Context, selected lane, launched *job) {
 	e.config.StartJob(func() {
 		switch launched.kind {
 		case hashJob:
-			e.transferer.HashFiles(ctx, launched.files, e.config.Now(), e.config.SettleDelay)
+			e.transfers.HashFiles(ctx, launched.files, e.config.Now(), e.config.SettleDelay)
 		case uploadJob:
-			e.transferer.UploadFiles(ctx, launched.files)
+			e.transfers.UploadFiles(ctx, launched.files)
 		case downloadJob:
-			e.transferer.DownloadFiles(ctx, launched.files)
+			e.transfers.DownloadFiles(ctx, launched.files)
 		}
 		e.postEvent(func() { e.completions = append(e.completions, func() { e.completeJob(selected, launched) }) })
 	})

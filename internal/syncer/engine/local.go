@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/names"
@@ -45,13 +46,7 @@ func (e *Engine) checkReplaceable(node *tree.Node) (localfs.Info, error) {
 	if err != nil || node.Kind != localfs.KindFile {
 		return info, err
 	}
-	if e.config.Filesystem.GetUsage(path) != localfs.Unused {
-		return info, staging.ErrInUse
-	}
-	if lock, isLocked := e.findLockFile(node.Local.Location); isLocked {
-		return info, fmt.Errorf("%w, according to the lock file %q", staging.ErrInUse, lock.Name)
-	}
-	return info, nil
+	return info, e.checkUnused(node)
 }
 
 // downloadNode executes planner.Download. A file needs two passes: a job stages it first.
@@ -161,7 +156,10 @@ func (e *Engine) renameEntry(node *tree.Node, destination tree.Location) error {
 
 // moveLocal moves node on disk. The base follows, so the move does not count as a local change.
 func (e *Engine) moveLocal(node *tree.Node, destination tree.Location) error {
-	if err := e.renameEntry(node, destination); err != nil {
+	if err := e.renameEntry(node, destination); errors.Is(err, syscall.EXDEV) {
+		e.splitSubtree(node)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	synced := node.Synced
@@ -170,6 +168,18 @@ func (e *Engine) moveLocal(node *tree.Node, destination tree.Location) error {
 	}
 	e.trees.SetEntries(node, node.Local.WithLocation(destination), synced, node.Remote)
 	return nil
+}
+
+// splitSubtree turns a remote move between two volumes into a download and a deletion.
+func (e *Engine) splitSubtree(root *tree.Node) {
+	for _, node := range e.trees.ListSubtree(tree.Local, root) {
+		leftover := e.trees.AddNode(node.Kind)
+		if node.Synced != nil {
+			e.trees.SetSynced(leftover, node.Synced.WithLocation(node.Local.Location))
+		}
+		e.trees.TransferLocal(node, leftover, node.Local.Location)
+		e.trees.SetSynced(node, nil)
+	}
 }
 
 func (e *Engine) deleteLocal(node *tree.Node) error {

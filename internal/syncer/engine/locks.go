@@ -1,10 +1,30 @@
 package engine
 
 import (
+	"fmt"
+
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/names"
+	"github.com/tessera-drive/tessera/internal/syncer/staging"
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
 )
+
+// checkUnused returns staging.ErrInUse while an application has the file open, and for
+// RemovalDelay afterwards, because some applications close a document in order to save it.
+func (e *Engine) checkUnused(node *tree.Node) (err error) {
+	if e.config.Filesystem.IsOpen(node.GetPath(tree.Local), localfs.OpenForReading) {
+		err = staging.ErrInUse
+	} else if lock, isLocked := e.findLockFile(node.Local.Location); isLocked {
+		err = fmt.Errorf("%w, according to the lock file %q", staging.ErrInUse, lock.Name)
+	}
+	// A single observation may be a brief read, such as this client's own reuse of a block.
+	if previous := e.queue.delays[node]; err != nil && previous != nil && previous.class == delayInUse {
+		e.jobs.lastUseTimes[node] = e.config.Now()
+	} else if err == nil && e.config.Now().Sub(e.jobs.lastUseTimes[node]) < e.config.RemovalDelay {
+		err = fmt.Errorf("%w until a moment ago", staging.ErrInUse)
+	}
+	return err
+}
 
 // findLockFile returns the file by which an application on this device marks the document at location as open.
 func (e *Engine) findLockFile(location tree.Location) (lock localfs.Info, isFound bool) {

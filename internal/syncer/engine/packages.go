@@ -112,7 +112,7 @@ func (e *Engine) takeVerifiedSnapshot(root *tree.Node) (staging.Snapshot, error)
 		if delete(unmatched, relativePath); snapshot[relativePath].Fingerprint() != member.Fingerprint {
 			return nil, localfs.ErrChanged
 		}
-		if member.Kind == localfs.KindFile && e.config.Filesystem.GetUsage(member.GetPath(tree.Local)) != localfs.Unused {
+		if member.Kind == localfs.KindFile && e.config.Filesystem.IsOpen(member.GetPath(tree.Local), localfs.OpenForReading) {
 			return nil, staging.ErrInUse
 		}
 	}

@@ -215,14 +215,8 @@ func (e *Engine) rebindNode(source, target *tree.Node) {
 
 // findFreeLocation returns the first name from formatName that neither tree uses in parent.
 func (e *Engine) findFreeLocation(parent *tree.Node, formatName func(attempt int) string) tree.Location {
-	isOccupied := func(side tree.Side, location tree.Location) bool {
-		for range e.trees.FindOccupants(side, location) {
-			return true
-		}
-		return false
-	}
 	for attempt := 1; ; attempt++ {
-		if location := (tree.Location{Parent: parent, Name: formatName(attempt)}); !isOccupied(tree.Local, location) && !isOccupied(tree.Remote, location) {
+		if location := (tree.Location{Parent: parent, Name: formatName(attempt)}); !e.isOccupied(tree.Local, location) && !e.isOccupied(tree.Remote, location) {
 			return location
 		}
 	}
@@ -230,4 +224,11 @@ func (e *Engine) findFreeLocation(parent *tree.Node, formatName func(attempt int
 
 func (e *Engine) findTemporaryLocation(current tree.Location) tree.Location {
 	return e.findFreeLocation(current.Parent, func(attempt int) string { return names.AddLabel(current.Name, fmt.Sprintf("moved %d", attempt)) })
+}
+
+func (e *Engine) isOccupied(side tree.Side, location tree.Location) bool {
+	for range e.trees.FindOccupants(side, location) {
+		return true
+	}
+	return false
 }

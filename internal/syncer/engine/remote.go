@@ -68,7 +68,7 @@ func (e *Engine) exchangeChanges(ctx context.Context, pushed []api.JournalEntry)
 		if e.remote.identity, err = e.config.Server.GetIdentity(ctx); err != nil {
 			return err
 		}
-		e.transferer.Chunking = e.remote.identity.Chunking
+		e.transfers.Chunking = e.remote.identity.Chunking
 	}
 	if !e.state.HasRemoteTree {
 		e.remote.needsJournalRead, pushed = true, nil // They may belong to the former history.

@@ -59,7 +59,7 @@ func (e *Engine) BuildReport() status.Report {
 	report := status.Report{
 		Namespace: e.config.Namespace, Cursor: e.state.Cursor, ExcludedPaths: e.config.ExcludedPaths,
 		HeldDeletionCount: e.countHeldDeletions(), ConflictCopyCount: e.conflicts.createdCount,
-		UploadedBytes: e.transferer.UploadedBytes.Load(), DownloadedBytes: e.transferer.DownloadedBytes.Load(),
+		UploadedBytes: e.transfers.UploadedBytes.Load(), DownloadedBytes: e.transfers.DownloadedBytes.Load(),
 	}
 	for node := range e.trees.All() {
 		if node.Local != nil {

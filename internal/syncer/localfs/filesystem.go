@@ -30,7 +30,7 @@ const (
 // Usage says how processes hold a file open.
 type Usage uint8
 
-// Usages of a file. Unused is also the answer where the platform cannot tell.
+// Usages of a file, in increasing order.
 const (
 	Unused Usage = iota
 	OpenForReading
@@ -118,7 +118,8 @@ type Filesystem interface {
 	SetModifiedTime(path string, modifiedTime int64) error
 	SetPermissions(path string, permissions fs.FileMode) error
 	SyncDirectory(path string) error
-	GetUsage(path string) Usage
+	// IsOpen reports whether a process holds a file open with at least usage. It is false where the platform cannot tell.
+	IsOpen(path string, usage Usage) bool
 	// GetFreeBytes returns the space available on the volume of a directory, or math.MaxInt64 if unknown.
 	GetFreeBytes(path string) int64
 }

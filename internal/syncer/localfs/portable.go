@@ -225,13 +225,28 @@ func (p *portableRoot) Rename(oldPath, newPath string) error {
 	// A hard link fails atomically if newPath has appeared since the check. Unlinking
 	// oldPath is safe only in the state directory, where no application replaces it.
 	if source.Kind == KindFile && strings.Contains("/"+oldPath, "/"+names.StateDirectory+"/") {
-		if err := p.MakeHardLink(oldPath, newPath); err == nil {
-			return p.root.Remove(oldPath)
-		} else if errors.Is(err, fs.ErrExist) {
-			return err
-		}
+		return p.renameByLink(oldPath, newPath)
 	}
 	return p.runChecked(func() error { return p.root.Rename(oldPath, newPath) }, newPath)
+}
+
+// renameByLink frees oldPath first, so that a crash cannot leave it as a second name of the file at newPath.
+func (p *portableRoot) renameByLink(oldPath, newPath string) error {
+	linkedPath := oldPath + ".link"
+	if err := p.root.Rename(oldPath, linkedPath); err != nil {
+		return err
+	}
+	err := p.MakeHardLink(linkedPath, newPath)
+	if err == nil {
+		return p.root.Remove(linkedPath)
+	}
+	if !errors.Is(err, fs.ErrExist) { // The volume may lack hard links.
+		err = p.runChecked(func() error { return p.root.Rename(linkedPath, newPath) }, newPath)
+	}
+	if err != nil {
+		return errors.Join(err, p.root.Rename(linkedPath, oldPath))
+	}
+	return nil
 }
 
 func (p *portableRoot) Exchange(stagedPath, targetPath string) error {
@@ -284,7 +299,7 @@ func (p *portableRoot) SyncDirectory(directoryPath string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (p *portableRoot) GetUsage(string) Usage     { return Unused }
+func (p *portableRoot) IsOpen(string, Usage) bool { return false }
 func (p *portableRoot) GetFreeBytes(string) int64 { return math.MaxInt64 }
 
 type portableFile struct {

@@ -197,26 +197,21 @@ func (l *linuxRoot) GetFreeBytes(directoryPath string) int64 {
 	return int64(stat.Bavail * uint64(stat.Bsize))
 }
 
-// GetUsage takes a lease and releases it at once. The kernel refuses a read
+// IsOpen takes a lease and releases it at once. The kernel refuses a read
 // lease while a file is open for writing, and a write lease while it is open at
 // all. Leases need ownership of the file or CAP_LEASE.
-func (l *linuxRoot) GetUsage(filePath string) Usage {
+func (l *linuxRoot) IsOpen(filePath string, usage Usage) bool {
 	descriptor, err := l.openDescriptor(filePath, unix.O_RDONLY|unix.O_NONBLOCK)
 	if err != nil {
-		return Unused
+		return false
 	}
 	defer unix.Close(descriptor) // Releases the lease.
-	isRefused := func(leaseType int) bool {
-		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, leaseType)
-		return errors.Is(err, unix.EAGAIN)
+	leaseType := unix.F_WRLCK
+	if usage == OpenForWriting {
+		leaseType = unix.F_RDLCK
 	}
-	switch {
-	case !isRefused(unix.F_WRLCK) || isNetworkVolume(descriptor):
-		return Unused
-	case isRefused(unix.F_RDLCK):
-		return OpenForWriting
-	}
-	return OpenForReading
+	_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, leaseType)
+	return errors.Is(err, unix.EAGAIN) && !isNetworkVolume(descriptor)
 }
 
 // isNetworkVolume reports whether descriptor is on NFS or SMB, which refuse leases without a delegation.

@@ -2,6 +2,7 @@ package memfs
 
 import (
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -21,6 +22,7 @@ func (f FS) ReadDirectory(directoryPath string) (entries []localfs.Info, err err
 		for _, child := range target.inode.entries {
 			entries = append(entries, child.getInfo())
 		}
+		slices.SortFunc(entries, func(left, right localfs.Info) int { return strings.Compare(right.Name, left.Name) }) // Repeatable.
 		return nil
 	}, localfs.KindDirectory)
 	return entries, err
@@ -145,10 +147,10 @@ func (f FS) SyncDirectory(directoryPath string) error {
 	return f.withEntry("fsync", directoryPath, func(slot) error { f.undoLog = nil; return nil }, localfs.KindDirectory)
 }
 
-// GetUsage returns what SetUsage has set.
-func (f FS) GetUsage(filePath string) (usage localfs.Usage) {
-	_ = FS{Volume: f.Volume}.withEntry("lease", filePath, func(target slot) error { usage = target.inode.usage; return nil })
-	return usage
+// IsOpen compares usage with what SetUsage has set.
+func (f FS) IsOpen(filePath string, usage localfs.Usage) (isOpen bool) {
+	_ = FS{Volume: f.Volume}.withEntry("lease", filePath, func(target slot) error { isOpen = target.inode.usage >= usage; return nil })
+	return isOpen
 }
 
 // SetUsage simulates an application that opens or closes a file.

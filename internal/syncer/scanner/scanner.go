@@ -245,6 +245,7 @@ func (s *Scanner) detachNode(node *tree.Node) (isDetached bool) {
 		return false
 	}
 	for _, descendant := range slices.Backward(s.trees.ListSubtree(tree.Local, node)) {
+		delete(s.problems, descendant)
 		if isIgnored {
 			s.trees.SetEntries(descendant, nil, nil, descendant.Remote)
 			continue

@@ -18,7 +18,8 @@ type PackageEntry struct {
 	Kind localfs.Kind
 	// Source is the path of a durable file with the content, or the target of a symlink.
 	Source string
-	// IsDownload means that Source is a temporary file, which a successful installation removes.
+	// IsDownload means that Source is a temporary file, which is moved. If it were
+	// linked and a crash left the link, a resumed download would write into the user's file.
 	IsDownload bool
 }
 
@@ -37,14 +38,11 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 		err = convertRaceError(a.exchangeEntries(assemblyPath, targetPath, staged, current))
 	}
 	if err != nil {
-		_ = a.removeRecursively(assemblyPath) // Holds only links; RemoveDownloads is the fallback.
+		a.dismantlePackage(entries, assemblyPath)
 		return nil, err
 	}
 	fingerprints := make(map[string]localfs.Fingerprint, len(entries))
 	for _, entry := range entries {
-		if entry.IsDownload {
-			_ = a.Filesystem.RemoveFile(entry.Source) // Changes the ctime, so it precedes the fingerprint.
-		}
 		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), staged[entry.Path])
 	}
 	return fingerprints, nil
@@ -66,12 +64,25 @@ func (a Area) assemblePackage(entries []PackageEntry, assemblyPath string) (Snap
 	return a.TakeSnapshot(assemblyPath)
 }
 
+// dismantlePackage keeps the downloads for the next attempt. A failure only costs a download.
+func (a Area) dismantlePackage(entries []PackageEntry, assemblyPath string) {
+	for _, entry := range entries {
+		if entry.IsDownload {
+			_ = a.Filesystem.Rename(path.Join(assemblyPath, entry.Path), entry.Source)
+		}
+	}
+	_ = a.removeRecursively(assemblyPath)
+}
+
 func (a Area) createEntry(entry PackageEntry, entryPath string) error {
 	switch entry.Kind {
 	case localfs.KindDirectory:
 		return a.Filesystem.MakeDirectory(entryPath)
 	case localfs.KindSymlink:
 		return a.Filesystem.MakeSymlink(entry.Source, entryPath)
+	}
+	if entry.IsDownload {
+		return convertRaceError(a.Filesystem.Rename(entry.Source, entryPath))
 	}
 	err := a.Filesystem.MakeHardLink(entry.Source, entryPath)
 	if err != nil && !localfs.IsAbsent(err) {

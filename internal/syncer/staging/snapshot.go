@@ -38,7 +38,7 @@ func (a Area) addToSnapshot(snapshot Snapshot, rootPath, relativePath string, in
 func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
 	// Usage comes first: a writer that closes before this check has already changed the mtime.
 	for relativePath, info := range expected {
-		if info.Kind == localfs.KindFile && a.Filesystem.GetUsage(path.Join(rootPath, relativePath)) == localfs.OpenForWriting {
+		if info.Kind == localfs.KindFile && a.Filesystem.IsOpen(path.Join(rootPath, relativePath), localfs.OpenForWriting) {
 			return false
 		}
 	}

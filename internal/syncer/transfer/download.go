@@ -54,8 +54,8 @@ func (e extent) writeData(data []byte) {
 
 // DownloadFiles makes each Path a durable file with the verified content and its
 // attributes. It fetches only blocks that are neither there already nor in a local file.
-func (t *Transferer) DownloadFiles(ctx context.Context, files []*File) {
-	downloads := t.openDownloads(ctx, files)
+func (m *Manager) DownloadFiles(ctx context.Context, files []*File) {
+	downloads := m.openDownloads(ctx, files)
 	var fetches, syncs errgroup.Group
 	fetches.SetLimit(parallelFetchCount)
 	var batch []extent
@@ -65,35 +65,35 @@ func (t *Transferer) DownloadFiles(ctx context.Context, files []*File) {
 		for _, ref := range current.blocks {
 			if size >= batchSize || len(batch) == block.PageLength {
 				fullBatch := batch
-				fetches.Go(func() error { t.fillExtents(ctx, fullBatch); return nil })
+				fetches.Go(func() error { m.fillExtents(ctx, fullBatch); return nil })
 				batch, size = nil, 0
 			}
 			batch, size = append(batch, extent{ref, current, offset}), size+int64(ref.Size)
 			offset += int64(ref.Size)
 		}
 	}
-	t.fillExtents(ctx, batch)
+	m.fillExtents(ctx, batch)
 	_ = fetches.Wait() // Failures are recorded per file.
 	syncs.SetLimit(parallelSyncCount)
 	for _, current := range downloads {
-		syncs.Go(func() error { current.Err = t.finishDownload(current); return nil })
+		syncs.Go(func() error { current.Err = m.finishDownload(current); return nil })
 	}
 	_ = syncs.Wait()
-	t.recordBlocks(files)
+	m.recordBlocks(files)
 }
 
-func (t *Transferer) openDownloads(ctx context.Context, files []*File) (downloads []*download) {
+func (m *Manager) openDownloads(ctx context.Context, files []*File) (downloads []*download) {
 	freeBytes := map[string]int64{} // By staging directory.
 	for _, file := range files {
 		directory := path.Dir(file.Path)
 		if _, isKnown := freeBytes[directory]; !isKnown {
-			if file.Err = localfs.MakeDirectories(t.Filesystem, directory); file.Err != nil {
+			if file.Err = localfs.MakeDirectories(m.Filesystem, directory); file.Err != nil {
 				continue
 			}
-			freeBytes[directory] = t.Filesystem.GetFreeBytes(directory) - reservedBytes
+			freeBytes[directory] = m.Filesystem.GetFreeBytes(directory) - reservedBytes
 		}
 		current := &download{File: file}
-		if info, err := t.Filesystem.Stat(file.Path); err == nil {
+		if info, err := m.Filesystem.Stat(file.Path); err == nil {
 			current.resumableSize = info.Size
 		}
 		neededBytes := file.Content.Size - current.resumableSize
@@ -101,7 +101,7 @@ func (t *Transferer) openDownloads(ctx context.Context, files []*File) (download
 			file.Err = fmt.Errorf("download needs %d bytes, %d are available: %w (ENOSPC)", neededBytes, max(0, freeBytes[directory]), syscall.ENOSPC)
 			continue
 		}
-		if file.Err = t.openDownload(ctx, current); file.Err == nil {
+		if file.Err = m.openDownload(ctx, current); file.Err == nil {
 			freeBytes[directory] -= neededBytes
 			downloads = append(downloads, current)
 		}
@@ -109,26 +109,26 @@ func (t *Transferer) openDownloads(ctx context.Context, files []*File) (download
 	return downloads
 }
 
-func (t *Transferer) openDownload(ctx context.Context, current *download) (err error) {
+func (m *Manager) openDownload(ctx context.Context, current *download) (err error) {
 	var isFound bool
-	if current.blocks, isFound = t.Database.FindBlockList(current.NodeID, tree.Remote, current.Content.ID); !isFound {
+	if current.blocks, isFound = m.Database.FindBlockList(current.NodeID, tree.Remote, current.Content.ID); !isFound {
 		state := api.FileState{FileID: current.FileID, Size: current.Content.Size, ContentID: current.Content.ID}
-		if current.blocks, err = t.Server.GetBlockList(ctx, t.Namespace, api.FileInfo{FileState: state, Revision: current.Revision}); err != nil {
+		if current.blocks, err = m.Server.GetBlockList(ctx, m.Namespace, api.FileInfo{FileState: state, Revision: current.Revision}); err != nil {
 			return err
 		}
 	}
 	if current.resumableSize > current.Content.Size {
-		if err := t.Filesystem.RemoveFile(current.Path); err != nil {
+		if err := m.Filesystem.RemoveFile(current.Path); err != nil {
 			return err
 		}
 	}
-	current.output, err = t.Filesystem.OpenWritable(current.Path)
+	current.output, err = m.Filesystem.OpenWritable(current.Path)
 	return err
 }
 
 // fillExtents writes the blocks of batch, and fetches the ones that the device lacks in one request.
-func (t *Transferer) fillExtents(ctx context.Context, batch []extent) {
-	sources := localSources{transferer: t}
+func (m *Manager) fillExtents(ctx context.Context, batch []extent) {
+	sources := localSources{transfers: m}
 	defer sources.closeFile()
 	var missing block.List
 	targets := map[block.Hash][]extent{}
@@ -141,9 +141,9 @@ func (t *Transferer) fillExtents(ctx context.Context, batch []extent) {
 		}
 	}
 	var receivedCount int
-	err := t.Server.FetchBlocks(ctx, t.Namespace, missing, func(index int, data []byte) error {
+	err := m.Server.FetchBlocks(ctx, m.Namespace, missing, func(index int, data []byte) error {
 		receivedCount++
-		t.DownloadedBytes.Add(int64(len(data)))
+		m.DownloadedBytes.Add(int64(len(data)))
 		for _, target := range targets[missing[index].Hash] {
 			target.writeData(data)
 		}
@@ -161,34 +161,34 @@ func (t *Transferer) fillExtents(ctx context.Context, batch []extent) {
 	}
 }
 
-func (t *Transferer) finishDownload(current *download) (err error) {
+func (m *Manager) finishDownload(current *download) (err error) {
 	if failure := current.failure.Load(); failure != nil {
 		err = *failure
-	} else if err = t.setAttributes(current); err == nil {
+	} else if err = m.setAttributes(current); err == nil {
 		if err = current.output.Sync(); err != nil {
 			// The page cache no longer shows what is on disk, so the file cannot be resumed.
-			return errors.Join(err, current.output.Close(), t.Filesystem.RemoveFile(current.Path))
+			return errors.Join(err, current.output.Close(), m.Filesystem.RemoveFile(current.Path))
 		}
 	}
 	if err = cmp.Or(err, current.output.Close()); errors.Is(err, syscall.ENOSPC) {
-		return errors.Join(fmt.Errorf("%w (ENOSPC)", err), t.Filesystem.RemoveFile(current.Path))
+		return errors.Join(fmt.Errorf("%w (ENOSPC)", err), m.Filesystem.RemoveFile(current.Path))
 	}
 	return err
 }
 
-func (t *Transferer) setAttributes(current *download) error {
+func (m *Manager) setAttributes(current *download) error {
 	info, err := current.output.Stat()
 	if err != nil {
 		return err
 	}
-	return localfs.SetAttributes(t.Filesystem, current.Path, info, current.Content.ModifiedTime, current.Content.IsExecutable)
+	return localfs.SetAttributes(m.Filesystem, current.Path, info, current.Content.ModifiedTime, current.Content.IsExecutable)
 }
 
 // localSources reads blocks from local files. It keeps the last file open.
 type localSources struct {
-	transferer *Transferer
-	nodeID     tree.NodeID
-	file       localfs.File
+	transfers *Manager
+	nodeID    tree.NodeID
+	file      localfs.File
 }
 
 func (s *localSources) closeFile() {
@@ -208,15 +208,15 @@ func (s *localSources) fillExtent(target extent) bool {
 	if target.offset < target.download.resumableSize && readBlock(target.download.output, target.offset) {
 		return true
 	}
-	nodeID, offset, isFound := s.transferer.Database.LocateBlock(target.Ref)
+	nodeID, offset, isFound := s.transfers.Database.LocateBlock(target.Ref)
 	if !isFound {
 		return false
 	}
 	if nodeID != s.nodeID {
 		s.closeFile()
 		s.nodeID = nodeID
-		if sourcePath := s.transferer.LookupPath(nodeID); sourcePath != "" {
-			s.file, _ = s.transferer.Filesystem.Open(sourcePath) // The block is fetched instead.
+		if sourcePath := s.transfers.LookupPath(nodeID); sourcePath != "" {
+			s.file, _ = s.transfers.Filesystem.Open(sourcePath) // The block is fetched instead.
 		}
 	}
 	if s.file == nil || !readBlock(s.file, offset) {

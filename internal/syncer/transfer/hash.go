@@ -23,13 +23,13 @@ type UnsettledError struct {
 func (UnsettledError) Error() string { return "changed a moment ago" }
 
 // HashFiles sets Content.ID of each file that no process is writing and that has been unchanged for settleDelay at now.
-func (t *Transferer) HashFiles(ctx context.Context, files []*File, now time.Time, settleDelay time.Duration) {
+func (m *Manager) HashFiles(ctx context.Context, files []*File, now time.Time, settleDelay time.Duration) {
 	for _, file := range files {
-		if !file.MayBeOpen && t.Filesystem.GetUsage(file.Path) == localfs.OpenForWriting {
+		if !file.MayBeOpen && m.Filesystem.IsOpen(file.Path, localfs.OpenForWriting) {
 			file.Err = ErrBeingWritten
 			continue
 		}
-		file.Err = t.readUnchanged(file, func(source localfs.File, info localfs.Info) (err error) {
+		file.Err = m.readUnchanged(file, func(source localfs.File, info localfs.Info) (err error) {
 			delay := settleDelay
 			if info.ChangeTime%int64(time.Second) == 0 {
 				delay += coarseTimestampGranularity
@@ -37,10 +37,10 @@ func (t *Transferer) HashFiles(ctx context.Context, files []*File, now time.Time
 			if age := max(0, now.Sub(time.Unix(0, info.ChangeTime))); age < delay && !file.IsSettled {
 				return UnsettledError{Remaining: delay - age}
 			}
-			file.blocks, err = t.Chunking.HashFile(ctx, source, info.Size)
+			file.blocks, err = m.Chunking.HashFile(ctx, source, info.Size)
 			file.Content.ID = file.blocks.ContentID()
 			return err
 		})
 	}
-	t.recordBlocks(files)
+	m.recordBlocks(files)
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
 )
 
-// MaxSmallFileSize is the largest file that shares requests with other files.
-const MaxSmallFileSize = 1 << 20
+// maxSmallFileSize is the largest file that shares requests with other files.
+const maxSmallFileSize = 1 << 20
 
 // batchSize is the amount of block data at which a request is full.
 const batchSize = 4 << 20
@@ -31,8 +31,8 @@ type Server interface {
 	FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error
 }
 
-// Transferer moves file content between one directory and its namespace. It is safe for concurrent use.
-type Transferer struct {
+// Manager moves file content between one directory and its namespace. It is safe for concurrent use.
+type Manager struct {
 	Server     Server
 	Namespace  api.NamespaceID
 	Chunking   block.Chunking
@@ -69,8 +69,8 @@ type File struct {
 }
 
 // readUnchanged calls read with the local file, and fails unless the file has the expected fingerprint before and after.
-func (t *Transferer) readUnchanged(file *File, read func(source localfs.File, info localfs.Info) error) error {
-	source, err := t.Filesystem.Open(file.Path)
+func (m *Manager) readUnchanged(file *File, read func(source localfs.File, info localfs.Info) error) error {
+	source, err := m.Filesystem.Open(file.Path)
 	if localfs.IsAbsent(err) {
 		return localfs.ErrChanged
 	} else if err != nil {
@@ -91,7 +91,7 @@ func (t *Transferer) readUnchanged(file *File, read func(source localfs.File, in
 }
 
 // recordBlocks indexes the blocks of the files that succeeded, and frees their lists.
-func (t *Transferer) recordBlocks(files []*File) {
+func (m *Manager) recordBlocks(files []*File) {
 	lists := make(map[tree.NodeID]block.List, len(files))
 	for _, file := range files {
 		if file.Err == nil {
@@ -99,7 +99,7 @@ func (t *Transferer) recordBlocks(files []*File) {
 		}
 		file.blocks = nil
 	}
-	failFiles(files, t.Database.RecordLocalBlocks(lists))
+	failFiles(files, m.Database.RecordLocalBlocks(lists))
 }
 
 // failFiles sets err, which may be nil, on the files that have no error yet.

@@ -21,26 +21,26 @@ const maxUnqueriedSize = 64 << 10
 var ErrNeedsHash = errors.New("content must be hashed again")
 
 // UploadFiles sends the blocks that the namespace lacks, and sets Uploaded of each file.
-func (t *Transferer) UploadFiles(ctx context.Context, files []*File) {
+func (m *Manager) UploadFiles(ctx context.Context, files []*File) {
 	var batch []*File
 	var size int64
 	var blockCount int
 	for _, file := range files {
 		var isFound bool
-		switch file.blocks, isFound = t.Database.FindBlockList(file.NodeID, tree.Local, file.Content.ID); {
+		switch file.blocks, isFound = m.Database.FindBlockList(file.NodeID, tree.Local, file.Content.ID); {
 		case !isFound:
 			file.Err = ErrNeedsHash
-		case file.Content.Size > MaxSmallFileSize || len(file.blocks) > block.PageLength:
-			file.Err = t.uploadLargeFile(ctx, file)
+		case file.Content.Size > maxSmallFileSize || len(file.blocks) > block.PageLength:
+			file.Err = m.uploadLargeFile(ctx, file)
 		default:
 			batch, size, blockCount = append(batch, file), size+file.Content.Size, blockCount+len(file.blocks)
 		}
 		if size >= batchSize || blockCount >= block.PageLength {
-			failFiles(batch, t.uploadSmallFiles(ctx, batch, size))
+			failFiles(batch, m.uploadSmallFiles(ctx, batch, size))
 			batch, size, blockCount = nil, 0, 0
 		}
 	}
-	failFiles(batch, t.uploadSmallFiles(ctx, batch, size))
+	failFiles(batch, m.uploadSmallFiles(ctx, batch, size))
 	for _, file := range files {
 		// A write through a memory mapping can change the bytes without changing the fingerprint.
 		if file.blocks = nil; api.GetCode(file.Err) == api.CodeInvalidBlock {
@@ -49,9 +49,9 @@ func (t *Transferer) UploadFiles(ctx context.Context, files []*File) {
 	}
 }
 
-func (t *Transferer) uploadLargeFile(ctx context.Context, file *File) error {
-	return t.readUnchanged(file, func(source localfs.File, _ localfs.Info) (err error) {
-		file.Uploaded, err = t.Server.RepeatUpload(ctx, t.Namespace, file.blocks, countingReader{source, &t.UploadedBytes}, nil, file.ForcedHashes)
+func (m *Manager) uploadLargeFile(ctx context.Context, file *File) error {
+	return m.readUnchanged(file, func(source localfs.File, _ localfs.Info) (err error) {
+		file.Uploaded, err = m.Server.RepeatUpload(ctx, m.Namespace, file.blocks, countingReader{source, &m.UploadedBytes}, nil, file.ForcedHashes)
 		return err
 	})
 }
@@ -68,7 +68,7 @@ func (r countingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // uploadSmallFiles uploads files, whose sizes sum to totalSize, in one request.
-func (t *Transferer) uploadSmallFiles(ctx context.Context, files []*File, totalSize int64) error {
+func (m *Manager) uploadSmallFiles(ctx context.Context, files []*File, totalSize int64) error {
 	buffer := bufferpool.Get(int(totalSize))
 	unused := buffer
 	var blocks []block.Block
@@ -76,7 +76,7 @@ func (t *Transferer) uploadSmallFiles(ctx context.Context, files []*File, totalS
 	for _, file := range files {
 		data := unused[:file.Content.Size]
 		unused = unused[len(data):]
-		file.Err = t.readUnchanged(file, func(source localfs.File, _ localfs.Info) error { return readFullAt(source, data, 0) })
+		file.Err = m.readUnchanged(file, func(source localfs.File, _ localfs.Info) error { return readFullAt(source, data, 0) })
 		for _, ref := range file.blocks {
 			if _, isDuplicate := tokens[ref.Hash]; !isDuplicate && file.Err == nil {
 				tokens[ref.Hash], blocks = "", append(blocks, block.Block{Ref: ref, Data: data[:ref.Size]})
@@ -85,7 +85,7 @@ func (t *Transferer) uploadSmallFiles(ctx context.Context, files []*File, totalS
 		}
 	}
 	isForced := slices.ContainsFunc(files, func(file *File) bool { return len(file.ForcedHashes) > 0 })
-	if err := t.uploadMissingBlocks(ctx, blocks, isForced, tokens); err != nil {
+	if err := m.uploadMissingBlocks(ctx, blocks, isForced, tokens); err != nil {
 		return err // The transport may still read buffer, so it is not recycled.
 	}
 	bufferpool.Put(buffer)
@@ -98,13 +98,13 @@ func (t *Transferer) uploadSmallFiles(ctx context.Context, files []*File, totalS
 }
 
 // uploadMissingBlocks stores the upload token of each block that it sends in tokens.
-func (t *Transferer) uploadMissingBlocks(ctx context.Context, blocks []block.Block, isForced bool, tokens map[block.Hash]string) error {
+func (m *Manager) uploadMissingBlocks(ctx context.Context, blocks []block.Block, isForced bool, tokens map[block.Hash]string) error {
 	refs := make(block.List, len(blocks))
 	for index := range blocks {
 		refs[index] = blocks[index].Ref
 	}
 	if !isForced && refs.Size() > maxUnqueriedSize {
-		missingHashes, err := t.Server.FindMissingBlocks(ctx, t.Namespace, refs)
+		missingHashes, err := m.Server.FindMissingBlocks(ctx, m.Namespace, refs)
 		if err != nil {
 			return err
 		}
@@ -117,13 +117,13 @@ func (t *Transferer) uploadMissingBlocks(ctx context.Context, blocks []block.Blo
 	if len(blocks) == 0 {
 		return nil
 	}
-	uploadTokens, err := t.Server.UploadBlocks(ctx, t.Namespace, blocks)
+	uploadTokens, err := m.Server.UploadBlocks(ctx, m.Namespace, blocks)
 	if err != nil {
 		return err
 	}
 	for index, uploaded := range blocks {
 		tokens[uploaded.Hash] = uploadTokens[index]
-		t.UploadedBytes.Add(int64(uploaded.Size))
+		m.UploadedBytes.Add(int64(uploaded.Size))
 	}
 	return nil
 }

@@ -1,0 +1,38 @@
+package watcher
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMovedDirectoryReportsItsNewPath(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "old/inner"), 0o755))
+	var requested sync.Map
+	watcher := Start(root, func(path string, _ bool) { requested.Store(path, true) })
+	defer watcher.Close()
+	watcher.WatchDirectory("old/inner", 1)
+	require.NoError(t, os.Rename(filepath.Join(root, "old"), filepath.Join(root, "new")))
+	watcher.WatchDirectory("new/inner", 1)
+	require.NoError(t, os.WriteFile(filepath.Join(root, "new/inner/f"), nil, 0o644))
+	require.Eventually(t, func() bool { _, isRequested := requested.Load("new/inner/f"); return isRequested }, time.Minute, time.Millisecond)
+}
+
+func TestFailedWatchIsReportedAndFlushRequestsAFullScan(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(root, ".tessera"), 0o755))
+	var requestedPath string
+	watcher := Start(root, func(path string, _ bool) { requestedPath = path })
+	watcher.WatchDirectory("absent", 1)
+	require.NoError(t, watcher.GetFailure())
+	watcher.Close() // Makes adding a watch fail.
+	watcher.WatchDirectory(".", 2)
+	require.ErrorContains(t, watcher.GetFailure(), "max_user_watches")
+	watcher.FlushEvents(t.Context())
+	require.Equal(t, ".", requestedPath)
+}
