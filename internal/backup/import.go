@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tessera-drive/tessera/internal/backup/backuppb"
+	"github.com/tessera-drive/tessera/internal/multiraft"
+	"github.com/tessera-drive/tessera/internal/route"
+)
+
+// Import copies the backup that summary describes from input into empty groups,
+// except for the keys that isExcluded selects. A group refuses all other commands
+// until it is complete. After a failure, a call with the same backup resumes.
+func Import(ctx context.Context, router *route.Router, input io.Reader, summary Summary, isExcluded func(group uint32, key []byte) bool) error {
+	chunkCounts := map[uint32]uint64{}
+	importChunk := func(chunk *Chunk) error {
+		selected := &Chunk{Group: chunk.Group, IsLast: chunk.IsLast}
+		for index, key := range chunk.Keys {
+			if !isExcluded(chunk.Group, key) {
+				selected.IsContinuation = selected.IsContinuation || (index == 0 && chunk.IsContinuation)
+				selected.Keys, selected.Values = append(selected.Keys, key), append(selected.Values, chunk.Values[index])
+			}
+		}
+		request := &backuppb.ImportRequest{BackupId: summary.BackupID, ChunkIndex: chunkCounts[chunk.Group], Chunk: selected}
+		if err := router.Call(ctx, chunk.Group, methodImport, request, nil); err != nil {
+			return fmt.Errorf("import chunk %d of group %d: %w", request.ChunkIndex, chunk.Group, err)
+		}
+		chunkCounts[chunk.Group]++
+		return nil
+	}
+	// An empty first chunk reserves each group before its own periodic commands can write to it.
+	for group := range uint32(summary.GroupCount) {
+		if err := importChunk(&Chunk{Group: group}); err != nil {
+			return err
+		}
+	}
+	_, err := ReadFile(input, importChunk)
+	return err
+}
+
+func encodeImportCommand(request *backuppb.ImportRequest) ([]byte, error) {
+	encoded, err := request.MarshalVT()
+	return append([]byte{importCommandPrefix}, encoded...), err
+}
+
+func proposeImport(ctx context.Context, group *multiraft.Group, request *backuppb.ImportRequest) error {
+	command, err := encodeImportCommand(request)
+	if err != nil {
+		return err
+	}
+	result, err := group.Propose(ctx, command)
+	if refusal, isRefused := result.(error); isRefused {
+		return refusal
+	}
+	return multiraft.ToRPCError(err)
+}
