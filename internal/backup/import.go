@@ -15,15 +15,9 @@ import (
 // until it is complete. After a failure, a call with the same backup resumes.
 func Import(ctx context.Context, router *route.Router, input io.Reader, summary Summary, isExcluded func(group uint32, key []byte) bool) error {
 	chunkCounts := map[uint32]uint64{}
+	isIncluded := func(group uint32, key []byte) bool { return !isExcluded(group, key) }
 	importChunk := func(chunk *Chunk) error {
-		selected := &Chunk{Group: chunk.Group, IsLast: chunk.IsLast}
-		for index, key := range chunk.Keys {
-			if !isExcluded(chunk.Group, key) {
-				selected.IsContinuation = selected.IsContinuation || (index == 0 && chunk.IsContinuation)
-				selected.Keys, selected.Values = append(selected.Keys, key), append(selected.Values, chunk.Values[index])
-			}
-		}
-		request := &backuppb.ImportRequest{BackupId: summary.BackupID, ChunkIndex: chunkCounts[chunk.Group], Chunk: selected}
+		request := &backuppb.ImportRequest{BackupId: summary.BackupID, ChunkIndex: chunkCounts[chunk.Group], Chunk: FilterChunk(chunk, isIncluded)}
 		if err := router.Call(ctx, chunk.Group, methodImport, request, nil); err != nil {
 			return fmt.Errorf("import chunk %d of group %d: %w", request.ChunkIndex, chunk.Group, err)
 		}
@@ -38,6 +32,18 @@ func Import(ctx context.Context, router *route.Router, input io.Reader, summary 
 	}
 	_, err := ReadFile(input, importChunk)
 	return err
+}
+
+// FilterChunk returns a chunk with the pairs of chunk that isIncluded selects.
+func FilterChunk(chunk *Chunk, isIncluded func(group uint32, key []byte) bool) *Chunk {
+	selected := &Chunk{Group: chunk.Group, IsLast: chunk.IsLast}
+	for index, key := range chunk.Keys {
+		if isIncluded(chunk.Group, key) {
+			selected.IsContinuation = selected.IsContinuation || (index == 0 && chunk.IsContinuation)
+			selected.Keys, selected.Values = append(selected.Keys, key), append(selected.Values, chunk.Values[index])
+		}
+	}
+	return selected
 }
 
 func encodeImportCommand(request *backuppb.ImportRequest) ([]byte, error) {

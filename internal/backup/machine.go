@@ -42,7 +42,9 @@ type importingMachine struct {
 	progress backuppb.ImportProgress
 }
 
-func (m *importingMachine) isImporting() bool { return m.progress.ChunkCount > 0 && !m.progress.IsComplete }
+func (m *importingMachine) isImporting() bool {
+	return m.progress.ChunkCount > 0 && !m.progress.IsComplete
+}
 
 // Apply implements multiraft.StateMachine.
 func (m *importingMachine) Apply(state kv.ReadWriter, index uint64, command []byte) any {

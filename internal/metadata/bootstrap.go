@@ -64,7 +64,16 @@ func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
 	if err != nil {
 		return fmt.Errorf("invalid cluster specification: %w", err)
 	}
-	err = callEachNode(ctx, spec.Nodes, func(ctx context.Context, address string) error {
+	router, err := createEmptyGroups(ctx, pool, spec.Nodes, first)
+	if err != nil {
+		return err
+	}
+	return control.Initialize(ctx, router, first, spec.AdministratorToken)
+}
+
+// createEmptyGroups creates the groups of first on nodes that have no map, and returns a router to them.
+func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, first control.Map) (*route.Router, error) {
+	err := callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
 		var host controlpb.HostStatus
 		if err := pool.Call(ctx, address, control.MethodGetHostStatus, &controlpb.Empty{}, &host); err != nil || host.MapVersion == 0 {
 			return err
@@ -72,7 +81,7 @@ func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
 		return ErrAlreadyBootstrapped
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request := &metadatapb.CreateGroupsRequest{}
 	for _, group := range first.Groups {
@@ -82,17 +91,22 @@ func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
 		}
 		request.Groups = append(request.Groups, encoded)
 	}
-	err = callEachNode(ctx, spec.Nodes, func(ctx context.Context, address string) error {
+	err = callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
 		return pool.Call(ctx, address, methodCreateGroups, request, nil)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var addresses []string
 	for _, peer := range request.Groups[control.GroupID].Nodes {
 		addresses = append(addresses, peer.Address)
 	}
-	return control.Initialize(ctx, route.New(pool, func(uint32) []string { return addresses }), first, spec.AdministratorToken)
+	return route.New(pool, func(group uint32) (addresses []string) {
+		for _, peer := range request.Groups[group].Nodes {
+			addresses = append(addresses, peer.Address)
+		}
+		return addresses
+	}), nil
 }
 
 // callEachNode runs call for all nodes in parallel, and retries it while a node is unavailable.

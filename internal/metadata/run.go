@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/gc"
 	"github.com/tessera-drive/tessera/internal/multiraft"
@@ -36,13 +37,14 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		shardService: shard.NewService(runtime),
 	}
 	var err error
-	if s.host, err = multiraft.NewHost(runtime, s.newStateMachine); err != nil {
+	if s.host, err = multiraft.NewHost(runtime, backup.WrapFactory(s.newStateMachine)); err != nil {
 		return err
 	}
 	if err := runtime.Metrics.Register(control.NewCollector(s.controlClient, s.isControlLeader)); err != nil {
 		return err
 	}
 	s.controlClient.OnChange(s.updatePlacements)
+	backup.HandleRequests(runtime.Server, s.host)
 	route.HandleProbes(runtime.Server, s.listLeaders)
 	rpc.HandleUnary(runtime.Server, methodCreateGroups, s.createGroups)
 	rpc.HandleUnary(runtime.Server, control.MethodGetHostStatus, s.getHostStatus)

@@ -61,6 +61,9 @@ func (p *proposer) proposeBatch(batch []pendingCommand) {
 		nextBatch := p.takeBatchLocked()
 		p.mutex.Unlock()
 		p.proposeBatch(nextBatch)
+		if refusal, isRefused := result.(error); isRefused {
+			err = refusal // The shard is being restored from a backup.
+		}
 		if err != nil {
 			for _, command := range batch {
 				command.requester.Reply(nil, multiraft.ToRPCError(err))
