@@ -46,6 +46,7 @@ func (e *Events) IsEmpty() bool { return len(e.Frames) == 0 && len(e.Removals) =
 // concurrent use, and must be replaced if the state changes by other means.
 type Machine struct {
 	shard  *journalpb.ShardState
+	cache  *cachedState
 	buffer writeBuffer
 }
 
@@ -55,7 +56,8 @@ func NewMachine(state kv.Reader) (*Machine, error) {
 	if shard.FormatVersion != FormatVersion {
 		return nil, fmt.Errorf("shard state has format version %d, this release supports %d", shard.FormatVersion, FormatVersion)
 	}
-	return &Machine{shard: shard}, state.Err()
+	cache := newCachedState()
+	return &Machine{shard: shard, cache: cache, buffer: writeBuffer{Reader: cache}}, state.Err()
 }
 
 func getShardState(state kv.Reader) *journalpb.ShardState {
@@ -79,7 +81,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 	if batch.FormatVersion != FormatVersion {
 		panic(fmt.Sprintf("batch has format version %d, this release supports %d", batch.FormatVersion, FormatVersion))
 	}
-	m.buffer.Reader = state
+	m.cache.ReadWriter = state
 	var events Events
 	results := make([]*journalpb.Result, len(batch.Commands))
 	previousAge := m.shard.Age
@@ -91,14 +93,14 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 		}
 		execution := newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		results[index] = execution.executeCommand()
-		m.buffer.flushWrites(state)
+		m.buffer.flushWrites(m.cache)
 	}
 	expireIdempotencyRecords(state, previousAge, m.shard.Age)
 	if !events.IsEmpty() {
 		m.shard.FeedPosition++
 	}
 	state.Set(newKey(prefixShardState), encodeRecord(m.shard))
-	m.buffer.Reader = nil
+	m.cache.ReadWriter = nil
 	return results, events
 }
 
