@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// A shard's cache has cacheSetCount*cacheWayCount slots of cacheSlotSize bytes: 16 MiB.
-	cacheSetCount = 1 << 13
-	cacheWayCount = 8
-	cacheSlotSize = 256
+	// A shard's cache grows with its working set, from 16 KiB to 16 MiB.
+	minCacheSetCount  = 1 << 3
+	maxCacheSetCount  = 1 << 13
+	cacheGrowthFactor = 4
+	cacheWayCount     = 8
+	cacheSlotSize     = 256
 )
 
 // cacheSlot holds one key followed by its value.
@@ -32,15 +34,22 @@ type cacheSet struct {
 // garbage collector. journal/namespace-apply-cost.md has the measurements.
 type cachedState struct {
 	kv.ReadWriter
-	seed     maphash.Seed
-	useCount uint32
-	sets     *[cacheSetCount]cacheSet
-	// slots is indexed by way first, so that a small working set touches few memory pages.
-	slots *[cacheWayCount][cacheSetCount]cacheSlot
+	seed          maphash.Seed
+	useCount      uint32
+	evictionCount int
+	sets          []cacheSet
+	slots         [][cacheWayCount]cacheSlot
 }
 
 func newCachedState() *cachedState {
-	return &cachedState{seed: maphash.MakeSeed(), sets: new([cacheSetCount]cacheSet), slots: new([cacheWayCount][cacheSetCount]cacheSlot)}
+	cache := &cachedState{seed: maphash.MakeSeed()}
+	cache.allocateSets(minCacheSetCount)
+	return cache
+}
+
+// allocateSets discards the cached records. setCount is a power of two.
+func (c *cachedState) allocateSets(setCount int) {
+	c.sets, c.slots, c.evictionCount = make([]cacheSet, setCount), make([][cacheWayCount]cacheSlot, setCount), 0
 }
 
 // isCacheable excludes every key that DeleteRange is used on.
@@ -51,7 +60,7 @@ func isCacheable(key []byte) bool {
 // findWay returns the way whose tag matches key or, if isMatch is false, the least recently used one.
 func (c *cachedState) findWay(key []byte) (setIndex, way int, tag uint32, isMatch bool) {
 	hash := maphash.Bytes(c.seed, key)
-	setIndex, tag = int(hash%cacheSetCount), uint32(hash>>32)|1
+	setIndex, tag = int(hash)&(len(c.sets)-1), uint32(hash>>32)|1
 	set := &c.sets[setIndex]
 	c.useCount++
 	for candidate, candidateTag := range set.tags {
@@ -72,7 +81,7 @@ func (c *cachedState) Get(key []byte) ([]byte, bool) {
 		return c.ReadWriter.Get(key)
 	}
 	if setIndex, way, _, isMatch := c.findWay(key); isMatch {
-		if slot := &c.slots[way][setIndex]; bytes.Equal(slot.data[:slot.keySize], key) {
+		if slot := &c.slots[setIndex][way]; bytes.Equal(slot.data[:slot.keySize], key) {
 			return bytes.Clone(slot.data[slot.keySize:][:slot.valueSize]), true
 		}
 	}
@@ -99,9 +108,15 @@ func (c *cachedState) updateSlot(key, value []byte, isPresent bool) {
 	if !isCacheable(key) {
 		return
 	}
+	if len(c.sets) < maxCacheSetCount && c.evictionCount > len(c.sets)/2 {
+		c.allocateSets(cacheGrowthFactor * len(c.sets))
+	}
 	setIndex, way, tag, isMatch := c.findWay(key)
-	set, slot := &c.sets[setIndex], &c.slots[way][setIndex]
+	set, slot := &c.sets[setIndex], &c.slots[setIndex][way]
 	if isPresent && len(key)+len(value) <= len(slot.data) {
+		if !isMatch && set.tags[way] != 0 {
+			c.evictionCount++
+		}
 		set.tags[way], set.lastUses[way] = tag, c.useCount
 		slot.keySize = uint8(copy(slot.data[:], key))
 		slot.valueSize = uint8(copy(slot.data[len(key):], value))
