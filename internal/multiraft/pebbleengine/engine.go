@@ -1,5 +1,6 @@
 // Package pebbleengine implements state.Engine on Pebble. Pebble's own
 // write-ahead log is off: the Raft log already holds every unflushed entry.
+// Writes go to tables of package memtable, which Pebble ingests as sorted files.
 package pebbleengine
 
 import (
@@ -15,14 +16,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessera-drive/tessera/internal/multiraft/memtable"
 	"github.com/tessera-drive/tessera/internal/multiraft/state"
 )
 
-const (
-	memTableSize = 64 << 20
-	// Memtables are charged to the cache too.
-	cacheSize = 512 << 20
-)
+const cacheSize = 256 << 20
 
 var (
 	// ErrCorrupt marks a failure that reopening cannot repair.
@@ -34,8 +32,15 @@ var (
 // more to the disk and fails every operation.
 type Engine struct {
 	database  *pebble.DB
+	options   *pebble.Options
+	directory string
 	onFailure func(error)
 	failure   atomic.Pointer[error]
+
+	mutex sync.Mutex
+	// memtables is ordered from the newest, which alone accepts writes. The slice is replaced, never modified.
+	memtables  []*memtable.Table
+	flushEnded *sync.Cond
 
 	closeMutex sync.RWMutex // orders users.Add before users.Wait
 	users      sync.WaitGroup
@@ -44,19 +49,18 @@ type Engine struct {
 // Open opens or creates the database in directory. onFailure receives the
 // first storage error, from any goroutine.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error)) (*Engine, error) {
-	engine := &Engine{onFailure: onFailure}
+	engine := &Engine{directory: directory, onFailure: onFailure, memtables: []*memtable.Table{memtable.New()}}
+	engine.flushEnded = sync.NewCond(&engine.mutex)
 	options := &pebble.Options{
-		FS:                          &failStopFS{FS: filesystem, engine: engine},
-		Logger:                      logAdapter{logger},
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   cacheSize,
-		MemTableSize:                memTableSize,
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		FS:                         &failStopFS{FS: filesystem, engine: engine},
+		Logger:                     logAdapter{logger},
+		DisableWAL:                 true,
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		CacheSize:                  cacheSize,
+		L0CompactionThreshold:      4,
+		L0StopWritesThreshold:      64,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { engine.fail(errors.Join(ErrCorrupt, info.Details)) },
 		},
@@ -64,6 +68,7 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure fu
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
 
 	database, err := pebble.Open(directory, options)
 	if err != nil {
@@ -74,7 +79,7 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure fu
 		}
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
-	engine.database = database
+	engine.database, engine.options = database, options
 	return engine, nil
 }
 
@@ -113,32 +118,13 @@ func (e *Engine) acquire() error {
 
 // NewView implements state.Engine.
 func (e *Engine) NewView() state.View {
-	if err := e.acquire(); err != nil {
-		return &view{err: err}
-	}
-	return &view{engine: e, source: e.database.NewSnapshot()}
+	created := &view{}
+	created.open(e)
+	return created
 }
 
 // NewBatch implements state.Engine.
-func (e *Engine) NewBatch() state.Batch {
-	if err := e.acquire(); err != nil {
-		return &batch{view: view{err: err}}
-	}
-	writes := e.database.NewIndexedBatch()
-	return &batch{view: view{engine: e, source: writes}, writes: writes}
-}
-
-// Flush implements state.Engine.
-func (e *Engine) Flush() error {
-	if err := e.acquire(); err != nil {
-		return err
-	}
-	defer e.users.Done()
-	if err := e.database.Flush(); err != nil {
-		e.fail(err)
-	}
-	return e.getFailure()
-}
+func (e *Engine) NewBatch() state.Batch { return openBatch(e) }
 
 // Close fails open views and batches, waits until they are closed, and closes
 // the database without flushing it.

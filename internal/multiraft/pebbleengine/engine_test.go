@@ -63,6 +63,9 @@ func TestEngineMatchesTheInMemoryStore(t *testing.T) {
 			require.Equal(t, runRandomOperation(model, seed), runRandomOperation(batch, seed), "seed %d", seed)
 		}
 		require.NoError(t, batch.Commit())
+		if batchIndex%3 == 0 {
+			require.NoError(t, engine.Flush())
+		}
 		require.Equal(t, expectedView, listPairs(view.Scan(nil, nil)))
 		batch.Close()
 		view.Close()

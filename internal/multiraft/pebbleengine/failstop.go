@@ -60,6 +60,14 @@ func (f *failStopFS) Rename(oldName, newName string) error {
 	return f.engine.runModification(func() error { return f.FS.Rename(oldName, newName) })
 }
 
+// Link reports its errors, because Pebble then copies the file or fails the ingestion.
+func (f *failStopFS) Link(oldName, newName string) error {
+	if err := f.engine.getFailure(); err != nil {
+		return err
+	}
+	return f.FS.Link(oldName, newName)
+}
+
 func (f *failStopFS) Unwrap() vfs.FS { return f.FS }
 
 type failStopFile struct {

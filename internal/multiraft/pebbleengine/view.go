@@ -2,19 +2,42 @@ package pebbleengine
 
 import (
 	"bytes"
-	"errors"
 	"iter"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/memtable"
 )
 
-// view adapts a Pebble snapshot or indexed batch to state.View.
+// view implements state.View over snapshots of the memtables and of Pebble.
 type view struct {
-	engine *Engine
-	source pebble.Reader // nil if the engine had failed, and after Close
+	engine    *Engine
+	memtables memtable.Stack
+	// pointIterator is the snapshot of Pebble. It is nil if the engine had failed, and after Close.
+	pointIterator *pebble.Iterator
 	// idleIterator is reused because opening an iterator costs more than a seek.
 	idleIterator *pebble.Iterator
 	err          error
+}
+
+// open appends the engine's memtables to v.memtables.
+func (v *view) open(engine *Engine) {
+	if v.err = engine.acquire(); v.err != nil {
+		return
+	}
+	v.engine = engine
+	// Under the mutex, Pebble holds no write that is newer than the memtables' snapshots.
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	for _, table := range engine.memtables {
+		v.memtables = append(v.memtables, table.NewSnapshot())
+	}
+	// Most lookups are for absent keys, and DB.Get ignores the Bloom filters of the last level.
+	if v.pointIterator, v.err = engine.database.NewIter(&pebble.IterOptions{UseL6Filters: true}); v.err != nil {
+		engine.users.Done()
+	}
 }
 
 func (v *view) Err() error {
@@ -34,27 +57,29 @@ func (v *view) Get(key []byte) ([]byte, bool) {
 	if v.Err() != nil {
 		return nil, false
 	}
-	value, closer, err := v.source.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			v.recordError(err)
-		}
+	if value, presence := v.memtables.Get(key); presence != memtable.Unknown {
+		return bytes.Clone(value), presence == memtable.Present
+	}
+	if !v.pointIterator.SeekPrefixGE(key) {
+		v.recordError(v.pointIterator.Error())
 		return nil, false
 	}
-	value = bytes.Clone(value)
-	v.recordError(closer.Close())
-	return value, true
+	value, err := v.pointIterator.ValueAndErr()
+	v.recordError(err)
+	return bytes.Clone(value), err == nil
 }
 
 func (v *view) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return v.scan(lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next)
+	stored := v.scanPebble(lower, upper, (*pebble.Iterator).First, (*pebble.Iterator).Next)
+	return v.stopAtError(slices.Clone(v.memtables).Scan(lower, upper, stored))
 }
 
 func (v *view) ScanReverse(lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return v.scan(lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
+	stored := v.scanPebble(lower, upper, (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
+	return v.stopAtError(slices.Clone(v.memtables).ScanReverse(lower, upper, stored))
 }
 
-func (v *view) scan(lower, upper []byte, start, advance func(*pebble.Iterator) bool) iter.Seq2[[]byte, []byte] {
+func (v *view) scanPebble(lower, upper []byte, start, advance func(*pebble.Iterator) bool) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		if v.Err() != nil || isEmptyRange(lower, upper) {
 			return
@@ -75,15 +100,22 @@ func (v *view) scan(lower, upper []byte, start, advance func(*pebble.Iterator) b
 	}
 }
 
+// stopAtError ends a scan whose Pebble part has failed, which would otherwise continue with the memtables' keys.
+func (v *view) stopAtError(pairs iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		pairs(func(key, value []byte) bool { return v.Err() == nil && yield(key, value) })
+	}
+}
+
 func isEmptyRange(lower, upper []byte) bool { return upper != nil && bytes.Compare(lower, upper) >= 0 }
 
 func (v *view) takeIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
 	iterator := v.idleIterator
 	if iterator == nil {
-		return v.source.NewIter(options)
+		return v.pointIterator.Clone(pebble.CloneOptions{IterOptions: options})
 	}
 	v.idleIterator = nil
-	iterator.SetOptions(options) // also makes the batch's later writes visible
+	iterator.SetBounds(options.LowerBound, options.UpperBound)
 	return iterator, nil
 }
 
@@ -101,43 +133,64 @@ func (v *view) closeIdleIterator() {
 }
 
 func (v *view) Close() {
-	if v.source == nil {
+	if v.pointIterator == nil {
 		return
 	}
 	v.closeIdleIterator()
-	v.recordError(v.source.Close())
-	v.source, v.err = nil, errClosed
+	v.recordError(v.pointIterator.Close())
+	v.pointIterator, v.err = nil, errClosed
 	v.engine.users.Done()
 }
 
-// batch adapts a Pebble indexed batch to state.Batch.
+var writeTables = sync.Pool{New: func() any { return memtable.New() }}
+
+// batch implements state.Batch. It reads its own writes over the state at its creation.
 type batch struct {
+	// view.memtables starts with a snapshot of writes.
 	view
-	writes *pebble.Batch
+	writes *memtable.Table // Nil after Close.
 }
 
-func (b *batch) Set(key, value []byte) {
-	if b.Err() == nil {
-		b.recordError(b.writes.Set(key, value, nil))
-	}
+func openBatch(engine *Engine) *batch {
+	created := &batch{writes: writeTables.Get().(*memtable.Table)}
+	created.memtables = make(memtable.Stack, 1, 3)
+	created.open(engine)
+	return created
 }
 
-func (b *batch) Delete(key []byte) {
-	if b.Err() == nil {
-		b.recordError(b.writes.Delete(key, nil))
-	}
+func (b *batch) refreshView() *view {
+	b.memtables[0] = b.writes.NewSnapshot()
+	return &b.view
 }
 
-func (b *batch) DeleteRange(lower, upper []byte) {
-	if b.Err() == nil && !isEmptyRange(lower, upper) {
-		b.recordError(b.writes.DeleteRange(lower, upper, nil))
-	}
+func (b *batch) Get(key []byte) ([]byte, bool) { return b.refreshView().Get(key) }
+
+func (b *batch) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return b.refreshView().Scan(lower, upper)
 }
+
+func (b *batch) ScanReverse(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return b.refreshView().ScanReverse(lower, upper)
+}
+
+func (b *batch) Set(key, value []byte) { b.writes.Set(key, value) }
+
+func (b *batch) Delete(key []byte) { b.writes.Delete(key) }
+
+func (b *batch) DeleteRange(lower, upper []byte) { b.writes.DeleteRange(lower, upper) }
 
 func (b *batch) Commit() error {
-	b.closeIdleIterator()
 	if b.Err() == nil {
-		b.recordError(b.writes.Commit(pebble.NoSync))
+		b.engine.commitWrites(b.writes)
 	}
 	return b.Err()
+}
+
+func (b *batch) Close() {
+	b.view.Close()
+	if b.writes != nil {
+		b.writes.Reset()
+		writeTables.Put(b.writes)
+		b.writes = nil
+	}
 }

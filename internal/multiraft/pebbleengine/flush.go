@@ -1,0 +1,95 @@
+package pebbleengine
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessera-drive/tessera/internal/multiraft/memtable"
+)
+
+const (
+	memtableSize = 64 << 20
+	// Commits wait while this many memtables exist and the newest is full.
+	maxMemtableCount = 4
+	// flushFileName holds a table until Pebble links it under a name of its own.
+	flushFileName = "flush.tmp"
+)
+
+// commitWrites atomically adds writes to the newest memtable.
+func (e *Engine) commitWrites(writes *memtable.Table) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for e.memtables[0].Size() >= memtableSize && e.getFailure() == nil {
+		if len(e.memtables) < maxMemtableCount {
+			e.rotateMemtableLocked()
+		} else {
+			e.flushEnded.Wait()
+		}
+	}
+	e.memtables[0].AppendTable(writes)
+}
+
+// Flush implements state.Engine.
+func (e *Engine) Flush() error {
+	if err := e.acquire(); err != nil {
+		return err
+	}
+	defer e.users.Done()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.memtables[0].Size() > 0 {
+		e.rotateMemtableLocked()
+	}
+	for _, pending := range e.memtables[1:] {
+		for slices.Contains(e.memtables, pending) && e.getFailure() == nil {
+			e.flushEnded.Wait()
+		}
+	}
+	return e.getFailure()
+}
+
+// rotateMemtableLocked requires that its caller has acquired the engine.
+func (e *Engine) rotateMemtableLocked() {
+	e.memtables = append([]*memtable.Table{e.memtables[0].NewSuccessor()}, e.memtables...)
+	if len(e.memtables) == 2 {
+		oldest := e.memtables[1]
+		e.users.Go(func() { e.flushMemtables(oldest) })
+	}
+}
+
+// flushMemtables ingests memtables from the oldest, so the disk always holds a
+// prefix of the commits. It returns when only the newest remains or the engine fails.
+func (e *Engine) flushMemtables(oldest *memtable.Table) {
+	for hasMore := true; hasMore; {
+		if err := e.ingestMemtable(oldest); err != nil {
+			e.fail(err)
+		}
+		e.mutex.Lock()
+		if hasMore = e.getFailure() == nil; hasMore {
+			e.memtables = slices.Clone(e.memtables[:len(e.memtables)-1])
+			oldest, hasMore = e.memtables[len(e.memtables)-1], len(e.memtables) > 1
+		}
+		e.flushEnded.Broadcast()
+		e.mutex.Unlock()
+	}
+}
+
+func (e *Engine) ingestMemtable(table *memtable.Table) error {
+	path := e.options.FS.PathJoin(e.directory, flushFileName)
+	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Gradual writeback keeps the final fsync from delaying those of the Raft log.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
+	if err := errors.Join(table.WriteSorted(writer), writer.Close(), e.getFailure()); err != nil {
+		return err
+	}
+	return e.database.Ingest(context.Background(), []string{path})
+}
