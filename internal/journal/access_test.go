@@ -123,3 +123,18 @@ func TestOnlyOwnersBreakLocksAndDeletionReleasesThem(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []api.Lock{remaining}, locks)
 }
+
+func TestLockFollowsMovesWithinOneCommit(t *testing.T) {
+	f := newFixture(t)
+	f.mustCommit(newPut("a/f", 0, nil), newPut("b/g", 0, nil))
+	_, err := f.client.AcquireLock(f.ctx, f.owner, "a/f")
+	require.NoError(t, err)
+
+	f.mustCommit(newMove("a", 1, "b/a"), newMove("b/a", 1, "b/c"), newDelete("b", 1), api.Operation{Op: api.OpRestore, Path: "a/f", SourceRevision: 1})
+	locks, err := f.client.ListLocks(f.ctx, f.viewer)
+	require.NoError(t, err)
+	require.Empty(t, locks)
+	_, err = f.client.AcquireLock(f.ctx, f.editor, "a/f")
+	require.NoError(t, err)
+	f.requireRefusal(api.CodeLocked, newDelete("a", 3))
+}

@@ -192,3 +192,24 @@ func BenchmarkMillionFiles(b *testing.B) {
 		})
 	})
 }
+
+// BenchmarkLongFile stages and commits a file. Its cost per block should not depend on the file's length.
+func BenchmarkLongFile(b *testing.B) {
+	for _, pageCount := range []int{1, 100, 1000} {
+		b.Run(fmt.Sprint("pages=", pageCount), func(b *testing.B) {
+			n := newBenchmarkNode(b, 1)
+			runMeasuredLoop(b, pageCount*block.PageLength, func() {
+				put, page := api.Operation{Op: api.OpPut, Path: n.generateHash().String()}, make(block.List, block.PageLength)
+				for range pageCount {
+					for index := range page {
+						page[index] = block.Ref{Hash: n.generateHash(), Size: 1000}
+					}
+					action := &journalpb.Command_StagePage{StagePage: &journalpb.StagePage{Blocks: page.Pack()}}
+					n.applyBatch(&journalpb.Command{User: benchmarkUser, Action: action})
+					put.Pages = append(put.Pages, page.PageHash())
+				}
+				n.applyBatch(n.newCommit(0, put))
+			})
+		})
+	}
+}

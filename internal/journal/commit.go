@@ -23,10 +23,7 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 	hasBlocks := false
 	for index, step := range commit.Operations {
 		target, reason := t.executeOperation(step)
-		if reason == nil && t.changeBytes > MaxEntryBytes {
-			reason = newRefusal(api.CodeTooLarge, "the commit's changes exceed %d bytes; split the commit", MaxEntryBytes)
-		}
-		if reason != nil {
+		if reason = cmp.Or(reason, t.checkCommitLimits()); reason != nil {
 			reason.OperationIndex = new(uint32(index))
 			return reason
 		}
@@ -37,6 +34,16 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 		return nil
 	}
 	return t.checkPins(commit.Pins, missingBlocks)
+}
+
+func (t *transaction) checkCommitLimits() *refusal {
+	if t.changeBytes > MaxEntryBytes {
+		return newRefusal(api.CodeTooLarge, "the commit's changes exceed %d bytes; split the commit", MaxEntryBytes)
+	}
+	if t.examinedLockCount > maxExaminedLocks {
+		return newRefusal(api.CodeTooLarge, "the commit needs more than %d lock checks; split the commit", maxExaminedLocks)
+	}
+	return nil
 }
 
 // executeOperation returns the target in its new state.

@@ -1,12 +1,18 @@
 package journal
 
 import (
+	"slices"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
 )
 
-// MaxLocksPerNamespace bounds the cost of moving or deleting a directory, which examines every lock.
-const MaxLocksPerNamespace = 4096
+const (
+	// MaxLocksPerNamespace bounds the cost of a commit that moves or deletes directories, which locates every lock.
+	MaxLocksPerNamespace = 4096
+	// maxExaminedLocks bounds a commit that moves the same locked files repeatedly.
+	maxExaminedLocks = 16 * MaxLocksPerNamespace
+)
 
 // getLock returns nil unless file is locked.
 func (v *view) getLock(file *entry) *journalpb.Lock {
@@ -17,27 +23,58 @@ func (v *view) getLock(file *entry) *journalpb.Lock {
 	return lock
 }
 
-// findLocksWithin returns the locks on target and on the files beneath it.
-func (v *view) findLocksWithin(target *entry) (locks []*journalpb.Lock) {
-	if v.head.LockCount == 0 {
-		return nil
-	}
-	addLock := func(file *entry) {
-		if lock := v.getLock(file); lock != nil {
-			locks = append(locks, lock)
-		}
-	}
-	if !target.isDirectory() {
-		addLock(target)
-		return locks
-	}
+func (v *view) listLockedFiles() (files []*entry) {
 	for key := range scanPrefix(v.state, newKey(prefixLock, v.namespace)) {
 		_, fileID := cutLastInteger(key)
-		if file := v.findByID(fileID); file.isWithin(target.FileId) {
-			addLock(file)
+		if file := v.findByID(fileID); file != nil {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+// findLocksWithin returns the locks on target and on the files beneath it.
+func (t *transaction) findLocksWithin(target *entry) (locks []*journalpb.Lock) {
+	if t.head.LockCount == 0 {
+		return nil
+	}
+	candidateIDs := []uint64{target.FileId}
+	if target.isDirectory() {
+		if t.lockedIDsByDirectory == nil {
+			t.lockedIDsByDirectory = map[uint64][]uint64{}
+			for _, file := range t.listLockedFiles() {
+				t.indexLockedFile(file.FileId, file.parent)
+			}
+		}
+		candidateIDs = t.lockedIDsByDirectory[target.FileId]
+	}
+	t.examinedLockCount += len(candidateIDs)
+	for _, fileID := range candidateIDs {
+		if file := t.findByID(fileID); file.isWithin(target.FileId) {
+			if lock := t.getLock(file); lock != nil {
+				locks = append(locks, lock)
+			}
 		}
 	}
 	return locks
+}
+
+// indexLockedFile records that the locked file with fileID is beneath directory and its ancestors.
+func (t *transaction) indexLockedFile(fileID uint64, directory *entry) {
+	for ; directory != rootEntry; directory = directory.parent {
+		fileIDs := t.lockedIDsByDirectory[directory.FileId]
+		if index, found := slices.BinarySearch(fileIDs, fileID); !found {
+			t.lockedIDsByDirectory[directory.FileId] = slices.Insert(fileIDs, index, fileID)
+		}
+	}
+}
+
+func (t *transaction) indexMovedLocks(moved *entry) {
+	if t.lockedIDsByDirectory != nil {
+		for _, lock := range t.findLocksWithin(moved) {
+			t.indexLockedFile(lock.FileId, moved.parent)
+		}
+	}
 }
 
 func newLockedRefusal(lock *journalpb.Lock) *refusal {

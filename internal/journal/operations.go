@@ -103,6 +103,7 @@ func (t *transaction) moveEntry(step *operation, target *entry) *refusal {
 	if target.isDirectory() {
 		t.recordMovedSubtree(target)
 	}
+	t.indexMovedLocks(target)
 	target.ConflictOf = conflictOf
 	t.finishRevision(target, api.ChangeMove).OldPath = oldPath
 	return nil

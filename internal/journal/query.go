@@ -68,7 +68,9 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 	case journalpb.Query_LIST_HISTORY:
 		return v.listHistory(query, answer)
 	case journalpb.Query_LIST_LOCKS:
-		answer.Locks = v.findLocksWithin(rootEntry)
+		for _, file := range v.listLockedFiles() {
+			answer.Locks = append(answer.Locks, v.getLock(file))
+		}
 	case journalpb.Query_LIST_CONFLICTS:
 		v.listConflicts(answer)
 	default:

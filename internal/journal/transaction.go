@@ -25,6 +25,9 @@ type transaction struct {
 	changedDirectories []*node
 	// movedSubtreeSeqs holds, by directory ID, the highest subtree seq among the directories that this commit moved beneath it.
 	movedSubtreeSeqs map[uint64]uint64
+	// lockedIDsByDirectory holds a sorted superset of the locked files beneath each directory. It is built on first use.
+	lockedIDsByDirectory map[uint64][]uint64
+	examinedLockCount    int
 	// sources holds the contents that copies and restores use.
 	sources        []*journalpb.Content
 	sourceRefCount int

@@ -92,10 +92,14 @@ func (s *Service) dispatchScans(batch []pendingQuery) []pendingQuery {
 			pointQueries = append(pointQueries, pending)
 			continue
 		}
+		queue := s.scans
+		if pending.query.GetType() == journalpb.Query_READ_JOURNAL {
+			queue = s.journalReads
+		}
 		select {
-		case s.scans <- pending:
+		case queue <- pending:
 		default:
-			s.refuseRequest(pending.request, rpc.Errorf(rpc.Overloaded, "the node has %d queued listings", maxQueuedQueries))
+			s.refuseRequest(pending.request, rpc.Errorf(rpc.Overloaded, "the node has %d queued scans", maxQueuedQueries))
 		}
 	}
 	return pointQueries
@@ -114,12 +118,12 @@ func isPointQuery(query *journalpb.Query) bool {
 	}
 }
 
-func (s *Service) answerScans(ctx context.Context) {
+func answerScans(ctx context.Context, queue <-chan pendingQuery) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case pending := <-s.scans:
+		case pending := <-queue:
 			answerFromSnapshot([]pendingQuery{pending})
 		}
 	}

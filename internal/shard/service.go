@@ -21,9 +21,10 @@ const maxGroupCount = 1 << 16
 type Service struct {
 	server  *rpc.Server
 	metrics *serviceMetrics
-	// scans holds the queries of all shards that read many keys and have passed their read barrier.
-	scans   chan pendingQuery
-	workers sync.WaitGroup
+	// These queues hold the queries of all shards that read many keys and have passed
+	// their read barrier. Journal reads are separate, so that listings cannot delay watchers.
+	journalReads, scans chan pendingQuery
+	workers             sync.WaitGroup
 
 	mutex     sync.RWMutex
 	isStopped bool
@@ -41,11 +42,12 @@ type endpoint struct {
 // NewService returns a service that answers requests while Run runs.
 func NewService(runtime *node.Runtime) *Service {
 	return &Service{
-		server:    runtime.Server,
-		metrics:   newServiceMetrics(runtime.Metrics),
-		scans:     make(chan pendingQuery, maxQueuedQueries),
-		replicas:  map[multiraft.GroupID]*replica{},
-		endpoints: map[multiraft.GroupID]*endpoint{},
+		server:       runtime.Server,
+		metrics:      newServiceMetrics(runtime.Metrics),
+		scans:        make(chan pendingQuery, maxQueuedQueries),
+		journalReads: make(chan pendingQuery, maxQueuedQueries),
+		replicas:     map[multiraft.GroupID]*replica{},
+		endpoints:    map[multiraft.GroupID]*endpoint{},
 	}
 }
 
@@ -79,7 +81,8 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 		return s.serveFeed(ctx, host, request, send)
 	})
 	for range maxConcurrentScans {
-		s.workers.Go(func() { s.answerScans(ctx) })
+		s.workers.Go(func() { answerScans(ctx, s.journalReads) })
+		s.workers.Go(func() { answerScans(ctx, s.scans) })
 	}
 	s.advanceAgesPeriodically(ctx, getEndpoint)
 	s.mutex.Lock()
