@@ -25,7 +25,8 @@ func newChaosOptions(t *testing.T, duration workload.Seconds, scenarios ...strin
 	return chaos.Options{
 		Workload: small, Scenarios: scenarios, RecoveryTimeout: testcluster.Timeout,
 		Cluster: runner.ClusterOptions{Options: localcluster.Options{
-			Executable: testcluster.BuildCommand(t, "tessera"), Directory: t.TempDir(), StorageNodeCount: 5, GatewayCount: 2, ShardCount: 2,
+			Executable: testcluster.BuildCommand(t, "tessera"), Directory: t.TempDir(),
+			StorageNodeCount: 5, GatewayCount: 2, ShardCount: 2, PartitionCount: 16,
 		}},
 	}
 }
@@ -47,11 +48,11 @@ func TestDeliberateDefectIsDetected(t *testing.T) {
 		expected history.Promise
 	}{
 		{fault.SkipFsync, "power-loss", history.ThreeCopies},
-		{fault.AcknowledgeTwoCopies, "gateway-pause", history.ThreeCopies},
-		{fault.SkipBaseCheck, "gateway-pause", history.BaseCheck},
-		{fault.SkipGCFence, "gateway-pause", history.ThreeCopies},
+		{fault.AcknowledgeTwoCopies, "delayed-commits", history.ThreeCopies},
+		{fault.SkipBaseCheck, "delayed-commits", history.BaseCheck},
+		{fault.SkipGCFence, "delayed-commits", history.ThreeCopies},
 		{fault.SkipRestartRecovery, "stale-majority", history.DurableCommit},
-		{fault.DropWatchEvent, "gateway-pause", history.TotalOrder},
+		{fault.DropWatchEvent, "delayed-commits", history.TotalOrder},
 	} {
 		t.Run(string(testCase.defect), func(t *testing.T) {
 			options := newChaosOptions(t, 3, testCase.scenario)

@@ -11,12 +11,14 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/bench/audit"
 	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/inject"
@@ -76,7 +78,7 @@ type run struct {
 	monitor      *audit.Monitor
 	injector     *inject.Injector
 	violations   []history.Violation
-	gcCycleCount int
+	gcCycleCount atomic.Int64
 	// damagedNodes have had a disk error, which they may notice at any later time.
 	damagedNodes []*localcluster.Node
 }
@@ -130,7 +132,7 @@ func (r *run) runFaultsUnderLoad(ctx context.Context, scenarios []scenario) erro
 	var copyViolations []history.Violation
 	var background errgroup.Group
 	background.Go(func() (err error) { copyViolations, err = r.monitor.Run(monitorContext); return err })
-	background.Go(func() error { r.runGCCycles(loadContext); return nil })
+	background.Go(func() error { r.runGCCycles(loadContext, r.cluster.Administrator); return nil })
 	background.Go(func() error { defer stopMonitor(); r.generator.Generate(loadContext, start); return nil })
 
 	runner.SleepUntil(ctx, origin)
@@ -142,11 +144,11 @@ func (r *run) runFaultsUnderLoad(ctx context.Context, scenarios []scenario) erro
 }
 
 // runGCCycles ignores failed cycles, because a fault may abort one.
-func (r *run) runGCCycles(ctx context.Context) {
+func (r *run) runGCCycles(ctx context.Context, administrator *client.Client) {
 	for runner.SleepUntil(ctx, time.Now().Add(gcCyclePause)) {
 		cycleContext, cancel := context.WithTimeout(ctx, gcCycleTimeout)
-		if _, err := r.cluster.Administrator.RunGC(cycleContext, api.GCRequest{}); err == nil {
-			r.gcCycleCount++
+		if _, err := administrator.RunGC(cycleContext, api.GCRequest{}); err == nil {
+			r.gcCycleCount.Add(1)
 		} else {
 			slog.Debug("GC cycle failed", "error", err)
 		}
@@ -168,7 +170,7 @@ func (r *run) verifyCluster(ctx context.Context) (*report.Report, error) {
 	}
 	result.AddViolations(r.violations...)
 	built := report.New(result)
-	built.Faults, built.AuditedBlockCount, built.GCCycleCount = r.injector.ListEvents(), len(refs), r.gcCycleCount
+	built.Faults, built.AuditedBlockCount, built.GCCycleCount = r.injector.ListEvents(), len(refs), int(r.gcCycleCount.Load())
 	r.cluster.KeepsDirectory = r.cluster.KeepsDirectory || built.ViolationCount > 0
 	return built, nil
 }

@@ -19,13 +19,15 @@ import (
 	"github.com/tessera-drive/tessera/internal/bench/runner"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/node"
 )
 
 const (
 	statusInterval = 250 * time.Millisecond
 	// healthyPollCount consecutive answers are required, because the status lags behind a restart.
-	healthyPollCount = 5
-	maxRestartCount  = 3
+	healthyPollCount  = 5
+	maxRestartCount   = 3
+	gcCompletionDelay = time.Second
 )
 
 // diskErrorActions are the faults after which a node may exit to protect its data.
@@ -80,11 +82,30 @@ func (r *run) executeRound(ctx context.Context, planned round) error {
 			return r.injector.UndoFault(&fault.Fault)
 		})
 	}
+	if planned.gcGateway != nil {
+		last := planned.faults[len(planned.faults)-1]
+		group.Go(func() error {
+			return r.runGCCyclesAt(ctx, planned.gcGateway, start.Add(last.start+last.duration+gcCompletionDelay))
+		})
+	}
 	if planned.outageStart > 0 {
 		runner.SleepUntil(ctx, start.Add(planned.outageStart))
 		r.generator.Outages.Begin(time.Now())
 	}
 	return group.Wait()
+}
+
+func (r *run) runGCCyclesAt(ctx context.Context, gateway *localcluster.Node, end time.Time) error {
+	gatewayURL := r.cluster.Gateways[slices.Index(r.cluster.ListNodes(node.RoleGateway), gateway)]
+	administrator, err := r.cluster.NewClient(r.cluster.AdminToken, gatewayURL)
+	if err != nil {
+		return err
+	}
+	defer administrator.Close()
+	ctx, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	r.runGCCycles(ctx, administrator)
+	return nil
 }
 
 // waitUntilReady waits for every node. Like a service manager, it restarts one

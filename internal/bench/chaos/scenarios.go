@@ -18,6 +18,8 @@ type round struct {
 	faults []timedFault
 	// outageStart is the offset at which the quorum is lost on purpose, or 0 if it is not.
 	outageStart time.Duration
+	// gcGateway, if set, runs additional GC cycles during the round.
+	gcGateway *localcluster.Node
 }
 
 type timedFault struct {
@@ -34,7 +36,7 @@ type scenario struct {
 var allScenarios = []scenario{
 	{"mixed", 12, (*planner).planMixedFaults},
 	{"domain", 3, (*planner).planDomainFault},
-	{"gateway-pause", 1, (*planner).planGatewayPauses},
+	{"delayed-commits", 2, (*planner).planDelayedCommits},
 	{"power-loss", 1.5, (*planner).planPowerLoss},
 	{"stale-majority", 1.5, (*planner).planStaleMajority},
 }
@@ -114,13 +116,15 @@ func (p *planner) planDomainFault() round {
 	return round{faults: []timedFault{p.sampleFault(append(slices.Clone(statelessActions), workload.PowerLoss, workload.Wipe), nodes...)}}
 }
 
-// planGatewayPauses holds commits between their pins and their proposal while
-// a GC cycle runs. The pauses are too short for devices to change gateways.
-func (p *planner) planGatewayPauses() round {
-	var planned round
-	for index, gateway := range p.shuffleNodes(node.RoleGateway) {
-		duration := p.sampleDuration(500*time.Millisecond, 1200*time.Millisecond)
-		planned.addFault(workload.Pause, time.Duration(index)*1500*time.Millisecond, duration, gateway)
+// planDelayedCommits holds one gateway's commits between their pins and their
+// proposal, while another gateway runs GC cycles. The delay is too short for
+// devices to retry elsewhere, which would pin the blocks again.
+func (p *planner) planDelayedCommits() round {
+	gateways := p.shuffleNodes(node.RoleGateway)
+	planned := round{gcGateway: gateways[len(gateways)-1]}
+	for index := range time.Duration(2) {
+		planned.addFault(workload.PartitionOutbound, index*2*time.Second, p.sampleDuration(time.Second, 1400*time.Millisecond), gateways[0])
+		planned.faults[index].PeerRole = node.RoleMetadata
 	}
 	return planned
 }

@@ -22,7 +22,8 @@ func computeConditions(active []*Fault, member *localcluster.Node, peers []*loca
 	for _, current := range active {
 		isTarget := slices.Contains(current.Nodes, member)
 		for _, peer := range peers {
-			if isTarget != slices.Contains(current.Nodes, peer) && blocksSending(current.Action, isTarget) {
+			isOtherSide := isTarget != slices.Contains(current.Nodes, peer)
+			if isOtherSide && blocksSending(current.Action, isTarget) && (current.PeerRole == "" || current.PeerRole == peer.Role) {
 				conditions.BlockedAddresses = append(conditions.BlockedAddresses, peer.Address)
 			}
 		}

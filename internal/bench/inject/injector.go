@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/node"
 )
 
 // Injector applies and undoes faults. Calls for disjoint sets of nodes may be concurrent.
@@ -31,6 +32,8 @@ type Injector struct {
 type Fault struct {
 	Action workload.Action
 	Nodes  []*localcluster.Node
+	// PeerRole, if set, restricts a partition to the traffic that nodes of this role receive.
+	PeerRole node.Role
 	// SyncDelay and WriteBytesPerSecond are the parameters of workload.SlowDisk.
 	SyncDelay           time.Duration
 	WriteBytesPerSecond int64

@@ -22,7 +22,7 @@ const (
 func (g *Generator) newClient(token string, deviceIndex int) (*client.Client, error) {
 	return client.New(client.Config{
 		Gateways: g.options.Gateways, Token: token, TLS: g.tlsConfig, Chunking: g.identity.Chunking,
-		DialContext: newDialFunction(g.options.WorkerIndex, deviceIndex),
+		RetryTimeout: requestTimeout, DialContext: newDialFunction(g.options.WorkerIndex, deviceIndex),
 	})
 }
 
