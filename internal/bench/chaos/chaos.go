@@ -138,6 +138,7 @@ func (r *run) runFaultsUnderLoad(ctx context.Context, scenarios []scenario) erro
 	runner.SleepUntil(ctx, origin)
 	err := r.runRounds(ctx, scenarios, origin.Add(r.Workload.Duration.Duration()))
 	stopLoad()
+	r.Workload.Duration = min(r.Workload.Duration, workload.Seconds(time.Since(origin).Round(time.Second).Seconds()+1))
 	err = errors.Join(err, background.Wait())
 	r.violations = append(r.violations, copyViolations...)
 	return err
@@ -169,6 +170,7 @@ func (r *run) verifyCluster(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	result.AddViolations(r.violations...)
+	result.DurationSeconds = float64(r.Workload.Duration)
 	built := report.New(result)
 	built.Faults, built.AuditedBlockCount, built.GCCycleCount = r.injector.ListEvents(), len(refs), int(r.gcCycleCount.Load())
 	r.cluster.KeepsDirectory = r.cluster.KeepsDirectory || built.ViolationCount > 0
@@ -179,7 +181,7 @@ func (r *run) verifyCluster(ctx context.Context) (*report.Report, error) {
 func (r *run) auditFinalCopies(ctx context.Context, refs block.List) error {
 	for deadline := time.Now().Add(r.RecoveryTimeout); ; {
 		violations, err := audit.CheckCopies(r.cluster.ListDisks(), refs)
-		if err != nil || len(violations) == 0 || time.Now().After(deadline) || r.hasViolation() {
+		if err != nil || len(violations) == 0 || time.Now().After(deadline) || r.hasViolation() || len(r.damagedNodes) == 0 {
 			r.violations = append(r.violations, violations...)
 			return err
 		}

@@ -33,6 +33,9 @@ type scenario struct {
 	planRound func(*planner) round
 }
 
+// scrubRoundCount mixed rounds take longer than the scrub interval.
+const scrubRoundCount = 4
+
 var allScenarios = []scenario{
 	{"mixed", 12, (*planner).planMixedFaults},
 	{"domain", 3, (*planner).planDomainFault},
@@ -71,8 +74,9 @@ func selectScenarios(names []string) ([]scenario, error) {
 
 // planner draws rounds. It performs no I/O, so a seed determines the sequence.
 type planner struct {
-	random  *rand.Rand
-	cluster *localcluster.Manifest
+	random              *rand.Rand
+	cluster             *localcluster.Manifest
+	roundsUntilScrubbed int
 }
 
 func (p *planner) sampleDuration(low, high time.Duration) time.Duration {
@@ -100,7 +104,18 @@ func (p *planner) planMixedFaults() round {
 	var planned round
 	storage, metadata, gateways := p.shuffleNodes(node.RoleStorage), p.shuffleNodes(node.RoleMetadata), p.shuffleNodes(node.RoleGateway)
 	metadataCount := p.random.IntN(min(2, (len(metadata)-1)/2) + 1)
-	for _, member := range slices.Concat(storage[:1+p.random.IntN(2)], metadata[:metadataCount]) {
+	for index, member := range storage[:1+p.random.IntN(2)] {
+		actions := workload.Actions
+		if index > 0 && p.roundsUntilScrubbed > 0 {
+			actions = statelessActions // An undetected flipped bit already counts as one lost copy.
+		}
+		planned.faults = append(planned.faults, p.sampleFault(actions, member))
+	}
+	p.roundsUntilScrubbed--
+	if slices.ContainsFunc(planned.faults, func(fault timedFault) bool { return fault.Action == workload.Corrupt }) {
+		p.roundsUntilScrubbed = scrubRoundCount
+	}
+	for _, member := range metadata[:metadataCount] {
 		planned.faults = append(planned.faults, p.sampleFault(workload.Actions, member))
 	}
 	if p.random.IntN(2) == 0 && len(gateways) > 1 {

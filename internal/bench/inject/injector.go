@@ -72,7 +72,11 @@ func (i *Injector) ApplyFault(fault *Fault) error {
 	case workload.PowerLoss:
 		err = i.killAndModifyDisks(fault.Nodes, revertUnsyncedWrites)
 	case workload.Corrupt:
-		err = i.modifyDisks(fault.Nodes, flipBits)
+		// A metadata node rereads its log only when it starts. Without a restart, undetected damage would accumulate on a majority.
+		if fault.Nodes[0].Role == node.RoleMetadata {
+			err = localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Kill)
+		}
+		err = errors.Join(err, i.modifyDisks(fault.Nodes, flipBits))
 	default:
 		err = i.writeConditions()
 	}

@@ -40,7 +40,9 @@ func (d *device) startDownload(received *entry, changeIndex int, start time.Dura
 }
 
 func (n *namespace) recordDownload(start time.Duration, err error) {
-	wrongAnswers := []api.Code{api.CodeNotFound, api.CodeNamespaceNotFound, api.CodeMissingBlocks, api.CodePurged, api.CodeFutureCursor}
+	wrongAnswers := []api.Code{
+		api.CodeNotFound, api.CodeNamespaceNotFound, api.CodeMissingBlocks, api.CodePurged, api.CodeFutureCursor, api.CodeInternal,
+	}
 	if errors.Is(err, content.ErrMismatch) || slices.Contains(wrongAnswers, api.GetCode(err)) {
 		n.recordViolation(history.ExactRead, "%v", err)
 	} else if err != nil {
