@@ -87,7 +87,7 @@ func newGateway(runtime *node.Runtime) *Gateway {
 		runtime:        runtime,
 		control:        control.NewClient(runtime),
 		maintenance:    &maintenance{pool: runtime.NewPool()},
-		listener:       httpstream.NewListener(runtime.HTTPListener, httpstream.GetDefaultConnectionLimit()),
+		listener:       httpstream.NewListener(runtime.HTTPListener, runtime.HTTPTLS, httpstream.GetDefaultConnectionLimit()),
 		requestLimiter: admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) }),
 		bufferLimiter:  admission.NewLimiter(func() int64 { return BufferSize.Get(runtime.Settings) }),
 	}

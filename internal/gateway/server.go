@@ -2,25 +2,19 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 )
 
 const (
-	headerTimeout = 20 * time.Second
-	idleTimeout   = 2 * time.Minute
-	drainTimeout  = 3 * time.Second
+	drainTimeout = 3 * time.Second
 	// maxHeaderBytes holds a request line with api.MaxCursorsPerWatch cursors.
 	maxHeaderBytes = 128 << 10
 	// http2ReceiveWindow lets a browser upload 100 MB/s at a round trip of 40 ms.
@@ -32,27 +26,15 @@ var errShuttingDown = api.NewProblem(api.CodeUnavailable, "this gateway is shutt
 // serveDevices runs the HTTP server until ctx ends and requests have drained.
 func (g *Gateway) serveDevices(ctx context.Context) error {
 	server := &http.Server{
-		Handler:           g,
-		ConnContext:       httpstream.AttachConnection,
-		ConnState:         g.listener.TrackState,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerConnection: http2ReceiveWindow, MaxReceiveBufferPerStream: http2ReceiveWindow},
+		Handler:        g,
+		MaxHeaderBytes: maxHeaderBytes,
+		HTTP2:          &http.HTTP2Config{MaxReceiveBufferPerConnection: http2ReceiveWindow, MaxReceiveBufferPerStream: http2ReceiveWindow},
 		// net/http reports each failed handshake here. serveEndpoint logs panics.
 		ErrorLog: slog.NewLogLogger(g.runtime.Logger.Handler(), slog.LevelDebug),
 	}
-	var listener net.Listener = g.listener
-	if g.runtime.HTTPTLS != nil {
-		server.TLSConfig = g.runtime.HTTPTLS.Clone()
-		server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
-		server.TLSConfig.DynamicRecordSizingDisabled = true
-		httpstream.LimitHandshakes(server.TLSConfig, max(1, runtime.GOMAXPROCS(0)/4))
-		listener = tls.NewListener(listener, server.TLSConfig)
-	}
 	g.runtime.Logger.Info("serving devices", "url", g.runtime.URL)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return g.listener.RunServer(server) })
 	g.reportReadiness(ctx)
 	g.drainConnections(server)
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {

@@ -2,8 +2,10 @@ package httpstream
 
 import (
 	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"sync"
 	"time"
 )
@@ -52,31 +54,39 @@ func (g *handshakeGate) release() {
 	}
 }
 
-// LimitHandshakes makes config run at most limit key exchanges at a time on the
-// connections of a Listener. A slot is held from the ClientHello to the
-// connection's next write, so it never waits for a client.
-func LimitHandshakes(config *tls.Config, limit int) {
-	gate := &handshakeGate{freeSlots: limit}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		accepted, isWrapped := hello.Conn.(*connection)
-		if !isWrapped {
-			return nil, nil
-		}
-		if !gate.acquire() {
-			return nil, errHandshakeShed
-		}
-		if accepted.heldGate.Store(gate); accepted.hasPeerClosed() {
-			return nil, errHandshakeShed
-		}
-		return nil, nil
+// admitHandshake is the tls.Config.GetConfigForClient of a Listener. It takes a slot
+// until the connection's next write, so a slot never waits for a client.
+func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	accepted := hello.Conn.(*connection)
+	if accepted.hasHandshakeSlot = accepted.listener.handshakes.acquire(); !accepted.hasHandshakeSlot || accepted.hasPeerClosed() {
+		return nil, errHandshakeShed
 	}
+	return nil, nil
 }
 
 func (c *connection) releaseHandshakeSlot() {
-	if c.heldGate.Load() == nil {
-		return
+	if c.hasHandshakeSlot {
+		c.hasHandshakeSlot = false
+		c.listener.handshakes.release()
 	}
-	if gate := c.heldGate.Swap(nil); gate != nil {
-		gate.release()
+}
+
+// runHandshake has its own goroutine, whose large stack ends with the key exchange.
+func (l *Listener) runHandshake(accepted *connection) {
+	ctx, cancel := context.WithTimeout(l.ctx, headerTimeout)
+	defer cancel()
+	secured := tls.Server(accepted, l.tlsConfig)
+	err := secured.HandshakeContext(ctx)
+	accepted.releaseHandshakeSlot()
+	if headerError, isHeaderError := errors.AsType[tls.RecordHeaderError](err); isHeaderError && headerError.Conn != nil {
+		_, _ = io.WriteString(accepted, "HTTP/1.0 400 Bad Request\r\n\r\nThis gateway requires HTTPS.\n") // best effort
+	}
+	switch {
+	case err != nil:
+		_ = accepted.Close()
+	case secured.ConnectionState().NegotiatedProtocol == "h2":
+		l.submitConnection(secured)
+	default:
+		l.submitHTTP1Connection(&http1Connection{Conn: secured, accepted: accepted})
 	}
 }

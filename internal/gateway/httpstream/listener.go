@@ -1,126 +1,170 @@
 // Package httpstream provides the connections beneath a gateway's HTTP server,
 // and turns a response into a non-blocking sink for a long-lived event stream.
 //
-// An HTTP/1.1 connection is hijacked, so that an open stream holds no goroutine
-// and no net/http buffer. Nothing reads from it: a closed peer is detected by the
-// next write. Other responses (HTTP/2, HTTP/1.0) keep their handler goroutine.
+// net/http holds a goroutine and two buffers for each connection, which is most of
+// a device's cost. So an HTTP/1.1 connection stays with net/http only while it is
+// in use. Between requests it is parked (see http1Connection). For an event stream
+// it is hijacked, and nothing reads from it: the next write detects a closed peer.
+// Other event streams (HTTP/2, HTTP/1.0) keep their handler goroutine.
 package httpstream
 
 import (
 	"container/list"
+	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/netio"
 )
 
-// Listener accepts TCP connections that Serve can hijack. It belongs beneath the TLS listener.
+const (
+	headerTimeout = 20 * time.Second
+	idleTimeout   = 2 * time.Minute
+)
+
+// Listener accepts devices for an HTTP server.
 type Listener struct {
 	net.Listener
-	connectionLimit int64
-	connectionCount atomic.Int64
+	ctx        context.Context // ends on Close
+	cancel     context.CancelFunc
+	tlsConfig  *tls.Config
+	handshakes handshakeGate
+
+	readyConnections chan net.Conn
+	acceptErrors     chan error
+	connectionLimit  int64
+	connectionCount  atomic.Int64
 
 	mu              sync.Mutex
 	idleConnections list.List // of *connection, longest idle first
 }
 
-// NewListener wraps inner. At connectionLimit a new connection replaces the one
-// that has been idle longest. If none is idle, the new one is closed at once, so
-// that the device tries another gateway.
-func NewListener(inner net.Listener, connectionLimit int64) *Listener {
-	return &Listener{Listener: inner, connectionLimit: connectionLimit}
+// NewListener wraps the TCP listener inner. tlsConfig is nil for plaintext. At
+// connectionLimit a new connection replaces the one that has been idle longest. If
+// none is idle, the new one is closed at once, so that the device tries another gateway.
+func NewListener(inner net.Listener, tlsConfig *tls.Config, connectionLimit int64) *Listener {
+	listener := &Listener{
+		Listener:         inner,
+		tlsConfig:        tlsConfig.Clone(),
+		handshakes:       handshakeGate{freeSlots: max(1, runtime.GOMAXPROCS(0)/2)},
+		readyConnections: make(chan net.Conn),
+		acceptErrors:     make(chan error),
+		connectionLimit:  connectionLimit,
+	}
+	listener.ctx, listener.cancel = context.WithCancel(context.Background())
+	if tlsConfig != nil {
+		listener.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		listener.tlsConfig.DynamicRecordSizingDisabled = true
+		listener.tlsConfig.GetConfigForClient = admitHandshake
+	}
+	return listener
+}
+
+// RunServer sets the connection hooks and timeouts of server and runs it on the listener.
+func (l *Listener) RunServer(server *http.Server) error {
+	server.ConnContext, server.ConnState = attachConnection, l.trackState
+	server.ReadHeaderTimeout, server.IdleTimeout = headerTimeout, idleTimeout
+	var acceptor sync.WaitGroup
+	defer acceptor.Wait()
+	acceptor.Go(l.acceptSockets)
+	return server.Serve(l)
 }
 
 // GetConnectionCount returns the number of open connections.
 func (l *Listener) GetConnectionCount() int64 { return l.connectionCount.Load() }
 
-// TrackState is the http.Server.ConnState that tells the listener which connections are idle.
-func (l *Listener) TrackState(served net.Conn, state http.ConnState) {
-	tracked := unwrapConnection(served)
-	if tracked == nil {
+// Accept returns a new connection after its handshake, or a parked one with a new request.
+func (l *Listener) Accept() (net.Conn, error) {
+	select {
+	case ready := <-l.readyConnections:
+		return ready, nil
+	case err := <-l.acceptErrors:
+		return nil, err
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close also ends handshakes and closes parked connections.
+func (l *Listener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+func (l *Listener) acceptSockets() {
+	for l.ctx.Err() == nil {
+		socket, err := l.Listener.Accept()
+		if err == nil {
+			l.admitSocket(socket.(*net.TCPConn))
+			continue
+		}
+		select {
+		case l.acceptErrors <- err: // net/http backs off or stops
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+func (l *Listener) admitSocket(socket *net.TCPConn) {
+	raw, err := socket.SyscallConn()
+	if err != nil || l.connectionCount.Load() >= l.connectionLimit && !l.closeOldestIdle() {
+		_ = socket.Close()
 		return
 	}
+	l.connectionCount.Add(1)
+	accepted := &connection{Conn: netio.NewConn(socket), socket: socket, raw: raw, listener: l}
+	if l.tlsConfig == nil {
+		l.submitHTTP1Connection(&http1Connection{Conn: accepted, accepted: accepted})
+	} else {
+		go l.runHandshake(accepted)
+	}
+}
+
+func (l *Listener) submitConnection(ready net.Conn) {
+	select {
+	case l.readyConnections <- ready:
+	case <-l.ctx.Done():
+		_ = ready.Close()
+	}
+}
+
+// trackState is the http.Server.ConnState that maintains idleConnections and parks connections.
+func (l *Listener) trackState(served net.Conn, state http.ConnState) {
+	accepted, http1 := unwrapConnection(served)
+	isParked := http1 != nil && http1.observeState(state)
+	l.setIdle(accepted, state == http.StateIdle || isParked)
+	if isParked {
+		go l.waitForRequest(http1)
+	}
+}
+
+func (l *Listener) setIdle(accepted *connection, isIdle bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if tracked.idleElement != nil {
-		l.idleConnections.Remove(tracked.idleElement)
-		tracked.idleElement = nil
+	if accepted.idleElement != nil {
+		l.idleConnections.Remove(accepted.idleElement)
+		accepted.idleElement = nil
 	}
-	if state == http.StateIdle {
-		tracked.idleElement = l.idleConnections.PushBack(tracked)
+	if isIdle {
+		accepted.idleElement = l.idleConnections.PushBack(accepted)
 	}
 }
 
 // closeOldestIdle reports whether there was an idle connection to close.
 func (l *Listener) closeOldestIdle() bool {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	oldest := l.idleConnections.Front()
 	if oldest != nil {
-		l.idleConnections.Remove(oldest)
-	}
-	l.mu.Unlock()
-	if oldest != nil {
-		// Close waits for the connection's reader to run, which must not delay Accept.
-		evicted := oldest.Value.(*connection)
+		// Close waits for the connection's reader to run, which must not delay accepting.
+		evicted := l.idleConnections.Remove(oldest).(*connection)
 		evicted.recordClose()
 		go evicted.Close()
 	}
 	return oldest != nil
-}
-
-// Accept implements net.Listener.
-func (l *Listener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		socket, isTCP := accepted.(*net.TCPConn)
-		if !isTCP {
-			return accepted, err
-		}
-		if raw, err := socket.SyscallConn(); err == nil && (l.connectionCount.Load() < l.connectionLimit || l.closeOldestIdle()) {
-			l.connectionCount.Add(1)
-			return &connection{Conn: netio.NewConn(socket), socket: socket, raw: raw, listener: l}, nil
-		}
-		_ = socket.Close()
-	}
-}
-
-// connection can divert writes to memory. crypto/tls cannot resume a partial
-// write, so a sink lets it encrypt into a buffer and sends that buffer itself.
-type connection struct {
-	*netio.Conn
-	socket   *net.TCPConn
-	raw      syscall.RawConn
-	listener *Listener
-	capture  *[]byte
-	isClosed atomic.Bool
-	heldGate atomic.Pointer[handshakeGate]
-
-	idleElement *list.Element // guarded by listener.mu
-}
-
-func (c *connection) Write(data []byte) (int, error) {
-	if c.capture == nil {
-		c.releaseHandshakeSlot()
-		return c.Conn.Write(data)
-	}
-	*c.capture = append(*c.capture, data...)
-	return len(data), nil
-}
-
-// CloseWrite lets net/http deliver a refusal before it closes a connection with unread input.
-func (c *connection) CloseWrite() error { return c.socket.CloseWrite() }
-
-func (c *connection) Close() error {
-	c.releaseHandshakeSlot()
-	c.recordClose()
-	return c.socket.Close()
-}
-
-func (c *connection) recordClose() {
-	if !c.isClosed.Swap(true) {
-		c.listener.connectionCount.Add(-1)
-	}
 }

@@ -2,7 +2,6 @@ package httpstream
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -23,18 +22,10 @@ type Stream interface {
 
 type connectionKey struct{}
 
-// AttachConnection is the http.Server.ConnContext that Serve needs to hijack.
-func AttachConnection(ctx context.Context, served net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, unwrapConnection(served))
-}
-
-// unwrapConnection returns nil unless a Listener accepted the connection.
-func unwrapConnection(served net.Conn) *connection {
-	if tlsConnection, isTLS := served.(*tls.Conn); isTLS {
-		served = tlsConnection.NetConn()
-	}
-	accepted, _ := served.(*connection)
-	return accepted
+// attachConnection is the http.Server.ConnContext that lets handlers find their socket.
+func attachConnection(ctx context.Context, served net.Conn) context.Context {
+	accepted, _ := unwrapConnection(served)
+	return context.WithValue(ctx, connectionKey{}, accepted)
 }
 
 // findHTTP1Connection returns the connection of an HTTP/1.1 request that a Listener accepted, or nil.

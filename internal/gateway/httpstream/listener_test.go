@@ -1,0 +1,127 @@
+package httpstream
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+type testServer struct {
+	*Listener
+	transport  *http.Transport
+	httpServer *http.Server
+}
+
+func startTestServer(t *testing.T, isTLS bool, connectionLimit int64, handler http.HandlerFunc) *testServer {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	if !isTLS {
+		certificateSource.TLS = nil
+	}
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	started := &testServer{Listener: NewListener(inner, certificateSource.TLS, connectionLimit), transport: certificateSource.Client().Transport.(*http.Transport)}
+	server, result := &http.Server{Handler: handler}, make(chan error)
+	started.httpServer = server
+	go func() { result <- started.RunServer(server) }()
+	t.Cleanup(func() {
+		assert.NoError(t, server.Close())
+		assert.ErrorIs(t, <-result, http.ErrServerClosed)
+	})
+	return started
+}
+
+type testConnection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (s *testServer) openConnection(t *testing.T) testConnection {
+	opened, err := net.Dial("tcp", s.Addr().String())
+	require.NoError(t, err)
+	if s.tlsConfig != nil {
+		opened = tls.Client(opened, &tls.Config{RootCAs: s.transport.TLSClientConfig.RootCAs, ServerName: "127.0.0.1"})
+	}
+	t.Cleanup(func() { opened.Close() })
+	return testConnection{opened, bufio.NewReader(opened)}
+}
+
+// sendSlowly pauses for longer than parkingDelay before each part.
+func (c testConnection) sendSlowly(t *testing.T, parts ...string) {
+	for _, part := range parts {
+		time.Sleep(2 * parkingDelay)
+		_, err := io.WriteString(c, part)
+		require.NoError(t, err)
+	}
+}
+
+func (c testConnection) requireResponse(t *testing.T, expected string) {
+	response, err := http.ReadResponse(c.reader, nil)
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(body))
+}
+
+func (c testConnection) requireClosed(t *testing.T) {
+	_, err := c.reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+const testRequest = "DELETE / HTTP/1.1\r\nHost: localhost\r\n\r\n"
+
+func describeRequest(writer http.ResponseWriter, request *http.Request) {
+	fmt.Fprint(writer, request.Method, " ", request.TLS != nil)
+}
+
+func TestParkedConnectionServesLaterRequests(t *testing.T) {
+	for _, isTLS := range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", isTLS), func(t *testing.T) {
+			t.Parallel()
+			server := startTestServer(t, isTLS, 10, describeRequest)
+			connection, expected := server.openConnection(t), fmt.Sprint("DELETE ", isTLS)
+			for _, parts := range [][]string{
+				{testRequest}, {testRequest}, {testRequest[:2], testRequest[2:]},
+				{testRequest + testRequest[:10]}, {testRequest[10:]},
+			} {
+				connection.sendSlowly(t, parts...)
+				connection.requireResponse(t, expected)
+			}
+			// This prefix arrives while net/http still has the connection.
+			_, err := io.WriteString(connection, testRequest[:2])
+			require.NoError(t, err)
+			connection.sendSlowly(t, testRequest[2:], "")
+			connection.requireResponse(t, expected)
+			require.NoError(t, server.httpServer.Close())
+			connection.requireClosed(t)
+		})
+	}
+}
+
+func TestListenerAtLimitReplacesOnlyIdleConnections(t *testing.T) {
+	server := startTestServer(t, false, 1, describeRequest)
+	first := server.openConnection(t)
+	server.openConnection(t).requireClosed(t)
+	first.sendSlowly(t, testRequest)
+	first.requireResponse(t, "DELETE false")
+	require.Eventually(t, func() bool {
+		server.mu.Lock()
+		defer server.mu.Unlock()
+		return server.idleConnections.Len() == 1
+	}, time.Minute, time.Millisecond)
+
+	second := server.openConnection(t)
+	second.sendSlowly(t, testRequest)
+	second.requireResponse(t, "DELETE false")
+	first.requireClosed(t)
+	require.EqualValues(t, 1, server.GetConnectionCount())
+}
