@@ -885,6 +885,20 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/backup:
+    get:
+      operationId: createBackup
+      tags: [Operation]
+      summary: Download a backup of the metadata
+      description: Administrators only.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/vnd.tessera.backup.v1: {schema: {type: string, format: binary}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/gc/runs:
     post:
       operationId: runGC

@@ -10,7 +10,7 @@ import (
 
 // Read-ahead of one response stops at whichever bound it reaches first.
 const (
-	readAheadBlocks = 64
+	readAheadBlocks = 256
 	readAheadBytes  = 32 << 20
 )
 

@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +36,9 @@ var (
 		"Memory of one gateway for recently downloaded blocks.")
 )
 
+// gcPercent limits the heap to 1.5 times the memory of the connections; see journal/gateway-connections.md.
+const gcPercent = 50
+
 // Gateway holds what the endpoints share.
 type Gateway struct {
 	runtime  *node.Runtime
@@ -57,6 +62,9 @@ type Gateway struct {
 // Run serves devices on runtime.HTTPListener until ctx ends, and then lets
 // requests in progress finish.
 func Run(ctx context.Context, runtime *node.Runtime) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	g := newGateway(runtime)
 	defer g.blocks.Close()
 

@@ -12,8 +12,13 @@ import (
 	"github.com/tessera-drive/tessera/block"
 )
 
-// entryOverheadBytes approximates the memory of an entry apart from its data.
-const entryOverheadBytes = 320
+const (
+	// entryOverheadBytes approximates the memory of an entry apart from its data.
+	entryOverheadBytes = 320
+	// maxEntryCount keeps small blocks from filling the capacity. Collaborators read
+	// them within a second of the commit, so older ones are rarely hit.
+	maxEntryCount = 2048
+)
 
 // FetchFunc reads a verified block from storage.
 type FetchFunc func(ctx context.Context, ref block.Ref) ([]byte, error)
@@ -116,7 +121,7 @@ func (c *Cache) completeFetch(fetched *entry) {
 	}
 	fetched.element = c.mu.order.PushBack(fetched)
 	c.mu.usedBytes += int64(fetched.ref.Size) + entryOverheadBytes
-	for c.mu.usedBytes > max(capacity, 0) {
+	for c.mu.usedBytes > max(capacity, 0) || c.mu.order.Len() > maxEntryCount {
 		evicted := c.mu.order.Remove(c.mu.order.Front()).(*entry)
 		delete(c.mu.entries, evicted.ref)
 		c.mu.usedBytes -= int64(evicted.ref.Size) + entryOverheadBytes
