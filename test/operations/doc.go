@@ -1,0 +1,3 @@
+// Package operations tests administrative commands against multi-process clusters: accounts,
+// settings, membership changes of every role, and forced recovery.
+package operations
