@@ -24,8 +24,8 @@ func init() {
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := callCluster(command.Context(), &access, (*client.Client).GetCluster, func(pool *rpc.Pool) (api.Cluster, error) {
 				survey := control.RunSurvey(command.Context(), pool, access.seeds)
-				if survey.Map.Version == 0 {
-					return api.Cluster{}, fmt.Errorf("%d of the nodes at %v answered, and none has a cluster map", len(survey.Hosts), access.seeds)
+				if survey.CountGroups() == 0 {
+					return api.Cluster{}, fmt.Errorf("%d of the nodes at %v answered, and none has a replica", len(survey.Hosts), access.seeds)
 				}
 				return survey.DescribeCluster(), nil
 			})
@@ -54,6 +54,9 @@ func writeClusterSummary(output io.Writer, cluster api.Cluster) {
 	}
 	for _, alarm := range cluster.Alarms {
 		writeRow(output, "Alarm:", fmt.Sprintf("%s: %s", alarm.Kind, alarm.Message))
+	}
+	if cluster.MapVersion == 0 {
+		return
 	}
 	partitions := cluster.Partitions
 	writeRow(output, "Partitions:", fmt.Sprintf("%d of %d healthy, %d reconciling, %d degraded, %d critical",

@@ -17,8 +17,8 @@ func (s *Survey) DescribeCluster() api.Cluster {
 		Partitions: s.countPartitions(), Repair: s.sumRepairProgress(), Nodes: s.describeNodes(), Groups: []api.Group{},
 	}
 	cluster.Healthy = !s.IsStale && cluster.Partitions.Total > 0 && cluster.Partitions.Healthy == cluster.Partitions.Total
-	for groupID := range s.Map.Groups {
-		group := s.describeGroup(uint32(groupID))
+	for groupID := range s.CountGroups() {
+		group := s.describeGroup(groupID)
 		cluster.Groups, cluster.Healthy = append(cluster.Groups, group), cluster.Healthy && group.Healthy
 	}
 	alarms := alarmList{}
@@ -101,9 +101,9 @@ func (s *Survey) describeNodes() []api.Node {
 }
 
 func (s *Survey) describeGroup(groupID uint32) api.Group {
-	group := api.Group{
-		ID: int(groupID), Voters: slices.Sorted(slices.Values(s.Map.Groups[groupID].Voters)),
-		CurrentVoters: []string{}, WaitingFor: []string{},
+	group := api.Group{ID: int(groupID), Voters: []string{}, CurrentVoters: []string{}, WaitingFor: []string{}}
+	if int(groupID) < len(s.Map.Groups) {
+		group.Voters = slices.Sorted(slices.Values(s.Map.Groups[groupID].Voters))
 	}
 	var present []string
 	if host, leader := s.FindLeader(groupID); leader != nil {
@@ -160,7 +160,8 @@ func (s *Survey) addGroupAlarms(alarms *alarmList, groups []api.Group) {
 
 func (s *Survey) addStorageAlarms(alarms *alarmList, partitions api.PartitionSummary) {
 	nodes := s.Map.ListNodes(RoleStorage)
-	alarms.addIf(partitions.Total == 0, api.AlarmNoTable, "%d storage nodes have registered; the first table needs %d in at least %d domains",
+	alarms.addIf(partitions.Total == 0 && !s.IsStale, api.AlarmNoTable,
+		"%d storage nodes have registered; the first table needs %d in at least %d domains",
 		len(nodes), max(s.Map.ExpectedStorageNodes, placement.MemberCount), placement.MemberCount)
 	alarms.addIf(s.Map.HasMassFailure(), api.AlarmMassFailure,
 		"a whole domain or a third of the storage nodes is down; they are not replaced while %s is true", SuspendOnMassFailure.Key)

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ const surveyTimeout = time.Second
 
 // Survey is what the reachable metadata nodes report about the cluster. It needs no quorum.
 type Survey struct {
+	// Map is empty if no reachable node has one.
 	Map *Map
 	// IsStale is true if Map was not read linearizably.
 	IsStale bool
@@ -38,13 +40,48 @@ func (c *Client) RunSurvey(ctx context.Context) *Survey {
 }
 
 func runSurvey(ctx context.Context, pool *rpc.Pool, cached *Map, seeds []string) *Survey {
-	s := &Survey{Map: cached, IsStale: true, Hosts: readHostStatuses(ctx, pool, cached.listGroupAddresses(GroupID, seeds))}
+	s := &Survey{Map: cached, IsStale: true}
+	if cached.Version > 0 {
+		s.Hosts = readHostStatuses(ctx, pool, cached.listGroupAddresses(GroupID, seeds))
+	} else {
+		s.Hosts = discoverHosts(ctx, pool, seeds)
+	}
 	s.readMap(ctx, pool)
-	if cached.Version == 0 && s.Map.Version > 0 {
-		// The seeds may be a subset of the metadata nodes.
+	if cached.Version == 0 && !s.IsStale {
+		// The map also lists the metadata nodes that share no group with a discovered one.
 		return runSurvey(ctx, pool, s.Map, seeds)
 	}
 	return s
+}
+
+// discoverHosts reads the seeds and, transitively, their peers. It needs no map: after a restart
+// the map may exist only in a Raft log that cannot be applied without a quorum.
+func discoverHosts(ctx context.Context, pool *rpc.Pool, seeds []string) []*controlpb.HostStatus {
+	hostsByID, knownAddresses := make(map[string]*controlpb.HostStatus), slices.Clone(seeds)
+	for readCount := 0; readCount < len(knownAddresses); {
+		unread := knownAddresses[readCount:]
+		readCount = len(knownAddresses)
+		for _, host := range readHostStatuses(ctx, pool, unread) {
+			hostsByID[host.NodeId] = host
+			for _, address := range host.PeerAddresses {
+				if !slices.Contains(knownAddresses, address) {
+					knownAddresses = append(knownAddresses, address)
+				}
+			}
+		}
+	}
+	return slices.Collect(maps.Values(hostsByID))
+}
+
+// CountGroups returns the number of groups according to the map or, without one, to the replicas.
+func (s *Survey) CountGroups() uint32 {
+	count := uint32(len(s.Map.Groups))
+	for _, host := range s.Hosts {
+		for _, replica := range host.Replicas {
+			count = max(count, replica.Group+1)
+		}
+	}
+	return count
 }
 
 func readHostStatuses(ctx context.Context, pool *rpc.Pool, addresses []string) []*controlpb.HostStatus {

@@ -67,12 +67,13 @@ func (s *server) getHostStatus(context.Context, *controlpb.Empty) (*controlpb.Ho
 			IsVoting: status.Role == multiraft.RoleLeader || status.Role == multiraft.RoleFollower,
 		}
 		for _, member := range status.Members {
-			replica.Members = append(replica.Members, member.NodeID)
+			replica.Members, host.PeerAddresses = append(replica.Members, member.NodeID), append(host.PeerAddresses, member.Address)
 			if member.IsVoter && member.IsCurrent {
 				replica.CurrentVoters = append(replica.CurrentVoters, member.NodeID)
 			}
 		}
 		host.Replicas = append(host.Replicas, replica)
 	}
+	host.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(append(host.PeerAddresses, s.runtime.Seeds...))))
 	return host, nil
 }

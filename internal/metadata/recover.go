@@ -73,11 +73,11 @@ func (s *server) findStoppedGroups(ctx context.Context) (*control.Survey, []uint
 		if ctx.Err() != nil {
 			return nil, nil, ctx.Err()
 		}
-		if survey.Map.Version == 0 {
-			return nil, nil, rpc.Errorf(rpc.FailedPrecondition, "no reachable node has a cluster map; start one or restore a backup")
+		if survey.CountGroups() == 0 {
+			return nil, nil, rpc.Errorf(rpc.FailedPrecondition, "no reachable node has a replica; start one or restore a backup")
 		}
 		var groupIDs []uint32
-		for groupID := range uint32(len(survey.Map.Groups)) {
+		for groupID := range survey.CountGroups() {
 			if host, _ := survey.FindLeader(groupID); host != nil {
 				hadLeader[groupID] = true
 			} else if !hadLeader[groupID] {

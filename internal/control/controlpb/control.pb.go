@@ -2219,7 +2219,9 @@ type HostStatus struct {
 	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Replicas []*ReplicaStatus       `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The version in the local replica of the control group, or 0.
-	MapVersion    uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The node's seeds and the members of its groups.
+	PeerAddresses []string `protobuf:"bytes,5,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2280,6 +2282,13 @@ func (x *HostStatus) GetMapVersion() uint64 {
 		return x.MapVersion
 	}
 	return 0
+}
+
+func (x *HostStatus) GetPeerAddresses() []string {
+	if x != nil {
+		return x.PeerAddresses
+	}
+	return nil
 }
 
 type ForceRecoverRequest struct {
@@ -2584,14 +2593,15 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vwaiting_for\x18\a \x03(\tR\n" +
 	"waitingFor\x12\x14\n" +
 	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x1b\n" +
-	"\tis_voting\x18\t \x01(\bR\bisVoting\"\x9c\x01\n" +
+	"\tis_voting\x18\t \x01(\bR\bisVoting\"\xc3\x01\n" +
 	"\n" +
 	"HostStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12:\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1e.tessera.control.ReplicaStatusR\breplicas\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
-	"mapVersion\"+\n" +
+	"mapVersion\x12%\n" +
+	"\x0epeer_addresses\x18\x05 \x03(\tR\rpeerAddresses\"+\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"K\n" +
 	"\x12ForceRecoverResult\x12\x1d\n" +
