@@ -54,9 +54,8 @@ func (r *Replica) reconcile(ctx context.Context, partition placement.PartitionID
 	r.dropMutex.RUnlock()
 
 	union := &reconciliation{Replica: r, entry: entry, held: append(local, condemned...)}
-	if err := union.compareSummaries(ctx, computeSummary(local)); err != nil {
-		return err
-	}
+	// An unreachable holder prevents the report, but not the copies from the other holders.
+	summaryError := union.compareSummaries(ctx, computeSummary(local))
 	r.setBacklog(partition, union.backlog)
 	if union.backlog.ByteCount > maxBytes {
 		return errLargeDifference
@@ -71,15 +70,15 @@ func (r *Replica) reconcile(ctx context.Context, partition placement.PartitionID
 		}
 	}
 	r.setBacklog(partition, Backlog{})
-	if !slices.Contains(entry.Reconciled, r.config.NodeID) {
+	if summaryError == nil && !slices.Contains(entry.Reconciled, r.config.NodeID) {
 		r.config.Cluster.ReportReconciled(partition, entry.Version)
 	}
-	return nil
+	return summaryError
 }
 
 // compareSummaries installs the version on every live holder, selects the sources and estimates
 // the backlog. A holder that is down is skipped; its return changes the version.
-func (u *reconciliation) compareSummaries(ctx context.Context, local *repairpb.Summary) error {
+func (u *reconciliation) compareSummaries(ctx context.Context, local *repairpb.Summary) (failures error) {
 	clusterMap := u.config.Cluster.Map()
 	for _, nodeID := range u.entry.Holders() {
 		if nodeID == u.config.NodeID || !clusterMap.IsUp(nodeID) {
@@ -87,7 +86,8 @@ func (u *reconciliation) compareSummaries(ctx context.Context, local *repairpb.S
 		}
 		remote, err := u.config.GetPeer(nodeID).Summarize(ctx, makeScope(u.entry))
 		if err != nil {
-			return fmt.Errorf("summarize %s: %w", nodeID, err)
+			failures = errors.Join(failures, fmt.Errorf("summarize %s: %w", nodeID, err))
+			continue
 		}
 		if remote.BlockCount == 0 || (remote.Digest == local.Digest && remote.BlockCount == local.BlockCount) {
 			continue
@@ -96,7 +96,7 @@ func (u *reconciliation) compareSummaries(ctx context.Context, local *repairpb.S
 		u.backlog.BlockCount = max(u.backlog.BlockCount, remote.BlockCount-min(remote.BlockCount, local.BlockCount))
 		u.backlog.ByteCount = max(u.backlog.ByteCount, remote.ByteCount-min(remote.ByteCount, local.ByteCount))
 	}
-	return nil
+	return failures
 }
 
 // findMissing lists the blocks to copy, those with the fewest sources first.

@@ -73,6 +73,16 @@ func TestLastCopyIsRepairedBeforeBlocksWithTwoCopies(t *testing.T) {
 	require.Zero(t, wiped.running.GetBacklog())
 }
 
+func TestUnreachableHolderDelaysTheReportButNotTheCopies(t *testing.T) {
+	s := newScenario(t)
+	s.pinOn(s.members...)
+	s.members[2].restart(vfs.NewCrashableMem())
+	s.members[0].crash(cloneSynced(s.members[0].disk))
+	require.ErrorIs(t, s.members[2].runTask(repair.Transfer), errUnreachable)
+	require.True(t, s.members[2].holds(s.content))
+	require.Empty(t, s.clusterMap.Table[0].Reconciled)
+}
+
 func TestFsckCountsDomainsInsteadOfCopies(t *testing.T) {
 	s := newScenario(t)
 	require.NoError(t, s.commitFile(s.scopes[0], s.pinOn(s.members...), nil, s.content))

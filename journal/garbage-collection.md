@@ -1,0 +1,53 @@
+# Garbage collection, reconciliation and their simulation
+
+## Problem
+
+Reconciliation is a set union and GC is a set difference. They run concurrently on nodes with stale maps. Neither may
+reduce a referenced block below three copies, and the union must not restore garbage indefinitely.
+
+## Decisions
+
+| Question | Choice | Rejected, and why (by reasoning, not measured) |
+|---|---|---|
+| Who copies | Each member pulls, driven by the table | A coordinator: it adds state to recover and nothing that the table lacks |
+| Digests | One level, 8 bytes per 32 blocks, computed from the index on demand | A maintained Merkle tree: it costs memory and time on every save, and condemned blocks would have to be removed from it |
+| Mark | Merge the shards' hash-ordered indexes into windows per partition | Bloom filters: false positives retain purged content. Holders that query shards: four times the metadata reads |
+| Long grace periods | A cycle collects the epoch that an earlier cycle started | Sleeping in the cycle: `gc run` would block for a day, and a leader change would restart the wait |
+| Where `gc run` and `fsck` run | In the gateway that receives the request | The control leader: overlapping cycles must be safe anyway, so routing adds nothing |
+
+## What the simulation found
+
+The invariant is that every acknowledged block stays in three domains, less one per unrepaired disk fault. It never failed.
+The convergence check (no surplus and no garbage after the faults end) failed for four reasons:
+
+| First seed | Cause | Fix |
+|---|---|---|
+| 480 | A source listed a block before it was marked. The caller swept its own copy, found it missing, and fetched it from the source's trash. | Ignore blocks held at the start of the reconciliation (c38cc41). The first fix (685a084) ignored only those already condemned, which was not enough. |
+| 424 | A write that is refused after its fsync left a block on a node that was no longer a holder. | Look for such blocks at every map change and period, not only at start (c38cc41). |
+| 367 | Repair copies had a fresh stamp. A member with a newer stamp survived a cycle and restored the block to the others, which then survived the next cycle. With daily cycles this would never end. | Repair copies carry no stamp. The partition's minimum stamp protects them, and a quarantine now raises it locally (c38cc41). |
+| 8874 | The first window of a new mark discarded the previous condemned set of the whole partition. | Keep an epoch per condemned block (d146812). |
+
+One expectation of the test was wrong: that two back-to-back cycles remove all garbage. A copy of under-replicated garbage can be in
+flight during both marks (about 1 seed in 15,000). Aborting repair at each mark would have passed, but frequent cycles could then starve repair.
+The test now waits until reconciliation is quiescent and then allows only one cycle (e8088fd, 66cc6e0); a scripted test covers the stamp livelock.
+
+100,000 seeds then passed (6 min on 6 cores of a busy machine, 14 ms of CPU per seed). `skip-gc-fence` and `skip-fsync` were caught at seeds 0 and 2.
+
+## Can the tests fail?
+
+Each guard was removed in turn, with 1,500 seeds.
+
+| Removed guard | Scripted test fails | Random simulation fails |
+|---|---|---|
+| Partition's minimum stamp | yes | yes, first at seed 1472 |
+| All minimum stamps | yes | seed 92 |
+| Condemned blocks left out of digests | yes | seed 88 |
+| Standbys and former members as sources | no | seed 279 |
+| Drop refused after a second handoff began | yes | no |
+| Drop refused after a version change | yes | no |
+| Adoption at the dropping node's epoch | yes | no |
+| No stamp on repair copies | yes | no |
+| Minimum stamp raised by a quarantine | yes | no |
+
+Random schedules rarely reach the handoff races, which need four events in order. The scripted tests suspend one operation at every
+message in turn and run the other there.
