@@ -10,15 +10,20 @@ import (
 )
 
 // BenchmarkReplication measures the runtime alone: five voters in one process,
-// on in-memory disks and sockets, with 256 proposals of 200 bytes in flight.
+// on in-memory disks and sockets, with proposals of 200 bytes.
 func BenchmarkReplication(b *testing.B) {
+	b.Run("1 in flight", func(b *testing.B) { benchmarkProposals(b, 1) })
+	b.Run("256 in flight", func(b *testing.B) { benchmarkProposals(b, 256) })
+}
+
+func benchmarkProposals(b *testing.B, inFlightCount int) {
 	cluster := startCluster(b, 5, 5)
 	require.NoError(b, cluster.settings.Replace(nil))
 	var leaders []*multiraft.Group
 	for id := range multiraft.GroupID(groupCount) {
 		leaders = append(leaders, cluster.getLeaderGroup(id))
 	}
-	outcomes := make(chan error, 256)
+	outcomes := make(chan error, inFlightCount)
 	for range cap(outcomes) {
 		outcomes <- nil
 	}

@@ -60,14 +60,16 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
+	newDisk := vfs.NewMem // a crashable disk copies the whole file at each sync
 	if test, ok := t.(*testing.T); ok {
+		newDisk = vfs.NewCrashableMem
 		test.Parallel()
 	}
 	cluster := &testCluster{t: t, network: simnet.New()}
 	require.NoError(t, cluster.settings.Replace(map[string]string{"metadata.log_size": "16KiB", "metadata.hash_interval": "1s"}))
 	for index := range nodeCount {
 		name := fmt.Sprintf("metadata-%d", index)
-		cluster.nodes = append(cluster.nodes, &testNode{Peer: multiraft.Peer{NodeID: name, Address: name + ":1"}, disk: vfs.NewCrashableMem()})
+		cluster.nodes = append(cluster.nodes, &testNode{Peer: multiraft.Peer{NodeID: name, Address: name + ":1"}, disk: newDisk()})
 		cluster.startNode(index)
 		t.Cleanup(func() { cluster.nodes[index].stop() })
 	}

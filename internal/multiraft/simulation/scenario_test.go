@@ -256,7 +256,10 @@ func TestCommitsResumeWithinTheFailoverBudget(t *testing.T) {
 		"leader dies":     {func(s *simulation) { s.crashNode(s.nodes[nodeA], true) }, 2 * time.Second},
 		"leader restarts": {func(s *simulation) { s.saveDisk(nodeA)() }, time.Second},
 		"leader restarts and replays slowly": {func(s *simulation) {
-			s.nodes[nodeA].taskDelay = 10 * time.Second
+			flushed := s.nodes[nodeA].disk.flushed
+			s.commitCommand(0)
+			s.commitCommand(0)
+			s.nodes[nodeA].disk.flushed, s.nodes[nodeA].taskDelay = flushed, 10*time.Second
 			s.saveDisk(nodeA)()
 			s.schedule(time.Second, func() { s.nodes[nodeA].taskDelay = 0 })
 		}, 2 * time.Second},

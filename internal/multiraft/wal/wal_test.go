@@ -127,3 +127,23 @@ func FuzzDecodeFile(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkWrite compares a durable 4 KiB write to a new file and to a reused one.
+func BenchmarkWrite(b *testing.B) {
+	records := []*replicapb.LogRecord{{Entries: []*replicapb.Entry{{Data: make([]byte, 4<<10)}}}}
+	for name, isReused := range map[string]bool{"append": false, "overwrite": true} {
+		b.Run(name, func(b *testing.B) {
+			log, _, err := Open(vfs.Default, b.TempDir())
+			require.NoError(b, err)
+			defer log.Close()
+			if isReused {
+				require.NoError(b, log.Write(slices.Repeat(records, 2*b.N), true))
+				require.NoError(b, log.Write(nil, true))
+			}
+			b.ResetTimer()
+			for index := range b.N {
+				require.NoError(b, log.Write(records, index == 0))
+			}
+		})
+	}
+}
