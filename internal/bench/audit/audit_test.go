@@ -20,7 +20,7 @@ func writeDisks(t *testing.T, domains ...string) (disks []Disk) {
 	t.Helper()
 	for _, domain := range domains {
 		disk := Disk{Directory: t.TempDir(), Domain: domain}
-		store, err := segment.Open(segment.Options{FS: vfs.Default, Directory: disk.Directory, PartitionCount: 1})
+		store, err := segment.Open(segment.Options{FS: vfs.Default, Directory: filepath.Join(disk.Directory, filepath.Dir(segment.FileGlob)), PartitionCount: 1})
 		require.NoError(t, err)
 		require.NoError(t, store.Put([]segment.Block{segment.NewBlock(testBlock.Data)}, 1))
 		require.NoError(t, store.Close())

@@ -84,7 +84,7 @@ type run struct {
 }
 
 // Run starts a cluster and tests it until the workload's duration has passed or
-// a violation is found. After a violation it keeps the cluster's directory.
+// a violation other than of P7 is found. After a violation it keeps the cluster's directory.
 func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	scenarios, err := selectScenarios(options.Scenarios)
 	if err != nil {
@@ -192,5 +192,5 @@ func (r *run) auditFinalCopies(ctx context.Context, refs block.List) error {
 }
 
 func (r *run) hasViolation() bool {
-	return len(r.violations) > 0 || r.generator.HasViolation() || r.monitor.HasViolation()
+	return len(r.violations) > 0 || r.generator.HasSafetyViolation() || r.monitor.HasViolation()
 }

@@ -12,8 +12,9 @@ import (
 type checker struct {
 	*History
 	// authors holds the commit that produced each journal entry, or nil.
-	authors    []*Commit
-	violations []Violation
+	authors        []*Commit
+	unknownCommits []*Commit
+	violations     []Violation
 }
 
 func (c *checker) addViolation(promise Promise, format string, arguments ...any) {
@@ -23,9 +24,9 @@ func (c *checker) addViolation(promise Promise, format string, arguments ...any)
 // Check returns the violations of P3 to P6 that h shows.
 func (h *History) Check() []Violation {
 	c := &checker{History: h, authors: make([]*Commit, len(h.Journal))}
+	c.unknownCommits = slices.DeleteFunc(slices.Clone(h.Commits), func(commit *Commit) bool { return commit.Outcome != Unknown })
 	c.matchAcknowledgedCommits()
-	c.matchUnknownCommits()
-	c.checkBaseRevisions()
+	c.replayJournal()
 	c.checkRealTimeOrder()
 	if len(c.violations) == 0 {
 		c.checkLinearizability()
@@ -73,21 +74,26 @@ func (c *checker) matchAcknowledgedCommits() {
 	}
 }
 
-// matchUnknownCommits requires each remaining entry to come from a distinct commit with an unknown outcome.
-func (c *checker) matchUnknownCommits() {
-	candidates := slices.DeleteFunc(slices.Clone(c.Commits), func(commit *Commit) bool { return commit.Outcome != Unknown })
-	for index, entry := range c.Journal {
-		if c.authors[index] != nil {
-			continue
+// matchUnknownCommit finds the author of an entry among the commits with an
+// unknown outcome, each of which explains at most one entry. Two deletes of one
+// file by one device look alike in the journal, so a current base is preferred.
+func (c *checker) matchUnknownCommit(entry *api.JournalEntry, revisions map[api.FileID]api.Seq) *Commit {
+	match := -1
+	for index, commit := range c.unknownCommits {
+		if commit.matchesEntry(entry) {
+			match = index
+			if !slices.ContainsFunc(commit.Operations, func(o Operation) bool { return o.Base != revisions[o.FileID] }) {
+				break
+			}
 		}
-		match := slices.IndexFunc(candidates, func(commit *Commit) bool { return commit.matchesEntry(entry) })
-		if match < 0 {
-			c.addViolation(RevisionRetention, "entry %s is a commit that was refused, applied twice or never sent", DescribeEntry(entry))
-			continue
-		}
-		c.authors[index] = candidates[match]
-		candidates = slices.Delete(candidates, match, match+1)
 	}
+	if match < 0 {
+		c.addViolation(RevisionRetention, "entry %s is a commit that was refused, applied twice or never sent", DescribeEntry(entry))
+		return nil
+	}
+	author := c.unknownCommits[match]
+	c.unknownCommits = slices.Delete(c.unknownCommits, match, match+1)
+	return author
 }
 
 // getRevisionAfter returns the revision of a file after change, or 0 if it no longer exists.
@@ -98,9 +104,13 @@ func getRevisionAfter(seq api.Seq, change *api.Change) api.Seq {
 	return seq
 }
 
-func (c *checker) checkBaseRevisions() {
+// replayJournal requires every entry to have an author whose base revisions were current.
+func (c *checker) replayJournal() {
 	revisions := map[api.FileID]api.Seq{}
 	for index, entry := range c.Journal {
+		if c.authors[index] == nil {
+			c.authors[index] = c.matchUnknownCommit(entry, revisions)
+		}
 		for changeIndex := range entry.Changes {
 			change := &entry.Changes[changeIndex]
 			if author := c.authors[index]; author != nil && author.Operations[changeIndex].Base != revisions[change.FileID] {

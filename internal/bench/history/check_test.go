@@ -36,6 +36,19 @@ func addConflict(base api.Seq, end time.Duration) func(*History) {
 	}
 }
 
+// addUnknownDeletes adds one timed-out delete for each of bases, and one entry.
+func addUnknownDeletes(bases ...api.Seq) func(*History) {
+	return func(h *History) {
+		for _, base := range bases {
+			addConflict(base, 50)(h)
+			h.Commits[len(h.Commits)-1].Outcome = Unknown
+		}
+		h.Journal = append(h.Journal, &api.JournalEntry{
+			Seq: 4, Device: "b", Changes: []api.Change{{Op: api.ChangeDelete, FileState: api.FileState{FileID: testFileID}}},
+		})
+	}
+}
+
 func setReads(reads ...Read) func(*History) { return func(h *History) { h.Reads = reads } }
 
 func TestCheck(t *testing.T) {
@@ -43,10 +56,11 @@ func TestCheck(t *testing.T) {
 		modify   func(*History)
 		expected Promise
 	}{
-		"unknown outcome that was applied":     {modify: func(h *History) { h.Commits[1].Outcome = Unknown }},
-		"unknown outcome that was not applied": {modify: func(h *History) { h.Commits[2].Outcome, h.Journal = Unknown, h.Journal[:2] }},
-		"conflict with a replaced base":        {modify: addConflict(1, 22)},
-		"reads concurrent with a write":        {modify: setReads(Read{testFileID, 1, 21, 22}, Read{testFileID, 2, 23, 24})},
+		"unknown outcome that was applied":           {modify: func(h *History) { h.Commits[1].Outcome = Unknown }},
+		"unknown outcome that was not applied":       {modify: func(h *History) { h.Commits[2].Outcome, h.Journal = Unknown, h.Journal[:2] }},
+		"timed-out deletes, one with a current base": {modify: addUnknownDeletes(1, 3, 2)},
+		"conflict with a replaced base":              {modify: addConflict(1, 22)},
+		"reads concurrent with a write":              {modify: setReads(Read{testFileID, 1, 21, 22}, Read{testFileID, 2, 23, 24})},
 
 		"acknowledged commit is lost":       {func(h *History) { h.Journal = h.Journal[:2] }, DurableCommit},
 		"acknowledged commit is replaced":   {func(h *History) { h.Journal[1].Changes[0].ContentID[1] = 9 }, DurableCommit},
@@ -54,6 +68,7 @@ func TestCheck(t *testing.T) {
 		"retry is applied twice":            {func(h *History) { h.Journal = append(h.Journal, h.Journal[2]) }, RevisionRetention},
 		"refused commit is applied":         {func(h *History) { h.Commits[2].Outcome = Conflict }, RevisionRetention},
 		"stale base is accepted":            {func(h *History) { h.Commits[2].Operations[0].Base = 1 }, BaseCheck},
+		"timed-out deletes, all stale":      {addUnknownDeletes(1, 2), BaseCheck},
 		"current base is refused":           {addConflict(3, 50), BaseCheck},
 		"base is refused before it changes": {addConflict(1, 19), BaseCheck},
 		"order contradicts real time":       {func(h *History) { h.Commits[1].Start, h.Commits[1].End = 40, 45 }, TotalOrder},

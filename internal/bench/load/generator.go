@@ -110,8 +110,8 @@ func (g *Generator) Close() {
 	}
 }
 
-// HasViolation reports whether a violation has been recorded so far.
-func (g *Generator) HasViolation() bool { return g.recorder.hasViolation.Load() }
+// HasSafetyViolation reports whether a violation other than of P7 has been recorded so far.
+func (g *Generator) HasSafetyViolation() bool { return g.recorder.hasSafetyViolation.Load() }
 
 func computeTimeout(byteCount int64) time.Duration {
 	return requestTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second

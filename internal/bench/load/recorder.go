@@ -31,8 +31,8 @@ type recorder struct {
 	shards   []recorderShard
 	duration time.Duration
 	// measurementStart is the readClock value at the end of warm-up.
-	measurementStart atomic.Int64
-	hasViolation     atomic.Bool
+	measurementStart   atomic.Int64
+	hasSafetyViolation atomic.Bool
 }
 
 type recorderShard struct {
@@ -97,7 +97,9 @@ func (r *recorder) recordError(activity string, err error) {
 }
 
 func (r *recorder) recordViolation(group string, violation history.Violation) {
-	r.hasViolation.Store(true)
+	if violation.Promise != history.TimelyDelivery {
+		r.hasSafetyViolation.Store(true)
+	}
 	r.updateResult(func(result *report.Result) {
 		result.GetGroup(group).Violations++
 		result.AddViolations(violation)
