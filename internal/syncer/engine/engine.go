@@ -125,7 +125,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 		isAuditing:          state.HasRemoteTree && !config.IsConfirmed,
 		unsyncedDirectories: map[*tree.Node]struct{}{},
 	}
-	e.scanner.OnDirectory = config.WatchDirectory
+	e.scanner.OnDirectory, e.scanner.OnProgress = config.WatchDirectory, e.saveScanProgress
 	e.local.isConfirmationPending = config.IsConfirmed
 	e.trees.OnChange = e.handleNodeChange
 	for node := range e.trees.All() {

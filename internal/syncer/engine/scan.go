@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/syncer/ignore"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/syncer/staging"
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
 )
@@ -21,6 +22,7 @@ type localState struct {
 	rulesFingerprint      localfs.Fingerprint
 	mountPoints           map[*tree.Node]struct{}
 	mayHaveLeftovers      bool
+	saveError             error // Of saveScanProgress.
 	fullScanTime          time.Time
 	fullScanDuration      time.Duration
 }
@@ -57,7 +59,7 @@ func (e *Engine) ScanChanges() error {
 	e.scanner.AcceptsMountChanges = e.local.isConfirmationPending
 	startTime := e.config.Now()
 	result, err := e.scanner.ScanChanges(&changes)
-	if err != nil {
+	if err = errors.Join(err, e.local.saveError); err != nil {
 		return err
 	}
 	if changes.IsFullScan() {
@@ -79,6 +81,16 @@ func (e *Engine) ScanChanges() error {
 	e.local.hasScanned, e.local.isConfirmationPending = true, false
 	e.config.Siblings.recordScan(e.config.Namespace)
 	return nil
+}
+
+// maxUnsavedNodeCount bounds the memory of one database batch during a scan.
+const maxUnsavedNodeCount = 8192
+
+func (e *Engine) saveScanProgress(partial scanner.Result) {
+	// Saving the new inodes of a restored directory would erase the evidence that auditRestore needs after a crash.
+	if e.trees.CountUnsaved() >= maxUnsavedNodeCount && (!e.isAuditing || partial.KeptFileCount > 0 || partial.ReplacedFileCount == 0) {
+		e.local.saveError = errors.Join(e.local.saveError, e.saveState())
+	}
 }
 
 // loadRules reads the ignore file if it changed, and during a pause, which must end with a full scan.

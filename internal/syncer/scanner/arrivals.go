@@ -1,6 +1,8 @@
 package scanner
 
 import (
+	"slices"
+
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
 )
@@ -13,6 +15,33 @@ type arrival struct {
 
 func (a arrival) getLocation() tree.Location {
 	return tree.Location{Parent: a.parent.node, Name: a.info.Name}
+}
+
+// followDirectoryMoves moves each missing directory that arrived elsewhere, without touching its subtree, and detaches the others.
+func (s *Scanner) followDirectoryMoves() {
+	missing := map[uint64]*tree.Node{}
+	for _, node := range s.missingDirectories {
+		missing[node.Fingerprint.Identity] = node
+	}
+	isMoved := map[*tree.Node]bool{}
+	arrivals := s.arrivals
+	s.arrivals = nil
+	arrivals = slices.DeleteFunc(arrivals, func(entry arrival) bool {
+		node := missing[entry.info.Identity]
+		if node == nil || isMoved[node] || entry.info.Kind != localfs.KindDirectory {
+			return false
+		}
+		isMoved[node] = true
+		s.attachDirectory(node, entry)
+		return true
+	})
+	s.arrivals = append(arrivals, s.arrivals...)
+	for _, node := range s.missingDirectories {
+		if !isMoved[node] {
+			s.detachSubtree(node, false)
+		}
+	}
+	s.missingDirectories = nil
 }
 
 // attachArrivals gives each arrival a node, depth first. The preferred matches come
@@ -53,15 +82,20 @@ func (s *Scanner) findNode(entry arrival, isByIdentity bool) *tree.Node {
 }
 
 func (s *Scanner) attachNode(node *tree.Node, entry arrival) {
+	s.OnProgress(s.result)
 	if !node.IsDirectory() {
 		s.updateNode(node, entry)
 		return
 	}
+	s.attachDirectory(node, entry)
+	s.attachArrivals()
+}
+
+func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 	node.Fingerprint = entry.info.Fingerprint()
 	node.SetFlag(tree.MountPoint, entry.info.Device != entry.parent.device)
 	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation()})
 	s.scanDirectory(directory{node, localfs.JoinPath(entry.parent.path, entry.info.Name), entry.info.Device}, &Changes{isRecursive: true})
-	s.attachArrivals()
 }
 
 // updateNode records a file or symlink.

@@ -31,6 +31,8 @@ type Scanner struct {
 	Rules ignore.Rules
 	// OnDirectory, if set, is called before a directory is listed.
 	OnDirectory func(path string, identity uint64)
+	// OnProgress is called between changes to the tree, when it is consistent and may be saved.
+	OnProgress func(Result)
 	// AcceptsMountChanges makes a volume that was mounted or unmounted count as an ordinary change.
 	AcceptsMountChanges bool
 
@@ -40,8 +42,9 @@ type Scanner struct {
 	problems   map[*tree.Node]map[string]error
 
 	// State of the current scan.
-	result   Result
-	arrivals []arrival
+	result             Result
+	arrivals           []arrival
+	missingDirectories []*tree.Node
 }
 
 // Result summarizes a scan.
@@ -57,6 +60,7 @@ type Result struct {
 // New returns a scanner that updates trees from filesystem.
 func New(filesystem localfs.Filesystem, trees *tree.Tree) *Scanner {
 	scanner := &Scanner{filesystem: filesystem, trees: trees, vanished: map[uint64]*tree.Node{}, problems: map[*tree.Node]map[string]error{}}
+	scanner.OnProgress = func(Result) {}
 	for node := range trees.All() {
 		if node.IsDeletedLocally() {
 			scanner.vanished[node.Fingerprint.Identity] = node
@@ -74,6 +78,7 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 	s.result = Result{}
 	s.trees.Root().Fingerprint = info.Fingerprint()
 	s.scanDirectory(directory{s.trees.Root(), ".", info.Device}, changes)
+	s.followDirectoryMoves()
 	s.attachArrivals()
 	return s.result, nil
 }
@@ -239,12 +244,23 @@ func (s *Scanner) holdMountChange(node *tree.Node) bool {
 }
 
 // detachNode removes a subtree from the local tree, unless it is a volume that was unmounted.
+// A directory is left to followDirectoryMoves.
 func (s *Scanner) detachNode(node *tree.Node) (isDetached bool) {
 	isIgnored := s.Rules.IsIgnored(node.GetPath(tree.Local), node.IsDirectory())
 	if !isIgnored && node.HasFlag(tree.MountPoint) && s.holdMountChange(node) {
 		return false
 	}
+	if node.IsDirectory() && !isIgnored {
+		s.missingDirectories = append(s.missingDirectories, node)
+	} else {
+		s.detachSubtree(node, isIgnored)
+	}
+	return true
+}
+
+func (s *Scanner) detachSubtree(node *tree.Node, isIgnored bool) {
 	for _, descendant := range slices.Backward(s.trees.ListSubtree(tree.Local, node)) {
+		s.OnProgress(s.result)
 		delete(s.problems, descendant)
 		if isIgnored {
 			s.trees.SetEntries(descendant, nil, nil, descendant.Remote)
@@ -256,5 +272,4 @@ func (s *Scanner) detachNode(node *tree.Node) (isDetached bool) {
 		}
 		s.trees.SetLocal(descendant, nil)
 	}
-	return true
 }
