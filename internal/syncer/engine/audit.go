@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/planner"
@@ -48,12 +49,13 @@ func (e *Engine) auditRestore(ctx context.Context) {
 // a backup if one has an older mtime than its base, or if all inodes are new and most contents are not.
 func (e *Engine) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, isRestored bool, err error) {
 	var fileCount, unchangedCount int
+	displaced := e.findDisplacedContents()
 	for node := range e.trees.All() {
 		if node.Kind != localfs.KindFile || node.Local == nil || node.Synced == nil || node.Remote == nil {
 			continue
 		}
 		fileCount++
-		isOlder := node.Local.ModifiedTime < node.Synced.ModifiedTime
+		isOlder := node.Local.ModifiedTime < node.Synced.ModifiedTime && !displaced[node.Local.ID]
 		if node.Local.HasSameData(node.Synced.Content) {
 			unchangedCount++
 		} else if isOlder || e.state.AreAllFilesReplaced {
@@ -69,6 +71,17 @@ func (e *Engine) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, 
 	// With a single file, a new inode is an ordinary save.
 	isCopied := e.state.AreAllFilesReplaced && 2*(unchangedCount+len(reverted)) > fileCount && fileCount+len(e.removals.unconfirmedFiles) > 1
 	return reverted, isRestored || isCopied, nil
+}
+
+// findDisplacedContents returns the synced contents that have left their files. One that appears elsewhere was moved, not restored.
+func (e *Engine) findDisplacedContents() map[block.Hash]bool {
+	displaced := map[block.Hash]bool{}
+	for node := range e.trees.All() {
+		if node.Synced != nil && (node.Local == nil || node.Local.ID != node.Synced.ID) {
+			displaced[node.Synced.ID] = true
+		}
+	}
+	return displaced
 }
 
 // listPastVersions returns the contents of the newest api.DefaultListLimit revisions of a remote file.

@@ -223,7 +223,7 @@ func (e *Engine) findFreeLocation(parent *tree.Node, formatName func(attempt int
 }
 
 func (e *Engine) findTemporaryLocation(current tree.Location) tree.Location {
-	return e.findFreeLocation(current.Parent, func(attempt int) string { return names.AddLabel(current.Name, fmt.Sprintf("moved %d", attempt)) })
+	return e.findFreeLocation(current.Parent, func(attempt int) string { return names.FormatTemporaryName(current.Name, attempt) })
 }
 
 func (e *Engine) isOccupied(side tree.Side, location tree.Location) bool {

@@ -46,6 +46,11 @@ func FormatConflictName(name string, author Author, date time.Time, attempt int)
 	return AddLabel(conflictSuffix.ReplaceAllString(name, ""), label)
 }
 
+// FormatTemporaryName returns the name under which an entry waits while another takes its place.
+func FormatTemporaryName(name string, attempt int) string {
+	return AddLabel(name, fmt.Sprintf("moved %d", attempt))
+}
+
 // AddLabel inserts " (label)" before the extension of name, truncating the stem to fit api.MaxNameBytes.
 func AddLabel(name, label string) string {
 	stem, extension := splitExtension(name)

@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/tessera-drive/tessera/internal/syncer/tree"
+import (
+	"github.com/tessera-drive/tessera/internal/syncer/names"
+	"github.com/tessera-drive/tessera/internal/syncer/tree"
+)
 
 // cancelDeletion returns KeepLocal or KeepRemote for one node.
 func (p *Planner) cancelDeletion(kind Kind, node *tree.Node) Action {
@@ -11,6 +14,9 @@ func (p *Planner) cancelDeletion(kind Kind, node *tree.Node) Action {
 }
 
 func (p *Planner) decideRemotelyDeleted(node *tree.Node) Action {
+	if node.IsMoved(tree.Local) && node.Local.Name == names.FormatTemporaryName(node.Synced.Name, 1) {
+		return setBase(node, node.Synced.WithLocation(node.Local.Location)) // A VacateLocal that a crash left unrecorded.
+	}
 	if node.Local.DiffersFrom(node.Synced) {
 		return p.cancelDeletion(KeepLocal, node)
 	}
