@@ -97,9 +97,9 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 	if err != nil {
 		return nil, err
 	}
-	var addresses []string
-	for _, peer := range request.Groups[control.GroupID].Nodes {
-		addresses = append(addresses, peer.Address)
+	addresses := make([]string, len(request.Groups[control.GroupID].Nodes))
+	for index, peer := range request.Groups[control.GroupID].Nodes {
+		addresses[index] = peer.Address
 	}
 	return route.New(pool, func(group uint32) (addresses []string) {
 		for _, peer := range request.Groups[group].Nodes {
