@@ -97,10 +97,6 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 	if err != nil {
 		return nil, err
 	}
-	addresses := make([]string, len(request.Groups[control.GroupID].Nodes))
-	for index, peer := range request.Groups[control.GroupID].Nodes {
-		addresses[index] = peer.Address
-	}
 	return route.New(pool, func(group uint32) (addresses []string) {
 		for _, peer := range request.Groups[group].Nodes {
 			addresses = append(addresses, peer.Address)
