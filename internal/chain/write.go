@@ -56,7 +56,7 @@ func (c *Client) writeWindow(ctx context.Context, writes []blockWrite, byteCount
 	epoch = NoEpoch
 	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) error {
 		attempt := startWriteAttempt(view, traffic, writes)
-		err := attempt.wait(ctx, deadline)
+		err := attempt.wait(ctx, c.getHedgeDelay(traffic)+estimateDiskTime(int64(byteCount)), deadline)
 		epoch, writes = min(epoch, attempt.epoch), attempt.listUnwritten()
 		return err
 	})

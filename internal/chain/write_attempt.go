@@ -108,9 +108,8 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite) *w
 }
 
 // wait runs hedge rounds until every write is finished, and returns nil if all are written.
-func (a *writeAttempt) wait(ctx context.Context, deadline time.Time) error {
-	delay := a.view.client.getHedgeDelay(a.traffic)
-	timer := time.NewTimer(delay)
+func (a *writeAttempt) wait(ctx context.Context, hedgeDelay time.Duration, deadline time.Time) error {
+	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	for round := 1; ; round++ {
 		select {
@@ -127,7 +126,7 @@ func (a *writeAttempt) wait(ctx context.Context, deadline time.Time) error {
 			a.view.client.hedgeCount.WithLabelValues("write").Inc()
 		}
 		a.runHedgeRound(round)
-		timer.Reset(min(delay*time.Duration(round)/2, maxHedgeDelay, time.Until(deadline)))
+		timer.Reset(min(hedgeDelay*time.Duration(round)/2, maxHedgeDelay, time.Until(deadline)))
 	}
 }
 

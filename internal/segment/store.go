@@ -139,6 +139,8 @@ type Stats struct {
 	AvailableBytes int64
 	// IsFull is set while new blocks are refused.
 	IsFull bool
+	// WriteError is the I/O error of the latest write, or nil.
+	WriteError error
 }
 
 // Stats returns the current totals and measures the free space.
@@ -148,6 +150,9 @@ func (s *Store) Stats() Stats {
 		TrashedCount: s.trashed.count.Load(), TrashedBytes: s.trashed.bytes.Load(),
 	}
 	stats.AvailableBytes, stats.IsFull = s.space.getStatus()
+	if err := s.writer.lastError.Load(); err != nil {
+		stats.WriteError = *err
+	}
 	for _, file := range s.files.list() {
 		stats.DiskBytes += file.size.Load()
 		stats.DeadBytes += file.getDeadBytes()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,9 +24,10 @@ const (
 // writer appends to the active segment from one goroutine. The requests that arrive during one
 // fsync form the next batch.
 type writer struct {
-	store   *Store
-	signal  chan struct{}
-	stopped chan struct{}
+	store     *Store
+	signal    chan struct{}
+	stopped   chan struct{}
+	lastError atomic.Pointer[error]
 
 	mutex       sync.Mutex
 	queue       []*writeRequest
@@ -151,6 +153,7 @@ func (w *writer) processBatch(batch []*writeRequest) {
 		} else if errors.Is(err, syscall.ENOSPC) {
 			err = fmt.Errorf("%w: %w", ErrFull, err)
 		}
+		w.lastError.Store(new(err))
 	}
 	// After a failed fsync the kernel may have discarded the dirty pages, and a second fsync would
 	// succeed without writing them. Sealing leaves them out of the summary.

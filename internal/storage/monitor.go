@@ -67,6 +67,9 @@ func (m *monitor) fillNodeStats(nodeStats *control.NodeStats) {
 	m.heap.adjust(stats.BlockCount + stats.TrashedCount)
 	nodeStats.UsedBytes, nodeStats.CapacityBytes = uint64(stats.DiskBytes), uint64(stats.DiskBytes+stats.AvailableBytes)
 	nodeStats.BlockCount, nodeStats.IsFull = uint64(stats.BlockCount), stats.IsFull
+	if stats.WriteError != nil {
+		nodeStats.Alarms = append(nodeStats.Alarms, fmt.Sprintf("the latest disk write failed: %v", stats.WriteError))
+	}
 	if count := m.service.CountTrashReads(); count > 0 {
 		nodeStats.Alarms = append(nodeStats.Alarms, fmt.Sprintf("reads restored %d blocks from the trash; run tessera fsck", count))
 	}
