@@ -173,7 +173,8 @@ func corruptEveryCopy(t *testing.T, cluster *testcluster.Cluster, data []byte) {
 			require.NoError(t, err)
 			content, err := io.ReadAll(io.LimitReader(file, 1<<20))
 			require.NoError(t, err)
-			if offset := bytes.Index(content, data); offset >= 0 {
+			// A repair that overlaps the write leaves two records in one segment.
+			for offset := bytes.LastIndex(content, data); offset >= 0; offset = bytes.LastIndex(content[:offset], data) {
 				_, err = file.WriteAt([]byte{^data[0]}, int64(offset))
 				require.NoError(t, err)
 				copyCount++
@@ -187,6 +188,7 @@ func corruptEveryCopy(t *testing.T, cluster *testcluster.Cluster, data []byte) {
 func TestDedupHitDoesNotCountCorruptCopies(t *testing.T) {
 	cluster := testcluster.Start(t, localcluster.Options{})
 	owner := newAdministrator(t, cluster)
+	cluster.WaitUntilHealthy() // A running repair could hold an intact copy in memory.
 	for index, isPaged := range []bool{false, true} {
 		_, prefix := owner.createNamespace()
 		data := testcluster.GenerateContent(index, 100)
