@@ -51,15 +51,10 @@ const (
 	ServerSentEvents Encoding = iota
 	// CompactFrames is api.MediaTypeWatch.
 	CompactFrames
-	// Notifications sends only the header of the newest entry.
-	Notifications
 )
 
 // appendEntries appends entries until buffer reaches maxWriteBytes, and returns how many.
 func (e Encoding) appendEntries(buffer []byte, namespace api.NamespaceID, entries []*entry) ([]byte, int) {
-	if e == Notifications {
-		return wire.EntryFrame{Namespace: namespace, Seq: api.Seq(entries[len(entries)-1].seq)}.AppendTo(buffer), len(entries)
-	}
 	count := 0
 	if e == CompactFrames {
 		for ; count < len(entries) && len(buffer) < maxWriteBytes; count++ {
@@ -93,7 +88,7 @@ func appendEntriesEvent(buffer []byte, namespace api.NamespaceID, entries []*ent
 }
 
 func (e Encoding) appendHeartbeat(buffer []byte) []byte {
-	if e != ServerSentEvents {
+	if e == CompactFrames {
 		return append(buffer, wire.HeartbeatFrame...)
 	}
 	return append(buffer, "event: heartbeat\ndata: {}\n\n"...)
@@ -102,7 +97,7 @@ func (e Encoding) appendHeartbeat(buffer []byte) []byte {
 // appendError appends the event that ends a stream. Compact streams have none: the
 // device reconnects, and receives the reason as that request's status.
 func (e Encoding) appendError(buffer []byte, reason *api.Problem) []byte {
-	if e != ServerSentEvents {
+	if e == CompactFrames {
 		return buffer
 	}
 	data, _ := json.Marshal(reason) // A Problem always encodes.

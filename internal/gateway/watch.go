@@ -116,9 +116,6 @@ func (g *Gateway) watchNamespaces(ctx context.Context, call *call) error {
 	if strings.Contains(call.request.Header.Get("Accept"), api.MediaTypeWatch) {
 		encoding, contentType = fanout.CompactFrames, api.MediaTypeWatch
 	}
-	if call.query.Has("notify") {
-		encoding = fanout.Notifications
-	}
 	stream, err := g.hub.Open(ctx, fanout.Identity{User: call.identity.User, DeviceID: call.identity.DeviceID}, encoding, cursors)
 	if err != nil {
 		return err
