@@ -15,12 +15,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"net/url"
 	"os"
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/netio"
@@ -28,8 +28,6 @@ import (
 
 // DefaultRetryTimeout is the default of Config.RetryTimeout.
 const DefaultRetryTimeout = 30 * time.Second
-
-const transportBufferSize = 8 << 10
 
 // Config configures a Client. Only Gateways and Token are required.
 type Config struct {
@@ -49,13 +47,15 @@ type Config struct {
 
 // Client acts as one device. It is safe for concurrent use.
 type Client struct {
-	gateways       []*gateway
-	preferredIndex atomic.Int32
-	failoverStride int32
-	authorization  []string
+	baseURLs       []*url.URL
+	failoverStride int
+	authorization  string
 	retryTimeout   time.Duration
-	transport      *http.Transport
-	chunking       atomic.Pointer[block.Chunking]
+	tlsConfig      *tls.Config
+	dialContext    func(ctx context.Context, network, address string) (net.Conn, error)
+
+	gateway  atomic.Pointer[gateway]
+	chunking atomic.Pointer[block.Chunking]
 }
 
 // New validates config and returns a client without connecting.
@@ -64,27 +64,34 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("no gateway URL is configured")
 	}
 	client := &Client{
-		authorization:  []string{"Bearer " + strings.TrimSpace(config.Token)},
-		failoverStride: chooseFailoverStride(int32(len(config.Gateways))),
+		authorization:  "Bearer " + strings.TrimSpace(config.Token),
+		failoverStride: chooseFailoverStride(len(config.Gateways)),
 		retryTimeout:   cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
-		transport:      newTransport(config),
+		tlsConfig:      config.TLS,
+		dialContext:    config.DialContext,
 	}
-	for index, text := range config.Gateways {
+	if strings.ContainsFunc(client.authorization, unicode.IsControl) {
+		return nil, errors.New("token contains a control character")
+	}
+	if client.dialContext == nil {
+		client.dialContext = new(net.Dialer).DialContext
+	}
+	for _, text := range config.Gateways {
 		baseURL, err := parseGatewayURL(text)
 		if err != nil {
 			return nil, err
 		}
-		client.gateways = append(client.gateways, &gateway{index: int32(index), baseURL: baseURL})
+		client.baseURLs = append(client.baseURLs, baseURL)
 	}
-	client.preferredIndex.Store(rand.Int32N(int32(len(client.gateways))))
+	client.gateway.Store(client.newGateway(rand.N(len(client.baseURLs))))
 	if config.Chunking != (block.Chunking{}) {
-		client.chunking.Store(&config.Chunking)
+		client.chunking.Store(new(config.Chunking))
 	}
 	return client, nil
 }
 
 // Close closes idle connections. Calls in flight end with their contexts.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() { c.gateway.Load().closeIdleConnections() }
 
 // LoadTLSConfig returns a configuration that trusts the certificates in caFile,
 // or the system's roots if caFile is empty.
@@ -113,28 +120,4 @@ func parseGatewayURL(text string) (*url.URL, error) {
 		return nil, fmt.Errorf("gateway URL %q would send the token unencrypted; use https", text)
 	}
 	return baseURL, nil
-}
-
-func newTransport(config Config) *http.Transport {
-	dial := config.DialContext
-	if dial == nil {
-		dial = (&net.Dialer{Timeout: progressTimeout}).DialContext
-	}
-	// A custom dialer keeps the transport on HTTP/1.1, which gives parallel transfers their own TCP windows.
-	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment,
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := dial(ctx, network, address)
-			if err != nil {
-				return nil, err
-			}
-			return netio.NewConn(conn), nil
-		},
-		TLSClientConfig:     config.TLS,
-		TLSHandshakeTimeout: progressTimeout,
-		DisableCompression:  true,
-		WriteBufferSize:     transportBufferSize,
-		MaxIdleConnsPerHost: 64,
-		IdleConnTimeout:     90 * time.Second,
-	}
 }

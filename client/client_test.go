@@ -29,7 +29,7 @@ func connectToHandlers(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	sdk, err := New(config)
 	require.NoError(t, err)
 	t.Cleanup(sdk.Close)
-	sdk.preferredIndex.Store(0)
+	sdk.gateway.Store(sdk.newGateway(0))
 	return sdk
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/tls"
@@ -10,21 +9,25 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/tessera-drive/tessera/api"
 )
 
 const (
-	initialRetryDelay = 20 * time.Millisecond
-	maxRetryDelay     = 500 * time.Millisecond
-	maxDrainBytes     = 4 << 10
+	initialRetryDelay     = 20 * time.Millisecond
+	maxRetryDelay         = 500 * time.Millisecond
+	maxImmediateFailovers = 2
+	maxDrainBytes         = 4 << 10
 )
+
+var errUnresponsive = errors.New("gateway is unresponsive")
 
 // request describes an HTTP request that can be sent any number of times.
 type request struct {
@@ -79,26 +82,29 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 	if call.idempotencyKey == "" && call.method != http.MethodGet {
 		call.idempotencyKey = NewIdempotencyKey()
 	}
+	if strings.ContainsFunc(call.idempotencyKey, unicode.IsControl) {
+		return api.NewProblem(api.CodeInvalidRequest, "idempotency key %q contains a control character", call.idempotencyKey)
+	}
 	var deadline time.Time
 	for index := 0; ; index++ {
-		target := c.getPreferredGateway()
-		retryAfter, err := c.runAttempt(ctx, &attempt{gateway: target, index: index}, &call, readResponse)
+		current := &attempt{gateway: c.gateway.Load(), call: &call}
+		err := current.runMonitored(ctx, index, readResponse)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
 		if err == nil || ctx.Err() != nil || !isRetryable(err) {
 			return err
 		}
-		if api.GetCode(err) != api.CodeOverloaded {
-			c.avoidGateway(target)
-			if index < len(c.gateways)-1 {
-				retryAfter = 0
-			}
+		if current.gateway.isAtFault(err, index) {
+			c.avoidGateway(current.gateway)
+		}
+		if api.GetCode(err) != api.CodeOverloaded && index < maxImmediateFailovers {
+			current.retryAfter = 0
 		}
 		if index == 0 {
 			deadline = time.Now().Add(c.retryTimeout)
 		}
-		delay := computeRetryDelay(index, retryAfter)
+		delay := computeRetryDelay(index, current.retryAfter)
 		if time.Until(deadline) < delay {
 			return err
 		}
@@ -108,72 +114,79 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 	}
 }
 
-// runAttempt sends call once. It also returns the Retry-After of a refusal.
-func (c *Client) runAttempt(ctx context.Context, current *attempt, call *request, readResponse func(*http.Response) error) (time.Duration, error) {
-	current.ctx, current.cancel = context.WithCancelCause(ctx)
-	defer current.cancel(nil)
-	current.progress.record()
-	defer time.AfterFunc(watchdogInterval, func() { c.monitorAttempt(current, call.isLongRunning) }).Stop()
-
-	httpRequest := c.newHTTPRequest(current.ctx, current.gateway, call)
-	setRequestBody(httpRequest, call.body, &current.progress)
-	response, err := c.transport.RoundTrip(httpRequest)
-	if err != nil {
-		return 0, fmt.Errorf("gateway %s: %w", current.gateway.baseURL, err)
-	}
-	defer closeBody(response.Body)
-	current.gateway.received.record()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return readProblem(response)
-	}
-	response.Body = &trackedBody{ReadCloser: response.Body, progress: &current.progress, received: &current.gateway.received}
-	return 0, readResponse(response)
+// attempt is one try of a request at one gateway.
+type attempt struct {
+	gateway    *gateway
+	call       *request
+	connection atomic.Pointer[connection]
+	retryAfter time.Duration // From a refusal.
 }
 
-func (c *Client) newHTTPRequest(ctx context.Context, target *gateway, call *request) *http.Request {
-	requestURL := *target.baseURL
-	requestURL.Path += call.path
-	requestURL.RawQuery = call.query.Encode()
-	header := http.Header{"Authorization": c.authorization, "User-Agent": nil}
-	for _, field := range [...][2]string{
-		{"Content-Type", call.contentType}, {"Accept", call.accept}, {api.HeaderIdempotencyKey, call.idempotencyKey},
-	} {
-		if field[1] != "" {
-			header[field[0]] = []string{field[1]}
+// runMonitored is run under the watchdog that detects an unresponsive gateway.
+func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readResponse func(*http.Response) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	probeTimeout := initialProbeTimeout << min(attemptIndex, maxTimeoutDoublings)
+	defer time.AfterFunc(watchdogDelay, func() { a.monitor(ctx, cancel, probeTimeout) }).Stop()
+	return a.run(ctx, readResponse)
+}
+
+func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
+	for ctx.Err() == nil {
+		active, isReused, err := a.gateway.acquireConnection(ctx)
+		hasResponse := false
+		if err == nil {
+			hasResponse, err = a.exchange(ctx, active, readResponse)
+		}
+		switch {
+		case err == nil || api.GetCode(err) != "":
+			return err
+		case ctx.Err() != nil:
+		case isReused && !hasResponse: // The gateway had closed the idle connection.
+		default:
+			return fmt.Errorf("gateway %s: %w", a.gateway.baseURL, err)
 		}
 	}
-	return (&http.Request{Method: call.method, URL: &requestURL, Header: header}).WithContext(ctx)
+	return fmt.Errorf("gateway %s: %w", a.gateway.baseURL, context.Cause(ctx))
 }
 
-func setRequestBody(httpRequest *http.Request, parts [][]byte, progress *activityClock) {
-	for _, part := range parts {
-		httpRequest.ContentLength += int64(len(part))
+// exchange sends the request on active, which it then releases or closes.
+func (a *attempt) exchange(ctx context.Context, active *connection, readResponse func(*http.Response) error) (hasResponse bool, err error) {
+	active.progress.record()
+	a.connection.Store(active)
+	stopCancellation := context.AfterFunc(ctx, active.close)
+	response, err := active.roundTrip(a.call)
+	if err == nil && response.StatusCode < http.StatusMultipleChoices {
+		err = readResponse(response)
 	}
-	switch {
-	case httpRequest.ContentLength == 0:
-	case httpRequest.ContentLength <= transportBufferSize:
-		// net/http sends the header and body in one write only for reader types that it recognizes.
-		httpRequest.Body = io.NopCloser(bytes.NewReader(bytes.Join(parts, nil)))
-	default:
-		httpRequest.Body = &trackedBody{ReadCloser: io.NopCloser(new(net.Buffers(slices.Clone(parts)))), progress: progress}
+	if err != nil {
+		stopCancellation()
+		active.close()
+		return response != nil, err
 	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		err = a.readProblem(response)
+	}
+	active.release(response, stopCancellation)
+	return true, err
 }
 
-// closeBody reads a short remainder first, so that the connection can be reused.
-func closeBody(body io.ReadCloser) {
-	_, _ = io.CopyN(io.Discard, body, maxDrainBytes)
-	body.Close()
-}
-
-// readProblem returns the Retry-After and the *api.Problem of an error response.
-func readProblem(response *http.Response) (time.Duration, error) {
+func (a *attempt) readProblem(response *http.Response) error {
 	problem := new(api.Problem)
 	if json.NewDecoder(response.Body).Decode(problem) != nil || problem.Code == "" {
 		problem = api.NewProblem(api.CodeInternal, "response has status %s and no problem document", response.Status)
 	}
 	problem.Status = response.StatusCode
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-	return time.Duration(seconds) * time.Second, problem
+	a.retryAfter = time.Duration(seconds) * time.Second
+	return problem
+}
+
+// isAtFault reports whether another gateway may do better. Heartbeats show that this one
+// reaches a quorum, so its first refusal is retried without the cost of a new connection.
+func (g *gateway) isAtFault(err error, attemptIndex int) bool {
+	code := api.GetCode(err)
+	return code == "" || code != api.CodeOverloaded && (attemptIndex > 0 || g.streamCount.Load() == 0)
 }
 
 func isRetryable(err error) bool {

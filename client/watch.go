@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -17,6 +19,8 @@ import (
 const (
 	// A gateway sends a heartbeat at least every second.
 	heartbeatTimeout       = 1500 * time.Millisecond
+	stableStreamDuration   = 3 * time.Second
+	maxReconnectDelay      = 2 * time.Second
 	initialWatchBufferSize = 1 << 10
 	// The buffer grows past this size only for a frame that needs it.
 	preferredWatchBufferSize = 128 << 10
@@ -24,8 +28,6 @@ const (
 
 // ErrOutOfOrder ends a watch whose stream skipped or repeated an entry.
 var ErrOutOfOrder = errors.New("watch stream is out of order")
-
-var errHeartbeatTimeout = errors.New("watch stream received no heartbeat")
 
 // WatchHandler receives a watch stream on the goroutine that called Watch.
 // Every field is optional. An error from a function ends the watch.
@@ -47,8 +49,8 @@ func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchH
 		state.cursors[cursor.Namespace] = &cursor
 	}
 	for {
-		target := c.getPreferredGateway()
-		retryAfter, err := c.runStream(ctx, target, state)
+		current := &attempt{gateway: c.gateway.Load(), call: state.newRequest()}
+		err := state.runStream(ctx, current)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
@@ -58,12 +60,17 @@ func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchH
 		if !isRetryable(err) {
 			return err
 		}
-		state.reportConnection(fmt.Errorf("gateway %s: %w", target.baseURL, err))
-		c.avoidGateway(target)
-		if api.GetCode(err) != api.CodeOverloaded {
-			retryAfter = 0
+		state.reportConnection(err)
+		c.avoidGateway(current.gateway)
+		if errors.Is(err, errUnresponsive) {
+			// Repeated timeouts suggest overload, which further handshakes would prolong.
+			sleep(ctx, rand.N(1+min(time.Duration(state.timeoutCount)*time.Second/2, maxReconnectDelay)))
+			state.timeoutCount++
 		}
-		sleep(ctx, computeRetryDelay(state.failureCount, retryAfter))
+		if api.GetCode(err) != api.CodeOverloaded {
+			current.retryAfter = 0
+		}
+		sleep(ctx, computeRetryDelay(state.failureCount, current.retryAfter))
 		state.failureCount++
 	}
 }
@@ -73,6 +80,7 @@ type watch struct {
 	handler      WatchHandler
 	cursors      map[api.NamespaceID]*api.Cursor
 	failureCount int // Since the last stream that started.
+	timeoutCount int // Since the last stream that lasted stableStreamDuration.
 }
 
 func (w *watch) reportConnection(err error) {
@@ -81,48 +89,50 @@ func (w *watch) reportConnection(err error) {
 	}
 }
 
-// runStream reads one stream until it fails. It also returns the Retry-After of a refusal.
-func (c *Client) runStream(ctx context.Context, target *gateway, state *watch) (time.Duration, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	connectTimeout := heartbeatTimeout << min(state.failureCount/2, maxTimeoutDoublings)
-	timeout := time.AfterFunc(connectTimeout, func() { cancel(errHeartbeatTimeout) })
-	defer timeout.Stop()
-
-	call := request{method: http.MethodGet, path: "/v1/watch", query: url.Values{}, accept: api.MediaTypeWatch}
-	for _, cursor := range state.cursors {
+func (w *watch) newRequest() *request {
+	call := &request{method: http.MethodGet, path: "/v1/watch", query: url.Values{}, accept: api.MediaTypeWatch}
+	for _, cursor := range w.cursors {
 		call.query.Add("cursor", cursor.String())
 	}
-	response, err := c.transport.RoundTrip(c.newHTTPRequest(ctx, target, &call))
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return readProblem(response)
-	}
-	// Adopting the history ID makes a reconnection detect a restore in between.
-	for _, cursor := range state.cursors {
-		if cursor.HistoryID == "" {
-			cursor.HistoryID = response.Header.Get(api.HeaderHistoryID)
-		}
-	}
-	state.failureCount = 0
-	state.reportConnection(nil)
-	return 0, state.readStream(response.Body, timeout, &target.received)
+	return call
 }
 
-// readStream delivers the frames of body. timeout runs only while it waits for the network.
-func (w *watch) readStream(body io.Reader, timeout *time.Timer, received *activityClock) error {
+// runStream reads one stream until it fails.
+func (w *watch) runStream(ctx context.Context, current *attempt) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := heartbeatTimeout << min(max(w.timeoutCount-1, 0), maxTimeoutDoublings)
+	connectTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no watch stream within %s", errUnresponsive, timeout)) })
+	defer connectTimer.Stop()
+	return current.run(ctx, func(response *http.Response) error {
+		connectTimer.Stop()
+		// Adopting the history ID makes a reconnection detect a restore in between.
+		for _, cursor := range w.cursors {
+			cursor.HistoryID = cmp.Or(cursor.HistoryID, response.Header.Get(api.HeaderHistoryID))
+		}
+		current.gateway.streamCount.Add(1)
+		defer current.gateway.streamCount.Add(-1)
+		current.connection.Load().readTimeout = heartbeatTimeout - readGracePeriod
+		w.reportConnection(nil)
+
+		start := time.Now()
+		err := w.readStream(response.Body)
+		if w.failureCount = 0; time.Since(start) > stableStreamDuration {
+			w.timeoutCount = 0
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			current.gateway.isSilent.Store(true)
+			return fmt.Errorf("%w: watch stream received no heartbeat for %s", errUnresponsive, heartbeatTimeout)
+		}
+		return err
+	})
+}
+
+func (w *watch) readStream(body io.Reader) error {
 	buffer, length := make([]byte, initialWatchBufferSize), 0
 	var frames []wire.EntryFrame
 	for {
-		timeout.Reset(heartbeatTimeout)
 		count, readError := body.Read(buffer[length:])
-		timeout.Stop()
-		if count > 0 {
-			received.record()
-		}
 		length += count
 		parsed, consumed, err := wire.ParseFrames(frames[:0], buffer[:length])
 		if frames = parsed; err == nil && len(frames) > 0 {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // Ports come from below the ephemeral range, so that no outgoing connection
@@ -19,6 +20,9 @@ const (
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
 func checkAddressIsFree(address string) error {
+	// A concurrent fork would keep the probe listener open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err

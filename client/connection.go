@@ -1,0 +1,113 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/netio"
+)
+
+const (
+	tlsRecordSize     = 16 << 10
+	progressChunkSize = 256 << 10
+	// A deadline also passes while this process is stalled, so a timed-out read is repeated briefly.
+	readGracePeriod = 100 * time.Millisecond
+)
+
+var (
+	writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tlsRecordSize) }}
+	readerPool = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+)
+
+// connection is an HTTP/1.1 connection that runs on its caller's goroutine. An
+// idle one holds no goroutine or buffer; journal/sdk-transport.md compares it with http.Transport.
+type connection struct {
+	gateway *gateway
+	socket  *netio.Conn
+	stream  net.Conn // socket itself, or TLS above it.
+	reader  *bufio.Reader
+	// readTimeout bounds each read, if it is not zero.
+	readTimeout time.Duration
+	progress    activityClock
+}
+
+// close aborts any read or write. It is safe for concurrent use.
+func (c *connection) close() { c.socket.Close() }
+
+// Read records progress and applies readTimeout.
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.readWithin(buffer, c.readTimeout)
+	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		count, err = c.readWithin(buffer, readGracePeriod)
+	}
+	if count > 0 {
+		c.gateway.received.elapsed.Store(c.progress.record())
+	}
+	return count, err
+}
+
+func (c *connection) readWithin(buffer []byte, timeout time.Duration) (int, error) {
+	if timeout != 0 {
+		if err := c.socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+			return 0, err
+		}
+	}
+	return c.stream.Read(buffer)
+}
+
+// roundTrip sends call and reads the header of the response.
+func (c *connection) roundTrip(call *request) (*http.Response, error) {
+	writeError := c.writeRequest(call)
+	// A gateway may refuse a request and close the connection before it has read the body.
+	c.reader = readerPool.Get().(*bufio.Reader)
+	c.reader.Reset(c)
+	response, err := http.ReadResponse(c.reader, nil)
+	if err != nil {
+		return nil, cmp.Or(writeError, fmt.Errorf("read response: %w", err))
+	}
+	response.Close = response.Close || writeError != nil
+	return response, nil
+}
+
+func (c *connection) writeRequest(call *request) error {
+	contentLength := 0
+	for _, part := range call.body {
+		contentLength += len(part)
+	}
+	if contentLength > tlsRecordSize/2 {
+		c.socket.Cork()
+	}
+	writer := writerPool.Get().(*bufio.Writer)
+	writer.Reset(c.stream)
+	defer writerPool.Put(writer)
+	// writer keeps its first error, which Flush returns.
+	_, _ = writer.Write(c.gateway.appendRequestHeader(writer.AvailableBuffer(), call, contentLength))
+	for _, part := range call.body {
+		for chunk := range slices.Chunk(part, progressChunkSize) {
+			_, _ = writer.Write(chunk)
+			c.progress.record()
+		}
+	}
+	return cmp.Or(writer.Flush(), c.socket.Uncork())
+}
+
+// release makes the connection available again if response has been read to its end, and otherwise closes it.
+func (c *connection) release(response *http.Response, stopCancellation func() bool) {
+	_, err := io.CopyN(io.Discard, response.Body, maxDrainBytes)
+	if !stopCancellation() || !errors.Is(err, io.EOF) || response.Close || c.reader.Buffered() > 0 {
+		c.close()
+		return
+	}
+	readerPool.Put(c.reader)
+	c.reader = nil
+	c.gateway.addIdleConnection(c)
+}

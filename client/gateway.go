@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/netio"
+)
+
+const (
+	maxIdleConnections = 32
+	maxIdleTime        = 2 * time.Minute
+	// A slow gateway must not receive a TLS handshake for every request that waits.
+	maxConcurrentDials = 3
+)
+
+// gateway is the state of the gateway in use. A failover replaces it.
+type gateway struct {
+	client    *Client
+	index     int
+	baseURL   *url.URL
+	tlsConfig *tls.Config // Nil for plain HTTP.
+	idle      chan *connection
+	dialSlots chan struct{}
+
+	received activityClock
+	probes   singleflight.Group
+	// While a watch stream is open its heartbeats replace probes, and isSilent reports their absence.
+	streamCount atomic.Int32
+	isSilent    atomic.Bool
+}
+
+func (c *Client) newGateway(index int) *gateway {
+	target := &gateway{
+		client: c, index: index, baseURL: c.baseURLs[index],
+		idle: make(chan *connection, maxIdleConnections), dialSlots: make(chan struct{}, maxConcurrentDials),
+	}
+	if target.baseURL.Scheme == "https" {
+		target.tlsConfig = cmp.Or(c.tlsConfig, &tls.Config{}).Clone()
+		target.tlsConfig.ServerName = cmp.Or(target.tlsConfig.ServerName, target.baseURL.Hostname())
+		target.tlsConfig.NextProtos = []string{"http/1.1"}
+		target.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+		target.tlsConfig.DynamicRecordSizingDisabled = true
+	}
+	return target
+}
+
+// acquireConnection returns an idle connection, or else the first to be released or dialed.
+func (g *gateway) acquireConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
+	for {
+		select {
+		case acquired = <-g.idle:
+		default:
+			select {
+			case acquired = <-g.idle:
+			case g.dialSlots <- struct{}{}:
+				acquired, err = g.dial(ctx)
+				<-g.dialSlots
+				return acquired, false, err
+			case <-ctx.Done():
+				return nil, false, ctx.Err()
+			}
+		}
+		if acquired.progress.getIdleTime() < maxIdleTime {
+			return acquired, true, nil
+		}
+		acquired.close()
+	}
+}
+
+func (g *gateway) dial(ctx context.Context) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), g.baseURL.Scheme)))
+	if err != nil {
+		return nil, err
+	}
+	socket := netio.NewConn(conn)
+	dialed := &connection{gateway: g, socket: socket, stream: socket}
+	if g.tlsConfig != nil {
+		stream := tls.Client(socket, g.tlsConfig)
+		if err := stream.HandshakeContext(ctx); err != nil {
+			dialed.close()
+			return nil, err
+		}
+		dialed.stream = stream
+	}
+	return dialed, nil
+}
+
+func (g *gateway) addIdleConnection(released *connection) {
+	select {
+	case g.idle <- released:
+	default:
+		released.close()
+	}
+	if g.client.gateway.Load() != g {
+		g.closeIdleConnections()
+	}
+}
+
+func (g *gateway) closeIdleConnections() {
+	for {
+		select {
+		case unused := <-g.idle:
+			unused.close()
+		default:
+			return
+		}
+	}
+}
+
+// appendRequestHeader appends the request line and header fields of call, whose values must be validated.
+func (g *gateway) appendRequestHeader(buffer []byte, call *request, contentLength int) []byte {
+	target := url.URL{Path: g.baseURL.Path + call.path, RawQuery: call.query.Encode()}
+	buffer = appendStrings(buffer, call.method, " ", target.RequestURI(), " HTTP/1.1\r\n")
+	for _, field := range [...][2]string{
+		{"Host", g.baseURL.Host}, {"Authorization", g.client.authorization}, {"Content-Length", strconv.Itoa(contentLength)},
+		{"Content-Type", call.contentType}, {"Accept", call.accept}, {api.HeaderIdempotencyKey, call.idempotencyKey},
+	} {
+		if field[1] != "" {
+			buffer = appendStrings(buffer, field[0], ": ", field[1], "\r\n")
+		}
+	}
+	return append(buffer, "\r\n"...)
+}
+
+func appendStrings(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = append(buffer, text...)
+	}
+	return buffer
+}
