@@ -194,7 +194,7 @@ func (a *writeAttempt) advanceLocked(write *blockWrite, lastError error) {
 }
 
 func (a *writeAttempt) sendToChainLocked(write *blockWrite, quorum nodeSet) {
-	write.mayHaveData = quorum
+	write.phase, write.mayHaveData = phaseChain, quorum
 	nodes := quorum
 	if fault.IsDefectEnabled(fault.AcknowledgeTwoCopies) {
 		nodes &= nodes - 1
