@@ -22,6 +22,10 @@ type cacheSlot struct {
 	data               [cacheSlotSize - 2]byte
 }
 
+func (s *cacheSlot) getKey() []byte { return s.data[:s.keySize] }
+
+func (s *cacheSlot) getValue() []byte { return s.data[s.keySize:][:s.valueSize] }
+
 // cacheSet indexes the slots that a key may occupy. It fills one CPU cache line.
 type cacheSet struct {
 	// tags holds hash bits of each slot's key, or 0 for an empty slot.
@@ -43,13 +47,21 @@ type cachedState struct {
 
 func newCachedState() *cachedState {
 	cache := &cachedState{seed: maphash.MakeSeed()}
-	cache.allocateSets(minCacheSetCount)
+	cache.resizeCache(minCacheSetCount)
 	return cache
 }
 
-// allocateSets discards the cached records. setCount is a power of two.
-func (c *cachedState) allocateSets(setCount int) {
+// resizeCache keeps the cached records. setCount is a power of two that is at least the current count.
+func (c *cachedState) resizeCache(setCount int) {
+	oldSets, oldSlots := c.sets, c.slots
 	c.sets, c.slots, c.evictionCount = make([]cacheSet, setCount), make([][cacheWayCount]cacheSlot, setCount), 0
+	for setIndex := range oldSets {
+		for way, tag := range oldSets[setIndex].tags {
+			if slot := &oldSlots[setIndex][way]; tag != 0 {
+				c.updateSlot(slot.getKey(), slot.getValue(), true)
+			}
+		}
+	}
 }
 
 // isCacheable excludes every key that DeleteRange is used on.
@@ -81,8 +93,8 @@ func (c *cachedState) Get(key []byte) ([]byte, bool) {
 		return c.ReadWriter.Get(key)
 	}
 	if setIndex, way, _, isMatch := c.findWay(key); isMatch {
-		if slot := &c.slots[setIndex][way]; bytes.Equal(slot.data[:slot.keySize], key) {
-			return bytes.Clone(slot.data[slot.keySize:][:slot.valueSize]), true
+		if slot := &c.slots[setIndex][way]; bytes.Equal(slot.getKey(), key) {
+			return bytes.Clone(slot.getValue()), true
 		}
 	}
 	value, found := c.ReadWriter.Get(key)
@@ -109,7 +121,7 @@ func (c *cachedState) updateSlot(key, value []byte, isPresent bool) {
 		return
 	}
 	if len(c.sets) < maxCacheSetCount && c.evictionCount > len(c.sets)/2 {
-		c.allocateSets(cacheGrowthFactor * len(c.sets))
+		c.resizeCache(cacheGrowthFactor * len(c.sets))
 	}
 	setIndex, way, tag, isMatch := c.findWay(key)
 	set, slot := &c.sets[setIndex], &c.slots[setIndex][way]

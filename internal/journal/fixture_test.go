@@ -90,15 +90,15 @@ func (f *fixture) mustCommit(operations ...api.Operation) api.CommitResult {
 	return result
 }
 
-func (f *fixture) requireProblem(err error, code api.Code) *api.Problem {
+func (f *fixture) requireProblem(err error, code api.Code) api.Problem {
 	f.Helper()
 	problem, ok := errors.AsType[*api.Problem](err)
 	require.True(f, ok, "expected %s, got %v", code, err)
 	require.Equal(f, code, problem.Code, problem.Detail)
-	return problem
+	return *problem
 }
 
-func (f *fixture) requireRefusal(code api.Code, operations ...api.Operation) *api.Problem {
+func (f *fixture) requireRefusal(code api.Code, operations ...api.Operation) api.Problem {
 	f.Helper()
 	_, err := f.tryCommit(f.owner, "", operations...)
 	return f.requireProblem(err, code)

@@ -75,7 +75,8 @@ func (s savedState) requireMatch(t *testing.T, random *rand.Rand) {
 			value, found = s.older.Get(key)
 		}
 		expectedValue, expectedFound := s.expected.Get(key)
-		require.Equal(t, fmt.Sprint(expectedValue, expectedFound), fmt.Sprint(value, found))
+		require.Equal(t, expectedFound, found)
+		require.Equal(t, string(expectedValue), string(value))
 	}
 	lower, upper := [][]byte{nil, generateKey(random)}[random.IntN(2)], [][]byte{nil, generateKey(random)}[random.IntN(2)]
 	limit := random.IntN(3) * 3

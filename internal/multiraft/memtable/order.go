@@ -24,8 +24,11 @@ type orderIndex struct {
 	mutex sync.Mutex
 	// log is the part of the table's log whose keys are in buckets.
 	log     recordLog
-	buckets []*bucket // Ordered by prefix.
+	buckets bucketList
 }
+
+// bucketList is ordered by prefix.
+type bucketList []*bucket
 
 type bucket struct {
 	prefix uint64
@@ -49,8 +52,18 @@ func getBucketPrefix(key []byte) uint64 {
 }
 
 // findBucket returns the index of the first bucket whose prefix is at least prefix.
-func (o *orderIndex) findBucket(prefix uint64) int {
-	return sort.Search(len(o.buckets), func(index int) bool { return o.buckets[index].prefix >= prefix })
+func (l bucketList) findBucket(prefix uint64) int {
+	return sort.Search(len(l), func(index int) bool { return l[index].prefix >= prefix })
+}
+
+func (l *bucketList) addKey(key []byte, offset uint32) {
+	prefix := getBucketPrefix(key)
+	index := l.findBucket(prefix)
+	if index == len(*l) || (*l)[index].prefix != prefix {
+		*l = slices.Insert(*l, index, &bucket{prefix: prefix})
+	}
+	target := (*l)[index]
+	target.unsorted = append(target.unsorted, offset)
 }
 
 // selectRange returns ordered, non-empty runs that hold every key of log in
@@ -60,7 +73,7 @@ func (o *orderIndex) selectRange(log recordLog, lower, upper []byte) (recordLog,
 	defer o.mutex.Unlock()
 	o.addKeys(log)
 	var runs [][]uint32
-	for _, selected := range o.buckets[o.findBucket(getBucketPrefix(lower)):] {
+	for _, selected := range o.buckets[o.buckets.findBucket(getBucketPrefix(lower)):] {
 		if upper != nil && selected.prefix > getBucketPrefix(upper) {
 			break
 		}
@@ -77,19 +90,15 @@ func (o *orderIndex) selectRange(log recordLog, lower, upper []byte) (recordLog,
 }
 
 func (o *orderIndex) addKeys(log recordLog) {
-	for len(o.log) < len(log) {
-		added := log.getRecord(uint32(len(o.log)))
-		o.log = log[:added.getEndOffset()]
-		if added.kind == kindDeleteRange || added.previousOffset != added.offset {
-			continue
-		}
-		prefix := getBucketPrefix(added.key)
-		index := o.findBucket(prefix)
-		if index == len(o.buckets) || o.buckets[index].prefix != prefix {
-			o.buckets = slices.Insert(o.buckets, index, &bucket{prefix: prefix})
-		}
-		o.buckets[index].unsorted = append(o.buckets[index].unsorted, added.offset)
+	if len(log) <= len(o.log) {
+		return
 	}
+	for added := range log.scanRecords(len(o.log)) {
+		if added.kind != kindDeleteRange && added.previousOffset == added.offset {
+			o.buckets.addKey(added.key, added.offset)
+		}
+	}
+	o.log = log
 }
 
 func countKeysBelow(log recordLog, sorted []uint32, bound []byte) int {

@@ -1,9 +1,6 @@
 package memtable
 
-import (
-	"bytes"
-	"slices"
-)
+import "bytes"
 
 // Presence is what a set of tables knows about a key.
 type Presence int
@@ -73,46 +70,4 @@ func (s *Snapshot) lookUpKey(key []byte, hash uint32) ([]byte, Presence) {
 	default:
 		return nil, Unknown
 	}
-}
-
-// SortedWriter receives the net effect of a table. *sstable.Writer implements it.
-type SortedWriter interface {
-	Set(key, value []byte) error
-	Delete(key []byte) error
-	DeleteRange(lower, upper []byte) error
-}
-
-// WriteSorted writes disjoint deleted ranges in ascending order, and then, in
-// ascending order, the last write to each key that no later range deletion covers.
-// t must not be modified during the call.
-func (t *Table) WriteSorted(output SortedWriter) error {
-	snapshot := t.NewSnapshot()
-	for _, deletion := range mergeRanges(snapshot.rangeDeletions) {
-		if err := output.DeleteRange(deletion.key, deletion.value); err != nil {
-			return err
-		}
-	}
-	var err error
-	for keys := snapshot.newCursor(nil, nil, ascending); err == nil && keys.isValid(); keys.advance() {
-		key := keys.getKey()
-		switch last, _ := snapshot.findRecord(key, hashKey(key)); {
-		case snapshot.isRangeDeleted(key, last.offset):
-		case last.kind == kindDelete:
-			err = output.Delete(key)
-		default:
-			err = output.Set(key, last.value)
-		}
-	}
-	return err
-}
-
-func mergeRanges(deletions []record) (merged []record) {
-	for _, deletion := range slices.SortedFunc(slices.Values(deletions), func(a, b record) int { return bytes.Compare(a.key, b.key) }) {
-		if len(merged) == 0 || bytes.Compare(merged[len(merged)-1].value, deletion.key) < 0 {
-			merged = append(merged, deletion)
-		} else if last := &merged[len(merged)-1]; bytes.Compare(last.value, deletion.value) < 0 {
-			last.value = deletion.value
-		}
-	}
-	return merged
 }

@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"iter"
 	"sync"
 )
 
@@ -63,7 +64,17 @@ func (l recordLog) getRecord(offset uint32) record {
 	}
 }
 
-func (r *record) getEndOffset() uint32 { return r.offset + uint32(headerSize+len(r.key)+len(r.value)) }
+func (l recordLog) scanRecords(offset int) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		for offset < len(l) {
+			current := l.getRecord(uint32(offset))
+			if !yield(current) {
+				return
+			}
+			offset += headerSize + len(current.key) + len(current.value)
+		}
+	}
+}
 
 // slot locates the newest record of a key.
 type slot struct{ hash, offset uint32 }
@@ -76,6 +87,8 @@ type Table struct {
 	slots          []slot
 	keyCount       int
 	rangeDeletions []record
+	// prefetchSum keeps the compiler from removing loads whose only purpose is to fill the CPU cache.
+	prefetchSum uint32
 
 	order orderIndex
 }
@@ -120,15 +133,16 @@ func (t *Table) DeleteRange(lower, upper []byte) {
 	}
 }
 
-// AppendTable atomically applies the writes of source to t.
+// AppendTable atomically applies the writes of source, which must not change during the call, to t.
 func (t *Table) AppendTable(source *Table) {
-	writes := source.NewSnapshot().log
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for offset := uint32(0); int(offset) < len(writes); {
-		write := writes.getRecord(offset)
+	// These independent loads overlap the CPU cache misses that the insertions would take one at a time.
+	for _, pending := range source.slots {
+		t.prefetchSum += t.slots[pending.hash&uint32(len(t.slots)-1)].hash
+	}
+	for write := range source.log.scanRecords(0) {
 		t.appendRecordLocked(write.kind, write.key, write.value)
-		offset = write.getEndOffset()
 	}
 }
 
