@@ -1,9 +1,13 @@
 package journal
 
-import "github.com/tessera-drive/tessera/internal/multiraft/kv"
+import (
+	"bytes"
 
-// maxReusedWriteCount bounds the map that a writeBuffer keeps, because the cost of clearing it follows its capacity.
-const maxReusedWriteCount = 64
+	"github.com/tessera-drive/tessera/internal/multiraft/kv"
+)
+
+// maxUnindexedWrites is the number of writes up to which a linear search is faster than a map.
+const maxUnindexedWrites = 32
 
 type bufferedWrite struct {
 	key, value []byte
@@ -14,13 +18,24 @@ type bufferedWrite struct {
 // them; scans do not. It retains the keys and values passed to it.
 type writeBuffer struct {
 	kv.Reader
-	writes     []bufferedWrite
+	writes []bufferedWrite
+	// indexByKey covers the writes after the first maxUnindexedWrites.
 	indexByKey map[string]int
+}
+
+func (b *writeBuffer) findWrite(key []byte) (int, bool) {
+	for index := range min(len(b.writes), maxUnindexedWrites) {
+		if bytes.Equal(b.writes[index].key, key) {
+			return index, true
+		}
+	}
+	index, found := b.indexByKey[string(key)]
+	return index, found
 }
 
 // Get implements kv.Reader, except that the value is shared.
 func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
-	if index, found := b.indexByKey[string(key)]; found {
+	if index, found := b.findWrite(key); found {
 		return b.writes[index].value, b.writes[index].isPresent
 	}
 	return b.Reader.Get(key)
@@ -35,14 +50,16 @@ func (b *writeBuffer) setRecord(key []byte, record marshaler) { b.setValue(key, 
 func (b *writeBuffer) deleteKey(key []byte) { b.addWrite(bufferedWrite{key: key}) }
 
 func (b *writeBuffer) addWrite(write bufferedWrite) {
-	if index, found := b.indexByKey[string(write.key)]; found {
+	if index, found := b.findWrite(write.key); found {
 		b.writes[index] = write
 		return
 	}
-	if b.indexByKey == nil {
+	if len(b.writes) == maxUnindexedWrites {
 		b.indexByKey = map[string]int{}
 	}
-	b.indexByKey[string(write.key)] = len(b.writes)
+	if b.indexByKey != nil {
+		b.indexByKey[string(write.key)] = len(b.writes)
+	}
 	b.writes = append(b.writes, write)
 }
 
@@ -58,9 +75,6 @@ func (b *writeBuffer) flushWrites(destination kv.Writer) {
 }
 
 func (b *writeBuffer) discardWrites() {
-	if len(b.writes) > maxReusedWriteCount {
-		b.writes, b.indexByKey = nil, nil
-	}
-	b.writes = b.writes[:0]
-	clear(b.indexByKey)
+	clear(b.writes)
+	b.writes, b.indexByKey = b.writes[:0], nil
 }
