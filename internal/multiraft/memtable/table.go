@@ -17,6 +17,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"sync"
+
+	"github.com/tessera-drive/tessera/internal/hugepage"
 )
 
 const (
@@ -104,7 +106,7 @@ func (t *Table) NewSuccessor() *Table {
 	for slotCount < 2*t.keyCount {
 		slotCount *= 2
 	}
-	return &Table{log: make(recordLog, 0, len(t.log)+len(t.log)/16), slots: make([]slot, slotCount)}
+	return &Table{log: hugepage.MakeSlice[byte](len(t.log) + len(t.log)/16)[:0], slots: hugepage.MakeSlice[slot](slotCount)}
 }
 
 // Reset empties t and invalidates its snapshots. It must not run concurrently with other methods.
@@ -195,7 +197,7 @@ func (t *Table) findSlotLocked(key []byte, hash uint32) *slot {
 }
 
 func (t *Table) doubleSlotsLocked() {
-	slots := make([]slot, 2*len(t.slots))
+	slots := hugepage.MakeSlice[slot](2 * len(t.slots))
 	mask := uint32(len(slots) - 1)
 	for _, moved := range t.slots {
 		if moved.hash == 0 {
