@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 
-	"github.com/tessera-drive/tessera/internal/hugepage"
 	"github.com/tessera-drive/tessera/internal/multiraft/kv"
 )
 
@@ -55,7 +54,7 @@ func newCachedState() *cachedState {
 // resizeCache keeps the cached records. setCount is a power of two that is at least the current count.
 func (c *cachedState) resizeCache(setCount int) {
 	oldSets, oldSlots := c.sets, c.slots
-	c.sets, c.slots, c.evictionCount = make([]cacheSet, setCount), hugepage.MakeSlice[[cacheWayCount]cacheSlot](setCount), 0
+	c.sets, c.slots, c.evictionCount = make([]cacheSet, setCount), make([][cacheWayCount]cacheSlot, setCount), 0
 	for setIndex := range oldSets {
 		for way, tag := range oldSets[setIndex].tags {
 			if slot := &oldSlots[setIndex][way]; tag != 0 {

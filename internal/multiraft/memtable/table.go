@@ -17,8 +17,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"sync"
-
-	"github.com/tessera-drive/tessera/internal/hugepage"
 )
 
 const (
@@ -106,7 +104,7 @@ func (t *Table) NewSuccessor() *Table {
 	for slotCount < 2*t.keyCount {
 		slotCount *= 2
 	}
-	return &Table{log: hugepage.MakeSlice[byte](len(t.log) + len(t.log)/16)[:0], slots: hugepage.MakeSlice[slot](slotCount)}
+	return &Table{log: make(recordLog, 0, len(t.log)+len(t.log)/16), slots: make([]slot, slotCount)}
 }
 
 // Reset empties t and invalidates its snapshots. It must not run concurrently with other methods.
@@ -197,7 +195,7 @@ func (t *Table) findSlotLocked(key []byte, hash uint32) *slot {
 }
 
 func (t *Table) doubleSlotsLocked() {
-	slots := hugepage.MakeSlice[slot](2 * len(t.slots))
+	slots := make([]slot, 2*len(t.slots))
 	mask := uint32(len(slots) - 1)
 	for _, moved := range t.slots {
 		if moved.hash == 0 {
