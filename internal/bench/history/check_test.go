@@ -72,6 +72,8 @@ func TestCheck(t *testing.T) {
 		"current base is refused":           {addConflict(3, 50), BaseCheck},
 		"base is refused before it changes": {addConflict(1, 19), BaseCheck},
 		"order contradicts real time":       {func(h *History) { h.Commits[1].Start, h.Commits[1].End = 40, 45 }, TotalOrder},
+		"one of several reads is stale":     {setReads(Read{testFileID, 1, 16, 40}, Read{testFileID, 1, 26, 27}, Read{testFileID, 1, 17, 18}), TotalOrder},
+		"read precedes its write":           {setReads(Read{testFileID, 2, 5, 26}, Read{testFileID, 2, 17, 18}, Read{testFileID, 2, 26, 27}), TotalOrder},
 		"read is stale":                     {setReads(Read{testFileID, 1, 26, 27}), TotalOrder},
 		"reads move backward":               {setReads(Read{testFileID, 2, 21, 22}, Read{testFileID, 1, 23, 24}), TotalOrder},
 	} {

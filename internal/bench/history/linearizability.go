@@ -32,11 +32,35 @@ type fileRevision struct {
 	revision api.Seq
 }
 
+// reduceReads keeps, for each revision, the read that ended first and the one
+// that started last. A revision is current for one contiguous interval, so every
+// other read overlaps that interval if these two do. Without the reduction, n
+// concurrent reads after an outage cost porcupine 2^n states.
+func reduceReads(reads []Read) []Read {
+	var reduced []Read
+	indexes := map[fileRevision]int{}
+	for _, read := range reads {
+		key := fileRevision{read.FileID, read.Revision}
+		index, isKnown := indexes[key]
+		if !isKnown {
+			indexes[key], reduced = len(reduced), append(reduced, read, read)
+			continue
+		}
+		if read.End < reduced[index].End {
+			reduced[index] = read
+		}
+		if read.Start > reduced[index+1].Start {
+			reduced[index+1] = read
+		}
+	}
+	return reduced
+}
+
 // checkLinearizability checks each file's writes, conflicts and reads. It
 // requires that every journal entry has an author.
 func (c *checker) checkLinearizability() {
 	operations := map[api.FileID][]porcupine.Operation{}
-	for _, read := range c.Reads {
+	for _, read := range reduceReads(c.Reads) {
 		operations[read.FileID] = append(operations[read.FileID], porcupine.Operation{
 			Input: registerStep{read.Revision, read.Revision}, Call: int64(read.Start), Return: int64(read.End),
 		})
