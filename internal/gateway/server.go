@@ -61,5 +61,6 @@ func (g *Gateway) drainConnections(server *http.Server) {
 		g.runtime.Logger.Warn("closing connections with unfinished requests", "timeout", drainTimeout)
 		_ = server.Close() // The only error is that of the closed listener.
 	}
+	g.listener.Drain(drainContext)
 	g.hub.Drain(drainContext, errShuttingDown)
 }

@@ -87,6 +87,6 @@ func (l *Listener) runHandshake(accepted *connection) {
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
 		l.submitConnection(secured)
 	default:
-		l.submitHTTP1Connection(&http1Connection{Conn: secured, accepted: accepted})
+		go l.serveParked(&http1Connection{Conn: secured, accepted: accepted})
 	}
 }

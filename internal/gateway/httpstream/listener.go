@@ -6,6 +6,9 @@
 // in use. Between requests it is parked (see http1Connection). For an event stream
 // it is hijacked, and nothing reads from it: the next write detects a closed peer.
 // Other event streams (HTTP/2, HTTP/1.0) keep their handler goroutine.
+//
+// A parked connection serves the SDK's commits and block fetches itself, with the
+// same handler; see parseDirectRequest.
 package httpstream
 
 import (
@@ -34,11 +37,13 @@ type Listener struct {
 	cancel     context.CancelFunc
 	tlsConfig  *tls.Config
 	handshakes handshakeGate
+	handler    http.Handler
 
 	readyConnections chan net.Conn
 	acceptErrors     chan error
 	connectionLimit  int64
 	connectionCount  atomic.Int64
+	directCount      atomic.Int64 // direct requests in progress
 
 	mu              sync.Mutex
 	idleConnections list.List // of *connection, longest idle first
@@ -69,10 +74,18 @@ func NewListener(inner net.Listener, tlsConfig *tls.Config, connectionLimit int6
 func (l *Listener) RunServer(server *http.Server) error {
 	server.ConnContext, server.ConnState = attachConnection, l.trackState
 	server.ReadHeaderTimeout, server.IdleTimeout = headerTimeout, idleTimeout
+	l.handler = server.Handler
 	var acceptor sync.WaitGroup
 	defer acceptor.Wait()
 	acceptor.Go(l.acceptSockets)
 	return server.Serve(l)
+}
+
+// Drain waits for the direct requests in progress, which http.Server.Shutdown does not know, or until ctx ends.
+func (l *Listener) Drain(ctx context.Context) {
+	for ctx.Err() == nil && l.directCount.Load() > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // GetConnectionCount returns the number of open connections.
@@ -119,7 +132,7 @@ func (l *Listener) admitSocket(socket *net.TCPConn) {
 	l.connectionCount.Add(1)
 	accepted := &connection{Conn: netio.NewConn(socket), socket: socket, raw: raw, listener: l}
 	if l.tlsConfig == nil {
-		l.submitHTTP1Connection(&http1Connection{Conn: accepted, accepted: accepted})
+		go l.serveParked(&http1Connection{Conn: accepted, accepted: accepted})
 	} else {
 		go l.runHandshake(accepted)
 	}
@@ -137,9 +150,9 @@ func (l *Listener) submitConnection(ready net.Conn) {
 func (l *Listener) trackState(served net.Conn, state http.ConnState) {
 	accepted, http1 := unwrapConnection(served)
 	isParked := http1 != nil && http1.observeState(state)
-	l.setIdle(accepted, state == http.StateIdle || isParked)
+	l.setIdle(accepted, state == http.StateIdle)
 	if isParked {
-		go l.waitForRequest(http1)
+		go l.serveParked(&http1Connection{Conn: http1.Conn, accepted: accepted, unread: http1.unread})
 	}
 }
 
@@ -152,6 +165,15 @@ func (l *Listener) setIdle(accepted *connection, isIdle bool) {
 	}
 	if isIdle {
 		accepted.idleElement = l.idleConnections.PushBack(accepted)
+	}
+}
+
+func (l *Listener) closeIfIdle(accepted *connection) {
+	l.mu.Lock()
+	isIdle := accepted.idleElement != nil
+	l.mu.Unlock()
+	if isIdle {
+		_ = accepted.Close()
 	}
 }
 

@@ -65,11 +65,15 @@ func (c testConnection) sendSlowly(t *testing.T, parts ...string) {
 }
 
 func (c testConnection) requireResponse(t *testing.T, expected string) {
+	require.Equal(t, expected, c.readResponse(t))
+}
+
+func (c testConnection) readResponse(t *testing.T) string {
 	response, err := http.ReadResponse(c.reader, nil)
 	require.NoError(t, err)
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	require.Equal(t, expected, string(body))
+	return string(body)
 }
 
 func (c testConnection) requireClosed(t *testing.T) {
@@ -80,7 +84,8 @@ func (c testConnection) requireClosed(t *testing.T) {
 const testRequest = "DELETE / HTTP/1.1\r\nHost: localhost\r\n\r\n"
 
 func describeRequest(writer http.ResponseWriter, request *http.Request) {
-	fmt.Fprint(writer, request.Method, " ", request.TLS != nil)
+	body, _ := io.ReadAll(request.Body)
+	fmt.Fprint(writer, request.Method, " ", request.TLS != nil, string(body))
 }
 
 func TestParkedConnectionServesLaterRequests(t *testing.T) {
@@ -110,9 +115,11 @@ func TestParkedConnectionServesLaterRequests(t *testing.T) {
 func TestListenerAtLimitReplacesOnlyIdleConnections(t *testing.T) {
 	server := startTestServer(t, false, 1, describeRequest)
 	first := server.openConnection(t)
+	first.sendSlowly(t, "DELETE / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n")
+	first.requireResponse(t, "")
 	server.openConnection(t).requireClosed(t)
-	first.sendSlowly(t, testRequest)
-	first.requireResponse(t, "DELETE false")
+	first.sendSlowly(t, "x")
+	first.requireResponse(t, "DELETE falsex")
 	require.Eventually(t, func() bool {
 		server.mu.Lock()
 		defer server.mu.Unlock()

@@ -1,34 +1,39 @@
 package httpstream
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/bufferpool"
 )
 
 const (
 	parkingDelay = 250 * time.Millisecond
 	// net/http leaves the idle state once it has buffered this many bytes of a request.
 	requestPrefixSize = 4
+	requestStartSize  = 1 << 10
 )
 
 // http1Connection is one period in which net/http serves an HTTP/1 connection.
 //
-// It shortens the idle deadline to parkingDelay. When that expires, net/http closes
-// the connection and frees its goroutine and buffers, but Close keeps the socket
-// open. A goroutine with a minimal stack waits for the next request's first byte,
-// and then passes the socket to net/http as a new connection.
+// The period ends after parkingDelay without a request, or at a direct request. A
+// read error then makes net/http close the connection and free its goroutine and
+// buffers, but Close keeps the socket open for Listener.serveParked.
 type http1Connection struct {
 	net.Conn // accepted, or the TLS connection above it
 	accepted *connection
 
-	firstByte    [1]byte
-	hasFirstByte bool
+	firstByte [1]byte
+	// unread was received in the previous period, or is left for the next.
+	unread []byte
 	// hadShortRead reports that net/http may hold an incomplete request prefix.
 	hadShortRead bool
 	isIdle       atomic.Bool // until net/http sets the idle deadline
@@ -58,11 +63,17 @@ func (c *http1Connection) SetReadDeadline(deadline time.Time) error {
 }
 
 func (c *http1Connection) Read(buffer []byte) (int, error) {
-	if c.hasFirstByte && len(buffer) > 0 {
-		c.hasFirstByte = false
-		return copy(buffer, c.firstByte[:]), nil
+	if len(c.unread) > 0 {
+		count := copy(buffer, c.unread)
+		c.unread = c.unread[count:]
+		return count, nil
 	}
 	count, err := c.Conn.Read(buffer)
+	if c.isParkable.Load() && hasDirectRequestLine(buffer[:count]) {
+		c.unread = bytes.Clone(buffer[:count])
+		c.shouldPark.Store(true)
+		return 0, io.EOF
+	}
 	if count > 0 {
 		c.hadShortRead = count < requestPrefixSize
 	}
@@ -91,18 +102,50 @@ func (c *http1Connection) CloseWrite() error {
 	return c.accepted.socket.CloseWrite()
 }
 
-func (l *Listener) waitForRequest(parked *http1Connection) {
-	next := &http1Connection{Conn: parked.Conn, accepted: parked.accepted, hasFirstByte: true}
-	stopCloser := context.AfterFunc(l.ctx, func() { _ = next.accepted.Close() })
-	_ = next.Conn.SetReadDeadline(time.Now().Add(idleTimeout)) // Read reports a closed socket.
-	count, _ := next.Conn.Read(next.firstByte[:])
-	stopCloser()
-	l.setIdle(next.accepted, false)
-	if count == 0 {
-		_ = next.Close()
-		return
+// serveParked waits for requests and serves the direct ones. It passes the
+// connection to net/http at the first other request.
+func (l *Listener) serveParked(parked *http1Connection) {
+	stopCloser := context.AfterFunc(l.ctx, func() { l.closeIfIdle(parked.accepted) })
+	defer stopCloser()
+	for {
+		buffer, length := l.readRequestStart(parked)
+		request := parseDirectRequest(buffer[:length], parked.Conn)
+		if request == nil && length > 0 {
+			parked.unread = bytes.Clone(buffer[:length])
+			bufferpool.Put(buffer)
+			l.submitHTTP1Connection(parked)
+			return
+		}
+		l.directCount.Add(1)
+		isReusable := length > 0 && serveDirect(l.handler, parked, request)
+		l.directCount.Add(-1)
+		bufferpool.Put(buffer)
+		if !isReusable {
+			_ = parked.Close()
+			return
+		}
 	}
-	l.submitHTTP1Connection(next)
+}
+
+// readRequestStart returns the first bytes of the next request, or none if the
+// connection has ended. It takes the buffer only after a byte has arrived.
+func (l *Listener) readRequestStart(parked *http1Connection) (buffer []byte, length int) {
+	if buffer, parked.unread = parked.unread, nil; len(buffer) > 0 {
+		return buffer, len(buffer)
+	}
+	// Read reports a closed socket, so the errors of SetReadDeadline are ignored.
+	_ = parked.Conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	if l.setIdle(parked.accepted, true); l.ctx.Err() == nil {
+		length, _ = parked.Conn.Read(parked.firstByte[:])
+	}
+	if l.setIdle(parked.accepted, false); length == 0 {
+		return nil, 0
+	}
+	buffer = bufferpool.Get(requestStartSize)
+	buffer[0] = parked.firstByte[0]
+	length, _ = parked.Conn.Read(buffer[1:])
+	_ = parked.Conn.SetReadDeadline(time.Time{})
+	return buffer, 1 + length
 }
 
 func (l *Listener) submitHTTP1Connection(ready *http1Connection) {

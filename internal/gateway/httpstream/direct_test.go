@@ -1,0 +1,77 @@
+package httpstream
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const directHead = "POST /v1/namespaces/0123456789abcdef/commits HTTP/1.1\r\nHost: localhost\r\n"
+
+func formatDirectRequest(body string) string {
+	return fmt.Sprintf("%sContent-Length: %d\r\nAuthorization: Bearer token\r\n\r\n%s", directHead, len(body), body)
+}
+
+// echoBody answers with the body, preceded by whether the request was direct.
+func echoBody(writer http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	_, isDirect := writer.(*directResponse)
+	response := fmt.Sprint(isDirect, " ", string(body))
+	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
+	if string(body) == "abort" {
+		panic(http.ErrAbortHandler)
+	}
+	fmt.Fprint(writer, response)
+}
+
+func TestConnectionAlternatesBetweenDirectAndOtherRequests(t *testing.T) {
+	for _, isTLS := range []bool{false, true} {
+		connection := startTestServer(t, isTLS, 10, echoBody).openConnection(t)
+		exchange := func(request string, bodies ...string) (isDirect bool) {
+			_, err := io.WriteString(connection, request)
+			require.NoError(t, err)
+			for _, expected := range bodies {
+				label, body, _ := strings.Cut(connection.readResponse(t), " ")
+				require.Equal(t, expected, body)
+				isDirect = label == "true"
+			}
+			return isDirect
+		}
+		require.True(t, exchange(formatDirectRequest("first"), "first"))
+		for index := range 100 {
+			body := strings.Repeat("x", index*index*20)
+			exchange(formatDirectRequest(body), body)
+			require.False(t, exchange(directHead+"Transfer-Encoding: chunked\r\n\r\n1\r\ny\r\n0\r\n\r\n", "y"))
+			exchange(formatDirectRequest("one")+formatDirectRequest("two")+testRequest, "one", "two", "")
+		}
+		connection.sendSlowly(t, formatDirectRequest("abort"))
+		connection.requireClosed(t)
+	}
+}
+
+func FuzzDirectRequestAgreesWithNetHTTP(f *testing.F) {
+	f.Add([]byte(formatDirectRequest("body")), []byte("next"))
+	f.Add([]byte(directHead+"Content-Length: 9\r\n\r\nbody"), []byte("more"))
+	f.Add([]byte(directHead+"Content-Length: 1\r\nContent-Length: 2\r\n\r\n"), []byte("ab"))
+	f.Add([]byte(directHead+"Content-Length: 1\r\nAccept: a\nTransfer-Encoding: chunked\r\n\r\n"), []byte("0\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, start, remainder []byte) {
+		direct := parseDirectRequest(start, bytes.NewReader(remainder))
+		if direct == nil {
+			return
+		}
+		expected, err := http.ReadRequest(bufio.NewReader(io.MultiReader(bytes.NewReader(start), bytes.NewReader(remainder))))
+		require.NoError(t, err)
+		listFields := func(request *http.Request) []any {
+			body, err := io.ReadAll(request.Body)
+			return []any{request.Method, *request.URL, request.Host, request.Header, request.ContentLength, request.Close, body, err}
+		}
+		require.Equal(t, listFields(expected), listFields(&direct.Request))
+	})
+}
