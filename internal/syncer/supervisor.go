@@ -80,7 +80,7 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	for {
 		err = s.monitorSession(ctx)
 		lock.Close()
-		s.siblings.RemoveEngine(s.directory.Namespace)
+		s.siblings.StopEngine(s.directory.Namespace)
 		if !errors.Is(err, errRootMissing) || s.config.IsOnce {
 			return err
 		}

@@ -2,6 +2,7 @@ package sync
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -119,7 +120,13 @@ var commandScenarios = map[string]scenario{
 		ben.startSync(append(arguments, "--upload-limit", "10kB")...)
 		testcluster.WaitUntil(t, "the unrelated deletion is committed", func() bool { return ben.getSeq() > seq })
 		ben.killSync()
-		_, err := ana.Stat(t.Context(), ana.namespace, client.Query{Path: "job/f"})
+		writer, err := os.OpenFile(ben.root+"-home/job/f", os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = writer.WriteString("an unfinished write keeps the destination pending")
+		require.NoError(t, err)
+		ben.syncOnce(1, arguments...)
+		require.NoError(t, writer.Close())
+		_, err = ana.Stat(t.Context(), ana.namespace, client.Query{Path: "job/f"})
 		require.NoError(t, err)
 
 		ben.syncOnce(0, arguments...)

@@ -1,6 +1,7 @@
 package syncsim
 
 import (
+	"io/fs"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +82,23 @@ var damageScenarios = map[string]scenario{
 		files["d"] = directoryMarker
 		delete(files, "d/00020")
 		require.Equal(t, files, ben.takeSnapshot("."))
+	},
+	"inaccessible directory blocks only itself and is not deleted": func(t *testing.T, w *world) {
+		ana, ben := w.startWithFiles(snapshot{"d/f": "r1"})
+		ben.intercept = func(operation, entryPath string) error {
+			if strings.HasPrefix(entryPath, "d/") || entryPath == "d" && operation != "stat" {
+				return fs.ErrPermission
+			}
+			return nil
+		}
+		ben.engine.RequestScan(".", true)
+		ana.writeFiles(snapshot{"d/g": "r1", "other": "r1"})
+		w.runFor(10 * time.Second)
+		require.Equal(t, "r1", ben.readFile("other"))
+		require.Equal(t, status.Blocked, ben.engine.BuildReport().State)
+		ben.intercept = nil
+		ben.engine.RequestScan("d", false)
+		require.Len(t, w.requireConvergence(), 3)
 	},
 	"power failures during a download commit nothing": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(nil)

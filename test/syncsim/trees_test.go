@@ -100,13 +100,23 @@ var packageScenarios = map[string]scenario{
 			}
 			oldData, newData := fmt.Sprint(crashIndex-1), fmt.Sprint(crashIndex)
 			ana.writeFiles(snapshot{"cut.fcpbundle/first.db": newData, "cut.fcpbundle/second.db": newData})
-			w.runFor(time.Second)
+			w.runFor(4 * time.Second)
 			require.Contains(t, []snapshot{buildPackage("cut.fcpbundle", oldData, oldData), buildPackage("cut.fcpbundle", newData, newData)}, ben.takeSnapshot("."))
 			if ben.intercept, hasCrashed = nil, ben.engine == nil; hasCrashed {
 				ben.startClient()
 			}
+			require.True(t, hasCrashed || crashIndex > 10, "the update took only %d operations", operationCount)
 			require.Len(t, w.requireConvergence(), 3)
 		}
+	},
+	"slow save of a package is one commit": func(t *testing.T, w *world) {
+		ana, _ := startWithPackage(t, w)
+		seq := w.getSeq()
+		ana.writeFile("cut.fcpbundle/first.db", "1")
+		w.runFor(2 * time.Second)
+		ana.writeFile("cut.fcpbundle/second.db", "1")
+		w.requireConvergence()
+		require.Equal(t, seq+1, w.getSeq())
 	},
 	"package that is edited and deleted survives whole": func(t *testing.T, w *world) {
 		ana, ben := startWithPackage(t, w)

@@ -15,9 +15,12 @@ package engine
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -127,6 +130,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 	}
 	e.scanner.OnDirectory, e.scanner.OnProgress = config.WatchDirectory, e.saveScanProgress
 	e.local.isConfirmationPending = config.IsConfirmed
+	config.Siblings.startEngine(config.Namespace)
 	e.trees.OnChange = e.handleNodeChange
 	for node := range e.trees.All() {
 		e.handleNodeChange(node)
@@ -200,14 +204,19 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 func (e *Engine) saveState() error {
 	isDurable := len(e.unsyncedDirectories) > 0 || e.state.Commit != nil || e.state.Cursor != e.durableCursor
 	for _, directory := range listSortedNodes(e.unsyncedDirectories) {
+		var err error
 		if directory.Local != nil {
-			if err := e.config.Filesystem.SyncDirectory(directory.GetPath(tree.Local)); localfs.IsAbsent(err) && e.state.Commit == nil {
-				// The directory has just moved. Nothing is saved until a scan has found it.
-				e.RequestScan(directory.GetPath(tree.Local), false)
-				return nil
-			} else if err != nil && !localfs.IsAbsent(err) {
-				return err
-			}
+			err = e.config.Filesystem.SyncDirectory(directory.GetPath(tree.Local))
+		}
+		switch {
+		case localfs.IsAbsent(err) && e.state.Commit == nil:
+			// The directory has just moved. Nothing is saved until a scan has found it.
+			e.RequestScan(directory.GetPath(tree.Local), false)
+			return nil
+		case localfs.IsAbsent(err), errors.Is(err, fs.ErrPermission), errors.Is(err, errors.ErrUnsupported), errors.Is(err, syscall.EINVAL):
+			// A directory that cannot be fsynced must not stop the others from syncing.
+		case err != nil:
+			return err
 		}
 		delete(e.unsyncedDirectories, directory)
 	}

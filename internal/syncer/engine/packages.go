@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/planner"
@@ -36,6 +37,9 @@ func (e *Engine) advanceMembers(ctx context.Context, members []*tree.Node) {
 
 // uploadPackage puts all changes of a package into one commit, once their blocks are uploaded.
 func (e *Engine) uploadPackage(ctx context.Context, root *tree.Node, members []*tree.Node) error {
+	if slices.ContainsFunc(members, e.isChangeRecent) {
+		return errPostponed // The application may be about to write the next file of the same save.
+	}
 	err := e.startMemberJobs(ctx, uploadJob, members, func(member *tree.Node) bool {
 		if member.Local == nil || member.Synced != nil && member.Local.Content == member.Synced.Content {
 			return false
@@ -51,6 +55,20 @@ func (e *Engine) uploadPackage(ctx context.Context, root *tree.Node, members []*
 		e.addPackageGuard(root)
 	}
 	return nil
+}
+
+// isChangeRecent reports whether the local file of node changed within RemovalDelay, and schedules a pass for when that ends.
+func (e *Engine) isChangeRecent(node *tree.Node) bool {
+	if node.Local == nil || node.IsDirectory() {
+		return false
+	}
+	info, err := e.config.Filesystem.Stat(node.GetPath(tree.Local))
+	changeTime := time.Unix(0, info.ChangeTime)
+	if err != nil || e.config.Now().Sub(changeTime).Abs() >= e.config.RemovalDelay {
+		return false
+	}
+	e.queue.holdEndTime = getEarlier(e.queue.holdEndTime, changeTime.Add(e.config.RemovalDelay))
+	return true
 }
 
 // addPackageGuard makes two concurrent commits to a package conflict even if they change different

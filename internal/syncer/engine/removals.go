@@ -46,11 +46,11 @@ func (e *Engine) countHeldDeletions() int {
 
 func (e *Engine) isRemovalHeld(node *tree.Node) bool {
 	endTime := e.removals.startTimes[node].Add(e.config.RemovalDelay)
-	switch {
+	switch isHeldBySibling, isSiblingStopped := e.config.Siblings.checkDeletion(e.config.Namespace, node); {
 	case node.Local != nil:
-	case e.countHeldDeletions() > 0:
+	case e.countHeldDeletions() > 0, isSiblingStopped:
 		return true
-	case e.config.Siblings.holdsDeletion(e.config.Namespace, node), e.config.RemovalDelay == 0 && e.hasChanges():
+	case isHeldBySibling, e.config.RemovalDelay == 0 && e.hasChanges():
 		endTime = e.config.Now().Add(holdPollInterval)
 	}
 	if !e.config.Now().Before(endTime) {

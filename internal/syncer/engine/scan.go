@@ -63,6 +63,7 @@ func (e *Engine) ScanChanges() error {
 		return err
 	}
 	if changes.IsFullScan() {
+		e.queue.hasProgress = true
 		e.local.fullScanTime, e.local.fullScanDuration = startTime, e.config.Now().Sub(startTime)
 	}
 	if node := result.ChangedMountPoint; node != nil {

@@ -11,77 +11,72 @@ import (
 // commits a deletion only after the destination has committed the entry with that identity.
 // All methods accept a nil receiver.
 type Siblings struct {
-	mutex sync.Mutex
-	// uncommitted holds the identities of the new local entries of each namespace.
-	uncommitted map[api.NamespaceID]*identitySet
-	// unscanned are the namespaces whose first scan is outstanding.
-	unscanned map[api.NamespaceID]struct{}
+	mutex   sync.Mutex
+	engines map[api.NamespaceID]*sibling
 }
 
-type identitySet struct {
-	byNode map[*tree.Node]uint64
-	counts map[uint64]int
+type sibling struct {
+	hasScanned, isStopped bool
+	// identities belong to the uncommitted local entries. Hard links share one, so they are counted.
+	identities     map[*tree.Node]uint64
+	identityCounts map[uint64]int
 }
 
 // NewSiblings returns the shared state for the engines of namespaces.
 func NewSiblings(namespaces []api.NamespaceID) *Siblings {
-	siblings := &Siblings{uncommitted: map[api.NamespaceID]*identitySet{}, unscanned: map[api.NamespaceID]struct{}{}}
+	siblings := &Siblings{engines: map[api.NamespaceID]*sibling{}}
 	for _, namespace := range namespaces {
-		siblings.RemoveEngine(namespace)
-		siblings.unscanned[namespace] = struct{}{}
+		siblings.engines[namespace] = &sibling{}
 	}
 	return siblings
 }
 
-// RemoveEngine stops the engine of namespace from holding deletions, as when its volume is missing.
-func (s *Siblings) RemoveEngine(namespace api.NamespaceID) {
-	if s == nil {
-		return
+func (s *Siblings) withSibling(namespace api.NamespaceID, action func(*sibling)) {
+	if s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		action(s.engines[namespace])
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.uncommitted[namespace] = &identitySet{byNode: map[*tree.Node]uint64{}, counts: map[uint64]int{}}
-	delete(s.unscanned, namespace)
 }
 
-func (s *Siblings) recordScan(owner api.NamespaceID) {
-	if s == nil {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.unscanned, owner)
+func (s *Siblings) startEngine(namespace api.NamespaceID) {
+	s.withSibling(namespace, func(own *sibling) {
+		*own = sibling{identities: map[*tree.Node]uint64{}, identityCounts: map[uint64]int{}}
+	})
 }
 
-func (s *Siblings) trackNode(owner api.NamespaceID, node *tree.Node) {
-	if s == nil {
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	set := s.uncommitted[owner]
-	if identity, isTracked := set.byNode[node]; isTracked {
-		delete(set.byNode, node)
-		if set.counts[identity]--; set.counts[identity] == 0 {
-			delete(set.counts, identity)
+// StopEngine records that the engine of namespace commits nothing more until it is created again.
+func (s *Siblings) StopEngine(namespace api.NamespaceID) {
+	s.withSibling(namespace, func(own *sibling) { own.hasScanned, own.isStopped = true, true })
+}
+
+func (s *Siblings) recordScan(namespace api.NamespaceID) {
+	s.withSibling(namespace, func(own *sibling) { own.hasScanned = true })
+}
+
+func (s *Siblings) trackNode(namespace api.NamespaceID, node *tree.Node) {
+	s.withSibling(namespace, func(own *sibling) {
+		if identity, isTracked := own.identities[node]; isTracked {
+			delete(own.identities, node)
+			if own.identityCounts[identity]--; own.identityCounts[identity] == 0 {
+				delete(own.identityCounts, identity)
+			}
 		}
-	}
-	if node.Local != nil && node.Local.DiffersFrom(node.Synced) {
-		set.byNode[node] = node.Fingerprint.Identity
-		set.counts[node.Fingerprint.Identity]++
-	}
+		if node.Local != nil && node.Local.DiffersFrom(node.Synced) {
+			own.identities[node] = node.Fingerprint.Identity
+			own.identityCounts[node.Fingerprint.Identity]++
+		}
+	})
 }
 
-// holdsDeletion reports whether another engine may hold the entry of node uncommitted.
-func (s *Siblings) holdsDeletion(owner api.NamespaceID, node *tree.Node) bool {
-	if s == nil {
-		return false
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isHeld := len(s.unscanned) > 0
-	for namespace, set := range s.uncommitted {
-		isHeld = isHeld || namespace != owner && set.counts[node.Fingerprint.Identity] > 0
-	}
-	return isHeld
+// checkDeletion reports whether another engine may hold the entry of node uncommitted, and whether that engine is stopped.
+func (s *Siblings) checkDeletion(namespace api.NamespaceID, node *tree.Node) (isHeld, isHolderStopped bool) {
+	s.withSibling(namespace, func(own *sibling) {
+		for _, other := range s.engines {
+			if other != own && (!other.hasScanned || other.identityCounts[node.Fingerprint.Identity] > 0) {
+				isHeld, isHolderStopped = true, isHolderStopped || other.isStopped
+			}
+		}
+	})
+	return isHeld, isHolderStopped
 }
