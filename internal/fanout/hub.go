@@ -32,10 +32,11 @@ const (
 	feedCheckInterval = 100 * time.Millisecond
 	maxPageReads      = 32
 	maxHeadReads      = 256
-	// The coalescing interval grows with the cost of a wake-up (the topic's
-	// subscribers) and with the gateway's load (its streams).
-	intervalPerSubscriber = 400 * time.Microsecond
-	intervalPerStream     = 20 * time.Microsecond
+	// Coefficients of getCoalescingInterval.
+	intervalPerSubscriber   = 400 * time.Microsecond
+	maxSubscriberInterval   = 200 * time.Millisecond
+	intervalPerStream       = 100 * time.Microsecond
+	intervalPerDeliveryRate = 50 * time.Microsecond
 )
 
 // Journal reads namespaces on behalf of a user. Its methods return a 4xx
@@ -77,6 +78,7 @@ type Hub struct {
 	pageSlots chan struct{}
 	pageReads sync.WaitGroup
 
+	deliveriesPerSecond                      atomic.Int64
 	openCount                                atomic.Uint64
 	streamCount, ringBytes                   atomic.Int64
 	deliveryCount, writeCount, pageReadCount atomic.Int64
@@ -112,10 +114,15 @@ func (h *Hub) Run() {
 		workers.Go(func() { worker.run(h.ctx) })
 	}
 	expiry, feedCheck := time.Tick(expiryInterval), time.Tick(feedCheckInterval)
+	rateSample, previousDeliveryCount := time.Tick(time.Second), int64(0)
 	for {
 		select {
 		case <-h.ctx.Done():
 			return
+		case <-rateSample:
+			deliveryCount := h.deliveryCount.Load()
+			h.deliveriesPerSecond.Store(deliveryCount - previousDeliveryCount)
+			previousDeliveryCount = deliveryCount
 		case <-expiry:
 			for _, feed := range h.getFeeds() {
 				feed.expireTopics()
@@ -215,7 +222,12 @@ func (h *Hub) GetStats() Stats {
 	}
 }
 
+// getCoalescingInterval returns the minimum time between two wake-ups of a topic.
+// It grows with the cost of a wake-up. On a gateway with both many streams and many
+// deliveries it approaches heartbeatInterval, so that entries use writes that
+// heartbeats need anyway.
 func (h *Hub) getCoalescingInterval(subscriberCount int) time.Duration {
-	interval := time.Duration(subscriberCount)*intervalPerSubscriber + time.Duration(h.streamCount.Load())*intervalPerStream
-	return min(interval, h.config.GetMaxCoalescingInterval())
+	topicInterval := min(time.Duration(subscriberCount)*intervalPerSubscriber, maxSubscriberInterval)
+	loadInterval := min(time.Duration(h.streamCount.Load())*intervalPerStream, time.Duration(h.deliveriesPerSecond.Load())*intervalPerDeliveryRate)
+	return min(max(topicInterval, loadInterval), h.config.GetMaxCoalescingInterval())
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // MaxCoalescingInterval trades the delay of entries in busy namespaces against writes; see journal/watch-delivery.md.
-var MaxCoalescingInterval = settings.Duration("watch.max_coalescing_interval", 200*time.Millisecond,
+var MaxCoalescingInterval = settings.Duration("watch.max_coalescing_interval", 600*time.Millisecond,
 	"Longest time that an entry of a busy namespace waits to share a write with later entries.")
 
 const (
