@@ -2,6 +2,7 @@ package httpstream
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -87,7 +88,7 @@ func (b directBody) Read(buffer []byte) (int, error) {
 		return count, nil
 	}
 	count, err := b.request.unread.Read(buffer)
-	if err == io.EOF && b.request.unread.N > 0 {
+	if errors.Is(err, io.EOF) && b.request.unread.N > 0 {
 		err = io.ErrUnexpectedEOF
 	}
 	return count, err
