@@ -33,7 +33,7 @@ func (t *Table) WriteSorted(output SortedWriter) error {
 // groupLastRecords selects the last record of each key with two sequential
 // passes over the log, which is faster than one hash lookup for each key.
 func (s *Snapshot) groupLastRecords() (buckets bucketList) {
-	isSuperseded := make([]bool, len(s.log)/headerSize+1)
+	isSuperseded := make([]bool, s.log.size/headerSize+1)
 	for write := range s.log.scanRecords(0) {
 		if write.previousOffset != write.offset {
 			isSuperseded[write.previousOffset/headerSize] = true

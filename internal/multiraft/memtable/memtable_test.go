@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,7 +28,7 @@ func generateKey(random *rand.Rand) []byte {
 
 func listPairs(pairs memtable.Pairs, limit int) (listed []string) {
 	for key, value := range pairs {
-		if listed = append(listed, string(key)+"="+string(value)); len(listed) == limit {
+		if listed = append(listed, fmt.Sprintf("%s=%x", key, crc32.ChecksumIEEE(value))); len(listed) == limit {
 			break
 		}
 	}
@@ -87,12 +88,15 @@ func (s savedState) requireMatch(t *testing.T, random *rand.Rand) {
 func writeRandomly(random *rand.Rand, stores ...kv.Writer) {
 	for range random.IntN(100) {
 		key, otherKey, choice := generateKey(random), generateKey(random), random.IntN(200)
+		largeValueSize := []int{random.IntN(140_000), 64<<10 - len(key) - random.IntN(30)}[random.IntN(2)]
 		for _, store := range stores {
 			switch {
 			case choice == 0:
 				store.DeleteRange(key, otherKey)
 			case choice < 40:
 				store.Delete(key)
+			case choice < 42:
+				store.Set(key, bytes.Repeat([]byte{3}, largeValueSize))
 			default:
 				store.Set(key, otherKey[max(0, len(otherKey)-3):])
 			}

@@ -90,10 +90,10 @@ func (o *orderIndex) selectRange(log recordLog, lower, upper []byte) (recordLog,
 }
 
 func (o *orderIndex) addKeys(log recordLog) {
-	if len(log) <= len(o.log) {
+	if log.size <= o.log.size {
 		return
 	}
-	for added := range log.scanRecords(len(o.log)) {
+	for added := range log.scanRecords(o.log.size) {
 		if added.kind != kindDeleteRange && added.previousOffset == added.offset {
 			o.buckets.addKey(added.key, added.offset)
 		}

@@ -30,7 +30,7 @@ func (t *Table) NewSnapshot() Snapshot {
 }
 
 func (s *Snapshot) findRecord(key []byte, hash uint32) (record, bool) {
-	if len(s.log) == 0 {
+	if s.log.size == 0 {
 		return record{}, false
 	}
 	s.table.mutex.RLock()
@@ -40,7 +40,7 @@ func (s *Snapshot) findRecord(key []byte, hash uint32) (record, bool) {
 		return record{}, false
 	}
 	candidate := log.getRecord(newest.offset)
-	for int(candidate.offset) >= len(s.log) {
+	for candidate.offset >= s.log.size {
 		if candidate.previousOffset == candidate.offset {
 			return record{}, false
 		}

@@ -13,68 +13,21 @@ package memtable
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/maphash"
-	"iter"
 	"sync"
 )
 
 const (
-	headerSize = 13
 	// minSlotCount is a power of two, as every slot count is.
 	minSlotCount = 256
 	// maxReusedSlotCount bounds the hash index that Reset clears instead of replacing.
 	maxReusedSlotCount = 1 << 13
 )
 
-type recordKind byte
-
-const (
-	kindSet recordKind = iota
-	kindDelete
-	// kindDeleteRange has the lower bound as its key and the upper bound as its value.
-	kindDeleteRange
-)
-
 var hashSeed = maphash.MakeSeed()
 
 // hashKey never returns 0, which marks an empty slot.
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) | 1<<31 }
-
-type record struct {
-	offset, previousOffset uint32
-	kind                   recordKind
-	key, value             []byte
-}
-
-// recordLog is a sequence of records. Its bytes are never modified.
-type recordLog []byte
-
-func (l recordLog) getKey(offset uint32) []byte {
-	keySize := binary.LittleEndian.Uint32(l[offset+4:])
-	return l[offset+headerSize:][:keySize:keySize]
-}
-
-func (l recordLog) getRecord(offset uint32) record {
-	header, key := l[offset:][:headerSize], l.getKey(offset)
-	valueSize := binary.LittleEndian.Uint32(header[8:])
-	return record{
-		offset: offset, previousOffset: binary.LittleEndian.Uint32(header), kind: recordKind(header[12]),
-		key: key, value: l[int(offset)+headerSize+len(key):][:valueSize:valueSize],
-	}
-}
-
-func (l recordLog) scanRecords(offset int) iter.Seq[record] {
-	return func(yield func(record) bool) {
-		for offset < len(l) {
-			current := l.getRecord(uint32(offset))
-			if !yield(current) {
-				return
-			}
-			offset += headerSize + len(current.key) + len(current.value)
-		}
-	}
-}
 
 // slot locates the newest record of a key.
 type slot struct{ hash, offset uint32 }
@@ -96,7 +49,7 @@ type Table struct {
 // New returns an empty table.
 func New() *Table { return &Table{slots: make([]slot, minSlotCount)} }
 
-// NewSuccessor returns an empty table that holds as many writes as t without growing.
+// NewSuccessor returns an empty table whose hash index holds as many keys as t without growing.
 func (t *Table) NewSuccessor() *Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -104,21 +57,24 @@ func (t *Table) NewSuccessor() *Table {
 	for slotCount < 2*t.keyCount {
 		slotCount *= 2
 	}
-	return &Table{log: make(recordLog, 0, len(t.log)+len(t.log)/16), slots: make([]slot, slotCount)}
+	return &Table{slots: make([]slot, slotCount)}
 }
 
 // Reset empties t and invalidates its snapshots. It must not run concurrently with other methods.
 func (t *Table) Reset() {
 	if len(t.slots) > maxReusedSlotCount {
-		t.slots, t.log = make([]slot, minSlotCount), nil
+		t.slots = make([]slot, minSlotCount)
 	}
 	clear(t.slots)
-	t.log, t.keyCount, t.rangeDeletions = t.log[:0], 0, nil
+	if len(t.log.pages) > 1 {
+		t.log.pages = nil
+	}
+	t.log.size, t.keyCount, t.rangeDeletions = 0, 0, nil
 	t.order = orderIndex{}
 }
 
 // Size returns the length of the log in bytes.
-func (t *Table) Size() int { return len(t.NewSnapshot().log) }
+func (t *Table) Size() int { return int(t.NewSnapshot().log.size) }
 
 // Set stores a copy of key and value.
 func (t *Table) Set(key, value []byte) { t.appendRecord(kindSet, key, value) }
@@ -153,17 +109,12 @@ func (t *Table) appendRecord(kind recordKind, key, value []byte) {
 }
 
 func (t *Table) appendRecordLocked(kind recordKind, key, value []byte) {
-	offset := uint32(len(t.log))
+	offset := t.log.reserveRecord(key, value)
 	previousOffset := offset
 	if kind != kindDeleteRange {
 		previousOffset = t.updateSlotLocked(key, offset)
 	}
-	var header [headerSize]byte
-	binary.LittleEndian.PutUint32(header[0:], previousOffset)
-	binary.LittleEndian.PutUint32(header[4:], uint32(len(key)))
-	binary.LittleEndian.PutUint32(header[8:], uint32(len(value)))
-	header[12] = byte(kind)
-	t.log = append(append(append(t.log, header[:]...), key...), value...)
+	t.log.storeRecord(record{offset: offset, previousOffset: previousOffset, kind: kind, key: key, value: value})
 	if kind == kindDeleteRange {
 		t.rangeDeletions = append(t.rangeDeletions, t.log.getRecord(offset))
 	}

@@ -1,16 +1,19 @@
 package pebbleengine
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/multiraft/kv"
@@ -117,4 +120,46 @@ func TestAnyFailedWriteStopsTheEngineAndKeepsFlushedData(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestCrashKeepsPrefixOfCommitsAcrossFullMemtables(t *testing.T) {
+	const writerCount, batchCount, valueSize = 4, 80, memtableSize / 64
+	disk := vfs.NewCrashableMem()
+	engine, err := openEngine(disk)
+	require.NoError(t, err)
+	// Each batch adds one key and stores the writer's number of keys.
+	countKeys := func(engine *Engine, writer byte) (count byte) {
+		view := engine.NewView()
+		defer view.Close()
+		for range view.Scan([]byte{writer, 0}, []byte{writer + 1}) {
+			count++
+		}
+		stored, _ := view.Get([]byte{writer})
+		assert.Len(t, stored, int(count))
+		return count
+	}
+	var writers sync.WaitGroup
+	for writer := range byte(writerCount) {
+		writers.Go(func() {
+			for index := range byte(batchCount) {
+				batch := engine.NewBatch()
+				batch.Set([]byte{writer, index}, nil)
+				batch.Set([]byte{writerCount}, make([]byte, valueSize))
+				batch.Set([]byte{writer}, make([]byte, index+1))
+				assert.NoError(t, batch.Commit())
+				batch.Close()
+				assert.Equal(t, index+1, countKeys(engine, writer))
+				countKeys(engine, (writer+1)%writerCount)
+			}
+		})
+	}
+	writers.Wait()
+	reopened, err := openEngine(disk.CrashClone(vfs.CrashCloneCfg{}))
+	require.NoError(t, err)
+	survivorCount := 0
+	for writer := range byte(writerCount) {
+		survivorCount += int(countKeys(reopened, writer))
+	}
+	require.Positive(t, survivorCount, "commits beyond maxMemtableCount memtables must wait for a flush")
+	require.NoError(t, errors.Join(engine.Close(), reopened.Close()))
 }

@@ -1,10 +1,12 @@
 package pebbleengine
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,9 +89,28 @@ func (e *Engine) ingestMemtable(table *memtable.Table) error {
 	}
 	// Gradual writeback keeps the final fsync from delaying those of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
+	writer := sstable.NewWriter(newBufferedWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
 	if err := errors.Join(table.WriteSorted(writer), writer.Close(), e.getFailure()); err != nil {
 		return err
 	}
 	return e.database.Ingest(context.Background(), []string{path})
 }
+
+// bufferedWritable avoids the system call that Pebble makes for each block of 4 KiB.
+type bufferedWritable struct {
+	objstorage.Writable
+	buffer *bufio.Writer
+}
+
+func newBufferedWritable(file vfs.File) bufferedWritable {
+	const bufferSize = 256 << 10
+	writable := objstorageprovider.NewFileWritable(file)
+	return bufferedWritable{Writable: writable, buffer: bufio.NewWriterSize(file, bufferSize)}
+}
+
+func (w bufferedWritable) Write(data []byte) error {
+	_, err := w.buffer.Write(data)
+	return err
+}
+
+func (w bufferedWritable) Finish() error { return errors.Join(w.buffer.Flush(), w.Writable.Finish()) }
