@@ -93,6 +93,16 @@ type Node struct {
 	UsedBytes       uint64 `json:"used_bytes"`
 	CapacityBytes   uint64 `json:"capacity_bytes"`
 	BlockCount      uint64 `json:"block_count"`
+	// SaveLatency is present for a gateway that has acknowledged saves in the last minute.
+	SaveLatency SaveLatency `json:"save_latency,omitzero"`
+}
+
+// SaveLatency describes the saves that one gateway acknowledged in the last minute.
+// Each percentile is the upper bound of its histogram bucket.
+type SaveLatency struct {
+	SaveCount       uint64  `json:"save_count"`
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
 }
 
 // UpdateNodeRequest is the body of PATCH /v1/cluster/nodes/{id}.

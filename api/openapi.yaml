@@ -11,6 +11,7 @@ servers:
   - url: https://127.0.0.1:7400
 security:
   - deviceToken: []
+  - session: []
 paths:
   /v1/me:
     get:
@@ -139,6 +140,7 @@ paths:
         deleted. HEAD is also supported. A failure after the first byte aborts the connection.
       parameters:
         - $ref: "#/components/parameters/revision"
+        - $ref: "#/components/parameters/preview"
         - $ref: "#/components/parameters/range"
         - $ref: "#/components/parameters/if_range"
         - $ref: "#/components/parameters/if_match"
@@ -751,6 +753,222 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/users/{user}/invitations:
+    parameters:
+      - $ref: "#/components/parameters/user"
+    post:
+      operationId: createInvitation
+      tags: [Sign-in]
+      summary: Create a one-time invitation
+      description: "For the user or an administrator. It replaces the user's previous invitation. Its link is `GATEWAY/#/invitation/USER/CODE`."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CreateInvitationRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Invitation"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/sign-in:
+    get:
+      operationId: getSignInMethods
+      tags: [Sign-in]
+      summary: List the sign-in methods
+      security: []
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SignInMethods"}}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: redeemInvitation
+      tags: [Sign-in]
+      summary: Exchange an invitation for a device token
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/SignInRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Device"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/session:
+    post:
+      operationId: createSession
+      tags: [Sign-in]
+      summary: Exchange an invitation for a session cookie
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+        - {name: Tessera-Session, in: header, required: true, description: Any value., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/SignInRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Device"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: deleteSession
+      tags: [Sign-in]
+      summary: Revoke the caller's device and delete the session cookie
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/oidc/start:
+    get:
+      operationId: startOIDCSignIn
+      tags: [Sign-in]
+      summary: Redirect a browser to the OpenID Connect provider
+      security: []
+      responses:
+        "303":
+          description: "To the provider, or to `/#/sign-in-failed/REASON`."
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/oidc/callback:
+    get:
+      operationId: finishOIDCSignIn
+      tags: [Sign-in]
+      summary: Exchange the provider's authorization code for a session cookie
+      security: []
+      parameters:
+        - {name: code, in: query, schema: {type: string}}
+        - {name: state, in: query, schema: {type: string}}
+      responses:
+        "303":
+          description: "To `/`, or to `/#/sign-in-failed/REASON`."
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/links:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listShareLinks
+      tags: [Share links]
+      summary: List the unexpired links of a namespace
+      description: "For editors and owners."
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ShareLinkList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: createShareLink
+      tags: [Share links]
+      summary: Create a read-only link to a file or directory
+      description: "For editors and owners. The link for browsers is `GATEWAY/#/shared/TOKEN`."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CreateShareLinkRequest"}}
+      responses:
+        "201":
+          description: Created
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ShareLink"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/links/{link}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/link"
+    delete:
+      operationId: revokeShareLink
+      tags: [Share links]
+      summary: Revoke a link
+      description: "For its creator and for owners."
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    get:
+      operationId: readSharedListing
+      tags: [Share links]
+      summary: Describe a shared file or list a shared directory
+      description: "`path` is relative to the shared directory."
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SharedListing"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/content:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    get:
+      operationId: getSharedFile
+      tags: [Share links]
+      summary: Download the current revision of a shared file
+      description: "`path` is relative to the shared directory, and absent for a link to a file."
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/preview"
+        - $ref: "#/components/parameters/range"
+        - $ref: "#/components/parameters/if_range"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "206": {description: The requested range.}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "416": {$ref: "#/components/responses/RangeNotSatisfiable"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/audit:
     get:
       operationId: listAuditEvents
@@ -951,11 +1169,23 @@ paths:
 components:
   securitySchemes:
     deviceToken: {type: http, scheme: bearer}
+    session:
+      type: apiKey
+      in: cookie
+      name: __Host-tessera-session
+      description: "For same-origin requests. Methods other than GET and HEAD also need the header `Tessera-Session: DEVICE_ID`."
   headers:
     ETag:
       description: The file's own revision in double quotes.
       schema: {type: string}
   parameters:
+    link: {name: link, in: path, required: true, description: The ID of a share link., schema: {type: string}}
+    token: {name: token, in: path, required: true, description: The token of a share link., schema: {type: string}}
+    preview:
+      name: preview
+      in: query
+      description: "If true, an image, video or audio file has the media type of its extension."
+      schema: {type: boolean}
     namespace:
       name: namespace
       in: path
@@ -1306,6 +1536,7 @@ components:
         used_bytes, capacity_bytes, block_count]
       properties:
         id: {type: string}
+        save_latency: {$ref: "#/components/schemas/SaveLatency"}
         role: {type: string}
         domain: {type: string}
         host: {type: string}
@@ -1804,6 +2035,7 @@ components:
       required: [id, user, name, created_at]
       properties:
         id: {type: string}
+        expires_at: {type: string, format: date-time, description: Present for a browser session.}
         user: {type: string}
         name: {type: string}
         created_at: {type: string, format: date-time}
@@ -1816,6 +2048,84 @@ components:
       required: [devices]
       properties:
         devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    CreateInvitationRequest:
+      description: The lifetime is at most 30 days.
+      type: object
+      properties:
+        lifetime_s: {type: integer, format: int64, minimum: 0, description: Seconds until it expires. The default is 7 days.}
+    Invitation:
+      description: Lets its holder create one device or session.
+      type: object
+      required: [user, code, expires_at]
+      properties:
+        user: {type: string}
+        code: {type: string}
+        expires_at: {type: string, format: date-time}
+    SignInMethods:
+      description: The methods besides invitations.
+      type: object
+      required: [oidc]
+      properties:
+        oidc: {type: boolean}
+    SignInRequest:
+      description: An invitation and the name of the new device.
+      type: object
+      required: [user, code, device_name]
+      properties:
+        user: {type: string}
+        code: {type: string}
+        device_name: {type: string}
+    CreateShareLinkRequest:
+      description: An empty path is the root. The lifetime is at most `sharing.max_link_lifetime`.
+      type: object
+      properties:
+        path: {type: string}
+        lifetime_s: {type: integer, format: int64, minimum: 0, description: Seconds until it expires. The default is 7 days.}
+    ShareLink:
+      description: A read-only link. It follows its file across moves; path is the path at creation.
+      type: object
+      required: [id, user, file_id, path, created_at, expires_at]
+      properties:
+        id: {type: string}
+        user: {type: string}
+        file_id: {$ref: "#/components/schemas/FileID"}
+        path: {type: string}
+        created_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time}
+        token: {type: string, description: Present only in the reply that creates it.}
+    ShareLinkList:
+      description: Oldest first.
+      type: object
+      required: [links]
+      properties:
+        links: {type: array, items: {$ref: "#/components/schemas/ShareLink"}}
+    SharedFile:
+      description: What a link reveals about an entry.
+      type: object
+      required: [name, kind, size]
+      properties:
+        name: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        size: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+    SharedListing:
+      description: An entry and one page of its children.
+      type: object
+      required: [name, expires_at, file, children]
+      properties:
+        name: {type: string}
+        expires_at: {type: string, format: date-time}
+        file: {$ref: "#/components/schemas/SharedFile"}
+        children: {type: array, items: {$ref: "#/components/schemas/SharedFile"}}
+        next_page_token: {type: string}
+    SaveLatency:
+      description: The saves of one gateway in the last minute. Each percentile is the upper bound of its histogram bucket.
+      type: object
+      required: [save_count, p50_ms, p99_ms]
+      properties:
+        save_count: {type: integer, format: int64}
+        p50_ms: {type: number}
+        p99_ms: {type: number}
     AuditEvent:
       description: "Records a change of sharing, a purge, a broken lock or an administrative action."
       type: object

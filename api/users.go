@@ -48,6 +48,8 @@ type Device struct {
 	User      string    `json:"user"`
 	Name      string    `json:"name"`
 	CreatedAt time.Time `json:"created_at"`
+	// ExpiresAt is present for a browser session.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// Token is present only in the reply that creates the device.
 	Token string `json:"token,omitempty"`
 }

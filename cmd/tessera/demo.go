@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -64,6 +65,28 @@ alice and bob share the namespace "demo". In another terminal, try:
   . ./alice.env; %s log demo:notes.txt
 
 `, quoteForShell(directory), quoteForShell(executable))
+	return printDemoInvitations(ctx, cluster)
+}
+
+func printDemoInvitations(ctx context.Context, cluster *localcluster.Cluster) error {
+	administrator, err := cluster.NewClient(cluster.AdminToken)
+	if err != nil {
+		return err
+	}
+	defer administrator.Close()
+	identity, err := administrator.GetIdentity(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Print("Or sign in with a browser, which warns about the cluster's own certificate authority. Each link works once:\n\n")
+	for _, user := range slices.Concat(demoUsers, []string{identity.User}) {
+		invitation, err := administrator.CreateInvitation(ctx, user, api.DefaultLinkLifetime)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("  %-6s %s\n", user, administrator.FormatInvitationURL(invitation))
+	}
+	fmt.Println()
 	return nil
 }
 

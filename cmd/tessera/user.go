@@ -33,7 +33,7 @@ func newUserCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(user, "Created user %s. Issue a token with: tessera device create DEVICE --user %q", user.Name, user.Name)
+			return printResult(user, "Created user %s. Create a sign-in link with: tessera invite %q", user.Name, user.Name)
 		}),
 	}
 	command.Flags().BoolVar(&isAdministrator, "admin", false, "make the user an administrator")

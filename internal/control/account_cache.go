@@ -61,7 +61,7 @@ func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool
 	defer a.mutex.RUnlock()
 	device := a.devicesByToken[tokenHash]
 	user := a.users[device.GetUser()]
-	if user == nil || user.IsDisabled {
+	if user == nil || user.IsDisabled || isSessionExpired(device) {
 		return Identity{}, false
 	}
 	return Identity{User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: user.IsAdministrator}, true
@@ -83,13 +83,13 @@ func (a *accountCache) listUsers() []*User {
 	return users
 }
 
-// listDevices returns the devices of user, oldest first.
-func (a *accountCache) listDevices(user string) []*Device {
+// listDevices returns the devices that satisfy isSelected, oldest first.
+func (a *accountCache) listDevices(isSelected func(*Device) bool) []*Device {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
 	var devices []*Device
 	for _, device := range a.devicesByToken {
-		if device.User == user {
+		if isSelected(device) {
 			devices = append(devices, device)
 		}
 	}

@@ -77,6 +77,9 @@ func (c *Client) Run(ctx context.Context) error {
 	tasks.Go(func() error { return c.sendHeartbeats(ctx) })
 	tasks.Go(func() error { return runOnSignal(ctx, c.reportAdded, c.sendReports) })
 	tasks.Go(func() error { return runOnSignal(ctx, c.refreshRequested, c.runRefresh) })
+	if c.accounts != nil {
+		tasks.Go(func() error { return c.revokeExpiredSessions(ctx) })
+	}
 	return tasks.Wait()
 }
 

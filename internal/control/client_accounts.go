@@ -46,8 +46,11 @@ func NewToken() string { return tokenPrefix + rand.Text() }
 
 func newDevice(user, name, token string) *Device {
 	tokenHash := sha256.Sum256([]byte(token))
-	return &Device{Id: hex.EncodeToString(tokenHash[:10]), User: user, Name: name, TokenHash: tokenHash[:]}
+	return &Device{Id: formatHashID(tokenHash), User: user, Name: name, TokenHash: tokenHash[:]}
 }
+
+// formatHashID returns the public ID of the record whose secret has the given hash.
+func formatHashID(hash [sha256.Size]byte) string { return hex.EncodeToString(hash[:10]) }
 
 // OnRevocation registers a callback that runs after Authenticate has started to refuse a device.
 // It must not block. Gateways only.
@@ -99,7 +102,7 @@ func (c *Client) ListDevices(ctx context.Context, user string) ([]*Device, error
 	if _, found := c.accounts.findUser(user); !found {
 		return nil, ErrUserNotFound
 	}
-	return c.accounts.listDevices(user), nil
+	return c.accounts.listDevices(func(device *Device) bool { return device.User == user && !isSessionExpired(device) }), nil
 }
 
 // CreateUser creates a user on behalf of actor. A repeated call with the same arguments and a
@@ -109,10 +112,7 @@ func (c *Client) CreateUser(ctx context.Context, actor Identity, idempotencyKey,
 	command := &controlpb.Command{
 		CreateUser: user, AuditEvent: actor.newEvent("user.create", name, fmt.Sprintf("administrator=%t", isAdministrator)),
 	}
-	if idempotencyKey != "" {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", actor.DeviceID, idempotencyKey, name, isAdministrator))
-		command.RequestId = hex.EncodeToString(digest[:16])
-	}
+	command.RequestId = c.deriveSecret(idempotencyKey, "create user", actor.DeviceID, name, command.AuditEvent.Detail)
 	receipt, err := c.executeCommand(ctx, command)
 	user.CreatedUnixMs = receipt.UnixMs
 	return user, err
@@ -137,18 +137,23 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, name string, is
 // With a non-empty retrySecret the token is derived from the arguments, so a repeated call returns
 // the same device; retrySecret must then have at least 128 bits that no server stores.
 func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name, retrySecret string) (*Device, string, error) {
-	token := NewToken()
-	if retrySecret != "" {
-		mac := hmac.New(sha256.New, c.Map().UploadTokenKey)
-		fmt.Fprintf(mac, "device token %q %q %q", retrySecret, user, name)
-		token = tokenPrefix + base32.StdEncoding.EncodeToString(mac.Sum(nil)[:20])
-	}
+	token := tokenPrefix + c.deriveSecret(retrySecret, "device token", user, name)
 	device := newDevice(user, name, token)
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
 		RequestId: device.Id, CreateDevice: device, AuditEvent: actor.newEvent("device.create", user+"/"+device.Id, name),
 	})
 	device.CreatedUnixMs = receipt.UnixMs
 	return device, token, err
+}
+
+// deriveSecret returns a secret that is a function of the arguments, or random if retrySecret is empty.
+func (c *Client) deriveSecret(retrySecret string, inputs ...string) string {
+	if retrySecret == "" {
+		return rand.Text()
+	}
+	mac := hmac.New(sha256.New, c.Map().UploadTokenKey)
+	fmt.Fprintf(mac, "secret %q %q", retrySecret, inputs)
+	return base32.StdEncoding.EncodeToString(mac.Sum(nil)[:20])
 }
 
 // RevokeDevice invalidates a device's token. It refuses to lock out the last administrator.

@@ -15,6 +15,7 @@ const (
 	methodListAudit
 	methodListNodeReports
 	methodReadLocalMap
+	methodListShareLinks
 )
 
 // Methods that package metadata serves on every metadata node, with or without a quorum.
@@ -38,6 +39,8 @@ type (
 	User = controlpb.User
 	// Device is a device's record. Callers must not modify it.
 	Device = controlpb.Device
+	// ShareLink is the record of a read-only link.
+	ShareLink = controlpb.ShareLink
 	// AuditEvent is one entry of the audit log.
 	AuditEvent = controlpb.AuditEvent
 )

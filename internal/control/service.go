@@ -67,6 +67,7 @@ func (s *Service) Run(ctx context.Context, replica Replica) {
 	rpc.HandleUnary(server, methodExecute, s.executeCommand)
 	rpc.HandleUnary(server, methodUpdateMap, s.updateMap)
 	rpc.HandleUnary(server, methodListAudit, s.listAudit)
+	rpc.HandleUnary(server, methodListShareLinks, s.listShareLinks)
 	rpc.HandleUnary(server, methodListNodeReports, s.listNodeReports)
 	rpc.HandleUnary(server, methodReadLocalMap, func(_ context.Context, position *controlpb.Position) (*controlpb.Changes, error) {
 		return s.selectChanges(position)

@@ -19,7 +19,8 @@ type accountWriter struct {
 }
 
 func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
-	if command.CreateUser != nil || command.UpdateUser != nil || command.CreateDevice != nil || command.RevokeDevice != nil {
+	if command.CreateUser != nil || command.UpdateUser != nil || command.CreateDevice != nil || command.RevokeDevice != nil ||
+		command.CreateInvitation != nil || command.CreateShareLink != nil || command.RevokeShareLink != nil {
 		err = w.checkActor(command.AuditEvent.GetDeviceId())
 	}
 	if err == nil && command.CreateUser != nil {
@@ -31,10 +32,25 @@ func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 	}
 	if err == nil && command.CreateDevice != nil {
 		command.CreateDevice.CreatedUnixMs = command.UnixMs
-		err = w.createDevice(command.CreateDevice)
+		if len(command.InvitationCodeHash) > 0 {
+			err = w.redeemInvitation(command.InvitationCodeHash, command.CreateDevice)
+		} else {
+			err = w.createDevice(command.CreateDevice)
+		}
 	}
 	if err == nil && command.RevokeDevice != nil {
 		err = w.revokeDevice(command.RevokeDevice.User, command.RevokeDevice.Id)
+	}
+	if err == nil && command.CreateInvitation != nil {
+		command.CreateInvitation.CreatedUnixMs = command.UnixMs
+		err = w.createInvitation(command.CreateInvitation)
+	}
+	if err == nil && command.CreateShareLink != nil {
+		command.CreateShareLink.CreatedUnixMs = command.UnixMs
+		err = w.createShareLink(command.CreateShareLink)
+	}
+	if err == nil && command.RevokeShareLink != nil {
+		err = w.revokeShareLink(command.RevokeShareLink)
 	}
 	return err
 }
@@ -88,7 +104,7 @@ func (w *accountWriter) createDevice(device *Device) error {
 	if len(device.TokenHash) != sha256.Size {
 		return rpc.Errorf(rpc.InvalidArgument, "token_hash has %d bytes, expected %d", len(device.TokenHash), sha256.Size)
 	}
-	deviceCount := readCounter(w.batch, prefixDeviceCount+device.User)
+	deviceCount := readCounter(w.batch, formatCountKey(device))
 	if deviceCount >= api.MaxDevicesPerUser {
 		return rpc.Errorf(rpc.FailedPrecondition, "user %q has the maximum of %d devices; revoke one first",
 			device.User, api.MaxDevicesPerUser)
@@ -105,7 +121,16 @@ func (w *accountWriter) revokeDevice(user, deviceID string) error {
 		return nil
 	}
 	device.IsRevoked = true
-	return w.writeDevice(device, readCounter(w.batch, prefixDeviceCount+user)-1)
+	return w.writeDevice(device, readCounter(w.batch, formatCountKey(device))-1)
+}
+
+// formatCountKey returns the key of the counter that includes device. Sessions are counted
+// separately: they expire, so they cannot guarantee an administrator's access.
+func formatCountKey(device *Device) string {
+	if device.ExpiresUnixMs != 0 {
+		return prefixSessionCount + device.User
+	}
+	return prefixDeviceCount + device.User
 }
 
 // updateAdministratorIndex records whether user can administer the cluster with deviceCount
@@ -140,11 +165,13 @@ func (w *accountWriter) writeDevice(device *Device, deviceCount uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := w.updateAdministratorIndex(user, deviceCount); err != nil {
-		return err
+	if device.ExpiresUnixMs == 0 {
+		if err := w.updateAdministratorIndex(user, deviceCount); err != nil {
+			return err
+		}
 	}
 	device.ChangedAt = w.advanceVersion(device.ChangedAt)
-	writeCounter(w.batch, prefixDeviceCount+user.Name, deviceCount)
+	writeCounter(w.batch, formatCountKey(device), deviceCount)
 	writeRecord(w.batch, prefixDevice+device.Id, device)
 	writeRecord(w.batch, formatNumberKey(prefixChange, w.version), &controlpb.AccountChange{Device: device})
 	return nil

@@ -12,19 +12,22 @@ import (
 
 // Keys of the control group's state. Numbers in keys and counters are big-endian uint64.
 const (
-	keyMapVersion     = "mv" // counter
-	keyCluster        = "mc" // Cluster
-	prefixNode        = "mn" // node ID: Node
-	prefixPartition   = "mp" // partition ID: Partition
-	keyAccountVersion = "av" // counter
-	prefixUser        = "au" // name: User
-	prefixDevice      = "ad" // device ID: Device
-	prefixChange      = "ac" // changed_at: AccountChange
-	prefixDeviceCount = "an" // user name: number of devices that are not revoked
-	prefixActiveAdmin = "aa" // name of an enabled administrator with a device: empty
-	keyAuditSeq       = "lv" // counter
-	prefixAuditEvent  = "le" // seq: AuditEvent
-	prefixRequest     = "rq" // request ID of a successful command: Receipt
+	keyMapVersion      = "mv" // counter
+	keyCluster         = "mc" // Cluster
+	prefixNode         = "mn" // node ID: Node
+	prefixPartition    = "mp" // partition ID: Partition
+	keyAccountVersion  = "av" // counter
+	prefixUser         = "au" // name: User
+	prefixDevice       = "ad" // device ID: Device
+	prefixChange       = "ac" // changed_at: AccountChange
+	prefixDeviceCount  = "an" // user name: number of devices that are neither revoked nor browser sessions
+	prefixActiveAdmin  = "aa" // name of an enabled administrator with a device: empty
+	prefixSessionCount = "as" // user name: number of browser sessions that are not revoked
+	prefixInvitation   = "ai" // user name: Invitation
+	prefixShareLink    = "sl" // namespace ID and link ID: ShareLink
+	keyAuditSeq        = "lv" // counter
+	prefixAuditEvent   = "le" // seq: AuditEvent
+	prefixRequest      = "rq" // request ID of a successful command: Receipt
 )
 
 // appliedState is the immutable in-memory part of a replica's state.

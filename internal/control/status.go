@@ -86,6 +86,7 @@ func (s *Survey) describeNodes() []api.Node {
 			ID: node.ID, Role: node.Role, Domain: node.Domain, Host: node.Host, Address: node.Address, Weight: cmp.Or(node.Weight, 1),
 			State: node.State.String(), IsDraining: node.IsDraining, IsFull: node.IsFull, AssignmentCount: assignmentCounts[node.ID],
 			UsedBytes: stats.GetUsedBytes(), CapacityBytes: stats.GetCapacityBytes(), BlockCount: stats.GetBlockCount(),
+			SaveLatency: api.SaveLatency{SaveCount: stats.GetRecentSaveCount(), P50Milliseconds: stats.GetSaveP50Ms(), P99Milliseconds: stats.GetSaveP99Ms()},
 		})
 	}
 	// A metadata node is drained only when the groups' actual configurations exclude it too.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"path"
 	"runtime/debug"
@@ -143,18 +142,6 @@ func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 	call.bufferLimiter = g.bufferLimiter
 	defer call.releaseBody()
 	return route.handle(g, ctx, call)
-}
-
-func (g *Gateway) authenticate(ctx context.Context, request *http.Request) (control.Identity, error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
-		return control.Identity{}, api.NewProblem(api.CodeUnauthenticated, `the request has no "Authorization: Bearer TOKEN" header`)
-	}
-	identity, err := g.control.Authenticate(ctx, token)
-	if errors.Is(err, control.ErrInvalidToken) {
-		return identity, errInvalidToken
-	}
-	return identity, err
 }
 
 // recordAudit adds a completed action to the audit log. The action cannot be

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -37,6 +38,7 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 	if file.Kind != api.KindFile {
 		return api.NewProblem(api.CodeNotFound, "%q is a %s, not a file", file.Path, file.Kind)
 	}
+	call.setPreviewType(file.Path)
 	etag, conditions := formatETag(file.Revision), call.request.Header
 	if ifMatch := conditions.Get("If-Match"); ifMatch != "" && !containsETag(ifMatch, etag) {
 		problem := api.NewProblem(api.CodeConflict, "%q has revision %d, but If-Match is %s", file.Path, file.Revision, ifMatch)
@@ -150,7 +152,7 @@ func setFileHeaders(header http.Header, etag string) {
 	header["ETag"] = []string{etag} // Set would spell the name "Etag".
 	header.Set("Accept-Ranges", "bytes")
 	header.Set("Cache-Control", "private, no-cache")
-	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), "application/octet-stream"))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
 }

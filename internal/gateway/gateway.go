@@ -106,6 +106,7 @@ func newGateway(runtime *node.Runtime) *Gateway {
 		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID}
 	})
 	g.metrics = g.registerMetrics()
+	g.control.AddStatsSource(newSaveLatencySource(g.metrics.saveDuration))
 	g.mux = g.newMux()
 	return g
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sort"
@@ -99,7 +100,7 @@ func (g *Gateway) createDevice(ctx context.Context, call *call) error {
 // getRetrySecret returns a value that only a retry of this request can reproduce and that no server
 // stores, or "" if there is none.
 func (c *call) getRetrySecret() string {
-	credential, key := c.request.Header.Get("Authorization"), c.getIdempotencyKey()
+	credential, key := cmp.Or(c.request.Header.Get("Authorization"), c.request.Header.Get("Cookie")), c.getIdempotencyKey()
 	if credential == "" || key == "" {
 		return ""
 	}
@@ -158,5 +159,9 @@ func convertUser(user *control.User) api.User {
 }
 
 func convertDevice(device *control.Device) api.Device {
-	return api.Device{ID: device.Id, User: device.User, Name: device.Name, CreatedAt: time.UnixMilli(device.CreatedUnixMs).UTC()}
+	converted := api.Device{ID: device.Id, User: device.User, Name: device.Name, CreatedAt: time.UnixMilli(device.CreatedUnixMs).UTC()}
+	if device.ExpiresUnixMs != 0 {
+		converted.ExpiresAt = time.UnixMilli(device.ExpiresUnixMs).UTC()
+	}
+	return converted
 }

@@ -637,6 +637,8 @@ type Device struct {
 	TokenHash     []byte `protobuf:"bytes,5,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	IsRevoked     bool   `protobuf:"varint,6,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,7,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// Set for a browser session only.
+	ExpiresUnixMs int64 `protobuf:"varint,8,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +722,246 @@ func (x *Device) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *Device) GetExpiresUnixMs() int64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
+// Invitation lets the holder of a code create one device. A user has at most one.
+type Invitation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// SHA-256 of the code.
+	CodeHash       []byte `protobuf:"bytes,2,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	CreatedUnixMs  int64  `protobuf:"varint,3,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	LifetimeMs     int64  `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	Issuer         string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	IssuerDeviceId string `protobuf:"bytes,6,opt,name=issuer_device_id,json=issuerDeviceId,proto3" json:"issuer_device_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Invitation) Reset() {
+	*x = Invitation{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invitation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invitation) ProtoMessage() {}
+
+func (x *Invitation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
+func (*Invitation) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Invitation) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Invitation) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
+	}
+	return nil
+}
+
+func (x *Invitation) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *Invitation) GetLifetimeMs() int64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
+func (x *Invitation) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Invitation) GetIssuerDeviceId() string {
+	if x != nil {
+		return x.IssuerDeviceId
+	}
+	return ""
+}
+
+// ShareLink lets the holder of a token read one file or directory on behalf of user.
+type ShareLink struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// SHA-256 of the token.
+	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	User      string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	FileId    uint64 `protobuf:"varint,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	// The path at creation.
+	Path          string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	CreatedUnixMs int64  `protobuf:"varint,7,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	LifetimeMs    int64  `protobuf:"varint,8,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareLink) Reset() {
+	*x = ShareLink{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareLink) ProtoMessage() {}
+
+func (x *ShareLink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareLink.ProtoReflect.Descriptor instead.
+func (*ShareLink) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShareLink) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *ShareLink) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ShareLink) GetTokenHash() []byte {
+	if x != nil {
+		return x.TokenHash
+	}
+	return nil
+}
+
+func (x *ShareLink) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ShareLink) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
+	}
+	return 0
+}
+
+func (x *ShareLink) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ShareLink) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *ShareLink) GetLifetimeMs() int64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
+type ShareLinkList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Links         []*ShareLink           `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareLinkList) Reset() {
+	*x = ShareLinkList{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareLinkList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareLinkList) ProtoMessage() {}
+
+func (x *ShareLinkList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareLinkList.ProtoReflect.Descriptor instead.
+func (*ShareLinkList) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ShareLinkList) GetLinks() []*ShareLink {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // AccountChange is the newest state of one user or one device.
 type AccountChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -731,7 +973,7 @@ type AccountChange struct {
 
 func (x *AccountChange) Reset() {
 	*x = AccountChange{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +985,7 @@ func (x *AccountChange) String() string {
 func (*AccountChange) ProtoMessage() {}
 
 func (x *AccountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +998,7 @@ func (x *AccountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange.ProtoReflect.Descriptor instead.
 func (*AccountChange) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountChange) GetUser() *User {
@@ -786,7 +1028,7 @@ type AccountDelta struct {
 
 func (x *AccountDelta) Reset() {
 	*x = AccountDelta{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +1040,7 @@ func (x *AccountDelta) String() string {
 func (*AccountDelta) ProtoMessage() {}
 
 func (x *AccountDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +1053,7 @@ func (x *AccountDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountDelta.ProtoReflect.Descriptor instead.
 func (*AccountDelta) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountDelta) GetBaseVersion() uint64 {
@@ -853,7 +1095,7 @@ type UserUpdate struct {
 
 func (x *UserUpdate) Reset() {
 	*x = UserUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1107,7 @@ func (x *UserUpdate) String() string {
 func (*UserUpdate) ProtoMessage() {}
 
 func (x *UserUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1120,7 @@ func (x *UserUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserUpdate.ProtoReflect.Descriptor instead.
 func (*UserUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UserUpdate) GetName() string {
@@ -918,7 +1160,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1172,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1185,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditEvent) GetSeq() uint64 {
@@ -1006,8 +1248,14 @@ type Command struct {
 	UpdateUser   *UserUpdate `protobuf:"bytes,4,opt,name=update_user,json=updateUser,proto3" json:"update_user,omitempty"`
 	CreateDevice *Device     `protobuf:"bytes,5,opt,name=create_device,json=createDevice,proto3" json:"create_device,omitempty"`
 	// Only id and user are read.
-	RevokeDevice *Device `protobuf:"bytes,6,opt,name=revoke_device,json=revokeDevice,proto3" json:"revoke_device,omitempty"`
-	UnixMs       int64   `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	RevokeDevice     *Device     `protobuf:"bytes,6,opt,name=revoke_device,json=revokeDevice,proto3" json:"revoke_device,omitempty"`
+	CreateInvitation *Invitation `protobuf:"bytes,7,opt,name=create_invitation,json=createInvitation,proto3" json:"create_invitation,omitempty"`
+	// If set, create_device requires and deletes the invitation of its user with this code_hash.
+	InvitationCodeHash []byte     `protobuf:"bytes,8,opt,name=invitation_code_hash,json=invitationCodeHash,proto3" json:"invitation_code_hash,omitempty"`
+	CreateShareLink    *ShareLink `protobuf:"bytes,9,opt,name=create_share_link,json=createShareLink,proto3" json:"create_share_link,omitempty"`
+	// Only namespace, id and user are read. A non-empty user must be the creator.
+	RevokeShareLink *ShareLink `protobuf:"bytes,10,opt,name=revoke_share_link,json=revokeShareLink,proto3" json:"revoke_share_link,omitempty"`
+	UnixMs          int64      `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// An account change is refused if audit_event.device_id names a device that has lost access.
 	AuditEvent    *AuditEvent `protobuf:"bytes,15,opt,name=audit_event,json=auditEvent,proto3" json:"audit_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1016,7 +1264,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1276,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1289,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetRequestId() string {
@@ -1086,6 +1334,34 @@ func (x *Command) GetRevokeDevice() *Device {
 	return nil
 }
 
+func (x *Command) GetCreateInvitation() *Invitation {
+	if x != nil {
+		return x.CreateInvitation
+	}
+	return nil
+}
+
+func (x *Command) GetInvitationCodeHash() []byte {
+	if x != nil {
+		return x.InvitationCodeHash
+	}
+	return nil
+}
+
+func (x *Command) GetCreateShareLink() *ShareLink {
+	if x != nil {
+		return x.CreateShareLink
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeShareLink() *ShareLink {
+	if x != nil {
+		return x.RevokeShareLink
+	}
+	return nil
+}
+
 func (x *Command) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
@@ -1111,7 +1387,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1399,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1412,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetUnixMs() int64 {
@@ -1154,7 +1430,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1442,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1455,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 // Position is the state that a node has cached.
@@ -1195,7 +1471,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1483,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1496,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Position) GetHistoryId() string {
@@ -1256,7 +1532,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1544,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1557,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Changes) GetHistoryId() string {
@@ -1316,13 +1592,17 @@ type NodeStats struct {
 	RepairedBytes uint64   `protobuf:"varint,6,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
 	IsFull        bool     `protobuf:"varint,7,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	Alarms        []string `protobuf:"bytes,8,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See api.SaveLatency. Gateways only.
+	RecentSaveCount uint64  `protobuf:"varint,20,opt,name=recent_save_count,json=recentSaveCount,proto3" json:"recent_save_count,omitempty"`
+	SaveP50Ms       float64 `protobuf:"fixed64,21,opt,name=save_p50_ms,json=saveP50Ms,proto3" json:"save_p50_ms,omitempty"`
+	SaveP99Ms       float64 `protobuf:"fixed64,22,opt,name=save_p99_ms,json=saveP99Ms,proto3" json:"save_p99_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStats) Reset() {
 	*x = NodeStats{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1614,7 @@ func (x *NodeStats) String() string {
 func (*NodeStats) ProtoMessage() {}
 
 func (x *NodeStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1627,7 @@ func (x *NodeStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStats.ProtoReflect.Descriptor instead.
 func (*NodeStats) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStats) GetUsedBytes() uint64 {
@@ -1406,6 +1686,27 @@ func (x *NodeStats) GetAlarms() []string {
 	return nil
 }
 
+func (x *NodeStats) GetRecentSaveCount() uint64 {
+	if x != nil {
+		return x.RecentSaveCount
+	}
+	return 0
+}
+
+func (x *NodeStats) GetSaveP50Ms() float64 {
+	if x != nil {
+		return x.SaveP50Ms
+	}
+	return 0
+}
+
+func (x *NodeStats) GetSaveP99Ms() float64 {
+	if x != nil {
+		return x.SaveP99Ms
+	}
+	return 0
+}
+
 type PartitionReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1418,7 +1719,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1731,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1744,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartitionReport) GetPartition() uint32 {
@@ -1478,7 +1779,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1791,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1804,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReportBatch) GetNodeId() string {
@@ -1538,7 +1839,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1851,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1864,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1601,7 +1902,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1914,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1927,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeReport) GetStats() *NodeStats {
@@ -1666,7 +1967,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1979,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1992,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeReports) GetByNode() map[string]*NodeReport {
@@ -1719,7 +2020,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +2032,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +2045,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MapUpdate) GetUpdate() isMapUpdate_Update {
@@ -1858,7 +2159,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2171,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2184,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -1903,7 +2204,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2216,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2229,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -1955,7 +2256,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2268,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2281,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -2007,7 +2308,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2320,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2333,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -2059,7 +2360,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2372,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2385,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -2121,7 +2422,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2434,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2447,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2228,7 +2529,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2541,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2554,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -2300,7 +2601,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2613,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2626,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -2345,7 +2646,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2658,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2671,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -2456,7 +2757,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x10is_administrator\x18\x03 \x01(\bR\x0fisAdministrator\x12\x1f\n" +
 	"\vis_disabled\x18\x04 \x01(\bR\n" +
 	"isDisabled\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x05 \x01(\x03R\rcreatedUnixMs\"\xc5\x01\n" +
+	"\x0fcreated_unix_ms\x18\x05 \x01(\x03R\rcreatedUnixMs\"\xed\x01\n" +
 	"\x06Device\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -2467,7 +2768,30 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"token_hash\x18\x05 \x01(\fR\ttokenHash\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x06 \x01(\bR\tisRevoked\x12&\n" +
-	"\x0fcreated_unix_ms\x18\a \x01(\x03R\rcreatedUnixMs\"k\n" +
+	"\x0fcreated_unix_ms\x18\a \x01(\x03R\rcreatedUnixMs\x12&\n" +
+	"\x0fexpires_unix_ms\x18\b \x01(\x03R\rexpiresUnixMs\"\xc8\x01\n" +
+	"\n" +
+	"Invitation\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +
+	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x03 \x01(\x03R\rcreatedUnixMs\x12\x1f\n" +
+	"\vlifetime_ms\x18\x04 \x01(\x03R\n" +
+	"lifetimeMs\x12\x16\n" +
+	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12(\n" +
+	"\x10issuer_device_id\x18\x06 \x01(\tR\x0eissuerDeviceId\"\xe2\x01\n" +
+	"\tShareLink\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12\x17\n" +
+	"\afile_id\x18\x05 \x01(\x04R\x06fileId\x12\x12\n" +
+	"\x04path\x18\x06 \x01(\tR\x04path\x12&\n" +
+	"\x0fcreated_unix_ms\x18\a \x01(\x03R\rcreatedUnixMs\x12\x1f\n" +
+	"\vlifetime_ms\x18\b \x01(\x03R\n" +
+	"lifetimeMs\"A\n" +
+	"\rShareLinkList\x120\n" +
+	"\x05links\x18\x01 \x03(\v2\x1a.tessera.control.ShareLinkR\x05links\"k\n" +
 	"\rAccountChange\x12)\n" +
 	"\x04user\x18\x01 \x01(\v2\x15.tessera.control.UserR\x04user\x12/\n" +
 	"\x06device\x18\x02 \x01(\v2\x17.tessera.control.DeviceR\x06device\"\xa0\x01\n" +
@@ -2492,7 +2816,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tdevice_id\x18\x04 \x01(\tR\bdeviceId\x12\x16\n" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"\xa9\x03\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\"\xb5\x05\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -2502,7 +2826,12 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vupdate_user\x18\x04 \x01(\v2\x1b.tessera.control.UserUpdateR\n" +
 	"updateUser\x12<\n" +
 	"\rcreate_device\x18\x05 \x01(\v2\x17.tessera.control.DeviceR\fcreateDevice\x12<\n" +
-	"\rrevoke_device\x18\x06 \x01(\v2\x17.tessera.control.DeviceR\frevokeDevice\x12\x17\n" +
+	"\rrevoke_device\x18\x06 \x01(\v2\x17.tessera.control.DeviceR\frevokeDevice\x12H\n" +
+	"\x11create_invitation\x18\a \x01(\v2\x1b.tessera.control.InvitationR\x10createInvitation\x120\n" +
+	"\x14invitation_code_hash\x18\b \x01(\fR\x12invitationCodeHash\x12F\n" +
+	"\x11create_share_link\x18\t \x01(\v2\x1a.tessera.control.ShareLinkR\x0fcreateShareLink\x12F\n" +
+	"\x11revoke_share_link\x18\n" +
+	" \x01(\v2\x1a.tessera.control.ShareLinkR\x0frevokeShareLink\x12\x17\n" +
 	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12<\n" +
 	"\vaudit_event\x18\x0f \x01(\v2\x1b.tessera.control.AuditEventR\n" +
 	"auditEvent\"\"\n" +
@@ -2520,7 +2849,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x126\n" +
 	"\tmap_delta\x18\x02 \x01(\v2\x19.tessera.control.MapDeltaR\bmapDelta\x12B\n" +
-	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\"\xb0\x02\n" +
+	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\"\x9c\x03\n" +
 	"\tNodeStats\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12%\n" +
@@ -2531,7 +2860,10 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x14repair_pending_bytes\x18\x05 \x01(\x04R\x12repairPendingBytes\x12%\n" +
 	"\x0erepaired_bytes\x18\x06 \x01(\x04R\rrepairedBytes\x12\x17\n" +
 	"\ais_full\x18\a \x01(\bR\x06isFull\x12\x16\n" +
-	"\x06alarms\x18\b \x03(\tR\x06alarms\"d\n" +
+	"\x06alarms\x18\b \x03(\tR\x06alarms\x12*\n" +
+	"\x11recent_save_count\x18\x14 \x01(\x04R\x0frecentSaveCount\x12\x1e\n" +
+	"\vsave_p50_ms\x18\x15 \x01(\x01R\tsaveP50Ms\x12\x1e\n" +
+	"\vsave_p99_ms\x18\x16 \x01(\x01R\tsaveP99Ms\"d\n" +
 	"\x0fPartitionReport\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
@@ -2621,7 +2953,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),             // 0: tessera.control.Cluster
 	(*Setting)(nil),             // 1: tessera.control.Setting
@@ -2631,33 +2963,36 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*MapDelta)(nil),            // 5: tessera.control.MapDelta
 	(*User)(nil),                // 6: tessera.control.User
 	(*Device)(nil),              // 7: tessera.control.Device
-	(*AccountChange)(nil),       // 8: tessera.control.AccountChange
-	(*AccountDelta)(nil),        // 9: tessera.control.AccountDelta
-	(*UserUpdate)(nil),          // 10: tessera.control.UserUpdate
-	(*AuditEvent)(nil),          // 11: tessera.control.AuditEvent
-	(*Command)(nil),             // 12: tessera.control.Command
-	(*Receipt)(nil),             // 13: tessera.control.Receipt
-	(*Empty)(nil),               // 14: tessera.control.Empty
-	(*Position)(nil),            // 15: tessera.control.Position
-	(*Changes)(nil),             // 16: tessera.control.Changes
-	(*NodeStats)(nil),           // 17: tessera.control.NodeStats
-	(*PartitionReport)(nil),     // 18: tessera.control.PartitionReport
-	(*ReportBatch)(nil),         // 19: tessera.control.ReportBatch
-	(*Heartbeat)(nil),           // 20: tessera.control.Heartbeat
-	(*NodeReport)(nil),          // 21: tessera.control.NodeReport
-	(*NodeReports)(nil),         // 22: tessera.control.NodeReports
-	(*MapUpdate)(nil),           // 23: tessera.control.MapUpdate
-	(*SettingsUpdate)(nil),      // 24: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),         // 25: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),        // 26: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),          // 27: tessera.control.AuditQuery
-	(*AuditPage)(nil),           // 28: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),       // 29: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),          // 30: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil), // 31: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),  // 32: tessera.control.ForceRecoverResult
-	nil,                         // 33: tessera.control.NodeReports.ByNodeEntry
-	nil,                         // 34: tessera.control.SettingsUpdate.ValuesEntry
+	(*Invitation)(nil),          // 8: tessera.control.Invitation
+	(*ShareLink)(nil),           // 9: tessera.control.ShareLink
+	(*ShareLinkList)(nil),       // 10: tessera.control.ShareLinkList
+	(*AccountChange)(nil),       // 11: tessera.control.AccountChange
+	(*AccountDelta)(nil),        // 12: tessera.control.AccountDelta
+	(*UserUpdate)(nil),          // 13: tessera.control.UserUpdate
+	(*AuditEvent)(nil),          // 14: tessera.control.AuditEvent
+	(*Command)(nil),             // 15: tessera.control.Command
+	(*Receipt)(nil),             // 16: tessera.control.Receipt
+	(*Empty)(nil),               // 17: tessera.control.Empty
+	(*Position)(nil),            // 18: tessera.control.Position
+	(*Changes)(nil),             // 19: tessera.control.Changes
+	(*NodeStats)(nil),           // 20: tessera.control.NodeStats
+	(*PartitionReport)(nil),     // 21: tessera.control.PartitionReport
+	(*ReportBatch)(nil),         // 22: tessera.control.ReportBatch
+	(*Heartbeat)(nil),           // 23: tessera.control.Heartbeat
+	(*NodeReport)(nil),          // 24: tessera.control.NodeReport
+	(*NodeReports)(nil),         // 25: tessera.control.NodeReports
+	(*MapUpdate)(nil),           // 26: tessera.control.MapUpdate
+	(*SettingsUpdate)(nil),      // 27: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),         // 28: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),        // 29: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),          // 30: tessera.control.AuditQuery
+	(*AuditPage)(nil),           // 31: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),       // 32: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),          // 33: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil), // 34: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),  // 35: tessera.control.ForceRecoverResult
+	nil,                         // 36: tessera.control.NodeReports.ByNodeEntry
+	nil,                         // 37: tessera.control.SettingsUpdate.ValuesEntry
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -2665,37 +3000,41 @@ var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	0,  // 2: tessera.control.MapDelta.cluster:type_name -> tessera.control.Cluster
 	3,  // 3: tessera.control.MapDelta.nodes:type_name -> tessera.control.Node
 	4,  // 4: tessera.control.MapDelta.partitions:type_name -> tessera.control.Partition
-	6,  // 5: tessera.control.AccountChange.user:type_name -> tessera.control.User
-	7,  // 6: tessera.control.AccountChange.device:type_name -> tessera.control.Device
-	8,  // 7: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
-	5,  // 8: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
-	6,  // 9: tessera.control.Command.create_user:type_name -> tessera.control.User
-	10, // 10: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
-	7,  // 11: tessera.control.Command.create_device:type_name -> tessera.control.Device
-	7,  // 12: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
-	11, // 13: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
-	5,  // 14: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	9,  // 15: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	18, // 16: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	3,  // 17: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	15, // 18: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	17, // 19: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	17, // 20: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	33, // 21: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	24, // 22: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	25, // 23: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	26, // 24: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	14, // 25: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	19, // 26: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	34, // 27: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	11, // 28: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	29, // 29: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	21, // 30: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	9,  // 5: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
+	6,  // 6: tessera.control.AccountChange.user:type_name -> tessera.control.User
+	7,  // 7: tessera.control.AccountChange.device:type_name -> tessera.control.Device
+	11, // 8: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
+	5,  // 9: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
+	6,  // 10: tessera.control.Command.create_user:type_name -> tessera.control.User
+	13, // 11: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
+	7,  // 12: tessera.control.Command.create_device:type_name -> tessera.control.Device
+	7,  // 13: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
+	8,  // 14: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
+	9,  // 15: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
+	9,  // 16: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
+	14, // 17: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
+	5,  // 18: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	12, // 19: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	21, // 20: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	3,  // 21: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	18, // 22: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	20, // 23: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	20, // 24: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	36, // 25: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	27, // 26: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	28, // 27: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	29, // 28: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	17, // 29: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	22, // 30: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	37, // 31: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	14, // 32: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	32, // 33: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	24, // 34: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }
@@ -2703,9 +3042,9 @@ func file_internal_control_controlpb_control_proto_init() {
 	if File_internal_control_controlpb_control_proto != nil {
 		return
 	}
-	file_internal_control_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_control_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_control_controlpb_control_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_control_controlpb_control_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_control_controlpb_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_control_controlpb_control_proto_msgTypes[26].OneofWrappers = []any{
 		(*MapUpdate_Settings)(nil),
 		(*MapUpdate_Drain)(nil),
 		(*MapUpdate_Remove)(nil),
@@ -2719,7 +3058,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

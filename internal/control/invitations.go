@@ -1,0 +1,132 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"strings"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/rpc"
+)
+
+// sessionSweepInterval bounds how long a watch stream outlives its expired session.
+const sessionSweepInterval = time.Minute
+
+// errInvalidInvitation is the same for every cause, so that it does not reveal which users exist.
+var errInvalidInvitation = rpc.Errorf(rpc.PermissionDenied, "the invitation is unknown, expired, replaced or already used")
+
+// CreateInvitation replaces the invitation of user. See CreateDevice for retrySecret.
+func (c *Client) CreateInvitation(ctx context.Context, actor Identity, user string, lifetime time.Duration, retrySecret string) (api.Invitation, error) {
+	code := c.signInvitationCode(user, c.deriveSecret(retrySecret, "invitation", user, lifetime.String()))
+	codeHash := sha256.Sum256([]byte(code))
+	receipt, err := c.executeCommand(ctx, &controlpb.Command{
+		RequestId: formatHashID(codeHash),
+		CreateInvitation: &controlpb.Invitation{
+			User: user, CodeHash: codeHash[:], LifetimeMs: lifetime.Milliseconds(), Issuer: actor.User, IssuerDeviceId: actor.DeviceID,
+		},
+		AuditEvent: actor.newEvent("invitation.create", user, "lifetime="+lifetime.String()),
+	})
+	return api.Invitation{User: user, Code: code, ExpiresAt: time.UnixMilli(receipt.UnixMs).Add(lifetime).UTC()}, err
+}
+
+// signInvitationCode appends a MAC to secret, so that a gateway refuses a guessed code without a Raft entry.
+func (c *Client) signInvitationCode(user, secret string) string {
+	const macLength = 10
+	return secret + "-" + c.deriveSecret(secret, "invitation MAC", user)[:macLength]
+}
+
+// RedeemInvitation deletes an invitation and creates a device, which is a browser session if
+// sessionLifetime is positive. A repeated call with the same non-empty idempotencyKey returns the
+// same device and token.
+func (c *Client) RedeemInvitation(ctx context.Context, request api.SignInRequest, sessionLifetime time.Duration, idempotencyKey string) (*Device, string, error) {
+	secret, _, _ := strings.Cut(request.Code, "-")
+	if !hmac.Equal([]byte(request.Code), []byte(c.signInvitationCode(request.User, secret))) {
+		return nil, "", errInvalidInvitation
+	}
+	token := tokenPrefix + c.deriveSecret(idempotencyKey, "redeem", request.User, request.Code, request.DeviceName, sessionLifetime.String())
+	codeHash := sha256.Sum256([]byte(request.Code))
+	command := &controlpb.Command{CreateDevice: newDevice(request.User, request.DeviceName, token), InvitationCodeHash: codeHash[:]}
+	return command.CreateDevice, token, c.executeSignIn(ctx, command, "invitation", sessionLifetime)
+}
+
+// CreateOIDCSession creates a browser session of a user whom the OpenID Connect provider has
+// authenticated, and returns its token.
+func (c *Client) CreateOIDCSession(ctx context.Context, user, deviceName string, lifetime time.Duration) (string, error) {
+	token := NewToken()
+	return token, c.executeSignIn(ctx, &controlpb.Command{CreateDevice: newDevice(user, deviceName, token)}, "oidc", lifetime)
+}
+
+func (c *Client) executeSignIn(ctx context.Context, command *controlpb.Command, method string, sessionLifetime time.Duration) error {
+	device := command.CreateDevice
+	if sessionLifetime > 0 {
+		device.ExpiresUnixMs = time.Now().Add(sessionLifetime).UnixMilli()
+	}
+	command.RequestId = device.Id
+	command.AuditEvent = Identity{User: device.User}.newEvent("sign_in."+method, device.User+"/"+device.Id, device.Name)
+	receipt, err := c.executeCommand(ctx, command)
+	device.CreatedUnixMs = receipt.UnixMs
+	return err
+}
+
+func isSessionExpired(device *Device) bool {
+	return device.ExpiresUnixMs != 0 && time.Now().UnixMilli() >= device.ExpiresUnixMs
+}
+
+// revokeExpiredSessions runs until ctx ends. Authenticate already refuses an expired session;
+// revoking it also ends its streams and removes it from the caches.
+func (c *Client) revokeExpiredSessions(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(sessionSweepInterval):
+		}
+		for _, session := range c.accounts.listDevices(isSessionExpired) {
+			if _, err := c.executeCommand(ctx, &controlpb.Command{RevokeDevice: &Device{Id: session.Id, User: session.User}}); err != nil {
+				c.runtime.Logger.Warn("expired session was not revoked", "device", session.Id, "error", err)
+				break
+			}
+		}
+	}
+}
+
+func (w *accountWriter) createInvitation(invitation *controlpb.Invitation) error {
+	user, err := w.readUser(invitation.User)
+	if err != nil {
+		return err
+	}
+	if user.IsDisabled {
+		return rpc.Errorf(rpc.FailedPrecondition, "user %q is disabled", user.Name)
+	}
+	writeRecord(w.batch, prefixInvitation+user.Name, invitation)
+	return nil
+}
+
+func (w *accountWriter) redeemInvitation(codeHash []byte, device *Device) error {
+	key := prefixInvitation + device.User
+	invitation := readRecord[controlpb.Invitation](w.batch, key)
+	if invitation == nil || !bytes.Equal(invitation.CodeHash, codeHash) || !w.isIssuerAuthorized(invitation) ||
+		device.CreatedUnixMs >= invitation.CreatedUnixMs+invitation.LifetimeMs ||
+		readRecord[User](w.batch, prefixUser+device.User).GetIsDisabled() {
+		return errInvalidInvitation
+	}
+	if err := w.createDevice(device); err != nil {
+		return err
+	}
+	w.batch.Delete([]byte(key))
+	return nil
+}
+
+// isIssuerAuthorized keeps a revoked device or a former administrator from regaining access with
+// an invitation that it created earlier.
+func (w *accountWriter) isIssuerAuthorized(invitation *controlpb.Invitation) bool {
+	if invitation.Issuer == invitation.User {
+		return w.checkActor(invitation.IssuerDeviceId) == nil
+	}
+	issuer := readRecord[User](w.batch, prefixUser+invitation.Issuer)
+	return issuer.GetIsAdministrator() && !issuer.GetIsDisabled()
+}

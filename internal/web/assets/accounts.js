@@ -1,0 +1,69 @@
+// Devices and users.
+
+import {formatURL, formatUserURL, sendRequest, session} from './api.js';
+import {openConfirmation, openForm, showSecretLink} from './dialogs.js';
+import {createBadge, createButton, createElement, createField, createHeading, createRow, createToolbar} from './dom.js';
+import {formatTime} from './format.js';
+import {createTable} from './table.js';
+
+async function showInvitation(user) {
+  const {code, expires_at} = await sendRequest('POST', formatUserURL(user, '/invitations'), {});
+  showSecretLink(`Sign-in link for ${user}`, `#/invitation/${encodeURIComponent(user)}/${code}`,
+    `Open it in a browser, or pass it to "tessera login". It works once, until ${formatTime(expires_at)}, and replaces earlier links.`);
+}
+
+export function createDevicesView([user = session.identity.user]) {
+  const confirmRevocation = (device) => openConfirmation(`Revoke ${device.name}?`, 'The device loses access within 5 seconds.', 'Revoke',
+    () => sendRequest('DELETE', formatUserURL(user, `/devices/${device.id}`)).then(table.refresh));
+  const table = createTable({
+    headings: ['Name', 'Signed in', 'Expires', ''],
+    emptyText: 'No devices.',
+    load: async () => ({items: (await sendRequest('GET', formatUserURL(user, '/devices'))).devices}),
+    renderCells: (device) => [
+      createRow(device.name, device.id === session.identity.device && createBadge('This browser')),
+      formatTime(device.created_at),
+      formatTime(device.expires_at),
+      createRow(createButton('Revoke', () => confirmRevocation(device), 'danger', {'aria-label': `Revoke ${device.name}`})),
+    ],
+  });
+  const toolbar = createToolbar(createHeading(`Devices of ${user}`), createButton('Add device', () => showInvitation(user), 'primary'));
+  return {content: [toolbar, table.element], refresh: table.refresh};
+}
+
+async function listUsers(count) {
+  const items = [];
+  let page;
+  do {
+    page = await sendRequest('GET', formatURL('/v1/users', {limit: count - items.length, after: items.at(-1)?.name}));
+    items.push(...page.users);
+  } while (page.has_more && items.length < count);
+  return {items, hasMore: page.has_more};
+}
+
+export function createUsersView() {
+  const createUpdateButton = (user, label, message, update) => createButton(label,
+    () => openConfirmation(`${label} ${user.name}?`, message, label, () => sendRequest('PATCH', formatUserURL(user.name), update).then(table.refresh)),
+    '', {'aria-label': `${label} ${user.name}`});
+  const table = createTable({
+    headings: ['Name', 'Created', ''],
+    load: listUsers,
+    renderCells: (user) => [
+      createRow(
+        createElement('a', {href: `#/devices/${encodeURIComponent(user.name)}`}, user.name),
+        user.is_administrator && createBadge('Administrator'),
+        user.is_disabled && createBadge('Disabled', 'error')),
+      formatTime(user.created_at),
+      createRow(
+        !user.is_disabled && createButton('Invite', () => showInvitation(user.name), '', {'aria-label': `Invite ${user.name}`}),
+        user.is_administrator
+          ? createUpdateButton(user, 'Demote', 'They become an ordinary user.', {is_administrator: false})
+          : createUpdateButton(user, 'Promote', 'An administrator manages the cluster and can sign in as any user.', {is_administrator: true}),
+        user.is_disabled
+          ? createUpdateButton(user, 'Enable', 'Their devices and share links work again.', {is_disabled: false})
+          : createUpdateButton(user, 'Disable', 'Their devices and share links stop working within 5 seconds.', {is_disabled: true})),
+    ],
+  });
+  const openCreationForm = () => openForm('New user', [createField('Name (with single sign-on, usually the email address)', 'name')], 'Create',
+    (user) => sendRequest('POST', '/v1/users', user).then(table.refresh));
+  return {content: [createToolbar(createHeading('Users'), createButton('New user', openCreationForm, 'primary')), table.element], refresh: table.refresh};
+}

@@ -1,0 +1,27 @@
+const timeFormat = new Intl.DateTimeFormat(undefined, {dateStyle: 'medium', timeStyle: 'short'});
+const SIZE_UNITS = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
+const MEDIA_PATTERNS = {
+  image: /\.(avif|bmp|gif|jpe?g|png|svg|webp)$/i,
+  video: /\.(m4v|mov|mp4|webm)$/i,
+  audio: /\.(flac|m4a|mp3|ogg|wav)$/i,
+};
+
+export const formatTime = (time) => time ? timeFormat.format(new Date(time)) : '';
+
+export function formatSize(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), SIZE_UNITS.length - 1);
+  return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)}\u00a0${SIZE_UNITS[exponent]}`;
+}
+
+export const describeRevision = (file) => `Revision ${file.revision} by ${file.user}, ${formatTime(file.time)}`;
+
+export const encodePath = (path) => path.split('/').map(encodeURIComponent).join('/');
+
+export const getBaseName = (path) => path.slice(path.lastIndexOf('/') + 1);
+
+export const getParentPath = (path) => path.slice(0, Math.max(path.lastIndexOf('/'), 0));
+
+export const joinPath = (...parts) => parts.filter(Boolean).join('/');
+
+/** Returns "image", "video", "audio" or "file". */
+export const getMediaKind = (path) => Object.keys(MEDIA_PATTERNS).find((kind) => MEDIA_PATTERNS[kind].test(path)) ?? 'file';

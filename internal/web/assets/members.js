@@ -1,0 +1,34 @@
+import {formatNamespaceURL, readNamespace, sendRequest, session} from './api.js';
+import {openConfirmation, openForm} from './dialogs.js';
+import {createButton, createElement, createField, createHint, createRow, createSelect, createToolbar} from './dom.js';
+import {createTable} from './table.js';
+
+const LABEL_BY_ROLE = {viewer: 'Viewer', editor: 'Editor', owner: 'Owner'};
+
+export function createMembersView({namespace}) {
+  const isOwner = namespace.role === 'owner';
+  async function updateMember(method, user, body) {
+    await sendRequest(method, formatNamespaceURL(namespace, `members/${user}`), body);
+    if (user === session.identity.user) dispatchEvent(new Event('route-invalidated'));
+    else await table.refresh();
+  }
+  const openMemberForm = (title, member) => openForm(title, [
+    createField('User name', 'user', {value: member.user, readonly: Boolean(member.user)}),
+    createElement('label', {}, 'Role', createSelect({name: 'role'}, Object.entries(LABEL_BY_ROLE), member.role)),
+  ], 'Save', ({user, role}) => updateMember('PUT', user, {role}));
+  const confirmRemoval = ({user}) => openConfirmation(`Remove ${user}?`,
+    'Their access and their share links end. Files that they have synced stay on their devices.', 'Remove', () => updateMember('DELETE', user));
+  const table = createTable({
+    headings: ['User', 'Role', ''],
+    load: async () => ({items: (await readNamespace(namespace, 'members')).members}),
+    renderCells: (member) => [
+      member.user,
+      LABEL_BY_ROLE[member.role],
+      isOwner && createRow(createButton('Change role', () => openMemberForm('Change role', member)), createButton('Remove', () => confirmRemoval(member), 'danger')),
+    ],
+  });
+  const toolbar = createToolbar(
+    createHint('Viewers read. Editors also save, lock and create links. Owners also manage members and break locks.'),
+    isOwner && createButton('Add member', () => openMemberForm('Add member', {role: 'editor'}), 'primary'));
+  return {content: [toolbar, table.element], refresh: table.refresh};
+}

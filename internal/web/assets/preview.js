@@ -1,0 +1,28 @@
+import {createElement, createHint} from './dom.js';
+import {getMediaKind} from './format.js';
+
+const MAX_TEXT_BYTES = 64 * 1024;
+
+async function readTextPrefix(url) {
+  const response = await fetch(url, {headers: {Range: `bytes=0-${MAX_TEXT_BYTES - 1}`}});
+  const text = new TextDecoder('utf-8', {fatal: true}).decode(await response.arrayBuffer(), {stream: true});
+  if (!response.ok || text.includes('\0')) throw new Error(`${url} is not readable as text`);
+  return text;
+}
+
+/** Displays the file at url. HTML appears as source text, and SVG in an img element, which runs no script. */
+export function createPreview(name, size, url) {
+  const container = createElement('div.preview');
+  const showFallback = () => container.replaceChildren(createHint(size ? 'This browser cannot preview the file.' : 'The file is empty.'));
+  const kind = getMediaKind(name);
+  if (!size) {
+    showFallback();
+  } else if (kind === 'image') {
+    container.append(createElement('img', {src: url, alt: name, onerror: showFallback}));
+  } else if (kind !== 'file') {
+    container.append(createElement(kind, {src: url, controls: true, playsinline: true, preload: 'metadata', 'aria-label': name, onerror: showFallback}));
+  } else {
+    readTextPrefix(url).then((text) => container.append(createElement('pre', {tabindex: 0}, text, size > MAX_TEXT_BYTES && '\n…')), showFallback);
+  }
+  return container;
+}

@@ -1,0 +1,91 @@
+// Saves one local file without overwriting a revision that the user has not seen.
+
+import {Problem, commitOperations, createOperation, formatNamespaceURL, readNamespace, sendWithRetries, session} from './api.js';
+import {getBaseName, getParentPath, joinPath} from './format.js';
+
+const MAX_NAME_BYTES = 255;
+const MAX_LABEL_BYTES = 40;
+
+const formatBaseKey = (namespace, file) => `base/${session.identity.user}/${namespace.history_id}/${namespace.id}/${file.file_id}`;
+
+/** Records the revision of file that this browser last downloaded or uploaded: the base of its next upload. */
+export function recordBaseRevision(namespace, file) {
+  try {
+    localStorage.setItem(formatBaseKey(namespace, file), file.revision);
+  } catch {
+    localStorage.clear(); // The quota is exhausted. Without a record, an upload asks before it replaces a file.
+  }
+}
+
+function truncateText(text, maxBytes) {
+  return text.slice(0, new TextEncoder().encodeInto(text, new Uint8Array(maxBytes)).read);
+}
+
+/** Follows the sync client's convention: "cut (conflict ana browser 2027-01-08).prproj". */
+function formatConflictName(name, attempt) {
+  const [, stem, extension = ''] = name.match(/^(.+?)(\.\w{1,31})?$/s);
+  const author = [session.identity.user, session.identity.device_name].map((text) => truncateText(text.replace(/[^\p{L}\p{Nd}_@]/gu, '-'), MAX_LABEL_BYTES));
+  const suffix = ` (conflict ${author.join(' ')} ${new Date().toISOString().slice(0, 10)}${attempt > 1 ? ` ${attempt}` : ''})${extension}`;
+  return truncateText(stem, MAX_NAME_BYTES - new TextEncoder().encode(suffix).length) + suffix;
+}
+
+function findEntry(namespace, path) {
+  return readNamespace(namespace, 'stat', {path}).catch((error) => ['not_found', 'purged'].includes(error.code) ? null : Promise.reject(error));
+}
+
+/** Uses XMLHttpRequest, because fetch reports no upload progress. */
+function putFile({namespace, content, signal, onProgress}, path, baseRevision) {
+  const condition = baseRevision ? {'If-Match': `"${baseRevision}"`} : {'If-None-Match': '*'};
+  return sendWithRetries((headers) => new Promise((resolve, reject) => {
+    signal.throwIfAborted();
+    const request = new XMLHttpRequest();
+    request.open('PUT', formatNamespaceURL(namespace, `files/${path}`));
+    for (const [name, value] of Object.entries({...headers, ...condition})) request.setRequestHeader(name, value);
+    request.responseType = 'json';
+    request.upload.onprogress = (event) => onProgress(event.loaded);
+    request.onload = () => request.status < 300 ? resolve(request.response) : reject(new Problem(request.status, request.response));
+    request.onerror = () => reject(new Problem(0));
+    request.onabort = () => reject(signal.reason);
+    signal.onabort = () => request.abort();
+    request.send(content);
+  }));
+}
+
+async function saveConflictCopy(upload, original) {
+  for (let attempt = 1; ; attempt++) {
+    const name = formatConflictName(getBaseName(upload.path), attempt);
+    const path = joinPath(getParentPath(upload.path), name);
+    if (await findEntry(upload.namespace, path)) continue;
+    const copy = await putFile(upload, path, 0);
+    // PUT cannot set conflict_of. A move to the same path changes only that field.
+    await commitOperations(upload.namespace, [createOperation('move', copy, {destination: path, conflict_of: original.file_id})]);
+    return;
+  }
+}
+
+/**
+ * Saves upload.content at upload.path, and returns "saved", "conflict" or "skipped". If a file exists there and its
+ * base revision is unknown, confirmReplacement(file) resolves to true (replace), false (keep both) or null (skip).
+ */
+export async function saveFile(upload, confirmReplacement) {
+  const {namespace, path} = upload;
+  let existing = await findEntry(namespace, path);
+  let isCurrent = !existing;
+  if (existing?.kind === 'file') {
+    const baseRevision = localStorage.getItem(formatBaseKey(namespace, existing));
+    isCurrent = baseRevision ? Number(baseRevision) === existing.revision : await confirmReplacement(existing);
+  }
+  if (isCurrent === null) return 'skipped';
+  if (isCurrent) {
+    try {
+      recordBaseRevision(namespace, await putFile(upload, path, existing?.revision));
+      return 'saved';
+    } catch (error) {
+      if (!['conflict', 'locked'].includes(error.code)) throw error;
+      existing = await findEntry(namespace, path) ?? existing;
+      if (!existing) throw error;
+    }
+  }
+  await saveConflictCopy(upload, existing);
+  return 'conflict';
+}

@@ -1,0 +1,37 @@
+import {createButton, createElement, createListRenderer} from './dom.js';
+
+const PAGE_LENGTH = 200;
+
+/**
+ * Returns a table that grows as the user scrolls. load(count) resolves to {items, hasMore} for the
+ * first count items, and renderCells(item) returns one cell for each heading.
+ */
+export function createTable({headings, emptyText, load, renderCells}) {
+  let rowLimit = PAGE_LENGTH;
+  let startedLoadCount = 0;
+  let displayedLoadNumber = 0;
+  const body = createElement('tbody');
+  const table = createElement('table', {hidden: true},
+    createElement('thead', {}, createElement('tr', {}, headings.map((heading) => createElement('th', {scope: 'col', 'aria-label': heading || 'Actions'}, heading)))),
+    body);
+  const placeholder = createElement('p', {}, 'Loading…');
+  const renderRows = createListRenderer(body, (item) => createElement('tr', {}, renderCells(item).map((cell) => createElement('td', {}, cell))));
+  const moreButton = createButton('Show more', () => {
+    rowLimit += Math.max(PAGE_LENGTH, Math.floor(rowLimit / 2));
+    return refresh();
+  }, '', {hidden: true});
+  new IntersectionObserver((entries) => entries.at(-1).isIntersecting && moreButton.click(), {rootMargin: '600px'}).observe(moreButton);
+
+  async function refresh() {
+    const loadNumber = ++startedLoadCount;
+    const {items, hasMore} = await load(rowLimit);
+    if (loadNumber < displayedLoadNumber) return;
+    displayedLoadNumber = loadNumber;
+    renderRows(items ?? []);
+    table.hidden = !items?.length;
+    placeholder.hidden = !table.hidden;
+    placeholder.textContent = emptyText;
+    moreButton.hidden = !hasMore;
+  }
+  return {element: createElement('div.card.table', {}, table, placeholder, moreButton), refresh};
+}

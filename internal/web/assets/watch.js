@@ -1,0 +1,71 @@
+import {formatURL, sendRequest, sleep} from './api.js';
+
+const MIN_REFRESH_INTERVAL_MS = 500;
+const RECONNECT_DELAY_MS = 1000;
+const HEARTBEAT_TIMEOUT_MS = 5000;
+
+/** Returns a function that schedules refresh. Calls never overlap, and a failed one is repeated. */
+function throttleRefresh(refresh, signal) {
+  let isRunning = false;
+  let isPending = false;
+  return async () => {
+    isPending = true;
+    if (isRunning) return;
+    isRunning = true;
+    while (isPending && !signal.aborted) {
+      isPending = false;
+      const startTime = performance.now();
+      await refresh().catch((error) => { isPending ||= error.status === 0 || error.status >= 500; });
+      await sleep(MIN_REFRESH_INTERVAL_MS + performance.now() - startTime);
+    }
+    isRunning = false;
+  };
+}
+
+/** Resolves when the stream fails, misses its heartbeats or is aborted. */
+function readStream(namespace, signal, onOpen, onEntries) {
+  return new Promise((resolve) => {
+    const source = new EventSource(formatURL('/v1/watch', {cursor: `${namespace.id}:${namespace.seq}:${namespace.history_id}`}));
+    let timer;
+    const closeStream = () => {
+      clearTimeout(timer);
+      signal.removeEventListener('abort', closeStream);
+      source.close();
+      resolve();
+    };
+    const resetTimer = () => {
+      clearTimeout(timer);
+      timer = setTimeout(closeStream, HEARTBEAT_TIMEOUT_MS);
+    };
+    resetTimer();
+    signal.addEventListener('abort', closeStream);
+    source.addEventListener('error', closeStream);
+    source.addEventListener('open', onOpen);
+    source.addEventListener('heartbeat', resetTimer);
+    source.addEventListener('entries', resetTimer);
+    source.addEventListener('entries', onEntries);
+  });
+}
+
+/**
+ * Calls refresh after every commit to namespace, until signal aborts. Each stream starts at the end
+ * of the journal and triggers a refresh when it opens, so no commit is missed.
+ */
+export async function watchNamespace(namespace, signal, refresh, setConnected) {
+  const scheduleRefresh = throttleRefresh(refresh, signal);
+  const handleOpen = () => {
+    setConnected(true);
+    scheduleRefresh();
+  };
+  while (!signal.aborted) {
+    const current = await sendRequest('GET', `/v1/namespaces/${namespace.id}`).catch((error) => error.status === 404 ? {} : null);
+    if (signal.aborted) return;
+    if (current && (current.role !== namespace.role || current.history_id !== namespace.history_id)) {
+      dispatchEvent(new Event('route-invalidated'));
+      return;
+    }
+    if (current) await readStream(current, signal, handleOpen, scheduleRefresh);
+    setConnected(false);
+    await sleep(RECONNECT_DELAY_MS * (0.5 + Math.random()));
+  }
+}
