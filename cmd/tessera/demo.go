@@ -65,7 +65,10 @@ alice and bob share the namespace "demo". In another terminal, try:
   . ./alice.env; %s log demo:notes.txt
 
 `, quoteForShell(directory), quoteForShell(executable))
-	return printDemoInvitations(ctx, cluster)
+	if err := printDemoInvitations(ctx, cluster); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 func printDemoInvitations(ctx context.Context, cluster *localcluster.Cluster) error {

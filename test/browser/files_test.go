@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
@@ -64,8 +65,8 @@ func (f fixture) testUpload(t *testing.T) {
 	p.activateControl(directory)
 	p.waitForText("This folder is empty")
 
-	content, localPath := testcluster.GenerateContent(1, 5<<20), filepath.Join(t.TempDir(), name)
-	require.NoError(t, os.WriteFile(localPath, content, 0o600))
+	content := testcluster.GenerateContent(1, 5<<20)
+	localPath := p.writeLocalFile("card/clips/"+name, string(content), time.Now())
 	p.runActions(chromedp.SetUploadFiles(chromedp.CSS("input[type=file]"), []string{localPath}))
 	p.waitForText("Saved")
 	require.True(t, string(content) == p.readRemoteFile(directory+"/"+name), "the uploaded content differs")
@@ -73,11 +74,19 @@ func (f fixture) testUpload(t *testing.T) {
 	p.activateControl("Clear finished")
 	p.dropFile(name, "a revision based on this browser's upload")
 	p.waitForText("Saved")
+	p.dropPath(localPath) // It is older than the last upload, so it must not replace it without a prompt.
+	p.activateControl("Skip")
+	p.waitForText("Skipped")
 	p.activateControl(name)
 	p.activateControl("Rename or move")
 	p.submitField("destination", "final.mov")
 	p.waitForText("This folder is empty")
 	require.Equal(t, "a revision based on this browser's upload", p.readRemoteFile("final.mov"))
+
+	p.activateControl("Clear finished")
+	p.dropPath(filepath.Dir(filepath.Dir(localPath)))
+	p.waitForText("Saved")
+	require.Len(t, p.readRemoteFile(directory+"/card/clips/"+name), len(content))
 }
 
 func (f fixture) testConflicts(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	cdpbrowser "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -120,13 +121,28 @@ func (p *page) closeDialog() {
 	p.waitUntil("!document.querySelector('dialog')")
 }
 
+// writeLocalFile creates a file with the given mtime and returns its path.
+func (p *page) writeLocalFile(relativePath, content string, modifiedTime time.Time) string {
+	p.t.Helper()
+	localPath := filepath.Join(p.t.TempDir(), relativePath)
+	require.NoError(p.t, os.MkdirAll(filepath.Dir(localPath), 0o700))
+	require.NoError(p.t, os.WriteFile(localPath, []byte(content), 0o600))
+	require.NoError(p.t, os.Chtimes(localPath, modifiedTime, modifiedTime))
+	return localPath
+}
+
+func (p *page) dropPath(localPath string) {
+	p.t.Helper()
+	data := &input.DragData{Items: []*input.DragDataItem{}, Files: []string{localPath}, DragOperationsMask: 1}
+	for _, eventType := range []input.DispatchDragEventType{"dragEnter", "dragOver", "drop"} {
+		_, err := chromedp.Call(p.ctx, input.DispatchDragEvent, input.DispatchDragEventParams{Type: eventType, X: desktopWidth / 2, Y: viewportHeight / 2, Data: data})
+		require.NoError(p.t, err)
+	}
+}
+
 func (p *page) dropFile(name, content string) {
 	p.t.Helper()
-	evaluateScript[bool](p, fmt.Sprintf(`{
-		const dataTransfer = new DataTransfer();
-		dataTransfer.items.add(new File([%q], %q));
-		document.querySelector('main').dispatchEvent(new DragEvent('drop', {dataTransfer, bubbles: true}));
-	}`, content, name))
+	p.dropPath(p.writeLocalFile(name, content, time.Now()))
 }
 
 func (p *page) readDownload(name string) (content string) {

@@ -25,11 +25,16 @@ export function createElement(selector, properties = {}, ...children) {
   return element;
 }
 
+let notification;
+
+export const clearNotification = () => notification?.remove();
+
 /** Shows message for a few seconds, inside the topmost dialog if one is open. */
 export function showNotification(message, variant = '') {
-  const notification = createElement(`p.card.${variant}`, {role: variant === 'error' ? 'alert' : 'status'}, message);
+  clearNotification();
+  notification = createElement(`p.card.${variant}`, {role: variant === 'error' ? 'alert' : 'status'}, message);
   ([...document.querySelectorAll('dialog[open]')].at(-1) ?? document.getElementById('notifications')).append(notification);
-  setTimeout(() => notification.remove(), NOTIFICATION_DURATION_MS);
+  setTimeout((element) => element.remove(), NOTIFICATION_DURATION_MS, notification);
 }
 
 export const showError = (error) => showNotification(error.message.replace(/^./, (letter) => letter.toUpperCase()), 'error');

@@ -7,7 +7,7 @@ import {createDevicesView, createUsersView} from './accounts.js';
 import {sendRequest, session} from './api.js';
 import {createClusterView} from './cluster.js';
 import {openForm} from './dialogs.js';
-import {createBrand, createButton, createElement, createField, createHeading, createHint, createToolbar} from './dom.js';
+import {clearNotification, createBrand, createButton, createElement, createField, createHeading, createHint, createToolbar} from './dom.js';
 import {createSharedPage} from './links.js';
 import {createNamespaceView} from './namespace.js';
 import {createAuthorizationPage, createInvitationPage, createSignInPage, createStandalonePage, restoreReturnRoute} from './sign-in.js';
@@ -29,7 +29,7 @@ function createSidebar(namespaces, currentRoute) {
     session.identity.administrator && [createElement('h2', {}, 'Administration'), createLink('cluster', 'Cluster'), createLink('users', 'Users')],
     createElement('h2', {}, `Signed in as ${session.identity.user}`),
     createLink('devices', 'Devices'),
-    createButton('Sign out', () => sendRequest('DELETE', '/v1/session').then(resetSession))));
+    createButton('Sign out', () => sendRequest('DELETE', '/v1/session').then(() => location.replace('/')))));
 }
 
 /** Loads the data of view and returns its main element, which displays the error of the latest refresh. */
@@ -76,6 +76,7 @@ async function renderRoute() {
   const {signal} = routeController;
   const page = await createPage(signal).catch((error) => error.status === 401 ? createSignInPage() : Promise.reject(error)).catch(createErrorPage);
   if (signal.aborted) return;
+  clearNotification();
   for (const dialog of document.querySelectorAll('dialog')) dialog.close();
   document.getElementById('application').replaceChildren(page);
   const heading = page.querySelector('h1');

@@ -17,7 +17,7 @@ export function createMembersView({namespace}) {
     createElement('label', {}, 'Role', createSelect({name: 'role'}, Object.entries(LABEL_BY_ROLE), member.role)),
   ], 'Save', ({user, role}) => updateMember('PUT', user, {role}));
   const confirmRemoval = ({user}) => openConfirmation(`Remove ${user}?`,
-    'Their access and their share links end. Files that they have synced stay on their devices.', 'Remove', () => updateMember('DELETE', user));
+    'They lose access, and their share links stop working. Files that they have synced stay on their devices.', 'Remove', () => updateMember('DELETE', user));
   const table = createTable({
     headings: ['User', 'Role', ''],
     load: async () => ({items: (await readNamespace(namespace, 'members')).members}),

@@ -11,7 +11,7 @@ const formatBaseKey = (namespace, file) => `base/${session.identity.user}/${name
 /** Records the revision of file that this browser last downloaded or uploaded: the base of its next upload. */
 export function recordBaseRevision(namespace, file) {
   try {
-    localStorage.setItem(formatBaseKey(namespace, file), file.revision);
+    localStorage.setItem(formatBaseKey(namespace, file), JSON.stringify({revision: file.revision, time: Date.now()}));
   } catch {
     localStorage.clear(); // The quota is exhausted. Without a record, an upload asks before it replaces a file.
   }
@@ -72,8 +72,10 @@ export async function saveFile(upload, confirmReplacement) {
   let existing = await findEntry(namespace, path);
   let isCurrent = !existing;
   if (existing?.kind === 'file') {
-    const baseRevision = localStorage.getItem(formatBaseKey(namespace, existing));
-    isCurrent = baseRevision ? Number(baseRevision) === existing.revision : await confirmReplacement(existing);
+    const base = JSON.parse(localStorage.getItem(formatBaseKey(namespace, existing)));
+    isCurrent = base?.revision === existing.revision;
+    // A local file that was last modified before the download is not an edit of that download.
+    if (!base || (isCurrent && upload.content.lastModified < base.time)) isCurrent = await confirmReplacement(existing);
   }
   if (isCurrent === null) return 'skipped';
   if (isCurrent) {
