@@ -1,6 +1,7 @@
 package access
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -26,12 +27,14 @@ func startFixture(t *testing.T) fixture {
 	return fixture{testcluster.Start(t, options), provider}
 }
 
-// overrideSetting changes a setting on the first gateway at once, until the test ends.
+// overrideSetting changes a setting until the test ends. It calls every gateway, because a change
+// reaches the other gateways asynchronously.
 func (f fixture) overrideSetting(t *testing.T, key, value string) {
 	assignSetting := func(value string) {
-		command := f.NewCommand(f.AdminToken, "cluster", "set", key+"="+value)
-		command.Env = append(command.Env, "TESSERA_URL="+f.Gateways[0])
-		require.Zero(t, testcluster.RunCommand(t, command).ExitCode)
+		for _, gateway := range f.Gateways {
+			_, err := f.Connect(f.AdminToken, gateway).UpdateSettings(context.Background(), map[string]string{key: value})
+			require.NoError(t, err)
+		}
 	}
 	assignSetting(value)
 	t.Cleanup(func() { assignSetting("") })

@@ -48,8 +48,10 @@ func (f fixture) startSession(t *testing.T, user string) (*userAgent, *http.Cook
 }
 
 func (f fixture) updateUser(t *testing.T, user string, update api.UpdateUserRequest) {
-	_, err := f.Connect(f.AdminToken, f.Gateways[0]).UpdateUser(t.Context(), user, update)
-	require.NoError(t, err)
+	for _, gateway := range f.Gateways {
+		_, err := f.Connect(f.AdminToken, gateway).UpdateUser(t.Context(), user, update)
+		require.NoError(t, err)
+	}
 }
 
 func (f fixture) testConcurrentRedemption(t *testing.T) {
@@ -97,7 +99,7 @@ func (f fixture) testInvalidatedInvitations(t *testing.T) {
 	requireRefused("expired", invitation)
 
 	f.updateUser(t, "dan", api.UpdateUserRequest{IsAdministrator: new(true)})
-	invitation = createInvitation(t, f.Connect(dan.Token, f.Gateways[0]), "cleo")
+	invitation = createInvitation(t, dan.Client, "cleo")
 	f.updateUser(t, "dan", api.UpdateUserRequest{IsAdministrator: new(false)})
 	requireRefused("demoted issuer", invitation)
 

@@ -51,7 +51,10 @@ func openPage(t *testing.T, url string) *page {
 	messages, consoleClosed := chromedp.Console(ctx), make(chan struct{})
 	go func() {
 		defer close(consoleClosed)
-		for message := range messages {
+		for message, err := range messages {
+			if err != nil {
+				return // The tab is closed.
+			}
 			assert.NotEqual(t, chromedp.ConsoleException, message.Type, message.Text)
 		}
 	}()
