@@ -98,6 +98,9 @@ func TestFetchResumesAfterACorruptBlock(t *testing.T) {
 // newWatchHandler returns a gateway that sends the entry at increment after the cursor, and then nothing.
 func newWatchHandler(t *testing.T, increment api.Seq) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/v1/watch" {
+			return
+		}
 		cursor, err := api.ParseCursor(request.URL.Query().Get("cursor"))
 		assert.NoError(t, err)
 		_, _ = response.Write(wire.EntryFrame{Namespace: cursor.Namespace, Seq: cursor.Seq + increment, Encoded: make([]byte, 300<<10)}.AppendTo(nil))

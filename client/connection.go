@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -35,19 +36,20 @@ type connection struct {
 	socket  *netio.Conn
 	stream  net.Conn // socket itself, or TLS above it.
 	reader  *bufio.Reader
-	// readTimeout bounds each read, if it is not zero.
-	readTimeout time.Duration
-	progress    activityClock
+	// isStream means that the gateway sends a heartbeat at least every second.
+	isStream bool
+	progress activityClock
 }
 
 // close aborts any read or write. It is safe for concurrent use.
 func (c *connection) close() { c.socket.Close() }
 
-// Read records progress and applies readTimeout.
-func (c *connection) Read(buffer []byte) (int, error) {
-	count, err := c.readWithin(buffer, c.readTimeout)
-	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-		count, err = c.readWithin(buffer, readGracePeriod)
+// Read records progress.
+func (c *connection) Read(buffer []byte) (count int, err error) {
+	if c.isStream {
+		count, err = c.readStream(buffer)
+	} else {
+		count, err = c.stream.Read(buffer)
 	}
 	if count > 0 {
 		c.gateway.received.elapsed.Store(c.progress.record())
@@ -55,11 +57,34 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) readWithin(buffer []byte, timeout time.Duration) (int, error) {
-	if timeout != 0 {
-		if err := c.socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-			return 0, err
+// readStream abandons a silent stream only once another gateway has answered,
+// or after maxStreamSilence. When all gateways are merely slow, the stream survives.
+func (c *connection) readStream(buffer []byte) (int, error) {
+	for _, timeout := range [...]time.Duration{heartbeatTimeout - readGracePeriod, readGracePeriod} {
+		if count, err := c.readWithin(buffer, timeout); count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
 		}
+	}
+	var search sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	search.Go(func() {
+		if c.gateway.client.replaceGateway(ctx, c.gateway) {
+			c.close()
+		}
+	})
+	count, err := c.readWithin(buffer, maxStreamSilence-heartbeatTimeout)
+	cancel()
+	search.Wait()
+	if err != nil {
+		c.gateway.isSilent.Store(true)
+		err = fmt.Errorf("%w: watch stream received no heartbeat for %s", errUnresponsive, heartbeatTimeout)
+	}
+	return count, err
+}
+
+func (c *connection) readWithin(buffer []byte, timeout time.Duration) (int, error) {
+	if err := c.socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return 0, err
 	}
 	return c.stream.Read(buffer)
 }

@@ -40,9 +40,35 @@ func (a *activityClock) getIdleTime() time.Duration {
 
 // avoidGateway moves new requests to another gateway. The random stride spreads the devices of a failed one.
 func (c *Client) avoidGateway(failed *gateway) {
-	if c.gateway.Load() == failed && c.gateway.CompareAndSwap(failed, c.newGateway((failed.index+c.failoverStride)%len(c.baseURLs))) {
-		failed.closeIdleConnections()
+	if c.gateway.Load() == failed {
+		c.switchGateway(failed, c.newSuccessor(failed))
 	}
+}
+
+func (c *Client) newSuccessor(previous *gateway) *gateway {
+	return c.newGateway((previous.index + c.failoverStride) % len(c.baseURLs))
+}
+
+// switchGateway makes replacement the gateway in use, unless failed has already been replaced.
+func (c *Client) switchGateway(failed, replacement *gateway) {
+	if c.gateway.CompareAndSwap(failed, replacement) {
+		failed.retire()
+	} else {
+		replacement.retire()
+	}
+}
+
+// replaceGateway switches from silent to the first gateway that answers before ctx ends, and reports whether one did.
+func (c *Client) replaceGateway(ctx context.Context, silent *gateway) bool {
+	candidate := silent
+	for index := 0; index < len(c.baseURLs) && ctx.Err() == nil; index++ {
+		if candidate = c.newSuccessor(candidate); candidate.sendProbe(ctx, heartbeatTimeout) == nil {
+			c.switchGateway(silent, candidate)
+			return true
+		}
+		candidate.retire()
+	}
+	return false
 }
 
 // chooseFailoverStride returns a random step that visits all of count gateways before it repeats one.
@@ -68,7 +94,7 @@ func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, p
 		case a.gateway.received.getIdleTime() < silenceTimeout:
 		case a.gateway.isSilent.Load():
 			cancel(fmt.Errorf("%w: its watch stream received no heartbeat", errUnresponsive))
-		case a.gateway.streamCount.Load() == 0 && !a.gateway.probe(probeTimeout):
+		case a.gateway.watchCount.Load() == 0 && !a.gateway.probe(probeTimeout):
 			cancel(fmt.Errorf("%w: no response to a probe within %s", errUnresponsive, probeTimeout))
 		}
 	}
@@ -77,13 +103,15 @@ func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, p
 // probe reports whether the gateway sends anything within timeout.
 func (g *gateway) probe(timeout time.Duration) bool {
 	// Any response counts, so the result of the request is irrelevant.
-	_, _, _ = g.probes.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		defer cancel()
-		probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}
-		return nil, probe.run(ctx, func(*http.Response) error { return nil })
-	})
+	_, _, _ = g.probes.Do("", func() (any, error) { return nil, g.sendProbe(context.Background(), timeout) })
 	return g.received.getIdleTime() < silenceTimeout
+}
+
+func (g *gateway) sendProbe(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}
+	return probe.run(ctx, func(*http.Response) error { return nil })
 }
 
 // sleep returns after duration or when ctx ends.

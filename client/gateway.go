@@ -20,7 +20,7 @@ const (
 	maxIdleConnections = 32
 	maxIdleTime        = 2 * time.Minute
 	// A slow gateway must not receive a TLS handshake for every request that waits.
-	maxConcurrentDials = 3
+	maxConcurrentDials = 2
 )
 
 // gateway is the state of the gateway in use. A failover replaces it.
@@ -34,9 +34,10 @@ type gateway struct {
 
 	received activityClock
 	probes   singleflight.Group
-	// While a watch stream is open its heartbeats replace probes, and isSilent reports their absence.
-	streamCount atomic.Int32
-	isSilent    atomic.Bool
+	// While a watch uses the gateway its timeouts replace probes, and set isSilent.
+	watchCount atomic.Int32
+	isRetired  atomic.Bool
+	isSilent   atomic.Bool
 }
 
 func (c *Client) newGateway(index int) *gateway {
@@ -103,9 +104,15 @@ func (g *gateway) addIdleConnection(released *connection) {
 	default:
 		released.close()
 	}
-	if g.client.gateway.Load() != g {
+	if g.isRetired.Load() {
 		g.closeIdleConnections()
 	}
+}
+
+// retire closes each connection as soon as it is idle.
+func (g *gateway) retire() {
+	g.isRetired.Store(true)
+	g.closeIdleConnections()
 }
 
 func (g *gateway) closeIdleConnections() {

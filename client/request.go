@@ -186,7 +186,7 @@ func (a *attempt) readProblem(response *http.Response) error {
 // reaches a quorum, so its first refusal is retried without the cost of a new connection.
 func (g *gateway) isAtFault(err error, attemptIndex int) bool {
 	code := api.GetCode(err)
-	return code == "" || code != api.CodeOverloaded && (attemptIndex > 0 || g.streamCount.Load() == 0)
+	return code == "" || code != api.CodeOverloaded && (attemptIndex > 0 || g.watchCount.Load() == 0)
 }
 
 func isRetryable(err error) bool {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"os"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -18,10 +17,12 @@ import (
 
 const (
 	// A gateway sends a heartbeat at least every second.
-	heartbeatTimeout       = 1500 * time.Millisecond
-	stableStreamDuration   = 3 * time.Second
-	maxReconnectDelay      = 2 * time.Second
-	initialWatchBufferSize = 1 << 10
+	heartbeatTimeout           = 1500 * time.Millisecond
+	maxStreamSilence           = 4500 * time.Millisecond
+	maxConnectTimeoutDoublings = 3
+	stableStreamDuration       = 3 * time.Second
+	maxReconnectDelay          = 2 * time.Second
+	initialWatchBufferSize     = 1 << 10
 	// The buffer grows past this size only for a frame that needs it.
 	preferredWatchBufferSize = 128 << 10
 )
@@ -101,7 +102,9 @@ func (w *watch) newRequest() *request {
 func (w *watch) runStream(ctx context.Context, current *attempt) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeout := heartbeatTimeout << min(max(w.timeoutCount-1, 0), maxTimeoutDoublings)
+	timeout := heartbeatTimeout << min(w.timeoutCount, maxConnectTimeoutDoublings)
+	current.gateway.watchCount.Add(1)
+	defer current.gateway.watchCount.Add(-1)
 	connectTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no watch stream within %s", errUnresponsive, timeout)) })
 	defer connectTimer.Stop()
 	return current.run(ctx, func(response *http.Response) error {
@@ -110,19 +113,13 @@ func (w *watch) runStream(ctx context.Context, current *attempt) error {
 		for _, cursor := range w.cursors {
 			cursor.HistoryID = cmp.Or(cursor.HistoryID, response.Header.Get(api.HeaderHistoryID))
 		}
-		current.gateway.streamCount.Add(1)
-		defer current.gateway.streamCount.Add(-1)
-		current.connection.Load().readTimeout = heartbeatTimeout - readGracePeriod
+		current.connection.Load().isStream = true
 		w.reportConnection(nil)
 
 		start := time.Now()
 		err := w.readStream(response.Body)
 		if w.failureCount = 0; time.Since(start) > stableStreamDuration {
 			w.timeoutCount = 0
-		}
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			current.gateway.isSilent.Store(true)
-			return fmt.Errorf("%w: watch stream received no heartbeat for %s", errUnresponsive, heartbeatTimeout)
 		}
 		return err
 	})
