@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessera-drive/tessera/internal/fault"
-	"github.com/tessera-drive/tessera/internal/hugepages"
 	"github.com/tessera-drive/tessera/internal/pki"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
@@ -31,12 +30,6 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(c
 	}
 	goruntime.GOMAXPROCS(config.CPUCount)
 	defer goruntime.KeepAlive(make([]byte, heapBallastSizes[config.Role]))
-	// An idle storage node is too small for pages of 2 MiB.
-	if config.Role != RoleStorage {
-		if err := hugepages.EnableForHeap(); err != nil {
-			logger.Info("transparent huge pages are unavailable", "error", err)
-		}
-	}
 
 	var sockets listeners
 	defer sockets.close()
