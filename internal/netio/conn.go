@@ -30,7 +30,7 @@ type Conn struct {
 }
 
 // NewConn wraps conn.
-func NewConn(conn net.Conn) *Conn { return &Conn{Conn: conn} }
+func NewConn(conn net.Conn) *Conn { return &Conn{Conn: wrapSocket(conn)} }
 
 // Read reads ahead into a pooled buffer while the socket has a backlog.
 func (c *Conn) Read(output []byte) (int, error) {
