@@ -2,6 +2,7 @@
 package chaos_test
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,6 +58,13 @@ func TestDeliberateDefectIsDetected(t *testing.T) {
 		t.Run(string(testCase.defect), func(t *testing.T) {
 			options := newChaosOptions(t, 3, testCase.scenario)
 			options.Defect = testCase.defect
+			if testCase.defect == fault.SkipGCFence {
+				if runtime.NumCPU() < 8 {
+					t.Skip("a GC cycle must finish within 1.4 s, which needs 8 CPUs; test/repairsim detects this defect deterministically")
+				}
+				// This race needs a sweep within the delay, which can take several rounds. The run ends at the first violation.
+				options.Workload.Duration, options.Workload.Groups[0].Bursts = workload.Seconds(testcluster.Timeout.Seconds()), nil
+			}
 			outcome, err := chaos.Run(t.Context(), options)
 			require.NoError(t, err)
 			require.Contains(t, outcome.Violations, string(testCase.expected), outcome.FormatText())
