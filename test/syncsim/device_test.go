@@ -109,7 +109,7 @@ func (d *device) runStep() {
 	if d.engine == nil {
 		return
 	}
-	if cursor, isValid := d.engine.GetCursor(); isValid && !d.isOffline {
+	if cursor, isValid := d.engine.GetCursor(); isValid && !d.isOffline && cursor.Seq != d.world.committedSeq {
 		page, err := d.world.observer.ReadJournal(d.world.t.Context(), cursor, 0)
 		if d.engine.DeliverEntries(page.Entries); err != nil {
 			d.engine.ReportReconnection()

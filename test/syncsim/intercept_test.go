@@ -44,6 +44,7 @@ func (s interceptedServer) Commit(ctx context.Context, namespace api.NamespaceID
 		s.device.traceEvent("  %s id=%d %d/%s -> %d/%s", step.Op, step.FileID, step.ParentID, step.Path, step.DestinationParentID, step.Destination)
 	}
 	result, err := s.Server.Commit(ctx, namespace, commit)
+	s.device.world.committedSeq = max(s.device.world.committedSeq, result.Seq)
 	s.device.traceEvent("commit: %v %v", result, err)
 	if err := s.device.interceptRequest("reply"); err != nil {
 		return api.CommitResult{}, err

@@ -31,6 +31,8 @@ type world struct {
 	observer  serverAPI
 	devices   []*device
 	trace     bytes.Buffer
+	// committedSeq is the largest Seq that a device has committed.
+	committedSeq api.Seq
 }
 
 // newSimulatedWorld returns a world on an in-memory server.
