@@ -21,6 +21,8 @@ const (
 	maxIdleTime        = 2 * time.Minute
 	// A slow gateway must not receive a TLS handshake for every request that waits.
 	maxConcurrentDials = 2
+	// A short request in flight usually releases its connection sooner than a handshake would end.
+	dialDelay = 25 * time.Millisecond
 )
 
 // gateway is the state of the gateway in use. A failover replaces it.
@@ -32,8 +34,9 @@ type gateway struct {
 	idle      chan *connection
 	dialSlots chan struct{}
 
-	received activityClock
-	probes   singleflight.Group
+	requestCount atomic.Int32 // In flight, including watches.
+	received     activityClock
+	probes       singleflight.Group
 	// While a watch uses the gateway its timeouts replace probes, and set isSilent.
 	watchCount atomic.Int32
 	isRetired  atomic.Bool
@@ -55,26 +58,42 @@ func (c *Client) newGateway(index int) *gateway {
 	return target
 }
 
-// acquireConnection returns an idle connection, or else the first to be released or dialed.
-func (g *gateway) acquireConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
+// acquireConnection returns an idle connection. Without one it waits up to delay for a release, and then dials.
+func (g *gateway) acquireConnection(ctx context.Context, delay time.Duration) (acquired *connection, isReused bool, err error) {
 	for {
 		select {
 		case acquired = <-g.idle:
 		default:
-			select {
-			case acquired = <-g.idle:
-			case g.dialSlots <- struct{}{}:
-				acquired, err = g.dial(ctx)
-				<-g.dialSlots
-				return acquired, false, err
-			case <-ctx.Done():
-				return nil, false, ctx.Err()
+			if acquired, err = g.waitForConnection(ctx, delay); err != nil {
+				return nil, false, err
 			}
+		}
+		if acquired == nil {
+			acquired, err = g.dial(ctx)
+			<-g.dialSlots
+			return acquired, false, err
 		}
 		if acquired.progress.getIdleTime() < maxIdleTime {
 			return acquired, true, nil
 		}
 		acquired.close()
+	}
+}
+
+// waitForConnection returns a released connection, or nil after it has taken a dial slot.
+func (g *gateway) waitForConnection(ctx context.Context, delay time.Duration) (*connection, error) {
+	var dialSlots chan struct{}
+	for expiry := time.After(delay); ; {
+		select {
+		case released := <-g.idle:
+			return released, nil
+		case <-expiry:
+			dialSlots = g.dialSlots
+		case dialSlots <- struct{}{}:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }
 

@@ -132,8 +132,13 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 }
 
 func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
+	var delay time.Duration
+	if a.gateway.requestCount.Add(1)-a.gateway.watchCount.Load() > 1 {
+		delay = dialDelay
+	}
+	defer a.gateway.requestCount.Add(-1)
 	for ctx.Err() == nil {
-		active, isReused, err := a.gateway.acquireConnection(ctx)
+		active, isReused, err := a.gateway.acquireConnection(ctx, delay)
 		hasResponse := false
 		if err == nil {
 			hasResponse, err = a.exchange(ctx, active, readResponse)
