@@ -2,6 +2,8 @@ package syncsim
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +47,14 @@ var treeScenarios = map[string]scenario{
 		ana, ben := w.startWithFiles(snapshot{"a/f": "a", "b/f": "b"})
 		w.editOffline(func() { ana.moveEntry("a", "b/a"); ben.moveEntry("b", "a/b") }, ana, ben)
 		require.Equal(t, snapshot{"b/a/f": "a", "b/f": "b"}, w.requireConvergence())
+	},
+	"opposite moves between identical files keep the content": func(t *testing.T, w *world) {
+		ana, ben := w.startWithFiles(snapshot{"a": "same", "b": "same", "c": "equal", "d": "equal"})
+		w.editOffline(func() { ana.moveEntry("a", "b"); ben.moveEntry("b", "a") }, ana, ben)
+		w.requireConvergence()
+		ana.moveEntry("c", "d")
+		ben.moveEntry("d", "c")
+		require.Subset(t, slices.Collect(maps.Values(w.requireConvergence())), []string{"same", "equal"})
 	},
 	"swapped directories are moved without a transfer": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(snapshot{"a/f": "a", "b/f": "b"})

@@ -58,7 +58,7 @@ func (e *Engine) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, 
 		isOlder := node.Local.ModifiedTime < node.Synced.ModifiedTime && !displaced[node.Local.ID]
 		if node.Local.HasSameData(node.Synced.Content) {
 			unchangedCount++
-		} else if isOlder || e.state.AreAllFilesReplaced {
+		} else if (isOlder || e.state.AreAllFilesReplaced) && e.predatesTracking(node) {
 			versions, err := e.listPastVersions(ctx, node)
 			if err != nil {
 				return nil, false, err
@@ -71,6 +71,12 @@ func (e *Engine) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, 
 	// With a single file, a new inode is an ordinary save.
 	isCopied := e.state.AreAllFilesReplaced && 2*(unchangedCount+len(reverted)) > fileCount && fileCount+len(e.removals.unconfirmedFiles) > 1
 	return reverted, isRestored || isCopied, nil
+}
+
+// predatesTracking reports whether the local file of node was last changed before trackingStartTime.
+func (e *Engine) predatesTracking(node *tree.Node) bool {
+	info, err := localfs.StatExpected(e.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint)
+	return err == nil && info.ChangeTime <= e.trackingStartTime.Add(MinSettleDelay).UnixNano()
 }
 
 // findDisplacedContents returns the synced contents that have left their files. One that appears elsewhere was moved, not restored.

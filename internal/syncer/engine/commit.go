@@ -190,7 +190,7 @@ func (e *Engine) applyEffect(operation api.Operation, effect statedb.Effect, res
 	if node.Local == nil {
 		node.Fingerprint.Stamp = 0 // It vouched for the previous synced content.
 	}
-	node.SetFlag(tree.UnsentConflict, false)
+	node.SetFlag(tree.UnsentConflict|tree.OverwrittenByMove, false)
 	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
 	e.jobs.forgetNode(node)
 	e.trees.SetFileID(node, result.FileID)

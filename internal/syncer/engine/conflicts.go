@@ -69,9 +69,8 @@ func (e *Engine) resolveEditConflict(ctx context.Context, node *tree.Node) error
 
 // isUnrecordedDownload reports whether a local file that predates this run is a revision newer than its base.
 func (e *Engine) isUnrecordedDownload(ctx context.Context, node *tree.Node) (bool, error) {
-	info, err := localfs.StatExpected(e.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint)
-	if err != nil || info.ChangeTime > e.trackingStartTime.UnixNano() {
-		return false, err
+	if !e.predatesTracking(node) {
+		return false, nil
 	}
 	versions, err := e.listPastVersions(ctx, node)
 	if node.Synced != nil {

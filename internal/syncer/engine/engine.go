@@ -143,7 +143,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 // handleNodeChange keeps the engine's indexes in step with the trees.
 func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.queue.hasProgress = true
-	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict) {
+	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict|tree.OverwrittenByMove) {
 		e.queue.pushNode(node)
 	}
 	e.trackRemoval(node)

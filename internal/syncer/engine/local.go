@@ -101,7 +101,7 @@ func (e *Engine) installFile(node *tree.Node, stagedPath string, current *localf
 
 func (e *Engine) recordInstallation(node *tree.Node, fingerprint localfs.Fingerprint) {
 	node.Fingerprint = fingerprint
-	node.SetFlag(tree.MountPoint, false)
+	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove, false)
 	e.trees.SetEntries(node, node.Remote, node.Remote, node.Remote)
 	if fingerprint.Stamp == 0 { // A directory, which needs a watch, or a file that has already changed.
 		e.RequestScan(node.GetPath(tree.Local), true)

@@ -156,6 +156,10 @@ func (e *Engine) applyChange(entry api.JournalEntry, change api.Change) error {
 		if change.Op == api.ChangeMove && change.Kind == api.KindDirectory {
 			e.queue.requeueSkipped()
 		}
+		if node := e.trees.FindByFileID(change.FileID); change.Op == api.ChangeUpdate && entry.Device != e.remote.identity.Device && node != nil && node.IsDeletedLocally() {
+			// A new revision wins over the deletion even if its data is the same; see tree.OverwrittenByMove.
+			node.SetFlag(tree.RewrittenRemotely, true)
+		}
 		return e.applyFileState(api.FileInfo{FileState: change.FileState, Revision: entry.Seq, User: entry.User, Device: entry.Device, Time: entry.Time})
 	case api.ChangeDelete, api.ChangePurge:
 		if node := e.trees.FindByFileID(change.FileID); node != nil && node.Remote != nil && node.ID != tree.RootID {

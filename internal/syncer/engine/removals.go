@@ -27,6 +27,7 @@ func newRemovalState() removalState {
 func (s *removalState) confirmDeletions() { clear(s.unconfirmedFiles) }
 
 func (e *Engine) trackRemoval(node *tree.Node) {
+	node.SetFlag(tree.RewrittenRemotely, node.HasFlag(tree.RewrittenRemotely) && node.IsDeletedLocally())
 	setMembership(e.removals.unconfirmedFiles, node, node.IsDeletedLocally() && !node.IsDirectory())
 	if !node.IsDeletedLocally() && !node.IsMoved(tree.Local) {
 		delete(e.removals.startTimes, node)

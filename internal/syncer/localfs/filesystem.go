@@ -88,6 +88,8 @@ type File interface {
 	io.Closer
 	Stat() (Info, error)
 	Sync() error
+	// Preallocate is a hint that reserves space. It may extend the file to size.
+	Preallocate(size int64)
 	// StartWriteback is a hint that starts writing a range to disk, which shortens a later Sync.
 	StartWriteback(offset, length int64)
 }

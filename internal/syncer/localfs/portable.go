@@ -317,3 +317,4 @@ func (f portableFile) Stat() (Info, error) {
 }
 
 func (portableFile) StartWriteback(_, _ int64) {}
+func (portableFile) Preallocate(int64)         {}

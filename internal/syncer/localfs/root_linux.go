@@ -234,3 +234,7 @@ func (f linuxFile) Stat() (Info, error) { return statAt(f.descriptor, "") }
 func (f linuxFile) StartWriteback(offset, length int64) {
 	_ = unix.SyncFileRange(f.descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE) // Sync reports write errors.
 }
+
+func (f linuxFile) Preallocate(size int64) {
+	_ = unix.Fallocate(f.descriptor, 0, 0, size) // The writes report a full volume.
+}

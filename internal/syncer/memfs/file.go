@@ -95,3 +95,4 @@ func (f file) Sync() error {
 
 func (file) Close() error              { return nil }
 func (file) StartWriteback(_, _ int64) {}
+func (file) Preallocate(int64)         {}

@@ -17,7 +17,7 @@ func (p *Planner) decideRemotelyDeleted(node *tree.Node) Action {
 	if node.IsMoved(tree.Local) && node.Local.Name == names.FormatTemporaryName(node.Synced.Name, 1) {
 		return setBase(node, node.Synced.WithLocation(node.Local.Location)) // A VacateLocal that a crash left unrecorded.
 	}
-	if node.Local.DiffersFrom(node.Synced) {
+	if node.Local.DiffersFrom(node.Synced) || node.HasFlag(tree.OverwrittenByMove) {
 		return p.cancelDeletion(KeepLocal, node)
 	}
 	return p.decideLocalRemoval(node)
@@ -38,7 +38,7 @@ func (p *Planner) decideLocallyDeleted(node *tree.Node) Action {
 		// Downloading now would also be wrong: an application that is between the
 		// steps of a save would replace the newer revision without a conflict.
 		return Action{Kind: Wait, Node: node}
-	case node.Remote.DiffersFrom(node.Synced):
+	case node.Remote.DiffersFrom(node.Synced), node.HasFlag(tree.RewrittenRemotely):
 		return p.cancelDeletion(KeepRemote, node)
 	case parent.IsDeletedLocally():
 		return Action{Kind: awaitNode, Node: node, Other: parent}
@@ -58,7 +58,7 @@ func (p *Planner) decideSubtreeDeletion(node *tree.Node) Action {
 		switch {
 		case descendant.Local != nil:
 			return Action{Kind: awaitDescendant, Node: node, Other: descendant}
-		case descendant.Remote.DiffersFrom(descendant.Synced):
+		case descendant.Remote.DiffersFrom(descendant.Synced), descendant.HasFlag(tree.RewrittenRemotely):
 			return p.cancelDeletion(KeepRemote, node)
 		case p.conditions.IsBusy(descendant), p.conditions.IsRemovalHeld(descendant):
 			return Action{Kind: Wait, Node: node}

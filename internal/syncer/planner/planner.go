@@ -117,7 +117,7 @@ func (p *Planner) decideMerge(node *tree.Node) Action {
 	switch {
 	case node.IsMoved(tree.Local):
 		return p.decideRemoteLocation(node, MoveRemote)
-	case node.Local.Content != node.Synced.Content:
+	case node.Local.Content != node.Synced.Content, node.HasFlag(tree.OverwrittenByMove) && node.Local.Content == node.Remote.Content:
 		return Action{Kind: Upload, Node: node}
 	case p.conditions.IsExcluded(node):
 		return p.decideLocalRemoval(node)

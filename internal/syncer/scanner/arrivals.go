@@ -66,6 +66,18 @@ func (s *Scanner) attachArrivals() {
 	}
 }
 
+// flagOverwrittenFiles marks the files onto which another known file was moved.
+func (s *Scanner) flagOverwrittenFiles() {
+	for _, node := range s.replacedFiles {
+		if s.vanished[node.Fingerprint.Identity] != nil {
+			s.result.KeptFileCount++
+			node.SetFlag(tree.OverwrittenByMove, true)
+			s.trees.MarkChanged(node)
+		}
+	}
+	s.replacedFiles = nil
+}
+
 // findNode returns the vanished node that has the identity, or else the location, of entry.
 func (s *Scanner) findNode(entry arrival, isByIdentity bool) *tree.Node {
 	node := s.vanished[entry.info.Identity]
@@ -101,10 +113,11 @@ func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 // updateNode records a file or symlink.
 func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 	fingerprint := entry.info.Fingerprint()
-	if node.Synced != nil && node.Fingerprint.Identity == fingerprint.Identity {
+	if node.Fingerprint.Identity == fingerprint.Identity {
 		s.result.KeptFileCount++
 	} else if node.Synced != nil {
 		s.result.ReplacedFileCount++
+		s.replacedFiles = append(s.replacedFiles, node)
 	}
 	var content tree.Content
 	switch isUnchanged := node.Fingerprint == fingerprint; {

@@ -45,11 +45,12 @@ type Scanner struct {
 	result             Result
 	arrivals           []arrival
 	missingDirectories []*tree.Node
+	replacedFiles      []*tree.Node
 }
 
 // Result summarizes a scan.
 type Result struct {
-	// KeptFileCount and ReplacedFileCount count the synced files that have the same or another identity.
+	// KeptFileCount and ReplacedFileCount count the files with a known identity, and the synced files whose identity changed.
 	KeptFileCount, ReplacedFileCount int
 	// ChangedMountPoint is a synced directory whose volume was mounted or unmounted. Its subtree is left as it was.
 	ChangedMountPoint *tree.Node
@@ -80,6 +81,7 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 	s.scanDirectory(directory{s.trees.Root(), ".", info.Device}, changes)
 	s.followDirectoryMoves()
 	s.attachArrivals()
+	s.flagOverwrittenFiles()
 	return s.result, nil
 }
 
@@ -195,7 +197,7 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 	if child != nil && isSyncable && isDirectory && info.Device != parent.device && !child.HasFlag(tree.MountPoint) && s.holdMountChange(child) {
 		return
 	}
-	if child != nil && (!isSyncable || child.Kind != info.Kind || isDirectory && child.Fingerprint != info.Fingerprint()) {
+	if child != nil && (!isSyncable || !s.isSameEntry(child, info)) {
 		if !s.detachNode(child) {
 			return
 		}
@@ -210,6 +212,16 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 	case changes != nil:
 		s.scanDirectory(directory{child, path, info.Device}, changes)
 	}
+}
+
+// isSameEntry reports whether info continues child. A new inode is a save of the same file, unless the
+// server has given the name to another entry, which the client may have installed just before a crash.
+func (s *Scanner) isSameEntry(child *tree.Node, info localfs.Info) bool {
+	if child.Kind != info.Kind || child.Fingerprint.Identity == info.Identity {
+		return child.Kind == info.Kind
+	}
+	occupant := s.trees.FindChild(tree.Remote, child.Local.Location)
+	return !child.IsDirectory() && (occupant == nil || occupant == child)
 }
 
 // IsSyncable reports whether a scan would record the entry at path.

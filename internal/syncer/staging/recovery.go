@@ -3,8 +3,11 @@ package staging
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
@@ -13,6 +16,7 @@ import (
 
 // keepEntry moves an entry with unsynced changes back into the synced directory, beside originalPath if possible.
 func (a Area) keepEntry(swapPath, originalPath string) error {
+	a.breakHardLinks(swapPath)
 	directory := path.Dir(originalPath)
 	for attempt := 1; ; attempt++ {
 		name := names.AddLabel(path.Base(originalPath), fmt.Sprintf("recovered %d", attempt))
@@ -26,6 +30,39 @@ func (a Area) keepEntry(swapPath, originalPath string) error {
 			return err
 		}
 	}
+}
+
+// breakHardLinks replaces the files of a displaced package with copies, because its successor
+// shares their inodes. A file that cannot be copied stays linked: keeping it matters more.
+func (a Area) breakHardLinks(swapPath string) {
+	snapshot, _ := a.TakeSnapshot(swapPath)
+	for _, relativePath := range slices.Sorted(maps.Keys(snapshot)) {
+		filePath, info := path.Join(swapPath, relativePath), snapshot[relativePath]
+		if relativePath != "." && info.Kind == localfs.KindFile && !a.Filesystem.IsOpen(filePath, localfs.OpenForWriting) {
+			if copyPath, err := a.stageCopy(filePath, info); err == nil {
+				_, _ = a.Filesystem.Exchange(copyPath, filePath), a.Filesystem.RemoveFile(copyPath)
+			}
+		}
+	}
+}
+
+func (a Area) stageCopy(sourcePath string, info localfs.Info) (string, error) {
+	copyPath, err := a.prepareStagedPath("copy")
+	if err != nil {
+		return "", err
+	}
+	source, err := a.Filesystem.Open(sourcePath)
+	if err != nil {
+		return "", err
+	}
+	defer source.Close()
+	output, err := a.Filesystem.OpenWritable(copyPath)
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(output, 0), io.NewSectionReader(source, 0, info.Size))
+	err = errors.Join(err, a.Filesystem.SetPermissions(copyPath, info.Permissions), a.Filesystem.SetModifiedTime(copyPath, info.ModifiedTime))
+	return copyPath, errors.Join(err, output.Sync(), output.Close())
 }
 
 func (a Area) listEntries() ([]localfs.Info, error) {
@@ -61,7 +98,7 @@ func (a Area) RecoverDisplaced() (recoveredNames []string, err error) {
 func (a Area) RemoveDownloads() error {
 	entries, err := a.listEntries()
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name, swapPrefix) {
+		if !strings.HasPrefix(entry.Name, swapPrefix) && !strings.Contains(entry.Name, localfs.ExchangeSuffix) {
 			err = errors.Join(err, a.removeRecursively(a.getDirectory()+"/"+entry.Name))
 		}
 	}

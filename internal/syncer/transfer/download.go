@@ -122,7 +122,9 @@ func (m *Manager) openDownload(ctx context.Context, current *download) (err erro
 			return err
 		}
 	}
-	current.output, err = m.Filesystem.OpenWritable(current.Path)
+	if current.output, err = m.Filesystem.OpenWritable(current.Path); err == nil && current.Content.Size > batchSize {
+		current.output.Preallocate(current.Content.Size)
+	}
 	return err
 }
 

@@ -81,6 +81,11 @@ const (
 	OwnConflictCopy
 	// UnsentConflict means that the next operation on the node carries ConflictOf.
 	UnsentConflict
+	// OverwrittenByMove makes a file count as edited even if its content is the same. The source
+	// of the move is deleted, so a concurrent deletion of this file would remove the last copy.
+	OverwrittenByMove
+	// RewrittenRemotely marks a locally deleted file that another device has since committed, even with the same content.
+	RewrittenRemotely
 )
 
 // Node is a file, directory or symlink. Invariants, kept by the callers of Tree:
