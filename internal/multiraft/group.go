@@ -61,7 +61,7 @@ func (g *Group) ProposeAsync(command []byte, done func(result any, err error)) {
 		return
 	}
 	current, proposal := g.host.driver.Load(), core.NewProposal(command, done)
-	if err := current.submit(g.id, len(command), func() { current.protocol.Propose(g.id, proposal) }); err != nil {
+	if err := current.submitPaced(g.id, len(command), func() { current.protocol.Propose(g.id, proposal) }); err != nil {
 		done(nil, err)
 	}
 }

@@ -32,6 +32,9 @@ var (
 	// LogSize is the growth of the shared log that triggers its truncation.
 	LogSize = settings.Bytes("metadata.log_size", 64<<20,
 		"Growth of a metadata node's Raft log that triggers its truncation, limited to between 4 KiB and 512 MiB.")
+	// BatchInterval trades commit latency for fewer messages and fsyncs; see journal/raft-log.md.
+	BatchInterval = settings.Duration("metadata.batch_interval", 2*time.Millisecond,
+		"Minimum time between two rounds of proposals on a metadata node, at most 100ms. A proposal on an idle node is not delayed.")
 )
 
 const (
