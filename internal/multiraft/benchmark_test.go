@@ -18,7 +18,7 @@ func BenchmarkReplication(b *testing.B) {
 
 func benchmarkProposals(b *testing.B, inFlightCount int) {
 	cluster := startCluster(b, 5, 5)
-	require.NoError(b, cluster.settings.Replace(nil))
+	require.NoError(b, cluster.settings.Replace(map[string]string{multiraft.BatchInterval.Key: "0s"}))
 	var leaders []*multiraft.Group
 	for id := range multiraft.GroupID(groupCount) {
 		leaders = append(leaders, cluster.getLeaderGroup(id))

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -28,6 +27,7 @@ type driver struct {
 	stop     context.CancelCauseFunc
 	protocol *core.Node
 	store    *state.Store
+	pacer    pacer
 
 	wake  chan struct{}
 	queue struct {
@@ -35,11 +35,6 @@ type driver struct {
 		events   []func()
 		size     int
 		isClosed bool
-		// pacedEvents join events when pacingTimer fires.
-		pacedEvents []func()
-		pacedSize   int
-		pacingTimer *time.Timer
-		releaseTime time.Time
 	}
 }
 
@@ -64,7 +59,7 @@ func (h *Host) runDriver(ctx context.Context) error {
 	defer store.Close()
 
 	current := &driver{host: h, ctx: ctx, stop: stop, store: store, wake: make(chan struct{}, 1)}
-	current.queue.pacingTimer = time.NewTimer(math.MaxInt64)
+	current.pacer.timer = time.NewTimer(0)
 	io := newEffects(current, log)
 	current.protocol = core.NewNode(h.buildCoreOptions(io), states, records)
 	h.attachDriver(current)
@@ -122,15 +117,14 @@ func (d *driver) runEventLoop() {
 		select {
 		case <-d.wake:
 			spare = d.runQueuedEvents(spare, false)
-		case <-d.queue.pacingTimer.C:
-			d.queue.Lock()
-			d.releasePacedEventsLocked()
-			d.queue.Unlock()
+		case <-d.pacer.timer.C:
+			runEvents(d.pacer.takeRound(false))
 		case <-ticker.C:
 			spare = d.runQueuedEvents(spare, false)
 			d.protocol.Tick()
 		case <-d.ctx.Done():
 			d.runQueuedEvents(spare, true)
+			runEvents(d.pacer.takeRound(true))
 			d.protocol.Stop()
 			return
 		}
@@ -139,18 +133,18 @@ func (d *driver) runEventLoop() {
 
 func (d *driver) runQueuedEvents(spare []func(), isLast bool) []func() {
 	d.queue.Lock()
-	if isLast {
-		d.queue.pacingTimer.Stop()
-		d.releasePacedEventsLocked()
-	}
 	events := d.queue.events
 	d.queue.events, d.queue.size, d.queue.isClosed = spare, 0, isLast
 	d.queue.Unlock()
+	runEvents(events)
+	clear(events)
+	return events[:0]
+}
+
+func runEvents(events []func()) {
 	for _, event := range events {
 		event()
 	}
-	clear(events)
-	return events[:0]
 }
 
 // submit queues a request of size bytes for the event loop. d may be nil.
@@ -160,54 +154,15 @@ func (d *driver) submit(id GroupID, size int, event func()) error {
 	}
 	d.queue.Lock()
 	defer d.queue.Unlock()
-	if err := d.checkAdmissionLocked(id); err != nil {
-		return err
+	if d.queue.isClosed {
+		return &NotLeaderError{Group: id}
+	}
+	if d.queue.size > maxQueuedBytes {
+		return ErrOverloaded
 	}
 	d.queue.size += size + eventOverheadBytes
 	d.appendEventLocked(event)
 	return nil
-}
-
-// submitPaced is submit for proposals. They reach the event loop at most once per
-// BatchInterval, so that all groups share one message per peer and one fsync.
-func (d *driver) submitPaced(id GroupID, size int, event func()) error {
-	if d == nil {
-		return &NotLeaderError{Group: id}
-	}
-	d.queue.Lock()
-	defer d.queue.Unlock()
-	if err := d.checkAdmissionLocked(id); err != nil {
-		return err
-	}
-	d.queue.pacedSize += size + eventOverheadBytes
-	if d.queue.pacedEvents = append(d.queue.pacedEvents, event); len(d.queue.pacedEvents) > 1 {
-		return nil
-	}
-	interval := min(BatchInterval.Get(d.host.runtime.Settings), core.TickInterval)
-	if delay := interval - time.Since(d.queue.releaseTime); delay > 0 {
-		d.queue.pacingTimer.Reset(delay)
-	} else {
-		d.releasePacedEventsLocked()
-	}
-	return nil
-}
-
-func (d *driver) checkAdmissionLocked(id GroupID) error {
-	if d.queue.isClosed {
-		return &NotLeaderError{Group: id}
-	}
-	if d.queue.size+d.queue.pacedSize > maxQueuedBytes {
-		return ErrOverloaded
-	}
-	return nil
-}
-
-func (d *driver) releasePacedEventsLocked() {
-	for _, event := range d.queue.pacedEvents {
-		d.appendEventLocked(event)
-	}
-	d.queue.size += d.queue.pacedSize
-	d.queue.pacedEvents, d.queue.pacedSize, d.queue.releaseTime = nil, 0, time.Now()
 }
 
 // post queues an event that must not be refused, such as a completion.

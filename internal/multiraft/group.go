@@ -60,20 +60,42 @@ func (g *Group) ProposeAsync(command []byte, done func(result any, err error)) {
 		done(nil, rpc.Errorf(rpc.InvalidArgument, "command has %d bytes; the limit is %d", len(command), MaxCommandBytes))
 		return
 	}
-	current, proposal := g.host.driver.Load(), core.NewProposal(command, done)
-	if err := current.submitPaced(g.id, len(command), func() { current.protocol.Propose(g.id, proposal) }); err != nil {
+	data := core.EncodeCommand(command)
+	g.submitRequest(len(data), done, func(protocol *core.Node, done callback) { protocol.Propose(g.id, data, done) })
+}
+
+type callback = func(result any, err error)
+
+// submitRequest runs start on the event loop in the next round.
+func (g *Group) submitRequest(size int, done callback, start func(*core.Node, callback)) {
+	current := g.host.driver.Load()
+	if current == nil {
+		done(nil, &NotLeaderError{Group: g.id})
+		return
+	}
+	err := current.pacer.addRequest(g.id, size, BatchInterval.Get(g.host.runtime.Settings), func() {
+		start(current.protocol, func(result any, err error) {
+			current.pacer.finishRequest()
+			done(result, err)
+		})
+	})
+	if err != nil {
 		done(nil, err)
 	}
 }
 
 // Propose is ProposeAsync that waits. After a context error the outcome is unknown.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	return waitForCallback(ctx, func(done callback) { g.ProposeAsync(command, done) })
+}
+
+func waitForCallback(ctx context.Context, start func(callback)) (any, error) {
 	type outcome struct {
 		result any
 		err    error
 	}
 	outcomes := make(chan outcome, 1)
-	g.ProposeAsync(command, func(result any, err error) { outcomes <- outcome{result, err} })
+	start(func(result any, err error) { outcomes <- outcome{result, err} })
 	select {
 	case applied := <-outcomes:
 		return applied.result, applied.err
@@ -86,7 +108,12 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 // committed before the call, as confirmed by a quorum. It works on any serving
 // replica, and concurrent calls share one round of messages.
 func (g *Group) ReadIndex(ctx context.Context) error {
-	return g.host.callCore(ctx, g.id, func(protocol *core.Node, done func(error)) { protocol.ReadIndex(g.id, done) })
+	_, err := waitForCallback(ctx, func(done callback) {
+		g.submitRequest(0, done, func(protocol *core.Node, done callback) {
+			protocol.ReadIndex(g.id, func(err error) { done(nil, err) })
+		})
+	})
+	return err
 }
 
 // View calls read with a consistent snapshot of the locally applied state, which

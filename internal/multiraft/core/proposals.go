@@ -11,39 +11,39 @@ import (
 	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
 )
 
-// Proposal is a command and the callback that receives its outcome exactly once.
-type Proposal struct {
+// proposal is a command and the callback that receives its outcome exactly once.
+type proposal struct {
 	data []byte
 	done func(result any, err error)
 	term uint64
 }
 
-// NewProposal copies command. It may be called from any goroutine.
-func NewProposal(command []byte, done func(result any, err error)) Proposal {
-	return Proposal{data: slices.Concat([]byte{replicapb.KindCommand}, command), done: done}
+// EncodeCommand copies command into the data of an entry.
+func EncodeCommand(command []byte) []byte {
+	return slices.Concat([]byte{replicapb.KindCommand}, command)
 }
 
 type proposalQueue struct {
-	queued      []Proposal
+	queued      []proposal
 	queuedBytes int
 	// appended holds the proposals that are in the log, by index.
-	appended map[uint64]Proposal
+	appended map[uint64]proposal
 	// leaderTick is the last tick at which this replica led.
 	leaderTick int
 }
 
-// Propose queues a command. Commands that are applied keep their order.
-func (n *Node) Propose(id group.ID, proposal Proposal) {
+// Propose queues the result of EncodeCommand. Commands that are applied keep their order.
+func (n *Node) Propose(id group.ID, data []byte, done func(result any, err error)) {
 	local := n.getReplica(id)
 	queue := &local.proposals
 	switch {
 	case local.raft == nil || len(local.membership.Survivors) > 0:
-		proposal.done(nil, &group.NotLeaderError{Group: id})
+		done(nil, &group.NotLeaderError{Group: id})
 	case len(queue.queued)+len(queue.appended) >= maxWaitingRequests || queue.queuedBytes > maxUnappliedBytes || n.writer.isFull():
-		proposal.done(nil, group.ErrOverloaded)
+		done(nil, group.ErrOverloaded)
 	default:
-		queue.queued = append(queue.queued, proposal)
-		queue.queuedBytes += len(proposal.data)
+		queue.queued = append(queue.queued, proposal{data: data, done: done})
+		queue.queuedBytes += len(data)
 	}
 }
 
@@ -72,7 +72,7 @@ func (r *replica) appendQueuedProposals() {
 		return
 	}
 	if queue.appended == nil {
-		queue.appended = make(map[uint64]Proposal)
+		queue.appended = make(map[uint64]proposal)
 	}
 	index := r.log.getLastIndex()
 	for _, proposal := range queue.queued {

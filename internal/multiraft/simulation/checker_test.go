@@ -125,7 +125,7 @@ func (c *checker) checkStatus(nodeID string, status group.Status) {
 func (p *process) proposeCommand(id group.ID) string {
 	p.eventCount++
 	c, command, minimum := p.checkers[id], fmt.Sprint(p.eventCount), p.checkers[id].observedCount
-	proposal := core.NewProposal([]byte(command), func(result any, err error) {
+	done := func(result any, err error) {
 		if errors.Is(err, group.ErrOutcomeUnknown) {
 			return
 		}
@@ -134,8 +134,8 @@ func (p *process) proposeCommand(id group.ID) string {
 			c.reportViolation("command %s got number %d after %d was observed", command, number, minimum)
 		}
 		c.outcomes[command], c.observedCount = number, max(c.observedCount, number)
-	})
-	p.runEvent(func() { p.protocol.Propose(id, proposal) })
+	}
+	p.runEvent(func() { p.protocol.Propose(id, core.EncodeCommand([]byte(command)), done) })
 	return command
 }
 

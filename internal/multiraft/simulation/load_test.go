@@ -15,11 +15,11 @@ import (
 func (s *simulation) proposeMebibytes(count int) (refusedCount int) {
 	leader, command := s.nodes[nodeA].process, make([]byte, 1<<20)
 	for range count {
-		leader.protocol.Propose(0, core.NewProposal(command, func(_ any, err error) {
+		leader.protocol.Propose(0, core.EncodeCommand(command), func(_ any, err error) {
 			if errors.Is(err, group.ErrOverloaded) {
 				refusedCount++
 			}
-		}))
+		})
 		leader.protocol.Flush()
 		s.runFor(core.TickInterval)
 	}
