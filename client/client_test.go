@@ -60,6 +60,19 @@ func TestCommitLeavesAStalledGatewayWithTheSameKey(t *testing.T) {
 	require.Equal(t, firstKey, <-keys)
 }
 
+func TestClientKeepsOneGatewayOnceAllHaveRefused(t *testing.T) {
+	sdk := connectToHandlers(t, http.NotFound, http.NotFound, http.NotFound)
+	refusal, visited := api.NewProblem(api.CodeUnavailable, "no quorum"), map[*gateway]bool{}
+	for range 10 {
+		visited[sdk.gateway.Load()] = true
+		sdk.avoidGateway(sdk.gateway.Load(), refusal)
+	}
+	require.Len(t, visited, 3)
+	held := sdk.gateway.Load()
+	sdk.avoidGateway(held, io.EOF)
+	require.NotSame(t, held, sdk.gateway.Load())
+}
+
 func TestRefusalIsNotRetried(t *testing.T) {
 	var commitCount atomic.Int32
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {

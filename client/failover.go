@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessera-drive/tessera/api"
 )
 
 // A request has no fixed timeout, because a slow link or a large commit is not
@@ -21,6 +23,10 @@ const (
 	maxTimeoutDoublings = 4
 	// progressTimeout abandons a connection that is stuck although its gateway answers others.
 	progressTimeout = time.Minute
+	// When all gateways, or more than outageGatewayCount, fail in a row, the cause is behind them. The
+	// client then retries on one connection, because a TLS handshake per retry would delay the recovery.
+	outageGatewayCount = 4
+	outageHoldTime     = 3 * time.Second
 )
 
 var processStart = time.Now()
@@ -39,14 +45,23 @@ func (a *activityClock) getIdleTime() time.Duration {
 }
 
 // avoidGateway moves new requests to another gateway. The random stride spreads the devices of a failed one.
-func (c *Client) avoidGateway(failed *gateway) {
-	if c.gateway.Load() == failed {
+// A gateway that still answers is kept until its holdUntil.
+func (c *Client) avoidGateway(failed *gateway, cause error) {
+	isHeld := api.GetCode(cause) != "" && !failed.hasServed.Load() && time.Now().Before(failed.holdUntil)
+	if c.gateway.Load() == failed && !isHeld {
 		c.switchGateway(failed, c.newSuccessor(failed))
 	}
 }
 
 func (c *Client) newSuccessor(previous *gateway) *gateway {
-	return c.newGateway((previous.index + c.failoverStride) % len(c.baseURLs))
+	successor := c.newGateway((previous.index + c.failoverStride) % len(c.baseURLs))
+	if successor.failedPredecessorCount = 1; !previous.hasServed.Load() {
+		successor.failedPredecessorCount += previous.failedPredecessorCount
+	}
+	if successor.failedPredecessorCount >= min(len(c.baseURLs)-1, outageGatewayCount) {
+		successor.holdUntil = time.Now().Add(outageHoldTime + rand.N(outageHoldTime))
+	}
+	return successor
 }
 
 // switchGateway makes replacement the gateway in use, unless failed has already been replaced.

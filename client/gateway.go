@@ -41,6 +41,11 @@ type gateway struct {
 	watchCount atomic.Int32
 	isRetired  atomic.Bool
 	isSilent   atomic.Bool
+
+	// hasServed is set by a successful response other than to a probe.
+	hasServed              atomic.Bool
+	failedPredecessorCount int
+	holdUntil              time.Time
 }
 
 func (c *Client) newGateway(index int) *gateway {

@@ -92,11 +92,14 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
+		if err == nil {
+			current.gateway.hasServed.Store(true)
+		}
 		if err == nil || ctx.Err() != nil || !isRetryable(err) {
 			return err
 		}
 		if current.gateway.isAtFault(err, index) {
-			c.avoidGateway(current.gateway)
+			c.avoidGateway(current.gateway, err)
 		}
 		if api.GetCode(err) != api.CodeOverloaded && index < maxImmediateFailovers {
 			current.retryAfter = 0

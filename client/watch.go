@@ -62,7 +62,7 @@ func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchH
 			return err
 		}
 		state.reportConnection(err)
-		c.avoidGateway(current.gateway)
+		c.avoidGateway(current.gateway, err)
 		if errors.Is(err, errUnresponsive) {
 			// Repeated timeouts suggest overload, which further handshakes would prolong.
 			sleep(ctx, rand.N(1+min(time.Duration(state.timeoutCount)*time.Second/2, maxReconnectDelay)))
@@ -114,6 +114,7 @@ func (w *watch) runStream(ctx context.Context, current *attempt) error {
 			cursor.HistoryID = cmp.Or(cursor.HistoryID, response.Header.Get(api.HeaderHistoryID))
 		}
 		current.connection.Load().isStream = true
+		current.gateway.hasServed.Store(true)
 		w.reportConnection(nil)
 
 		start := time.Now()

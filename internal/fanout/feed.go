@@ -75,8 +75,16 @@ func (h *Hub) GetFeedAge(shardIndex int) time.Duration {
 	return time.Since(*h.getFeeds()[shardIndex].confirmationTime.Load())
 }
 
+// isStale allows FeedTimeout for an election. If all of several feeds are unconfirmed, the gateway is probably
+// isolated instead, and half that timeout leaves its devices time to reconnect within P7.
 func (f *feed) isStale(now time.Time) bool {
-	return now.Sub(*f.confirmationTime.Load()) > f.hub.config.FeedTimeout
+	timeout := f.hub.config.FeedTimeout
+	isRecent := func(other *feed) bool { return now.Sub(*other.confirmationTime.Load()) <= timeout/2 }
+	if isRecent(f) {
+		return false
+	}
+	feeds := f.hub.getFeeds()
+	return now.Sub(*f.confirmationTime.Load()) > timeout || len(feeds) > 1 && !slices.ContainsFunc(feeds, isRecent)
 }
 
 func (f *feed) findTopic(namespace api.NamespaceID) *topic {

@@ -151,6 +151,20 @@ func TestUnconfirmedFeedEndsStreamsAndRefusesNewOnes(t *testing.T) {
 	})
 }
 
+func TestStreamsEndEarlyOnlyIfEveryFeedIsUnconfirmed(t *testing.T) {
+	for _, isOtherFeedConfirmed := range []bool{false, true} {
+		runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
+			h.hub.SetShardCount(2)
+			h.hub.Publish(0, &shard.FeedBatch{IsConfirmed: true})
+			sink := h.watch("ana", CompactFrames, api.Cursor{Namespace: 1})
+			time.Sleep(testFeedTimeout/2 - feedCheckInterval)
+			h.hub.Publish(1, &shard.FeedBatch{IsConfirmed: isOtherFeedConfirmed})
+			time.Sleep(3 * feedCheckInterval)
+			require.Equal(t, !isOtherFeedConfirmed, sink.getState().isClosed)
+		})
+	}
+}
+
 func TestFailedSinkReleasesStreamAndTopic(t *testing.T) {
 	runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
 		sink := h.watch("ana", CompactFrames, api.Cursor{Namespace: 1})
