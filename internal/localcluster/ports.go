@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"syscall"
 )
@@ -12,10 +13,22 @@ import (
 // takes the port of a stopped node. A cluster claims ports in ranges, and
 // listens on the first port of each range to keep other clusters out of it.
 const (
-	firstPort      = 10240
-	portRangeSize  = 64
-	portRangeCount = (32768 - firstPort) / portRangeSize
+	firstPort     = 10240
+	portRangeSize = 64
+	maxEndPort    = 32768
 )
+
+var portRangeCount = (readFirstEphemeralPort() - firstPort) / portRangeSize
+
+// readFirstEphemeralPort returns maxEndPort if the range is unknown or leaves no ports below it.
+func readFirstEphemeralPort() int {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Only Linux has this file.
+	var port int
+	if _, err := fmt.Sscan(string(text), &port); err != nil || port < firstPort+16*portRangeSize {
+		return maxEndPort
+	}
+	return min(port, maxEndPort)
+}
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
