@@ -47,11 +47,12 @@ func (a *activityClock) getIdleTime() time.Duration {
 // avoidGateway moves new requests to another gateway. The random stride spreads the devices of a failed one.
 // A gateway that still answers is kept until its holdUntil.
 func (c *Client) avoidGateway(failed *gateway, cause error) {
-	isHeld := api.GetCode(cause) != "" && !failed.hasServed.Load() && time.Now().Before(failed.holdUntil)
-	if c.gateway.Load() == failed && !isHeld {
+	if c.gateway.Load() == failed && (api.GetCode(cause) == "" || !failed.isHeld()) {
 		c.switchGateway(failed, c.newSuccessor(failed))
 	}
 }
+
+func (g *gateway) isHeld() bool { return !g.hasServed.Load() && time.Now().Before(g.holdUntil) }
 
 func (c *Client) newSuccessor(previous *gateway) *gateway {
 	successor := c.newGateway((previous.index + c.failoverStride) % len(c.baseURLs))

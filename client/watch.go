@@ -22,7 +22,9 @@ const (
 	maxConnectTimeoutDoublings = 3
 	stableStreamDuration       = 3 * time.Second
 	maxReconnectDelay          = 2 * time.Second
-	initialWatchBufferSize     = 1 << 10
+	// After an outage all devices connect at once, and an abandoned handshake only adds to the queue.
+	outageConnectTimeout   = 6 * time.Second
+	initialWatchBufferSize = 1 << 10
 	// The buffer grows past this size only for a frame that needs it.
 	preferredWatchBufferSize = 128 << 10
 )
@@ -103,6 +105,9 @@ func (w *watch) runStream(ctx context.Context, current *attempt) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := heartbeatTimeout << min(w.timeoutCount, maxConnectTimeoutDoublings)
+	if current.gateway.isHeld() {
+		timeout = max(timeout, outageConnectTimeout)
+	}
 	current.gateway.watchCount.Add(1)
 	defer current.gateway.watchCount.Add(-1)
 	connectTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no watch stream within %s", errUnresponsive, timeout)) })
