@@ -10,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
 )
 
@@ -32,7 +33,8 @@ func (e *Engine) auditRestore(ctx context.Context) {
 		e.setOfflineError(err)
 		return
 	}
-	e.isAuditing, e.state.AreAllFilesReplaced, e.queue.hasProgress = false, false, true
+	e.state.IsAuditPending, e.state.AreAllFilesReplaced, e.queue.hasProgress = false, false, true
+	e.watchedEdits = nil
 	missingCount := len(e.removals.unconfirmedFiles)
 	if !isRestored || len(reverted)+len(e.removals.startTimes) == 0 {
 		return
@@ -58,7 +60,7 @@ func (e *Engine) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, 
 		isOlder := node.Local.ModifiedTime < node.Synced.ModifiedTime && !displaced[node.Local.ID]
 		if node.Local.HasSameData(node.Synced.Content) {
 			unchangedCount++
-		} else if (isOlder || e.state.AreAllFilesReplaced) && e.predatesTracking(node) {
+		} else if (isOlder || e.state.AreAllFilesReplaced) && e.watchedEdits[node] != node.Fingerprint && e.predatesTracking(node) {
 			versions, err := e.listPastVersions(ctx, node)
 			if err != nil {
 				return nil, false, err
@@ -71,6 +73,16 @@ func (e *Engine) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, 
 	// With a single file, a new inode is an ordinary save.
 	isCopied := e.state.AreAllFilesReplaced && 2*(unchangedCount+len(reverted)) > fileCount && fileCount+len(e.removals.unconfirmedFiles) > 1
 	return reverted, isRestored || isCopied, nil
+}
+
+func findWatchedEdits(state *statedb.State) map[*tree.Node]localfs.Fingerprint {
+	edits := map[*tree.Node]localfs.Fingerprint{}
+	for node := range state.Trees.All() {
+		if !state.IsAuditPending && node.Synced != nil && node.Local != nil && node.Local != node.Synced {
+			edits[node] = node.Fingerprint
+		}
+	}
+	return edits
 }
 
 // predatesTracking reports whether the local file of node was last changed before trackingStartTime.

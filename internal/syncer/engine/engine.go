@@ -102,8 +102,8 @@ type Engine struct {
 
 	// trackingStartTime is when the engine started, or last discarded the synced tree.
 	trackingStartTime time.Time
-	// isAuditing is set from the start until auditRestore has run.
-	isAuditing        bool
+	// watchedEdits holds the uncommitted edits that the previous run saw happen, until auditRestore has run.
+	watchedEdits      map[*tree.Node]localfs.Fingerprint
 	auditAttemptCount int
 	durableCursor     api.Seq
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
@@ -125,9 +125,10 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 		},
 		local: newLocalState(), remote: remoteState{needsJournalRead: true}, queue: newWorkQueue(), jobs: newJobState(),
 		removals: newRemovalState(), conflicts: newConflictState(),
-		isAuditing:          state.HasRemoteTree && !config.IsConfirmed,
+		watchedEdits:        findWatchedEdits(state),
 		unsyncedDirectories: map[*tree.Node]struct{}{},
 	}
+	state.IsAuditPending = state.HasRemoteTree && !config.IsConfirmed
 	e.scanner.OnDirectory, e.scanner.OnProgress = config.WatchDirectory, e.saveScanProgress
 	e.local.isConfirmationPending = config.IsConfirmed
 	config.Siblings.startEngine(config.Namespace)
@@ -194,7 +195,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 		return 0, e.saveState() // The next step sends it.
 	}
 	e.releaseIdleResources()
-	if e.hasChanges() || e.remote.needsJournalRead && !e.isAuditing || len(e.queue.stack) > 0 && e.jobs.hasCapacity() {
+	if e.hasChanges() || e.remote.needsJournalRead && !e.state.IsAuditPending || len(e.queue.stack) > 0 && e.jobs.hasCapacity() {
 		return 0, e.saveState()
 	}
 	return min(maxIdleTime, e.queue.getWakeTime().Sub(e.config.Now())), e.saveState()
@@ -242,7 +243,7 @@ func (e *Engine) IsSettled() bool {
 	if e.local.pauseError != nil || e.remote.offlineError != nil {
 		return true
 	}
-	return !e.isAuditing && e.state.Commit == nil && !e.remote.needsJournalRead && e.queue.isSettled() && e.queue.holdEndTime.Equal(never)
+	return !e.state.IsAuditPending && e.state.Commit == nil && !e.remote.needsJournalRead && e.queue.isSettled() && e.queue.holdEndTime.Equal(never)
 }
 
 // GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.

@@ -72,7 +72,7 @@ func (e *Engine) planActions(ctx context.Context) {
 		}
 		actionCount += e.advanceNode(ctx, node, pass.PlanNode)
 	}
-	if e.isAuditing && e.isReadyForAudit() {
+	if e.state.IsAuditPending && e.isReadyForAudit() {
 		e.auditRestore(ctx)
 	}
 	e.queue.requeueDeferred(e.config.Now())
@@ -83,7 +83,7 @@ func (e *Engine) planActions(ctx context.Context) {
 func (e *Engine) advanceNode(ctx context.Context, node *tree.Node, planNode func(*tree.Node) planner.Action) (actionCount int) {
 	for ; ; actionCount++ {
 		action := planNode(node)
-		if e.isAuditing && !e.isAllowedBeforeAudit(action) {
+		if e.state.IsAuditPending && !e.isAllowedBeforeAudit(action) {
 			action.Kind = planner.Wait
 		}
 		switch {

@@ -80,7 +80,7 @@ func (e *Engine) exchangeChanges(ctx context.Context, pushed []api.JournalEntry)
 	if err := e.sendPendingCommit(ctx); err != nil {
 		return err
 	}
-	if e.isAuditing && e.state.Cursor >= e.state.CommittedSeq {
+	if e.state.IsAuditPending && e.state.Cursor >= e.state.CommittedSeq {
 		e.remote.needsJournalRead = true
 		return nil
 	}

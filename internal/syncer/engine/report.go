@@ -49,7 +49,7 @@ func getDisplayPath(node *tree.Node) string {
 
 // BuildOfflineReport returns the status of a stopped client, without contacting the server or saving. The engine is then discarded.
 func (e *Engine) BuildOfflineReport() (status.Report, error) {
-	e.isAuditing, e.remote.needsJournalRead = false, false
+	e.state.IsAuditPending, e.remote.needsJournalRead = false, false
 	err := e.ScanChanges()
 	return e.BuildReport(), err
 }

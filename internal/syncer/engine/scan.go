@@ -73,7 +73,7 @@ func (e *Engine) ScanChanges() error {
 	if result.IsIncomplete {
 		e.RequestScan(".", true)
 	}
-	if !e.local.hasScanned && e.isAuditing && result.KeptFileCount == 0 && result.ReplacedFileCount > 0 {
+	if !e.local.hasScanned && e.state.IsAuditPending && result.KeptFileCount == 0 && result.ReplacedFileCount > 0 {
 		e.state.AreAllFilesReplaced = true
 	}
 	if e.local.isConfirmationPending {
@@ -89,7 +89,7 @@ const maxUnsavedNodeCount = 8192
 
 func (e *Engine) saveScanProgress(partial scanner.Result) {
 	// Saving the new inodes of a restored directory would erase the evidence that auditRestore needs after a crash.
-	if e.trees.CountUnsaved() >= maxUnsavedNodeCount && (!e.isAuditing || partial.KeptFileCount > 0 || partial.ReplacedFileCount == 0) {
+	if e.trees.CountUnsaved() >= maxUnsavedNodeCount && (!e.state.IsAuditPending || partial.KeptFileCount > 0 || partial.ReplacedFileCount == 0) {
 		e.local.saveError = errors.Join(e.local.saveError, e.saveState())
 	}
 }

@@ -61,6 +61,8 @@ type Metadata struct {
 	CommittedSeq api.Seq `json:"committed_seq"`
 	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
 	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
+	// IsAuditPending means that the local changes were found at start-up and may come from a backup.
+	IsAuditPending bool `json:"audit_pending,omitempty"`
 	// AreAllFilesReplaced records that a start-up scan found only new inodes, until the files are examined.
 	AreAllFilesReplaced bool            `json:"all_files_replaced,omitempty"`
 	Notices             []status.Notice `json:"notices,omitempty"`
