@@ -34,6 +34,8 @@ type WorkerOptions struct {
 	ManifestPath     string
 	ReadBackFraction float64
 	ProfileDirectory string
+	// Outage is empty, or the start and end of a planned loss of quorum relative to the end of the warm-up.
+	Outage []time.Duration
 	// StartTime is the start of the warm-up. If it is zero, the worker writes
 	// "ready" to Output after setup and reads Unix nanoseconds from Input.
 	StartTime time.Time
@@ -67,6 +69,11 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 	start, err := options.waitForStartTime()
 	if err != nil {
 		return nil, err
+	}
+	if len(options.Outage) > 0 {
+		measurementStart := start.Add(options.Workload.Warmup.Duration())
+		generator.Outages.Begin(measurementStart.Add(options.Outage[0]))
+		generator.Outages.End(measurementStart.Add(options.Outage[1]))
 	}
 	var profiler errgroup.Group
 	if options.ProfileDirectory != "" {
