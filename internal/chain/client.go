@@ -82,7 +82,7 @@ func (c *Client) Close() {
 func (c *Client) getView() *clusterView {
 	view, clusterMap := c.view.Load(), c.cluster.Map()
 	if view == nil || view.Map != clusterMap {
-		view = &clusterView{Map: clusterMap, client: c, lists: make([]atomic.Pointer[holderList], len(clusterMap.Table))}
+		view = newClusterView(c, clusterMap)
 		c.view.Store(view)
 	}
 	return view

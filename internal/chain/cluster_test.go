@@ -73,7 +73,7 @@ func runWithCluster(t *testing.T, test func(t *testing.T, cluster *testCluster))
 		initial := &control.Map{Version: 1, GCEpoch: 1, Nodes: map[string]*control.Node{}}
 		initial.Table = placement.Table{{Version: 1, Members: testNodeIDs[:3], Standbys: testNodeIDs[3:4]}}
 		for _, id := range testNodeIDs {
-			initial.Nodes[id] = &control.Node{Node: placement.Node{ID: id, Domain: id}, Address: id}
+			initial.Nodes[id] = &control.Node{Node: placement.Node{ID: id, Domain: id}, Role: control.RoleStorage, Address: id}
 		}
 		cluster.clusterMap.Store(initial)
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // Goroutines that sleep must end before the bubble does.

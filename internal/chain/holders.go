@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/bits"
@@ -46,6 +47,8 @@ const (
 type holder struct {
 	*control.Node
 	health *nodeHealth
+	// ringPosition spreads the storage nodes evenly over the range of uint32, which wraps around.
+	ringPosition uint32
 }
 
 func (h holder) isResponsive() bool { return h.IsUp() && !h.health.isSuspect() }
@@ -84,6 +87,25 @@ func (l *holderList) selectQuorum(excluded nodeSet, getCost func(index int) int)
 	return best
 }
 
+// appendChain appends nodes in ring order, starting after the widest gap. Each node then forwards
+// mostly to its few nearest successors, so more frames share a system call, and heads as many
+// chains as any other node.
+func (l *holderList) appendChain(chain []holder, nodes nodeSet) []holder {
+	var buffer [placement.MemberCount]holder
+	ring := buffer[:0]
+	for index := range nodes.iterateIndexes() {
+		ring = append(ring, l.holders[index])
+	}
+	slices.SortFunc(ring, func(a, b holder) int { return cmp.Compare(a.ringPosition, b.ringPosition) })
+	headIndex, widestGap := 0, ring[0].ringPosition-ring[len(ring)-1].ringPosition
+	for index := 1; index < len(ring); index++ {
+		if gap := ring[index].ringPosition - ring[index-1].ringPosition; gap > widestGap {
+			headIndex, widestGap = index, gap
+		}
+	}
+	return append(append(chain, ring[headIndex:]...), ring[:headIndex]...)
+}
+
 // getWriteCost returns the cost of a node to which nothing has been sent.
 func (l *holderList) getWriteCost(index int) int {
 	switch candidate := l.holders[index]; {
@@ -103,8 +125,18 @@ func (l *holderList) getWriteCost(index int) int {
 // clusterView caches the holder lists of one map.
 type clusterView struct {
 	*control.Map
-	client *Client
-	lists  []atomic.Pointer[holderList]
+	client        *Client
+	lists         []atomic.Pointer[holderList]
+	ringPositions map[string]uint32
+}
+
+func newClusterView(client *Client, clusterMap *control.Map) *clusterView {
+	nodes := clusterMap.ListNodes(control.RoleStorage)
+	positions := make(map[string]uint32, len(nodes))
+	for index, listed := range nodes {
+		positions[listed.ID] = uint32(uint64(index) << 32 / uint64(len(nodes)))
+	}
+	return &clusterView{Map: clusterMap, client: client, lists: make([]atomic.Pointer[holderList], len(clusterMap.Table)), ringPositions: positions}
 }
 
 func (v *clusterView) locateHolders(hash block.Hash) *holderList {
@@ -121,7 +153,7 @@ func (v *clusterView) resolveHolders(partition *placement.Partition) *holderList
 	currentCount := min(len(partition.Members)+len(partition.Standbys), maxNodeSetSize)
 	list := &holderList{partition: partition, current: 1<<currentCount - 1}
 	for _, nodeID := range partition.Holders() {
-		list.holders = append(list.holders, holder{Node: v.Nodes[nodeID], health: v.client.getHealth(nodeID)})
+		list.holders = append(list.holders, holder{Node: v.Nodes[nodeID], health: v.client.getHealth(nodeID), ringPosition: v.ringPositions[nodeID]})
 	}
 	isDistinct := func(a, b int) bool { return !list.holders[a].SharesFailureDomain(&list.holders[b].Node.Node) }
 	for third := range currentCount {

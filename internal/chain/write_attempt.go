@@ -210,17 +210,18 @@ func (a *writeAttempt) sendLocked(write *blockWrite, nodes nodeSet, shouldInclud
 	if shouldIncludeData {
 		request.Data = write.block.Data
 	}
-	for index := range nodes.iterateIndexes() {
-		request.Chain = append(request.Chain, write.list.holders[index].ID)
+	chain := write.list.appendChain(make([]holder, 0, placement.MemberCount), nodes)
+	for _, receiver := range chain {
+		request.Chain = append(request.Chain, receiver.ID)
 	}
-	a.traffic.pool.Start(write.list.holders[nodes.getFirstIndex()].Address, methodWrite, request, handleReply)
+	a.traffic.pool.Start(chain[0].Address, methodWrite, request, handleReply)
 }
 
 func (a *writeAttempt) handleChainReply(write *blockWrite, quorum nodeSet, body []byte, err error) {
 	epoch, err := decodeWriteResponse(body, err)
 	if err != nil && !isStaleError(err) {
 		// The node is only avoided, not excluded: the fault may lie in the link from its predecessor.
-		health := write.list.holders[quorum.getFirstIndex()].health
+		health := write.list.appendChain(nil, quorum)[0].health
 		if rpcError, isRPCError := errors.AsType[*rpc.Error](err); isRPCError && rpcError.Hint != "" {
 			health = a.view.client.getHealth(rpcError.Hint)
 		}
