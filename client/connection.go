@@ -108,11 +108,11 @@ func (c *connection) writeRequest(call *request) error {
 	for _, part := range call.body {
 		contentLength += len(part)
 	}
-	if contentLength > tlsRecordSize/2 {
+	if contentLength > netio.SmallRecordSize {
 		c.socket.Cork()
 	}
 	writer := writerPool.Get().(*bufio.Writer)
-	writer.Reset(c.stream)
+	writer.Reset(netio.LimitRecordSize(c.stream, int64(contentLength)))
 	defer writerPool.Put(writer)
 	// writer keeps its first error, which Flush returns.
 	_, _ = writer.Write(c.gateway.appendRequestHeader(writer.AvailableBuffer(), call, contentLength))

@@ -13,7 +13,7 @@ const (
 	readAheadSize   = 256 << 10
 	writeBufferSize = 320 << 10
 	// A read that fills a buffer of at least this size indicates a bulk transfer.
-	bulkReadSize = 4 << 10
+	bulkReadSize = 2 << 10
 )
 
 // Conn batches reads and writes. It holds a buffer only during a bulk transfer.

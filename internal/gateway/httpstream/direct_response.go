@@ -3,16 +3,16 @@ package httpstream
 import (
 	"bufio"
 	"cmp"
+	"io"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/netio"
 )
 
-const (
-	directResponseBufferSize = 64<<10 + 1<<10
-	maxTLSRecordSize         = 16 << 10
-)
+const directResponseBufferSize = 64<<10 + 1<<10
 
 var (
 	directResponsePool = sync.Pool{New: func() any { return &directResponse{header: make(http.Header)} }}
@@ -57,7 +57,7 @@ func (r *directResponse) WriteHeader(status int) {
 		return
 	}
 	r.output = outputPool.Get().(*bufio.Writer)
-	r.output.Reset(corkingWriter{r.connection})
+	r.output.Reset(corkingWriter{r.connection.accepted, netio.LimitRecordSize(r.connection, r.remainingBytes)})
 	var err error
 	if r.remainingBytes, err = strconv.ParseInt(r.header.Get("Content-Length"), 10, 64); err != nil || r.header["Connection"] != nil {
 		r.remainingBytes = -1
@@ -96,13 +96,16 @@ func (r *directResponse) SetWriteDeadline(deadline time.Time) error {
 }
 
 // corkingWriter sends the TLS records of one write in one system call.
-type corkingWriter struct{ connection *http1Connection }
+type corkingWriter struct {
+	socket *connection
+	stream io.Writer
+}
 
 func (w corkingWriter) Write(data []byte) (int, error) {
-	if len(data) <= maxTLSRecordSize {
-		return w.connection.Write(data)
+	if len(data) <= netio.SmallRecordSize {
+		return w.stream.Write(data)
 	}
-	w.connection.accepted.Cork()
-	count, err := w.connection.Write(data)
-	return count, cmp.Or(err, w.connection.accepted.Uncork())
+	w.socket.Cork()
+	count, err := w.stream.Write(data)
+	return count, cmp.Or(err, w.socket.Uncork())
 }
