@@ -88,7 +88,7 @@ type Hub struct {
 func NewHub(ctx context.Context, config Config) *Hub {
 	hub := &Hub{config: config, ctx: ctx, pageSlots: make(chan struct{}, maxPageReads)}
 	hub.SetShardCount(0)
-	for range max(1, runtime.GOMAXPROCS(0)/4) {
+	for range max(2, runtime.GOMAXPROCS(0)/4) {
 		hub.workers = append(hub.workers, newWorker())
 	}
 	return hub

@@ -133,6 +133,11 @@ func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 			return errTooManyRequests
 		}
 		defer g.requestLimiter.Release(tenant, 1)
+		slot, isAdmitted := g.gate.Acquire(ctx)
+		if !isAdmitted {
+			return errOverloaded
+		}
+		defer slot.Release()
 	}
 	if namespace != "" {
 		if err := g.resolveScope(ctx, call, namespace); err != nil {

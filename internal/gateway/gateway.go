@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +31,8 @@ import (
 var (
 	MaxRequests = settings.Int("gateway.max_requests", 4096,
 		"Requests that one gateway processes at a time. One namespace or user gets at most half of them.")
+	TargetLatency = settings.Duration("gateway.target_latency", 200*time.Millisecond,
+		"Mean request latency above which a gateway sheds load. Raise it if an idle cluster's saves take more than half of it.")
 	BufferSize = settings.Bytes("gateway.buffer_size", 1<<30,
 		"Memory of one gateway for large request bodies and read-ahead. One user gets at most half of it.")
 	CacheSize = settings.Bytes("gateway.cache_size", 128<<20,
@@ -53,6 +56,7 @@ type Gateway struct {
 	metrics  *metrics
 
 	maintenance    *maintenance
+	gate           *admission.Gate
 	requestLimiter *admission.Limiter
 	bufferLimiter  *admission.Limiter
 	// usersWithHome holds the names of users whose home namespace is known to exist.
@@ -96,6 +100,7 @@ func newGateway(runtime *node.Runtime) *Gateway {
 		control:        control.NewClient(runtime),
 		maintenance:    &maintenance{pool: runtime.NewPool()},
 		listener:       httpstream.NewListener(runtime.HTTPListener, runtime.HTTPTLS, httpstream.GetDefaultConnectionLimit()),
+		gate:           admission.NewGate(func() time.Duration { return max(TargetLatency.Get(runtime.Settings), time.Millisecond) }),
 		requestLimiter: admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) }),
 		bufferLimiter:  admission.NewLimiter(func() int64 { return BufferSize.Get(runtime.Settings) }),
 	}

@@ -15,6 +15,7 @@ import (
 var (
 	errInvalidToken    = api.NewProblem(api.CodeUnauthenticated, "the token is unknown or revoked, or its user is disabled")
 	errTooManyRequests = api.NewProblem(api.CodeOverloaded, "too many requests are in progress (gateway.max_requests); retry later")
+	errOverloaded      = api.NewProblem(api.CodeOverloaded, "requests arrive faster than the cluster completes them; retry later")
 	errBuffersFull     = api.NewProblem(api.CodeOverloaded, "too many bytes are in transfer (gateway.buffer_size); retry later")
 )
 
@@ -62,7 +63,9 @@ func writeProblem(writer http.ResponseWriter, problem *api.Problem) {
 	switch problem.Status {
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	case http.StatusTooManyRequests:
+		header.Set("Retry-After", "2")
+	case http.StatusServiceUnavailable:
 		header.Set("Retry-After", "1")
 	}
 	if problem == errNoProgress {
