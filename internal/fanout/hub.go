@@ -224,8 +224,7 @@ func (h *Hub) GetStats() Stats {
 
 // getCoalescingInterval returns the minimum time between two wake-ups of a topic.
 // It grows with the cost of a wake-up. On a gateway with both many streams and many
-// deliveries it approaches heartbeatInterval, so that entries use writes that
-// heartbeats need anyway.
+// deliveries it reaches the configured maximum.
 func (h *Hub) getCoalescingInterval(subscriberCount int) time.Duration {
 	topicInterval := min(time.Duration(subscriberCount)*intervalPerSubscriber, maxSubscriberInterval)
 	loadInterval := min(time.Duration(h.streamCount.Load())*intervalPerStream, time.Duration(h.deliveriesPerSecond.Load())*intervalPerDeliveryRate)

@@ -149,6 +149,7 @@ func TestUploadThatSpansGarbageCollectionIsIntactOrRefused(t *testing.T) {
 		testcluster.WaitUntil(t, "a cycle collects uploaded blocks", func() bool {
 			return owner.send("POST", "/v1/gc/runs", nil).requireJSON(200)["trashed_copies"] != 0.0
 		})
+		owner.send("POST", "/v1/gc/runs", nil).requireStatus(200) // collects the copies that were written during that cycle
 		result := finishUpload(content[2<<20:])
 		if trashPeriod == "0s" {
 			result.requireProblem(503, "unavailable")
