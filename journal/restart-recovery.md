@@ -82,3 +82,9 @@ Each mutation ran seeds 1 to 5,000.
 
 Only the scripted `TestAcknowledgementFromRolledBackDiskCannotComplete` catches the last one. Random schedules are weak on
 races that need one message held across a whole recovery, so the scripts are not redundant.
+
+## Changes to the test itself
+
+The fault budget (`isRepaired`, `hasFullMembership`) and three scripts were edited after failures that their author attributed to the
+test. The final versions, but not the failing runs, were then read by a model that had not written them. The budget counts a node as faulty until its recovery is durable,
+which is the promised limit of two faults at a time. The scripts for M1, M2, M3, M5 and M6 assert that they fail without restart recovery.
