@@ -133,9 +133,12 @@ func (p *Pool) getConnection(address string) *clientConnection {
 func (p *Pool) runConnection(connection *clientConnection) {
 	earliestRedial := time.Now().Add(redialDelay)
 	connection.run(p.options)
-	select {
-	case <-time.After(time.Until(earliestRedial)):
-	case <-p.ctx.Done():
+	// In Go 1.26, concurrent selects on expired timers crash the race detector under testing/synctest.
+	if delay := time.Until(earliestRedial); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-p.ctx.Done():
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
