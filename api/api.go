@@ -50,6 +50,10 @@ const (
 	// MediaTypeWatch in an Accept header selects the compact watch stream described in package wire.
 	MediaTypeWatch = "application/vnd.tessera.watch.v1"
 
+	// ProtocolHintWatch in a client's ALPN list gives the handshake of a watch stream
+	// priority at a busy gateway. A gateway never selects it.
+	ProtocolHintWatch = "tessera-watch"
+
 	// HeaderIdempotencyKey makes a retried request return the original result.
 	HeaderIdempotencyKey = "Idempotency-Key"
 	// HeaderHistoryID on the response of a watch stream names the history of its entries.

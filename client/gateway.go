@@ -23,6 +23,8 @@ const (
 	maxConcurrentDials = 2
 	// A short request in flight usually releases its connection sooner than a handshake would end.
 	dialDelay = 25 * time.Millisecond
+	// After a 429, further connections would only lengthen the gateway's queues.
+	overloadDialDelay = 10 * time.Second
 )
 
 // gateway is the state of the gateway in use. A failover replaces it.
@@ -36,6 +38,7 @@ type gateway struct {
 
 	requestCount atomic.Int32 // In flight, including watches.
 	received     activityClock
+	overloaded   activityClock // The last 429.
 	probes       singleflight.Group
 	// While a watch uses the gateway its timeouts replace probes, and set isSilent.
 	watchCount atomic.Int32
@@ -74,7 +77,7 @@ func (g *gateway) acquireConnection(ctx context.Context, delay time.Duration) (a
 			}
 		}
 		if acquired == nil {
-			acquired, err = g.dial(ctx)
+			acquired, err = g.dial(ctx, g.tlsConfig)
 			<-g.dialSlots
 			return acquired, false, err
 		}
@@ -102,7 +105,34 @@ func (g *gateway) waitForConnection(ctx context.Context, delay time.Duration) (*
 	}
 }
 
-func (g *gateway) dial(ctx context.Context) (*connection, error) {
+// acquireWatchConnection returns a connection without waiting behind other requests, here or at the gateway.
+func (g *gateway) acquireWatchConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
+	select {
+	case acquired = <-g.idle:
+		return acquired, true, nil
+	default:
+	}
+	config := g.tlsConfig.Clone()
+	if config != nil {
+		config.NextProtos = []string{"http/1.1", api.ProtocolHintWatch}
+	}
+	acquired, err = g.dial(ctx, config)
+	return acquired, false, err
+}
+
+// getDialDelay returns how long a new request waits for the connection of another.
+func (g *gateway) getDialDelay() time.Duration {
+	switch {
+	case g.requestCount.Load()-g.watchCount.Load() <= 1:
+		return 0
+	case g.overloaded.elapsed.Load() != 0 && g.overloaded.getIdleTime() < overloadDialDelay:
+		return overloadDialDelay - g.overloaded.getIdleTime()
+	default:
+		return dialDelay
+	}
+}
+
+func (g *gateway) dial(ctx context.Context, config *tls.Config) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), g.baseURL.Scheme)))
@@ -111,8 +141,8 @@ func (g *gateway) dial(ctx context.Context) (*connection, error) {
 	}
 	socket := netio.NewConn(conn)
 	dialed := &connection{gateway: g, socket: socket, stream: socket}
-	if g.tlsConfig != nil {
-		stream := tls.Client(socket, g.tlsConfig)
+	if config != nil {
+		stream := tls.Client(socket, config)
 		if err := stream.HandshakeContext(ctx); err != nil {
 			dialed.close()
 			return nil, err

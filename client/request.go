@@ -21,6 +21,7 @@ import (
 )
 
 const (
+	maxOverloadDoublings  = 3
 	initialRetryDelay     = 20 * time.Millisecond
 	maxRetryDelay         = 500 * time.Millisecond
 	maxImmediateFailovers = 2
@@ -86,7 +87,7 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		return api.NewProblem(api.CodeInvalidRequest, "idempotency key %q contains a control character", call.idempotencyKey)
 	}
 	var deadline time.Time
-	for index := 0; ; index++ {
+	for index, overloadCount := 0, 0; ; index++ {
 		current := &attempt{gateway: c.gateway.Load(), call: &call}
 		err := current.runMonitored(ctx, index, readResponse)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
@@ -101,7 +102,11 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		if current.gateway.isAtFault(err, index) {
 			c.avoidGateway(current.gateway, err)
 		}
-		if api.GetCode(err) != api.CodeOverloaded && index < maxImmediateFailovers {
+		if api.GetCode(err) == api.CodeOverloaded {
+			current.gateway.overloaded.record()
+			current.retryAfter <<= min(overloadCount, maxOverloadDoublings)
+			overloadCount++
+		} else if index < maxImmediateFailovers {
 			current.retryAfter = 0
 		}
 		if index == 0 {
@@ -134,14 +139,18 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 	return a.run(ctx, readResponse)
 }
 
-func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
-	var delay time.Duration
-	if a.gateway.requestCount.Add(1)-a.gateway.watchCount.Load() > 1 {
-		delay = dialDelay
+func (a *attempt) acquireConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
+	if a.call.accept == api.MediaTypeWatch {
+		return a.gateway.acquireWatchConnection(ctx)
 	}
+	return a.gateway.acquireConnection(ctx, a.gateway.getDialDelay())
+}
+
+func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
+	a.gateway.requestCount.Add(1)
 	defer a.gateway.requestCount.Add(-1)
 	for ctx.Err() == nil {
-		active, isReused, err := a.gateway.acquireConnection(ctx, delay)
+		active, isReused, err := a.acquireConnection(ctx)
 		hasResponse := false
 		if err == nil {
 			hasResponse, err = a.exchange(ctx, active, readResponse)

@@ -6,8 +6,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/tessera-drive/tessera/api"
 )
 
 const handshakeQueueTimeout = 5 * time.Second
@@ -16,14 +19,19 @@ var errHandshakeShed = errors.New("the TLS handshake was shed under load")
 
 // handshakeGate bounds the key exchanges that run at once, so that a reconnection
 // storm leaves CPU for heartbeats and established connections. Waiters are served
-// newest first: under overload the oldest clients are about to give up.
+// newest first: under overload the oldest clients are about to give up. Watch
+// streams precede other connections, because entries have a deadline and saves do not.
 type handshakeGate struct {
-	mu        sync.Mutex
-	freeSlots int
-	waiters   list.List // of chan struct{}
+	mu                       sync.Mutex
+	freeSlots                int
+	waiters, priorityWaiters list.List // of chan struct{}
 }
 
-func (g *handshakeGate) acquire() bool {
+func (g *handshakeGate) acquire(hasPriority bool) bool {
+	queue := &g.waiters
+	if hasPriority {
+		queue = &g.priorityWaiters
+	}
 	g.mu.Lock()
 	if g.freeSlots > 0 {
 		g.freeSlots--
@@ -31,7 +39,7 @@ func (g *handshakeGate) acquire() bool {
 		return true
 	}
 	granted := make(chan struct{}, 1)
-	element := g.waiters.PushBack(granted)
+	element := queue.PushBack(granted)
 	g.mu.Unlock()
 	select {
 	case <-granted:
@@ -39,7 +47,7 @@ func (g *handshakeGate) acquire() bool {
 	case <-time.After(handshakeQueueTimeout):
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.waiters.Remove(element)
+		queue.Remove(element)
 		return len(granted) > 0
 	}
 }
@@ -47,18 +55,21 @@ func (g *handshakeGate) acquire() bool {
 func (g *handshakeGate) release() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if newest := g.waiters.Back(); newest != nil {
-		g.waiters.Remove(newest).(chan struct{}) <- struct{}{}
-	} else {
-		g.freeSlots++
+	for _, queue := range [...]*list.List{&g.priorityWaiters, &g.waiters} {
+		if newest := queue.Back(); newest != nil {
+			queue.Remove(newest).(chan struct{}) <- struct{}{}
+			return
+		}
 	}
+	g.freeSlots++
 }
 
 // admitHandshake is the tls.Config.GetConfigForClient of a Listener. It takes a slot
 // until the connection's next write, so a slot never waits for a client.
 func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	accepted := hello.Conn.(*connection)
-	if accepted.hasHandshakeSlot = accepted.listener.handshakes.acquire(); !accepted.hasHandshakeSlot || accepted.hasPeerClosed() {
+	accepted.hasHandshakeSlot = accepted.listener.handshakes.acquire(slices.Contains(hello.SupportedProtos, api.ProtocolHintWatch))
+	if !accepted.hasHandshakeSlot || accepted.hasPeerClosed() {
 		return nil, errHandshakeShed
 	}
 	return nil, nil

@@ -8,19 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHandshakeGateServesNewestAndShedsOldest(t *testing.T) {
+func TestHandshakeGateServesWatchesThenNewest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := &handshakeGate{freeSlots: 1}
-		require.True(t, gate.acquire())
+		require.True(t, gate.acquire(false))
 		isGranted := make([]bool, 3)
 		for index := range isGranted {
-			go func() { isGranted[index] = gate.acquire() }()
+			go func() { isGranted[index] = gate.acquire(index == 0) }()
 			synctest.Wait()
 		}
 		gate.release()
+		gate.release()
 		time.Sleep(handshakeQueueTimeout)
 		synctest.Wait()
-		require.Equal(t, []bool{false, false, true}, isGranted)
+		require.Equal(t, []bool{true, false, true}, isGranted)
 		gate.release()
 		require.Equal(t, 1, gate.freeSlots)
 	})
