@@ -117,6 +117,7 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 		s.result.KeptFileCount++
 	} else if node.Synced != nil {
 		s.result.ReplacedFileCount++
+		s.vanished[node.Fingerprint.Identity] = node // Its former inode may have been moved onto another file.
 		s.replacedFiles = append(s.replacedFiles, node)
 	}
 	var content tree.Content
