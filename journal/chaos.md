@@ -1,0 +1,44 @@
+# The chaos test
+
+## Making the checks able to fail
+
+Each of the six deliberate defects needed something that a plain "kill nodes, then read everything back" test lacks.
+
+| Defect | Why the obvious test misses it | What detects it |
+|---|---|---|
+| No fsync | SIGKILL keeps the page cache | A `faults` build logs an undo record before each write and a marker after each fsync. After the kill, uncovered writes are reverted and the oldest is torn. Buffering writes in the process was rejected, because it changes the read path |
+| Two copies | Repair adds the third copy before a final audit | A monitor follows the segment files and checks each commit about 25 ms after its acknowledgement. It fires during warm-up |
+| No restart recovery | A random rollback almost never meets a bare majority | The directed `stale-majority` round. One round lost 66 entries of one namespace |
+| No GC fence | A commit must stay between pin and apply for a whole cycle | First attempt: pause each gateway for about 1 s. **Not detected**: only commits already in flight are held. Second: block only the gateway's traffic to the metadata nodes for 1.0 to 1.4 s, while another gateway runs GC. Two such delays lost 37 blocks. A longer delay does not help, because the device then retries elsewhere with fresh pins. With the race detector on two busy cores no cycle fits, so the test skips this case below 8 CPUs |
+| No base check, dropped event | Nothing | Journal replay; the cursor check |
+
+## Bugs in the checker
+
+- **False P3.** In overloaded runs, a device deleted a file, timed out, deleted it again at a newer base and timed out again. Both
+  commits match the same entry, and the checker chose the first. It now prefers one whose base was current.
+- **porcupine timed out on 28 operations.** After an outage many reads of one file are concurrent and commute, which gives 2^n
+  states. For each revision only the earliest-ending and the latest-starting read constrain the order, so the others are dropped.
+
+## What it found
+
+No safety violation in any run without a deliberate defect. It found three P7 faults and one fault in the local cluster.
+
+On the shared development machine (load average 100 to 180) P7 failed together with generator scheduling delays of 2 s, and the
+first guess was that the machine was the only cause. That was wrong: on dedicated 8-core VMs it still failed.
+
+1. An isolated gateway kept its streams for 3 s, the allowance for an election. With reconnection, entries arrived after 3.6 to
+   4.6 s, and after up to 7.1 s when an election overlapped. A gateway now ends its streams after 1.5 s if **all** its feeds are
+   unconfirmed. Lowering the timeout for a single feed was rejected: every slow election would disconnect a shard's devices.
+2. Without a quorum, every 503 sent a device to the next gateway. A reconnection costs about 1.7 ms of CPU on those VMs, device and
+   gateway together, so 3,938 devices saturated them, timed out and backed off. The SDK now retries on one connection for 3 to
+   6 s once all gateways have failed in a row. The cost: if only another gateway recovers, the device finds it that much later.
+3. After a power loss all devices connect at once, and the 1.5 s connect timeout abandoned handshakes that were about to finish.
+   It is 6 s once all gateways have failed.
+4. A restarted gateway failed with EADDRINUSE. The local cluster assumed that ephemeral ports start at 32768; there they start at 16384.
+
+Six runs of 240 s with seeds 107 to 112 and the default workload, one per 8-core VM, which also ran the devices:
+
+| Version | P7 violations per run |
+|---|---|
+| d22bb81 | 0, 255, 14,728, 241, 2,241, 13,501 |
+| With 1 and 2 (not measured separately; it also includes unrelated changes) | 0, 1, 0, 0, 0 (ended early by 4), 0 |
