@@ -210,7 +210,7 @@ func (e *Engine) rebindNode(source, target *tree.Node) {
 			e.trees.SetSynced(child, child.Synced.WithLocation(tree.Location{Parent: target, Name: child.Synced.Name}))
 		}
 	}
-	target.SetFlag(tree.OverwrittenByMove, source.Remote != nil)
+	target.SetFlag(tree.OverwrittenByMove, source.Remote != nil || source.HasFlag(tree.OverwrittenByMove))
 	e.trees.TransferLocal(source, target, source.Local.Location)
 }
 

@@ -113,13 +113,7 @@ func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 // updateNode records a file or symlink.
 func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 	fingerprint := entry.info.Fingerprint()
-	if node.Fingerprint.Identity == fingerprint.Identity {
-		s.result.KeptFileCount++
-	} else if node.Synced != nil {
-		s.result.ReplacedFileCount++
-		s.vanished[node.Fingerprint.Identity] = node // Its former inode may have been moved onto another file.
-		s.replacedFiles = append(s.replacedFiles, node)
-	}
+	s.trackIdentity(node, fingerprint.Identity)
 	var content tree.Content
 	switch isUnchanged := node.Fingerprint == fingerprint; {
 	case isUnchanged && node.Local != nil:
@@ -141,4 +135,19 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 	}
 	node.Fingerprint = fingerprint
 	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation(), Content: content})
+}
+
+// trackIdentity notes whether node, which is about to get identity, keeps its inode.
+func (s *Scanner) trackIdentity(node *tree.Node, identity uint64) {
+	if node.Fingerprint.Identity == identity {
+		s.result.KeptFileCount++
+		return
+	}
+	if node.Synced != nil {
+		s.result.ReplacedFileCount++
+		s.vanished[node.Fingerprint.Identity] = node // Its former inode may have been moved onto another file.
+	}
+	if node.Local != nil || node.Synced != nil || s.vanished[identity] != nil {
+		s.replacedFiles = append(s.replacedFiles, node)
+	}
 }
