@@ -107,10 +107,13 @@ func (g *gateway) waitForConnection(ctx context.Context, delay time.Duration) (*
 
 // acquireWatchConnection returns a connection without waiting behind other requests, here or at the gateway.
 func (g *gateway) acquireWatchConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
-	select {
-	case acquired = <-g.idle:
-		return acquired, true, nil
-	default:
+	// Only a probe's connection is taken. Taking another would add a handshake to the next save.
+	if !g.hasServed.Load() {
+		select {
+		case acquired = <-g.idle:
+			return acquired, true, nil
+		default:
+		}
 	}
 	config := g.tlsConfig.Clone()
 	if config != nil {
