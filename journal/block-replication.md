@@ -69,6 +69,12 @@ other load varied between runs, and the change in CPU was within the noise.
 - Wrong at first: every bypassed node was avoided. On an overloaded machine, 732 hedges caused 5,032
   standby writes, each of which repair must hand off. With a margin of two more hedge delays, overloaded runs (of another
   workload) had 8 to 1,662 standby writes for 904 to 3,469 hedges.
+- Wrong at first: the delay followed the mean, so a disk that slowed gradually was never bypassed. With
+  one of five disks slowing from 10 to 307 ms, the mean upload took 96 ms (104 without hedging). Bounding
+  the delay by ten times the lower quartile gives 19 ms (busy, one run each). The other figures in this
+  file predate that bound.
+- A bypassed node still finishes its write. That made a test that corrupts "every" copy flaky: in 15 of 100
+  such uploads the late copy survived, and the pin rightly made three intact copies from it. Without hedging, 0 of 100.
 - A pin copies a block only after three nodes have answered, so slowness alone copies nothing.
 
 Busy, the storage faults of `failover` at scale 0.15 (1,345 saves/s): a 4 s pause and a kill caused no

@@ -56,10 +56,16 @@ type latencyEstimator struct {
 	mutex           sync.Mutex
 	sampleCount     time.Duration
 	mean, deviation time.Duration
+	// lowerQuartile is a streaming estimate. Unlike the mean, it does not follow one node that slows down gradually.
+	lowerQuartile time.Duration
 }
 
-// latencyWindow is the approximate number of recent samples that the estimate reflects.
-const latencyWindow = 128
+const (
+	// latencyWindow is the approximate number of recent samples that the mean reflects.
+	latencyWindow = 128
+	// maxQuartileFactor bounds the hedge delay relative to the lower quartile.
+	maxQuartileFactor = 10
+)
 
 func (e *latencyEstimator) observe(latency time.Duration) {
 	e.mutex.Lock()
@@ -67,11 +73,20 @@ func (e *latencyEstimator) observe(latency time.Duration) {
 	e.sampleCount = min(e.sampleCount+1, latencyWindow)
 	e.mean += (latency - e.mean) / e.sampleCount
 	e.deviation += ((latency - e.mean).Abs() - e.deviation) / e.sampleCount
+	// One step up and three down balance where a quarter of the samples are lower.
+	switch step := e.lowerQuartile/16 + time.Microsecond; {
+	case e.sampleCount == 1:
+		e.lowerQuartile = latency
+	case latency > e.lowerQuartile:
+		e.lowerQuartile += step
+	default:
+		e.lowerQuartile -= 3 * step
+	}
 }
 
 // getHedgeDelay grows with load, so that an overloaded cluster does not receive hedges on top.
 func (e *latencyEstimator) getHedgeDelay(minDelay time.Duration) time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return max(min(2*e.mean+4*e.deviation, maxHedgeDelay), minDelay, time.Millisecond)
+	return max(min(2*e.mean+4*e.deviation, maxQuartileFactor*e.lowerQuartile, maxHedgeDelay), minDelay, time.Millisecond)
 }

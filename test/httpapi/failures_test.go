@@ -187,7 +187,8 @@ func corruptEveryCopy(t *testing.T, cluster *testcluster.Cluster, data []byte) {
 }
 
 func TestDedupHitDoesNotCountCorruptCopies(t *testing.T) {
-	cluster := testcluster.Start(t, localcluster.Options{})
+	// After a hedged write, the bypassed node could store an intact copy later than corruptEveryCopy.
+	cluster := testcluster.Start(t, localcluster.Options{Settings: map[string]string{"storage.min_hedge_delay": "10s"}})
 	owner := newAdministrator(t, cluster)
 	cluster.WaitUntilHealthy() // A running repair could hold an intact copy in memory.
 	for index, isPaged := range []bool{false, true} {
