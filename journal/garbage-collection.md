@@ -31,7 +31,7 @@ One expectation of the test was wrong: that two back-to-back cycles remove all g
 flight during both marks (about 1 seed in 15,000). Aborting repair at each mark would have passed, but frequent cycles could then starve repair.
 The test now waits until reconciliation is quiescent and then allows only one cycle (e8088fd, 66cc6e0); a scripted test covers the stamp livelock.
 
-100,000 seeds then passed (6 min on 6 cores of a busy machine, 14 ms of CPU per seed). `skip-gc-fence` and `skip-fsync` were caught at seeds 0 and 2.
+100,000 seeds then passed (6 min on 6 cores of a busy machine, 14 ms of CPU per seed), and again at a825343. `skip-gc-fence` and `skip-fsync` were caught at seeds 0 and 2.
 
 ## Can the tests fail?
 

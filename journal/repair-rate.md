@@ -1,0 +1,74 @@
+# The rate of repair
+
+## Problem
+
+Repair should restore three copies within 20 s, or use half of a capped disk's spare bandwidth, while the save p99 stays
+within 1.5 times its value before the failure.
+
+The first measurements used the shared development machine at a load average near 100. The save p99 was 300 ms or more before
+any fault, so they said nothing about the scheduler. Tuning therefore used a model on a fake clock
+(`internal/throttle/disk_model_test.go`): the real scheduler, 11 disks with group commit, and the file sizes of `repair-capped.json`.
+
+## Model results
+
+Each cell is the p99 during repair over the p99 before, and repair's share of the spare write bandwidth. Rates count reads plus writes.
+Each row changes one thing.
+
+| Variant | 32 MiB/s disk, fixed 22 MiB/s | 32 MiB/s, adaptive | 128 MiB/s, fixed 22 MiB/s | 128 MiB/s, adaptive |
+|---|---|---|---|---|
+| Batches of 8 ms at the current rate, FIFO writer, mean latency, tolerance 1.25 (d5d1abc) | 1.83, 53% | 1.38, 27% | 1.14, 9% | 2.53, 30% |
+| Batches of 2 ms | 1.64, 53% | 1.30, 27% | 1.10, 9% | 1.55, 31% |
+| Background writes wait up to 50 ms for a gap | 1.11, 49% | 1.03, 28% | 1.05, 9% | 1.22, 31% |
+| Latency weighted by batch duration | | 1.08, 39% | | 1.21, 31% |
+| Tolerance 1.5 | | 1.35, 53% | | 1.30, 39% |
+| Overdue background bytes limited to the foreground's (5d5d7b6, chosen) | | 1.27 to 1.33, 53% | | |
+
+- Unthrottled repair gives 14.9 with the first variant and 10.0 with the chosen one. Ordering does not replace the rate limit.
+- No fixed rate suits both disks. 22 MiB/s leaves 91% of the faster disk idle, and 100 MiB/s gives 14.8 on the slower one.
+  A fixed rate remains available: set `repair.max_rate` equal to `repair.min_rate`.
+- Wrong guess: a higher tolerance alone would reach 50%. With the FIFO writer, 1.75 gave 1.52 and only 41%. The plain mean is dominated
+  by small writes on an idle disk, which one repair batch slows severalfold without affecting the tail.
+- One overdue write per fsync gave 1.19 and 53%. It was rejected because it cannot sustain the floor on a disk with slow fsyncs.
+- Tolerance 1.75 gave 1.58 and 58%.
+
+## Real processes
+
+"p99" is the median of the per-second p99 values, in ms, before the kill and during repair. Variants ran one after another.
+
+Full size at a825343 on a dedicated 32-core AMD EPYC VM: 12 storage nodes, 4,500 saves/s. No run had a violation or a failed save.
+Runs marked * waited for the host's CPUs, by 3 to 6 cores on average.
+
+| Workload | Rate | Repair, s | p99 before | p99 during | Ratio |
+|---|---|--:|--:|--:|--:|
+| 500,000 × 2 KiB | adaptive | 3.6 | 20.5 | 40.6 | 1.98 |
+| the same* | adaptive | 5.2 | 28.5 | 81.9 | 2.87 |
+| the same, second death 9 s after the first* | adaptive | 17.7 | 23.4 | 72.2 | 3.09 |
+| 25,000 × 64 KiB | adaptive | 3.8 | 17.5 | 19.7 | 1.13 |
+| the same* | adaptive | 6.9 | 51.2 | 98.3 | 1.92 |
+| the same* | unthrottled | 2.1 | 44.0 | 71.7 | 1.63 |
+| Disks capped at 32 MiB/s | adaptive | 20.4 | 63.2 | 51.5 | 0.81 |
+| the same* | adaptive | 22.5 | 55.3 | 113.7 | 2.06 |
+| the same* | unthrottled | 16.7 | 32.3 | 712.7 | 22.1 |
+
+The 0.81 reflects a slow start; against the 35 ms of the seconds around the kill it is about 1.5. On capped disks, about 1.8 GB
+in 21 s is 7.4 MiB/s per node: an estimated 37% of the mean spare bandwidth, against 53% in the model, and 74% to 82% of the
+unthrottled speed. The model gives every node endless work, whereas a real repair ends with its slowest node.
+
+Quarter size on an 8-core VM (1,125 saves/s, 3,750 blocks of 64 KiB per node, disks capped at 8 MiB/s, floors divided by 4), three runs each:
+
+| Rate | Repair, s | Ratio |
+|---|---|---|
+| adaptive | 18.5, 15.5, 16.9 | 1.52, 1.66, 1.43 |
+| fixed at 4 MiB/s | 18.9, 20.4, 19.9 | 1.61, 1.22, 1.40 |
+| unthrottled | 7.6, 7.0, 7.6 | 8.20, 8.78, 6.96 |
+
+The adaptive rate is about as good as a fixed rate chosen for this disk and load, and needs no such choice.
+
+On the shared machine at a load average above 100, the two-death run lost nothing but took 24.8 s, and deliveries exceeded the 5 s of P7.
+A capped run there collapsed to 655 saves/s before any node was killed.
+
+## Open
+
+Small blocks miss the 1.5 bound, while repair takes under a fifth of its 20 s. The likely cause, not verified, is CPU time per block,
+which delays gateways and shards on the same machine but hardly shows in the storage node's own write latency.
+The next experiments are a minimum charge per block and a lower `repair.max_rate`.
