@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// The probe timeout doubles with each attempt, which adapts it to slow links.
 	initialProbeTimeout = 700 * time.Millisecond
 	maxTimeoutDoublings = 4
+	// connectionAttemptDelay is how long a probe may wait for its TCP connection before the next gateway is probed too.
+	connectionAttemptDelay = 200 * time.Millisecond
 	// progressTimeout abandons a connection that is stuck although its gateway answers others.
 	progressTimeout = time.Minute
 	// When all gateways, or more than outageGatewayCount, fail in a row, the cause is behind them. The
@@ -75,16 +78,34 @@ func (c *Client) switchGateway(failed, replacement *gateway) {
 }
 
 // replaceGateway switches from silent to the first gateway that answers before ctx ends, and reports whether one did.
+// Unreachable candidates are probed concurrently, because a whole failure domain may have failed with silent.
+// Reachable ones are probed in turn, so that slow gateways receive no additional TLS handshakes.
 func (c *Client) replaceGateway(ctx context.Context, silent *gateway) bool {
-	candidate := silent
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var probes sync.WaitGroup
+	var isReplaced atomic.Bool
+	previous := silent
 	for index := 0; index < len(c.baseURLs) && ctx.Err() == nil; index++ {
-		if candidate = c.newSuccessor(candidate); candidate.sendProbe(ctx, heartbeatTimeout) == nil {
+		candidate := c.newSuccessor(previous)
+		probeContext, finishProbe := context.WithCancel(ctx)
+		probes.Go(func() {
+			defer finishProbe()
+			if candidate.sendProbe(probeContext, heartbeatTimeout) != nil {
+				candidate.retire()
+				return
+			}
 			c.switchGateway(silent, candidate)
-			return true
+			isReplaced.Store(true)
+			cancel()
+		})
+		if sleep(probeContext, connectionAttemptDelay); candidate.hasConnected.Load() {
+			<-probeContext.Done()
 		}
-		candidate.retire()
+		previous = candidate
 	}
-	return false
+	probes.Wait()
+	return isReplaced.Load()
 }
 
 // chooseFailoverStride returns a random step that visits all of count gateways before it repeats one.

@@ -44,6 +44,8 @@ type gateway struct {
 	watchCount atomic.Int32
 	isRetired  atomic.Bool
 	isSilent   atomic.Bool
+	// hasConnected is set by the first established TCP connection.
+	hasConnected atomic.Bool
 
 	// hasServed is set by a successful response other than to a probe.
 	hasServed              atomic.Bool
@@ -142,6 +144,7 @@ func (g *gateway) dial(ctx context.Context, config *tls.Config) (*connection, er
 	if err != nil {
 		return nil, err
 	}
+	g.hasConnected.Store(true)
 	socket := netio.NewConn(conn)
 	dialed := &connection{gateway: g, socket: socket, stream: socket}
 	if config != nil {

@@ -64,6 +64,9 @@ func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchH
 			return err
 		}
 		state.reportConnection(err)
+		if errors.Is(err, errUnresponsive) && !current.gateway.hasConnected.Load() && c.replaceGateway(ctx, current.gateway) {
+			continue
+		}
 		c.avoidGateway(current.gateway, err)
 		if errors.Is(err, errUnresponsive) {
 			// Repeated timeouts suggest overload, which further handshakes would prolong.

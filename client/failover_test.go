@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
+)
+
+func TestWatchProbesUnreachableGatewaysConcurrently(t *testing.T) {
+	const lastIndex = 4
+	for name, firstUnreachableIndex := range map[string]int{"after a silent stream": 1, "after a connection timeout": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			handlers := []http.HandlerFunc{newWatchHandler(t, 1), stallRequest, stallRequest, stallRequest, newWatchHandler(t, 1)}
+			sdk := connectToHandlers(t, handlers...)
+			sdk.failoverStride = 1
+			var pendingDialCount, maxPendingDialCount atomic.Int32
+			sdk.dialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+				for _, unreachable := range sdk.baseURLs[firstUnreachableIndex:lastIndex] {
+					if address == unreachable.Host {
+						maxPendingDialCount.Store(max(maxPendingDialCount.Load(), pendingDialCount.Add(1)))
+						defer pendingDialCount.Add(-1)
+						<-ctx.Done()
+						return nil, ctx.Err()
+					}
+				}
+				return new(net.Dialer).DialContext(ctx, network, address)
+			}
+			errComplete := errors.New("complete")
+			err := sdk.Watch(t.Context(), []api.Cursor{{Namespace: 1}}, WatchHandler{OnFrames: func([]wire.EntryFrame) error {
+				if sdk.gateway.Load().index == lastIndex {
+					return errComplete
+				}
+				return nil
+			}})
+			require.ErrorIs(t, err, errComplete)
+			require.Greater(t, maxPendingDialCount.Load(), int32(1))
+		})
+	}
+}
