@@ -64,6 +64,13 @@ func (g *Group) ProposeAsync(command []byte, done func(result any, err error)) {
 	g.submitRequest(len(data), done, func(protocol *core.Node, done callback) { protocol.Propose(g.id, data, done) })
 }
 
+// ProposeDeferred is ProposeAsync for a command that build returns at the start of
+// the next round, so that it can include everything that arrives until then. build
+// must not block or exceed MaxCommandBytes. After an early error it is not called.
+func (g *Group) ProposeDeferred(build func() []byte, done func(result any, err error)) {
+	g.submitRequest(0, done, func(protocol *core.Node, done callback) { protocol.Propose(g.id, core.EncodeCommand(build()), done) })
+}
+
 type callback = func(result any, err error)
 
 // submitRequest runs start on the event loop in the next round.

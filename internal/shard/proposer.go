@@ -9,12 +9,12 @@ import (
 	"github.com/tessera-drive/tessera/internal/multiraft"
 )
 
-// maxBatchesInFlight bounds the unapplied Raft entries of a shard. Commands that
-// arrive at the bound share the next entry, so batches grow with the load and an
-// idle shard adds no delay.
-const maxBatchesInFlight = 2
+// maxBatchesInFlight bounds the unapplied Raft entries of a shard, so that a
+// backlog waits in the admission queue, where the order is fair.
+const maxBatchesInFlight = 4
 
-type proposeFunc func(entry []byte, callback func(result any, err error))
+// proposeFunc is multiraft.Group.ProposeDeferred.
+type proposeFunc func(build func() []byte, done func(result any, err error))
 
 // proposer packs the commands of one shard into Raft entries. It has no
 // goroutine: an arrival or a completion proposes the next batch.
@@ -25,6 +25,8 @@ type proposer struct {
 	mutex         sync.Mutex
 	queue         *admissionQueue
 	inFlightCount int
+	// isBatchRequested is set from a call of propose until its batch leaves the queue.
+	isBatchRequested bool
 }
 
 func newProposer(propose proposeFunc, metrics *serviceMetrics) *proposer {
@@ -35,45 +37,62 @@ func newProposer(propose proposeFunc, metrics *serviceMetrics) *proposer {
 func (p *proposer) submitCommand(namespace uint64, command pendingCommand) error {
 	p.mutex.Lock()
 	err := p.queue.pushCommand(namespace, command)
-	batch := p.takeBatchLocked()
 	p.mutex.Unlock()
-	p.proposeBatch(batch)
+	p.requestBatch()
 	return err
 }
 
-func (p *proposer) takeBatchLocked() []pendingCommand {
-	if p.inFlightCount == maxBatchesInFlight || p.queue.isEmpty() {
-		return nil
-	}
-	p.inFlightCount++
-	return p.queue.popBatch()
-}
-
-func (p *proposer) proposeBatch(batch []pendingCommand) {
-	if len(batch) == 0 {
+// requestBatch proposes an entry for the queued commands, unless one is already requested or too many are in flight.
+func (p *proposer) requestBatch() {
+	p.mutex.Lock()
+	if p.isBatchRequested || p.inFlightCount == maxBatchesInFlight || p.queue.isEmpty() {
+		p.mutex.Unlock()
 		return
 	}
+	p.isBatchRequested = true
+	p.inFlightCount++
+	p.mutex.Unlock()
+
+	var batch []pendingCommand
 	startTime := time.Now()
-	encodedCommands := convertAll(batch, func(command pendingCommand) []byte { return command.encoded })
-	p.propose(journal.EncodeBatch(startTime.UnixNano(), encodedCommands), func(result any, err error) {
-		p.mutex.Lock()
-		p.inFlightCount--
-		nextBatch := p.takeBatchLocked()
-		p.mutex.Unlock()
-		p.proposeBatch(nextBatch)
-		if refusal, isRefused := result.(error); isRefused {
-			err = refusal // The shard is being restored from a backup.
+	p.propose(func() []byte {
+		batch = p.takeBatch()
+		return journal.EncodeBatch(time.Now().UnixNano(), convertAll(batch, func(command pendingCommand) []byte { return command.encoded }))
+	}, func(result any, err error) {
+		if batch == nil {
+			batch = p.takeBatch()
 		}
-		if err != nil {
-			for _, command := range batch {
-				command.requester.Reply(nil, multiraft.ToRPCError(err))
-			}
-			return
-		}
-		for index, commandResult := range result.([]*journalpb.Result) {
-			batch[index].requester.Reply(commandResult, nil)
-		}
-		p.metrics.batchCommands.Observe(float64(len(batch)))
-		p.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())
+		p.finishBatch(batch, startTime, result, err)
 	})
+}
+
+// takeBatch returns the commands of the requested batch, of which there is at least one.
+func (p *proposer) takeBatch() []pendingCommand {
+	p.mutex.Lock()
+	p.isBatchRequested = false
+	batch := p.queue.popBatch()
+	p.mutex.Unlock()
+	p.requestBatch()
+	return batch
+}
+
+func (p *proposer) finishBatch(batch []pendingCommand, startTime time.Time, result any, err error) {
+	p.mutex.Lock()
+	p.inFlightCount--
+	p.mutex.Unlock()
+	p.requestBatch()
+	if refusal, isRefused := result.(error); isRefused {
+		err = refusal // The shard is being restored from a backup.
+	}
+	if err != nil {
+		for _, command := range batch {
+			command.requester.Reply(nil, multiraft.ToRPCError(err))
+		}
+		return
+	}
+	for index, commandResult := range result.([]*journalpb.Result) {
+		batch[index].requester.Reply(commandResult, nil)
+	}
+	p.metrics.batchCommands.Observe(float64(len(batch)))
+	p.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())
 }

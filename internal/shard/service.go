@@ -122,7 +122,7 @@ func (s *Service) getEndpoint(ctx context.Context, host *multiraft.Host, id mult
 		return nil, rpc.Errorf(rpc.Unavailable, "the shard service has stopped")
 	}
 	if s.endpoints[id] == nil {
-		created := &endpoint{group: group, proposer: newProposer(group.ProposeAsync, s.metrics), queries: make(chan pendingQuery, maxQueuedQueries)}
+		created := &endpoint{group: group, proposer: newProposer(group.ProposeDeferred, s.metrics), queries: make(chan pendingQuery, maxQueuedQueries)}
 		s.endpoints[id] = created
 		s.workers.Go(func() { s.answerQueries(ctx, created) })
 	}
