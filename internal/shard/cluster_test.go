@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	goruntime "runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -40,6 +41,8 @@ type testCluster struct {
 
 // runInCluster runs test with a cluster in which owner's namespace exists.
 func runInCluster(t *testing.T, test func(t *testing.T, cluster *testCluster)) {
+	// With several threads in this bubble, the race runtime of Go 1.26 crashes on its own internal checks.
+	defer goruntime.GOMAXPROCS(goruntime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &testCluster{t: t, network: simnet.New(), groups: map[string]*multiraft.Group{}}
 		t.Cleanup(cluster.goroutines.Wait)
