@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/internal/syncer"
@@ -43,7 +44,7 @@ func describeSyncState(report status.Report) string {
 func printSyncStatus(report status.Report) error {
 	return printReport(report, func(output io.Writer) {
 		writeRow(output, report.Directory+": "+describeSyncState(report))
-		writeRow(output, fmt.Sprintf("%d entries, namespace %s at revision %d", report.EntryCount, report.Namespace, report.Cursor))
+		writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
 		if report.PollingReason != "" {
 			writeRow(output, "polling for local changes: "+report.PollingReason)
 		}
@@ -51,7 +52,7 @@ func printSyncStatus(report status.Report) error {
 		writeStatusItems(output, "blocked", report.Blocked, report.BlockedCount)
 		writeStatusItems(output, "pending", report.Pending, report.PendingCount)
 		for _, notice := range report.Notices {
-			writeRow(output, "notice", notice.Path, notice.Message, notice.Time)
+			writeRow(output, "notice", notice.Time, notice.Path+": "+notice.Message)
 		}
 		for _, path := range report.ExcludedPaths {
 			writeRow(output, "excluded", path)
@@ -61,7 +62,7 @@ func printSyncStatus(report status.Report) error {
 
 func writeStatusItems(output io.Writer, label string, items []status.Item, totalCount int) {
 	for _, item := range items {
-		writeRow(output, label, item.Path, item.Reason)
+		writeRow(output, label, item.Path+": "+item.Reason)
 	}
 	if totalCount > len(items) {
 		writeRow(output, label, fmt.Sprintf("and %d more", totalCount-len(items)))

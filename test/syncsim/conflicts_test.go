@@ -43,7 +43,7 @@ var conflictScenarios = map[string]scenario{
 		ben.writeFile("p.psd", "edit of r1")
 		w.requireConvergence()
 		require.Contains(t, w.readHistory("p.psd"), "r2")
-		require.Contains(t, ana.engine.BuildReport().Notices[0].Message, "superseded by ben")
+		require.Contains(t, ana.engine.BuildReport().Notices[0].Message, "ben saved a newer revision")
 		require.Empty(t, ben.engine.BuildReport().Notices)
 	},
 	"write just before a download replaces the file survives": func(t *testing.T, w *world) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/syncer/status"
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
@@ -33,7 +35,7 @@ func (e *Engine) reportSupersession(node *tree.Node, replacement api.FileInfo) {
 	}
 	node.SetFlag(tree.AuthoredHere, false)
 	if replacement.Time.Sub(time.Unix(0, node.Remote.ModifiedTime)) < supersessionWindow {
-		e.addNotice(replacement.Path, fmt.Sprintf("your save was superseded by %s; it remains in the history (tessera log)", replacement.User))
+		e.addNotice(replacement.Path, fmt.Sprintf("%s saved a newer revision; tessera log has yours, which it superseded", replacement.User))
 	}
 }
 
@@ -132,7 +134,7 @@ func (e *Engine) summarizeReport(report status.Report) (state status.State, reas
 	case report.PendingCount > 0 || !e.state.HasRemoteTree || e.state.Commit != nil || e.remote.needsJournalRead || e.hasChanges():
 		return status.Pending, ""
 	case report.BlockedCount > 0:
-		return status.Blocked, fmt.Sprintf("%d entries cannot be synced", report.BlockedCount)
+		return status.Blocked, english.Plural(report.BlockedCount, "entry", "entries") + " cannot be synced"
 	}
 	return status.Synced, ""
 }
