@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/repair"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -62,7 +63,7 @@ func (c Collector) CollectAndCompact(ctx context.Context, gracePeriod time.Durat
 // RunPeriodically runs a cycle every gc.interval while isLeader reports true, until ctx ends.
 func (c Collector) RunPeriodically(ctx context.Context, runtime *node.Runtime, isLeader func() bool) {
 	var retryTime time.Time
-	for sleep(ctx, scheduleInterval) == nil {
+	for wait.Sleep(ctx, scheduleInterval) == nil {
 		clusterMap := c.Control.Map()
 		interval, gracePeriod := cycleInterval.Get(runtime.Settings), GracePeriod.Get(runtime.Settings)
 		isDue := time.Since(clusterMap.GCEpochTime) >= max(interval, gracePeriod)
@@ -119,7 +120,7 @@ func (c Collector) selectEpoch(ctx context.Context, gracePeriod time.Duration) (
 	if gracePeriod > maxGraceWait {
 		return clusterMap.HistoryID, clusterMap.GCEpoch, nil
 	}
-	return clusterMap.HistoryID, epoch, sleep(ctx, gracePeriod)
+	return clusterMap.HistoryID, epoch, wait.Sleep(ctx, gracePeriod)
 }
 
 func (c Collector) getHolder(nodeID string) remoteHolder {

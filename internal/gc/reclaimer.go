@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/throttle"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func NewReclaimer(runtime *node.Runtime, sweeper *Sweeper, scheduler *throttle.S
 
 // Run reclaims space periodically until ctx ends.
 func (r *Reclaimer) Run(ctx context.Context) {
-	for sleep(ctx, reclaimInterval) == nil {
+	for wait.Sleep(ctx, reclaimInterval) == nil {
 		minDeadFraction := backgroundDeadFraction
 		if r.sweeper.store.Stats().IsFull {
 			minDeadFraction = 0
@@ -70,13 +71,4 @@ func (r *Reclaimer) reclaimSpace(ctx context.Context, minDeadFraction float64) (
 	reclaimedBytes = max(reclaimedBytes, 0)
 	r.reclaimedBytes.Add(float64(reclaimedBytes))
 	return uint64(reclaimedBytes), err
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

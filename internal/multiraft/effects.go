@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/multiraft/state"
 	"github.com/tessera-drive/tessera/internal/multiraft/wal"
 	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -141,7 +142,7 @@ func (e *effects) HashState(id GroupID, done func(hash []byte)) {
 		defer e.hashSlot.Release(1)
 		resumeTime := time.Now()
 		hash, err := state.ComputeHash(view, func() error {
-			err := sleep(e.ctx, min(hashIdleFactor*time.Since(resumeTime), 100*time.Millisecond))
+			err := wait.Sleep(e.ctx, min(hashIdleFactor*time.Since(resumeTime), 100*time.Millisecond))
 			resumeTime = time.Now()
 			return err
 		})

@@ -23,6 +23,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 var (
@@ -102,7 +103,7 @@ func (h *Host) Run(ctx context.Context) error {
 		}
 		h.metrics.storageFailures.Inc()
 		h.runtime.Logger.Error("metadata storage failed; replicas are stopped", "error", err, "retry_delay", delay)
-		if sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, delay) != nil {
 			return nil
 		}
 	}
@@ -194,15 +195,6 @@ func (h *Host) callCore(ctx context.Context, id GroupID, start func(protocol *co
 		return err
 	case <-current.ctx.Done():
 		return rpc.Errorf(rpc.Unavailable, "replicas on %s stopped: %v", h.runtime.NodeID, context.Cause(current.ctx))
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
