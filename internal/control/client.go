@@ -44,6 +44,8 @@ type Client struct {
 	pendingReports map[placement.PartitionID]*controlpb.PartitionReport
 	reportAdded    chan struct{}
 
+	areHeartbeatsSuspended atomic.Bool
+
 	// nextRefresh is the read that has not started yet, which new callers of Refresh join.
 	nextRefresh      atomic.Pointer[refreshRound]
 	refreshRequested chan struct{}

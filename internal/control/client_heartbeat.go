@@ -82,12 +82,21 @@ func (c *Client) collectStats() *NodeStats {
 	return stats
 }
 
+// SetHeartbeatsSuspended stops or resumes heartbeats. Without them the node is marked down, and later out.
+func (c *Client) SetHeartbeatsSuspended(isSuspended bool) {
+	c.areHeartbeatsSuspended.Store(isSuspended)
+}
+
 func (c *Client) sendHeartbeats(ctx context.Context) error {
 	var stats *NodeStats
 	var statsTime time.Time
 	isFailing := false
 	for ctx.Err() == nil {
 		startTime := time.Now()
+		if c.areHeartbeatsSuspended.Load() {
+			sleepUntil(ctx, startTime.Add(heartbeatHoldTime))
+			continue
+		}
 		if startTime.Sub(statsTime) >= statsInterval {
 			stats, statsTime = c.collectStats(), startTime
 		}

@@ -143,6 +143,14 @@ type Stats struct {
 	WriteError error
 }
 
+// GetWriteError returns the I/O error of the latest write, or nil.
+func (s *Store) GetWriteError() error {
+	if err := s.writer.lastError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // Stats returns the current totals and measures the free space.
 func (s *Store) Stats() Stats {
 	stats := Stats{
@@ -150,9 +158,7 @@ func (s *Store) Stats() Stats {
 		TrashedCount: s.trashed.count.Load(), TrashedBytes: s.trashed.bytes.Load(),
 	}
 	stats.AvailableBytes, stats.IsFull = s.space.getStatus()
-	if err := s.writer.lastError.Load(); err != nil {
-		stats.WriteError = *err
-	}
+	stats.WriteError = s.GetWriteError()
 	for _, file := range s.files.list() {
 		stats.DiskBytes += file.size.Load()
 		stats.DeadBytes += file.getDeadBytes()

@@ -19,10 +19,11 @@ type monitor struct {
 	writeLatency prometheus.Histogram
 
 	// Heartbeats start before the store is open.
-	mutex   sync.Mutex
-	store   *segment.Store
-	service *chain.Service
-	heap    heapTuner
+	mutex     sync.Mutex
+	openError error
+	store     *segment.Store
+	service   *chain.Service
+	heap      heapTuner
 }
 
 func newMonitor(registerer prometheus.Registerer) *monitor {
@@ -37,6 +38,22 @@ func newMonitor(registerer prometheus.Registerer) *monitor {
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 	}
+}
+
+func (m *monitor) setOpenError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.openError = err
+}
+
+// getDiskErrors returns the errors of the latest attempt to open the store and of its latest write.
+func (m *monitor) getDiskErrors() (openError, writeError error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.store == nil {
+		return m.openError, nil
+	}
+	return nil, m.store.GetWriteError()
 }
 
 func (m *monitor) attach(store *segment.Store, service *chain.Service) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/segment"
 	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const startupRetryDelay = 500 * time.Millisecond
@@ -32,6 +33,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return controlClient.Run(taskContext) })
 	tasks.Go(func() error { return serveBlocks(taskContext, runtime, controlClient, status) })
+	tasks.Go(func() error { return watchDisk(taskContext, runtime, controlClient, status) })
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -44,7 +46,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 		return err
 	}
 	background := newMaintenance(runtime, controlClient)
-	store, err := openStore(ctx, segment.Options{
+	store, err := openStore(ctx, status, segment.Options{
 		FS:              runtime.FS,
 		Directory:       runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
 		PartitionCount:  len(controlClient.Map().Table),
@@ -72,10 +74,11 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 }
 
 // openStore retries after an I/O error, so that a node whose disk recovers needs no operator.
-func openStore(ctx context.Context, options segment.Options) (*segment.Store, error) {
+func openStore(ctx context.Context, status *monitor, options segment.Options) (*segment.Store, error) {
 	for {
 		startTime := time.Now()
 		store, err := segment.Open(options)
+		status.setOpenError(err)
 		if err == nil {
 			options.Logger.Info("opened the block store", "block_count", store.Stats().BlockCount, "duration", time.Since(startTime))
 		}
@@ -83,9 +86,7 @@ func openStore(ctx context.Context, options segment.Options) (*segment.Store, er
 			return store, err
 		}
 		options.Logger.Error("opening the block store failed; retrying", "error", err)
-		select {
-		case <-time.After(startupRetryDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, startupRetryDelay) != nil {
 			return nil, err
 		}
 	}

@@ -160,3 +160,23 @@ func TestFullClusterRefusesSavesButRestartsReadsAndCollects(t *testing.T) {
 	c.setStorageConditions(fault.Conditions{})
 	testcluster.WaitUntil(t, "saves succeed", func() bool { return c.saveNewFile() == nil })
 }
+
+func TestRunningNodeWithFailedDiskIsReplacedAndReturnsWhenTheDiskRecovers(t *testing.T) {
+	c := startCluster(t)
+	require.NoError(t, c.saveNewFile())
+	_, err := c.Admin.UpdateSettings(t.Context(), map[string]string{"storage.disk_failure_timeout": "1s", "repair.out_delay": "1s"})
+	require.NoError(t, err)
+	faulty := c.FindNode("storage-0")
+	hasState := func(status api.Cluster, state string) bool {
+		return slices.ContainsFunc(status.Nodes, func(listed api.Node) bool { return listed.ID == faulty.ID && listed.State == state })
+	}
+
+	require.NoError(t, faulty.SetConditions(fault.Conditions{IsSyncFailing: true}))
+	c.waitForStatus("the node is out", func(status api.Cluster) bool {
+		require.NoError(t, c.saveFile(fmt.Sprint("file-", len(c.contents)), testcluster.GenerateContent(len(c.contents), 1000)))
+		return hasState(status, "out")
+	})
+	require.NoError(t, faulty.SetConditions(fault.Conditions{}))
+	c.waitForStatus("the node is up", func(status api.Cluster) bool { return hasState(status, "up") })
+	c.requireReadable()
+}
