@@ -45,7 +45,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 		},
 	}
 	command.Flags().BoolVar(&options.AcceptDataLoss, "yes", false, "confirm that commits may be lost")
-	command.Flags().BoolVar(&options.Force, "force", false, "change the history ID even if every group has a leader, as after an interrupted recovery")
+	command.Flags().BoolVar(&options.Force, "force", false, "change the history ID even if every group has a leader")
 	access.addFlags(command)
 	clusterCommand.AddCommand(command)
 }

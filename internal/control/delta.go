@@ -74,7 +74,7 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 	cluster := &controlpb.Cluster{
 		ChangedAt: changedAt, HistoryId: m.HistoryID, GcEpoch: m.GCEpoch, GcEpochUnixMs: m.GCEpochTime.UnixMilli(),
 		UploadTokenKey: m.UploadTokenKey, ExpectedStorageNodes: uint32(m.ExpectedStorageNodes),
-		PartitionCount: uint32(m.PartitionCount),
+		PartitionCount: uint32(m.PartitionCount), RecoveryEpoch: m.RecoveryEpoch,
 	}
 	for _, key := range slices.Sorted(maps.Keys(m.Settings)) {
 		cluster.Settings = append(cluster.Settings, &controlpb.Setting{Key: key, Value: m.Settings[key]})
@@ -87,6 +87,7 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 
 func (m *Map) decodeCluster(cluster *controlpb.Cluster) {
 	m.HistoryID, m.UploadTokenKey = internString(cluster.HistoryId), bytes.Clone(cluster.UploadTokenKey)
+	m.RecoveryEpoch = cluster.RecoveryEpoch
 	m.GCEpoch, m.GCEpochTime = cluster.GcEpoch, time.UnixMilli(cluster.GcEpochUnixMs)
 	m.ExpectedStorageNodes, m.PartitionCount = int(cluster.ExpectedStorageNodes), int(cluster.PartitionCount)
 	m.Settings = make(map[string]string, len(cluster.Settings))

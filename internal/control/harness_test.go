@@ -36,6 +36,7 @@ type harness struct {
 	replicas      []*fakeReplica
 	leaderID      string
 	term          uint64
+	recoveryEpoch uint64
 	statusChanged chan struct{}
 }
 
@@ -80,6 +81,7 @@ func (r *fakeReplica) Status() group.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status := group.Status{Role: group.RoleFollower, Term: r.term, Leader: group.Peer{NodeID: r.leaderID, Address: r.leaderID}}
+	status.RecoveryEpoch = r.recoveryEpoch
 	if r.nodeID == r.leaderID {
 		status.Role = group.RoleLeader
 	}

@@ -22,6 +22,8 @@ type leader struct {
 	term     context.Context
 	edits    chan *edit
 	detector *detector
+	// recoveryEpoch is constant during a term.
+	recoveryEpoch uint64
 }
 
 type edit struct {
@@ -30,8 +32,8 @@ type edit struct {
 	result chan error
 }
 
-func newLeader(term context.Context, service *Service) *leader {
-	return &leader{service: service, term: term, edits: make(chan *edit, maxQueuedEdits), detector: newDetector()}
+func newLeader(term context.Context, service *Service, recoveryEpoch uint64) *leader {
+	return &leader{service: service, term: term, edits: make(chan *edit, maxQueuedEdits), detector: newDetector(), recoveryEpoch: recoveryEpoch}
 }
 
 func (l *leader) run() {
@@ -52,10 +54,16 @@ func (l *leader) run() {
 		case <-l.term.Done():
 			return
 		}
-		if len(batch) > 0 || len(l.detector.findFailures(l.service.LocalMap(), l.getPolicy())) > 0 {
+		if len(batch) > 0 || l.needsNewHistory(l.service.LocalMap()) || len(l.detector.findFailures(l.service.LocalMap(), l.getPolicy())) > 0 {
 			l.commitEdits(batch)
 		}
 	}
+}
+
+// needsNewHistory reports whether the group was force-recovered after current was committed. The leader
+// then changes the history ID itself, because the node that forced the recovery may have crashed.
+func (l *leader) needsNewHistory(current *Map) bool {
+	return current.Version > 0 && current.RecoveryEpoch != l.recoveryEpoch
 }
 
 func (l *leader) getPolicy() failurePolicy {
@@ -70,6 +78,10 @@ func (l *leader) commitEdits(batch []*edit) {
 	base, err := l.service.readMap(l.term)
 	if err == nil {
 		next := newDraft(base, time.Now())
+		if l.needsNewHistory(base) {
+			next.RecoveryEpoch = l.recoveryEpoch
+			next.startNewHistory(generateID())
+		}
 		for nodeID, state := range l.detector.findFailures(base, l.getPolicy()) {
 			next.updateNode(nodeID, func(node *Node) { node.State = state })
 		}

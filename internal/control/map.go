@@ -43,6 +43,8 @@ type Map struct {
 	Version uint64
 	// HistoryID changes when committed metadata may have been lost.
 	HistoryID string
+	// RecoveryEpoch identifies the last forced recovery of the control group that HistoryID accounts for.
+	RecoveryEpoch uint64
 	// GCEpoch starts at 1.
 	GCEpoch uint64
 	// GCEpochTime is the leader's wall time when GCEpoch was assigned.

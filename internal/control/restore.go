@@ -39,7 +39,7 @@ func InitializeFromBackup(ctx context.Context, router *route.Router, backedUp, m
 	first := newDraft(backedUp, time.Now())
 	maps.DeleteFunc(first.Nodes, func(_ string, node *Node) bool { return node.Role != RoleStorage })
 	maps.Copy(first.Nodes, metadata.Nodes)
-	first.Groups = metadata.Groups
+	first.Groups, first.RecoveryEpoch = metadata.Groups, 0
 	first.startNewHistory(generateID())
 	first.planAssignments()
 	return first.HistoryID, router.Call(ctx, GroupID, methodExecute, &controlpb.Command{

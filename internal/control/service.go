@@ -79,7 +79,7 @@ func (s *Service) Run(ctx context.Context, replica Replica) {
 			defer cancel()
 			s.waitForStatus(ctx, func(next group.Status) bool { return next.Role != group.RoleLeader || next.Term != status.Term })
 		}()
-		current := newLeader(termContext, s)
+		current := newLeader(termContext, s, status.RecoveryEpoch)
 		s.leader.Store(current)
 		current.run()
 		s.leader.Store(nil)

@@ -33,6 +33,7 @@ type Cluster struct {
 	Groups               []*Group   `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
 	ExpectedStorageNodes uint32     `protobuf:"varint,8,opt,name=expected_storage_nodes,json=expectedStorageNodes,proto3" json:"expected_storage_nodes,omitempty"`
 	PartitionCount       uint32     `protobuf:"varint,9,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	RecoveryEpoch        uint64     `protobuf:"varint,10,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -126,6 +127,13 @@ func (x *Cluster) GetExpectedStorageNodes() uint32 {
 func (x *Cluster) GetPartitionCount() uint32 {
 	if x != nil {
 		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *Cluster) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
 	}
 	return 0
 }
@@ -2692,7 +2700,7 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x0ftessera.control\"\xfa\x02\n" +
+	"(internal/control/controlpb/control.proto\x12\x0ftessera.control\"\xa1\x03\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -2704,7 +2712,9 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x03(\v2\x18.tessera.control.SettingR\bsettings\x12.\n" +
 	"\x06groups\x18\a \x03(\v2\x16.tessera.control.GroupR\x06groups\x124\n" +
 	"\x16expected_storage_nodes\x18\b \x01(\rR\x14expectedStorageNodes\x12'\n" +
-	"\x0fpartition_count\x18\t \x01(\rR\x0epartitionCount\"1\n" +
+	"\x0fpartition_count\x18\t \x01(\rR\x0epartitionCount\x12%\n" +
+	"\x0erecovery_epoch\x18\n" +
+	" \x01(\x04R\rrecoveryEpoch\"1\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"J\n" +

@@ -274,7 +274,7 @@ func (r *replica) getStatus() group.Status {
 	if !r.hasState() {
 		return status
 	}
-	status.Term, status.AppliedIndex = r.log.term, r.applied.index
+	status.Term, status.AppliedIndex, status.RecoveryEpoch = r.log.term, r.applied.index, r.membership.Epoch
 	status.IsConverged = r.isLeader() && r.isConverged()
 	status.Members = make([]group.Member, len(r.membership.Members))
 	for index, member := range r.membership.Members {

@@ -81,6 +81,8 @@ type Status struct {
 	Leader       Peer
 	Term         uint64
 	AppliedIndex uint64
+	// RecoveryEpoch is 0 for a new group, and increases with each forced recovery.
+	RecoveryEpoch uint64
 	// Members lists a node twice while its lost replica is being replaced.
 	Members []Member
 	// IsConverged reports, on the leader, that the members are exactly the
