@@ -82,6 +82,9 @@ func (s *blockSender) sendFirst() error {
 	if read.err != nil {
 		return read.err
 	}
+	if err := s.call.reauthorizeDownload(s.ctx); err != nil {
+		return err
+	}
 	s.gateway.metrics.downloadedBytes.Add(float64(read.ref.Size))
 	s.call.watchdog.ignoreShard()
 	s.call.watchdog.recordProgress()

@@ -32,7 +32,11 @@ func (c *call) Read(buffer []byte) (int, error) {
 	c.watchdog.recordProgress()
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
-		return count, err
+		accessError := c.reauthorizeUpload()
+		if accessError == nil {
+			return count, err
+		}
+		count, c.bodyError = 0, convertError(c.request.Context(), accessError)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.bodyError = errNoProgress
 	default:
@@ -90,14 +94,14 @@ func (c *call) releaseBody() {
 
 // reserveBuffer waits for size bytes of the gateway's BufferSize.
 func (c *call) reserveBuffer(ctx context.Context, size int64) error {
-	if !c.bufferLimiter.Acquire(ctx, c.identity.User, size, bufferWaitTimeout) {
+	if !c.gateway.bufferLimiter.Acquire(ctx, c.identity.User, size, bufferWaitTimeout) {
 		return errBuffersFull
 	}
 	return nil
 }
 
 func (c *call) releaseBuffer(size int64) {
-	c.bufferLimiter.Release(c.identity.User, size)
+	c.gateway.bufferLimiter.Release(c.identity.User, size)
 }
 
 func (c *call) readJSON(value any) error {

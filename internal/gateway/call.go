@@ -9,12 +9,13 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/shard"
 )
 
 // call is one request and its response.
 type call struct {
+	gateway  *Gateway
+	access   access
 	writer   http.ResponseWriter
 	request  *http.Request
 	identity control.Identity
@@ -23,14 +24,14 @@ type call struct {
 	// hasResponded is set before a streamed body starts. A later error aborts the connection.
 	hasResponded bool
 
-	startTime time.Time
-	watchdog  watchdog
-	query     url.Values
+	startTime       time.Time
+	accessCheckTime time.Time
+	watchdog        watchdog
+	query           url.Values
 
 	hasReadBody   bool
 	bodyError     error
 	body          []byte // pooled
-	bufferLimiter *admission.Limiter
 	reservedBytes int64
 }
 

@@ -83,7 +83,8 @@ func (g *Gateway) refuseUnknownRoute(writer http.ResponseWriter, request *http.R
 }
 
 func (g *Gateway) serveEndpoint(route *endpoint, writer http.ResponseWriter, request *http.Request) {
-	call := &call{writer: writer, request: request, startTime: time.Now()}
+	now := time.Now()
+	call := &call{gateway: g, access: route.access, writer: writer, request: request, startTime: now, accessCheckTime: now}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	if !route.isLongRunning {
@@ -115,13 +116,8 @@ func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 			err = api.NewProblem(api.CodeInternal, "internal error; the log of %s has the details", g.runtime.NodeID)
 		}
 	}()
-	if route.access != accessPublic {
-		if call.identity, err = g.authenticate(ctx, call.request); err != nil {
-			return err
-		}
-	}
-	if route.access == accessAdministrator && !call.identity.IsAdministrator {
-		return api.NewProblem(api.CodeForbidden, "user %q is not an administrator", call.identity.User)
+	if call.identity, err = call.authorize(ctx); err != nil {
+		return err
 	}
 	if length := len(call.getIdempotencyKey()); length > api.MaxIdempotencyKeyBytes {
 		return api.NewProblem(api.CodeInvalidRequest, "%s has %d bytes, the limit is %d", api.HeaderIdempotencyKey, length, api.MaxIdempotencyKeyBytes)
@@ -144,7 +140,6 @@ func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 			return err
 		}
 	}
-	call.bufferLimiter = g.bufferLimiter
 	defer call.releaseBody()
 	return route.handle(g, ctx, call)
 }

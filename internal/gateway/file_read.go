@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/shard"
 )
@@ -26,11 +29,12 @@ func (g *Gateway) getFile(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	return g.serveFile(ctx, call, shard.Selector{Path: path, Seq: api.Seq(revision)})
+	return g.serveFile(ctx, call, shard.Selector{Path: path, Seq: api.Seq(revision)}, revision == 0)
 }
 
 // serveFile answers a GET or HEAD with a file of call.scope, honouring conditions and Range.
-func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Selector) error {
+// isCurrentPath tells that the URL names a path in the current tree, where another file may have been before.
+func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Selector, isCurrentPath bool) error {
 	file, content, err := g.shards.OpenFile(ctx, call.scope, selector)
 	if err != nil {
 		return err
@@ -45,13 +49,18 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 		problem.CurrentRevision = &file.Revision
 		return problem
 	}
-	if containsETag(strings.ReplaceAll(conditions.Get("If-None-Match"), "W/", ""), etag) {
+	ifRange := conditions.Get("If-Range")
+	isCached, canResume := containsETag(strings.ReplaceAll(conditions.Get("If-None-Match"), "W/", ""), etag), ifRange == etag
+	if (isCached || canResume) && isCurrentPath && g.isETagAmbiguous(ctx, call.scope, file) {
+		isCached, canResume = false, false
+	}
+	if isCached {
 		setFileHeaders(call.writer.Header(), etag)
 		call.writer.WriteHeader(http.StatusNotModified)
 		return nil
 	}
 	response := fileResponse{call: call, etag: etag, fileSize: file.Size, selected: byteRange{0, file.Size}}
-	if ifRange := conditions.Get("If-Range"); call.request.Method == http.MethodGet && (ifRange == "" || ifRange == etag) {
+	if call.request.Method == http.MethodGet && (ifRange == "" || canResume) {
 		if response.selected, response.isPartial, err = parseRange(conditions.Get("Range"), file.Size); err != nil {
 			call.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size))
 			return err
@@ -62,6 +71,33 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 		return nil
 	}
 	return g.sendContent(ctx, &response, content)
+}
+
+// isETagAmbiguous reports whether another file may have been served at the path of file with the same
+// revision. That takes two files with one name in one commit, and a later directory move. It is true
+// after a failed read, because the whole file is always a correct response.
+func (g *Gateway) isETagAmbiguous(ctx context.Context, scope shard.Scope, file api.FileInfo) bool {
+	for parentID := file.ParentID; parentID != api.RootID; {
+		parent, err := g.shards.StatFile(ctx, scope, shard.Selector{FileID: parentID})
+		if err != nil || parent.Revision > file.Revision {
+			return !g.isNameUniqueInCommit(ctx, scope, file)
+		}
+		parentID = parent.ParentID
+	}
+	return false
+}
+
+// isNameUniqueInCommit is false if the journal entry of the file's revision cannot be read.
+func (g *Gateway) isNameUniqueInCommit(ctx context.Context, scope shard.Scope, file api.FileInfo) bool {
+	page, err := g.shards.ReadJournal(ctx, scope, file.Revision-1, 1, 0)
+	if err != nil || len(page.Entries) == 0 {
+		return false
+	}
+	entry, err := wire.DecodeEntry(page.Entries[0])
+	name := api.FoldName(path.Base(file.Path))
+	return err == nil && !slices.ContainsFunc(entry.Changes, func(change api.Change) bool {
+		return change.FileID != file.FileID && api.FoldName(path.Base(change.Path)) == name
+	})
 }
 
 func (g *Gateway) sendContent(ctx context.Context, response *fileResponse, content shard.Content) error {
@@ -151,7 +187,7 @@ func (r *fileResponse) writeHeader() {
 func setFileHeaders(header http.Header, etag string) {
 	header["ETag"] = []string{etag} // Set would spell the name "Etag".
 	header.Set("Accept-Ranges", "bytes")
-	header.Set("Cache-Control", "private, no-cache")
+	header["Cache-Control"] = cacheNoStore // Revisions repeat after a change of the history ID.
 	header.Set("Content-Type", cmp.Or(header.Get("Content-Type"), "application/octet-stream"))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Content-Security-Policy", "sandbox; default-src 'none'")

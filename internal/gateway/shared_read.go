@@ -92,7 +92,7 @@ func (g *Gateway) getSharedFile(ctx context.Context, call *sharedCall) error {
 	}
 	call.request.Header.Del("If-Match") // The problem for a mismatch has the full path.
 	call.writer.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
-	return g.serveFile(ctx, call.call, shard.Selector{FileID: call.file.FileID, Seq: call.seq})
+	return g.serveFile(ctx, call.call, shard.Selector{FileID: call.file.FileID, Seq: call.seq}, call.file.FileID != call.link.FileID)
 }
 
 func (g *Gateway) readSharedListing(ctx context.Context, call *sharedCall) error {

@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testcluster"
+)
+
+// accessCheckInterval is the documented period at which a transfer in progress is authorized again.
+const accessCheckInterval = 2 * time.Second
+
+func TestUploadInProgressIsNotCommittedAfterRevocation(t *testing.T) {
+	owner := newAdministrator(t, testcluster.Start(t, localcluster.Options{}))
+	_, prefix := owner.createNamespace()
+	editor := owner.createMember(prefix, "editor")
+	editor.transport.ExpectContinueTimeout = testcluster.Timeout
+	body, bodyWriter := io.Pipe()
+	replies := make(chan reply, 1)
+	go func() {
+		received, _ := editor.trySend("PUT", prefix+"/files/late", body, "If-None-Match", "*", "Expect", "100-continue")
+		replies <- received
+	}()
+	_, err := io.WriteString(bodyWriter, "content") // Returns after "100 Continue", so the request is authenticated.
+	require.NoError(t, err)
+
+	owner.send("DELETE", "/v1/users/"+editor.user+"/devices/"+editor.id, nil).requireStatus(204)
+	time.Sleep(accessCheckInterval)
+	require.NoError(t, bodyWriter.Close())
+	received := <-replies
+	require.NotNil(t, received.Response)
+	received.requireProblem(401, "unauthenticated")
+	owner.requireHeadSeq(prefix, 0)
+}
+
+func TestDownloadInProgressEndsWhenAccessIsRevoked(t *testing.T) {
+	owner := newAdministrator(t, testcluster.Start(t, localcluster.Options{}))
+	_, prefix := owner.createNamespace()
+	owner.createFile(prefix, "video", make([]byte, 60<<20)) // One page, and larger than the socket buffers.
+	revoked, removed := owner.createMember(prefix, "viewer"), owner.createMember(prefix, "viewer")
+	revokedLink := owner.send("POST", prefix+"/links", object{"path": "video"}).requireJSON(201)
+	validLink := owner.send("POST", prefix+"/links", object{"path": "video"}).requireJSON(201)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	startDownload := func(reader *device, path string) io.Reader {
+		response, err := reader.startRequest(ctx, "GET", path, nil)
+		require.NoError(t, err)
+		require.Equal(t, 200, response.StatusCode)
+		return response.Body
+	}
+	startLinkDownload := func(link object) io.Reader {
+		return startDownload(owner.withToken(""), "/v1/shared/"+link["token"].(string)+"/content")
+	}
+	file := prefix + "/files/video"
+	authorized := []io.Reader{startDownload(owner, file), startLinkDownload(validLink)}
+	unauthorized := map[string]io.Reader{
+		"device": startDownload(revoked, file), "member": startDownload(removed, file), "link": startLinkDownload(revokedLink),
+	}
+
+	owner.send("DELETE", "/v1/users/"+revoked.user+"/devices/"+revoked.id, nil).requireStatus(204)
+	owner.send("DELETE", prefix+"/members/"+removed.user, nil).requireStatus(204)
+	owner.send("DELETE", prefix+"/links/"+revokedLink["id"].(string), nil).requireStatus(204)
+	time.Sleep(accessCheckInterval)
+	for name, body := range unauthorized {
+		_, err := io.Copy(io.Discard, body)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF, name)
+	}
+	for _, body := range authorized {
+		_, err := io.Copy(io.Discard, body)
+		require.NoError(t, err)
+	}
+}
+
+func TestETagOfAnotherFileWithTheSameRevisionDoesNotMatch(t *testing.T) {
+	owner := newAdministrator(t, testcluster.Start(t, localcluster.Options{}))
+	_, prefix := owner.createNamespace()
+	former, current := []byte("former"), []byte("CURRENT")
+	owner.commit(prefix,
+		newPut("final/art/poster", owner.uploadBlock(prefix, former)),
+		newPut("draft/art/poster", owner.uploadBlock(prefix, current)),
+		newPut("draft/art/unique", owner.uploadBlock(prefix, current)),
+	).requireStatus(200)
+	link := owner.send("POST", prefix+"/links", object{"path": ""}).requireJSON(201)
+	directories := []string{prefix + "/files/final/art/", "/v1/shared/" + link["token"].(string) + "/content?path=final/art/"}
+	for _, directory := range directories {
+		owner.send("GET", directory+"poster", nil, "If-None-Match", `"1"`).requireStatus(304)
+	}
+
+	owner.commit(prefix,
+		object{"op": "move", "path": "final", "destination": "old", "base_revision": 1},
+		object{"op": "move", "path": "draft", "destination": "final", "base_revision": 1},
+	).requireStatus(200)
+	for _, directory := range directories {
+		owner.send("GET", directory+"poster", nil, "If-None-Match", `"1"`).requireContent(200, 1, current)
+		owner.send("GET", directory+"poster", nil, "Range", "bytes=3-", "If-Range", `"1"`).requireContent(200, 1, current)
+		owner.send("GET", directory+"unique", nil, "Range", "bytes=3-", "If-Range", `"1"`).requireContent(206, 1, current[3:])
+	}
+	pinned := owner.send("GET", directories[0]+"poster?revision=2", nil, "Range", "bytes=3-", "If-Range", `"1"`)
+	pinned.requireContent(206, 1, current[3:])
+	require.Equal(t, "no-store", pinned.Header.Get("Cache-Control"), "revisions repeat after a change of the history ID")
+}
