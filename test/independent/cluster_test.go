@@ -1,0 +1,117 @@
+package independent
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// cluster is the content of cluster.json.
+type cluster struct {
+	Gateways   []string
+	CAFile     string `json:"ca_file"`
+	AdminToken string `json:"admin_token"`
+	Nodes      []*node
+
+	admin     *device
+	directory string
+}
+
+type node struct {
+	ID, Role, Domain string
+	PID              int    // 0 while the node is stopped.
+	DataDirectory    string `json:"data_directory"`
+	Command          []string
+}
+
+func loadCluster(t *testing.T, path string) *cluster {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	c := &cluster{directory: filepath.Dir(path)}
+	require.NoError(t, json.Unmarshal(data, c))
+	c.admin = c.newDevice(t, c.AdminToken)
+	return c
+}
+
+// startProcess appends the output of command to logPath, and stops it when the test ends.
+func startProcess(t *testing.T, logPath string, command ...string) (pid int) {
+	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	require.NoError(t, err)
+	defer logFile.Close()
+	process := exec.Command(command[0], command[1:]...)
+	process.Stdout, process.Stderr = logFile, logFile
+	require.NoError(t, process.Start())
+	exited := make(chan error, 1)
+	go func() { exited <- process.Wait() }()
+	t.Cleanup(func() {
+		_ = process.Process.Signal(syscall.SIGCONT)
+		_ = process.Process.Signal(syscall.SIGTERM)
+		<-exited
+	})
+	return process.Process.Pid
+}
+
+// startCluster runs tessera up. Its directory is kept if the test fails.
+func startCluster(t *testing.T, arguments ...string) *cluster {
+	directory, err := os.MkdirTemp("", "tessera-independent-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("data and logs are in %s", directory)
+		} else {
+			require.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	command := []string{*binaryPath, "up", "--dir", directory, "--port", "0", "--set", "gc.grace_period=0s", "--set", "gc.trash_period=0s"}
+	startProcess(t, filepath.Join(directory, "up.log"), append(command, arguments...)...)
+	path := filepath.Join(directory, "cluster.json")
+	waitUntil(t, "cluster.json existed", func() bool { _, err := os.Stat(path); return err == nil })
+	return loadCluster(t, path)
+}
+
+func signalNodes(t *testing.T, signal syscall.Signal, nodes []*node) {
+	for _, target := range nodes {
+		require.Positive(t, target.PID, target.ID)
+		require.NoError(t, syscall.Kill(target.PID, signal), "node %s exited unexpectedly", target.ID)
+	}
+}
+
+func stopNodes(t *testing.T, signal syscall.Signal, nodes []*node) {
+	signalNodes(t, signal, nodes)
+	for _, target := range nodes {
+		waitUntil(t, target.ID+" exited", func() bool { return syscall.Kill(target.PID, 0) != nil })
+		target.PID = 0
+	}
+}
+
+func (c *cluster) startNodes(t *testing.T, nodes []*node) {
+	for _, target := range nodes {
+		target.PID = startProcess(t, filepath.Join(c.directory, target.ID+"-restarted.log"), target.Command...)
+	}
+}
+
+func (c *cluster) waitUntilHealthy(t *testing.T) {
+	waitUntil(t, "the cluster was healthy", func() bool {
+		return c.admin.sendOnce(newRequest("GET", "/v1/cluster", nil), requestTimeout).fields.Healthy
+	})
+}
+
+// requireExitCode runs the CLI with the token of caller and returns its standard output.
+func (c *cluster) requireExitCode(t *testing.T, expected int, caller *device, arguments ...string) []byte {
+	t.Helper()
+	command, home := exec.Command(*binaryPath, arguments...), t.TempDir()
+	command.Env = append(os.Environ(), "HOME="+home, "XDG_CONFIG_HOME="+home,
+		"TESSERA_URL="+strings.Join(c.Gateways, ","), "TESSERA_TOKEN="+caller.token, "TESSERA_CA_FILE="+c.CAFile)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	require.Equal(t, expected, command.ProcessState.ExitCode(), "tessera %v: %v\n%.2000s%s", arguments, err, output, &stderr)
+	return output
+}

@@ -1,0 +1,13 @@
+// Package independent checks the promises of docs/guarantees.md from outside.
+//
+// It imports nothing from this module, and uses only the HTTP API, cluster.json
+// and the CLI. A workload records every request and reply while nodes fail, and
+// a checker compares the record with a model built from the final journal.
+//
+//	go test ./test/independent
+//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -max-delay 5s
+//
+// With -cluster FILE the workload runs against an existing cluster, to which the
+// operator applies the faults. FILE needs the keys gateways, ca_file and
+// admin_token of cluster.json. SIGTERM ends the load early and starts the checks.
+package independent

@@ -1,0 +1,81 @@
+package independent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// buildValidRecord has two saves of one file, a conflict, a current read, and a read of each revision.
+func buildValidRecord() *record {
+	newInterval := func(start time.Duration) interval { return interval{start * time.Second, (start + 1) * time.Second} }
+	newWrite := func(base int64, hash string, outcome attempt) *writeRecord {
+		return &writeRecord{Namespace: "n", Device: "d", Operation: "put", Path: "f", Base: base, Hash: hash,
+			Content: content{[]uint64{uint64(base)}, 30}, Attempts: []attempt{outcome, outcome}}
+	}
+	entries := []journalEntry{
+		{Seq: 1, Device: "d", Changes: []change{{Op: "create", Path: "f", Size: 30}}},
+		{Seq: 2, Device: "d", Changes: []change{{Op: "update", Path: "f", Size: 30}}},
+	}
+	return &record{
+		Writes: []*writeRecord{
+			newWrite(0, "first", attempt{interval: newInterval(1), Status: 201, Revision: 1}),
+			newWrite(1, "second", attempt{interval: newInterval(3), Status: 200, Revision: 2}),
+			newWrite(1, "third", attempt{interval: newInterval(5), Status: 412, Revision: 2}),
+		},
+		Reads: []readRecord{
+			{newInterval(7), "n", "f", 0, 200, 2, "second"},
+			{newInterval(9), "n", "f", 1, 200, 1, "first"},
+			{newInterval(9), "n", "f", 2, 200, 2, "second"},
+		},
+		Deliveries: map[string][]delivery{"w": {
+			{"n", 1, entries[0].computeDigest(), 2 * time.Second},
+			{"n", 2, entries[1].computeDigest(), 4 * time.Second},
+		}},
+		Journals:      map[string][]journalEntry{"n": entries},
+		DiskScans:     []diskScan{{8 * time.Second, map[uint64]int{0: 3, 1: 3}}},
+		ReadBackStart: 9 * time.Second,
+	}
+}
+
+func TestCheckerDetectsDoctoredRecords(t *testing.T) {
+	require.Empty(t, checkRecord(buildValidRecord(), 5*time.Second).violations)
+	for _, test := range []struct {
+		name, promise string
+		modify        func(*record)
+	}{
+		{"two copies", "P1", func(r *record) { r.DiskScans[0].DomainCounts[1] = 2 }},
+		{"save with two domains", "P1", func(r *record) { r.StorageOutages = []interval{{0, time.Minute}} }},
+		{"wrong bytes", "P2", func(r *record) { r.Reads[1].Hash = "second" }},
+		{"revision not found", "P2", func(r *record) { r.Reads[1].Status = 404 }},
+		{"stale base accepted", "P3", func(r *record) { r.Writes[1].Base = 0 }},
+		{"false conflict", "P3", func(r *record) { r.Writes[2].Base = 2 }},
+		{"stale current_revision", "P3", func(r *record) { r.Writes[2].Attempts[0].Revision = 0 }},
+		{"seq acknowledged twice", "P4", func(r *record) { r.Writes[2].Attempts[0].Status = 200 }},
+		{"refused write applied", "P4", func(r *record) { r.Writes[1].Attempts[0].Status = 412 }},
+		{"revision unavailable", "P4", func(r *record) { r.Reads[1].Status = 503 }},
+		{"gap in a stream", "P5", func(r *record) { r.Deliveries["w"] = r.Deliveries["w"][1:] }},
+		{"duplicate delivery", "P5", func(r *record) { r.Deliveries["w"] = append(r.Deliveries["w"], r.Deliveries["w"][1]) }},
+		{"gap in the journal", "P5", func(r *record) { r.Journals["n"][1].Seq = 3 }},
+		{"order against real time", "P5", func(r *record) { r.Writes[0].Attempts[0].Start = time.Minute }},
+		{"truncated journal", "P6", func(r *record) { r.Journals["n"] = r.Journals["n"][:1] }},
+		{"replaced entry", "P6", func(r *record) { r.Writes[1].Device = "other" }},
+		{"divergent delivery", "P6", func(r *record) { r.Deliveries["w"][0].Digest++ }},
+		{"late delivery", "P7", func(r *record) { r.Deliveries["w"][1].Time = 10 * time.Second }},
+		{"no delivery", "P7", func(r *record) { r.Deliveries["w"] = nil }},
+		{"stale read", "linearizability", func(r *record) { r.Reads[0].Revision, r.Reads[0].Hash = 1, "first" }},
+		{"retry with another result", "idempotency", func(r *record) { r.Writes[1].Attempts[1].Status = 412 }},
+		{"unresolved write", "outcome", func(r *record) { r.Writes[2].Attempts = []attempt{{Status: 503}} }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			doctored := buildValidRecord()
+			test.modify(doctored)
+			var promises []string
+			for _, found := range checkRecord(doctored, 5*time.Second).violations {
+				promises = append(promises, found.promise)
+			}
+			require.Contains(t, promises, test.promise)
+		})
+	}
+}

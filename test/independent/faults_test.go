@@ -1,0 +1,154 @@
+package independent
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// faultInjector applies faults to the processes and directories of a local cluster.
+type faultInjector struct {
+	*workload
+	t      *testing.T
+	random *rand.Rand
+}
+
+// injectFaults applies every scenario once, and repeats them until duration has passed.
+// Like an operator, it starts the next one as soon as the cluster reports that it is healthy.
+func (f *faultInjector) injectFaults(duration time.Duration) {
+	scenarios := []struct {
+		name  string
+		apply func()
+	}{
+		{"pause", f.pauseNodes},
+		{"empty disks", f.emptyDisks},
+		{"old disks", f.rollBackDisks},
+		{"two live storage domains", f.stopThreeDomains},
+		{"crash", f.crashNodes},
+		{"crash of all nodes", f.crashAllNodes},
+	}
+	for round := 0; round < len(scenarios) || f.getTime() < duration; round++ {
+		f.waitForSaves(f.t, 20)
+		scenario := scenarios[round%len(scenarios)]
+		f.t.Logf("%.1fs: %s", f.getTime().Seconds(), scenario.name)
+		scenario.apply()
+		f.cluster.waitUntilHealthy(f.t)
+	}
+	f.waitForSaves(f.t, 20)
+}
+
+// chooseNodes returns the nodes with role in domainCount random failure domains.
+func (f *faultInjector) chooseNodes(role string, domainCount int) []*node {
+	var domains []string
+	for _, index := range f.random.Perm(len(f.cluster.Nodes)) {
+		if candidate := f.cluster.Nodes[index]; candidate.Role == role && !slices.Contains(domains, candidate.Domain) {
+			domains = append(domains, candidate.Domain)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(f.cluster.Nodes), func(candidate *node) bool {
+		return candidate.Role != role || !slices.Contains(domains[:domainCount], candidate.Domain)
+	})
+}
+
+// chooseTargets returns the most nodes whose simultaneous failure the promises cover.
+func (f *faultInjector) chooseTargets() []*node {
+	return slices.Concat(f.chooseNodes("storage", 2), f.chooseNodes("metadata", 2), f.chooseNodes("gateway", 1))
+}
+
+func (f *faultInjector) holdFault() {
+	time.Sleep(time.Duration(f.random.Int64N(int64(*maxFaultDuration))))
+}
+
+func (f *faultInjector) pauseNodes() {
+	targets := f.chooseTargets()
+	signalNodes(f.t, syscall.SIGSTOP, targets)
+	f.holdFault()
+	signalNodes(f.t, syscall.SIGCONT, targets)
+}
+
+// restartNodes kills targets, and calls modifyDisk on each before it starts them again.
+func (f *faultInjector) restartNodes(targets []*node, modifyDisk func(directory string)) {
+	stopNodes(f.t, syscall.SIGKILL, targets)
+	for _, target := range targets {
+		modifyDisk(target.DataDirectory)
+	}
+	f.holdFault()
+	f.cluster.startNodes(f.t, targets)
+}
+
+func (f *faultInjector) crashNodes() { f.restartNodes(f.chooseTargets(), func(string) {}) }
+
+func (f *faultInjector) emptyDisks() {
+	f.restartNodes(f.chooseTargets(), func(directory string) {
+		require.NoError(f.t, os.RemoveAll(directory))
+		require.NoError(f.t, os.Mkdir(directory, 0o700))
+	})
+}
+
+func (f *faultInjector) rollBackDisks() {
+	targets := f.chooseTargets()
+	f.restartNodes(targets, func(directory string) {
+		require.NoError(f.t, os.CopyFS(directory+".old", os.DirFS(directory)))
+	})
+	f.cluster.waitUntilHealthy(f.t)
+	f.waitForSaves(f.t, 50)
+	f.restartNodes(targets, func(directory string) {
+		require.NoError(f.t, os.RemoveAll(directory))
+		require.NoError(f.t, os.Rename(directory+".old", directory))
+	})
+}
+
+func (f *faultInjector) stopThreeDomains() {
+	targets := f.chooseNodes("storage", 3)
+	stopNodes(f.t, syscall.SIGKILL, targets)
+	start := f.getTime()
+	time.Sleep(*maxFaultDuration)
+	f.updateRecord(func(r *record) { r.StorageOutages = append(r.StorageOutages, interval{start, f.getTime()}) })
+	f.cluster.startNodes(f.t, targets)
+}
+
+// crashAllNodes scans the disks while no node runs, so repair cannot add a missing copy.
+func (f *faultInjector) crashAllNodes() {
+	start := f.getTime()
+	stopNodes(f.t, syscall.SIGKILL, f.cluster.Nodes)
+	scan := diskScan{f.getTime(), f.countDomainsByMarker()}
+	f.cluster.startNodes(f.t, f.cluster.Nodes)
+	f.cluster.waitUntilHealthy(f.t)
+	f.updateRecord(func(r *record) {
+		r.DiskScans = append(r.DiskScans, scan)
+		r.QuorumOutages = append(r.QuorumOutages, interval{start, f.getTime()})
+	})
+}
+
+// countDomainsByMarker searches the storage nodes' files for chunk markers, without parsing them.
+func (f *faultInjector) countDomainsByMarker() map[uint64]int {
+	domains, counts := map[uint64][]string{}, map[uint64]int{}
+	for _, holder := range f.chooseNodes("storage", 5) {
+		require.NoError(f.t, filepath.WalkDir(holder.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			data, err := os.ReadFile(path)
+			for _, suffix := range bytes.Split(data, []byte(markerPrefix))[1:] {
+				if len(suffix) < 8 {
+					continue
+				}
+				if marker := binary.BigEndian.Uint64(suffix); !slices.Contains(domains[marker], holder.Domain) {
+					domains[marker] = append(domains[marker], holder.Domain)
+					counts[marker]++
+				}
+			}
+			return err
+		}))
+	}
+	return counts
+}

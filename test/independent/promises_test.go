@@ -1,0 +1,112 @@
+package independent
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	binaryPath       = flag.String("binary", "", "path of tessera (default: built from this checkout)")
+	clusterPath      = flag.String("cluster", "", "cluster.json of an existing test cluster; no faults are injected")
+	recordPath       = flag.String("record", "", "file to which the record is written as JSON")
+	loadDuration     = flag.Duration("duration", 0, "minimum duration of the load")
+	maxDelay         = flag.Duration("max-delay", 0, "time bound of P7; 0 disables it, because it needs idle CPUs")
+	maxFaultDuration = flag.Duration("max-fault-duration", 2*time.Second, "upper bound of the duration of one fault")
+	writeInterval    = flag.Duration("write-interval", 100*time.Millisecond, "mean delay between the writes of one writer")
+	writerCount      = flag.Int("writers", 6, "number of writing devices")
+	watcherCount     = flag.Int("watchers", 4, "number of watching devices")
+	namespaceCount   = flag.Int("namespaces", 4, "number of namespaces")
+	seed             = flag.Uint64("seed", 1, "seed of the workload and the faults")
+)
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *binaryPath == "" {
+		directory, err := os.MkdirTemp("", "tessera-binary-")
+		if err != nil {
+			log.Fatal(err)
+		}
+		defer os.RemoveAll(directory)
+		*binaryPath = filepath.Join(directory, "tessera")
+		if output, err := exec.Command("go", "build", "-o", *binaryPath, "../../cmd/tessera").CombinedOutput(); err != nil {
+			log.Panicf("go build: %v\n%s", err, output)
+		}
+	}
+	m.Run()
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if *clusterPath != "" {
+		checkExistingCluster(t)
+		return
+	}
+	c := startCluster(t, "--set", "repair.out_delay=3s")
+	w := startWorkload(t, c)
+	injector := &faultInjector{w, t, rand.New(rand.NewPCG(*seed, 1<<32))}
+	injector.injectFaults(*loadDuration)
+	w.finishLoad(t)
+
+	stopped := injector.chooseNodes("storage", 2)
+	stopNodes(t, syscall.SIGKILL, stopped)
+	w.readEveryRevision()
+	c.startNodes(t, stopped)
+	w.reportResults(t)
+}
+
+func checkExistingCluster(t *testing.T) {
+	ctx, stopSignals := signal.NotifyContext(t.Context(), syscall.SIGTERM)
+	w := startWorkload(t, loadCluster(t, *clusterPath))
+	select {
+	case <-ctx.Done():
+	case <-time.After(*loadDuration):
+	}
+	stopSignals()
+	w.waitForSaves(t, 20)
+	w.finishLoad(t)
+	w.readEveryRevision()
+	w.reportResults(t)
+}
+
+// reportResults checks the record, logs its totals, and then runs fsck.
+func (w *workload) reportResults(t *testing.T) {
+	if *recordPath != "" {
+		data, err := json.Marshal(w.record)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(*recordPath, data, 0o600))
+	}
+	result := checkRecord(&w.record, *maxDelay)
+	violationCounts, attemptCounts, outcomeCounts, readCounts := map[string]int{}, map[string]int{}, map[int]int{}, map[int]int{}
+	for _, found := range result.violations {
+		if violationCounts[found.promise]++; violationCounts[found.promise] <= 5 {
+			t.Errorf("%s: %.1500s", found.promise, found.detail)
+		}
+	}
+	for _, write := range w.record.Writes {
+		outcomeCounts[write.getOutcome().Status]++
+		for _, sent := range write.Attempts {
+			attemptCounts[fmt.Sprint(sent.Status, sent.Code)]++
+		}
+	}
+	for _, read := range w.record.Reads {
+		readCounts[read.Status]++
+	}
+	t.Logf("start %s; writes by status %v; attempts %v; reads %v; GC cycles %d; violations %v",
+		w.record.StartTime.Format(time.TimeOnly), outcomeCounts, attemptCounts, readCounts, w.gcCycleCount.Load(), violationCounts)
+	count := len(result.delays)
+	require.Positive(t, count)
+	t.Logf("%d deliveries: p50 %s, p99 %s, maximum %s", count, result.delays[count/2], result.delays[count*99/100], result.delays[count-1])
+	w.cluster.waitUntilHealthy(t)
+	t.Logf("fsck: %s", w.cluster.requireExitCode(t, 0, w.cluster.admin, "fsck"))
+}

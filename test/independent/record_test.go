@@ -1,0 +1,139 @@
+package independent
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"time"
+)
+
+// record holds what the devices sent and received. All times are offsets from
+// StartTime on the monotonic clock of the one client process.
+type record struct {
+	StartTime  time.Time
+	Writes     []*writeRecord
+	Reads      []readRecord
+	Deliveries map[string][]delivery     // By watching device, in order of arrival.
+	Journals   map[string][]journalEntry // By namespace, read after the last fault.
+	DiskScans  []diskScan
+	// ReadBackStart is the time after which every revision was read once more.
+	ReadBackStart time.Duration
+	// QuorumOutages are exempt from the time bound of P7.
+	QuorumOutages []interval
+	// StorageOutages had live storage nodes in only two failure domains.
+	StorageOutages []interval
+}
+
+type interval struct{ Start, End time.Duration }
+
+// writeRecord is one logical write. All its attempts share Key.
+type writeRecord struct {
+	Namespace, Device, Key string
+	Operation              string // put, commit (upload, then commit), delete, move or copy.
+	Path, Destination      string
+	Base                   int64
+	Source                 string
+	SourceRevision         int64
+	Content                content
+	Hash                   string
+	Attempts               []attempt
+}
+
+type attempt struct {
+	interval
+	Gateway string
+	Status  int
+	Code    string
+	// Revision is the new revision after a success, and current_revision after a conflict.
+	Revision int64
+}
+
+// isFinal reports whether the server records this result under the idempotency key.
+func (a attempt) isFinal() bool { return !isRetryable(a.Status) && a.Code != "missing_blocks" }
+
+// getOutcome returns the first final attempt, or the zero value.
+func (w *writeRecord) getOutcome() attempt {
+	for _, candidate := range w.Attempts {
+		if candidate.isFinal() {
+			return candidate
+		}
+	}
+	return attempt{}
+}
+
+type readRecord struct {
+	interval
+	Namespace, Path string
+	AsOf            int64 // 0 reads the current revision.
+	Status          int
+	Revision        int64
+	Hash            string
+}
+
+type delivery struct {
+	Namespace string
+	Seq       int64
+	Digest    uint64
+	Time      time.Duration
+}
+
+// diskScan counts, by chunk seed, the failure domains whose files held the chunk's marker at Time.
+type diskScan struct {
+	Time         time.Duration
+	DomainCounts map[uint64]int
+}
+
+type journalEntry struct {
+	Seq                int64
+	User, Device, Time string
+	Changes            []change
+}
+
+type change struct {
+	Op, Path string
+	FileID   string `json:"file_id"`
+	OldPath  string `json:"old_path"`
+	Size     int
+}
+
+func (e journalEntry) computeDigest() uint64 {
+	digest := fnv.New64a()
+	fmt.Fprint(digest, e)
+	return digest.Sum64()
+}
+
+const (
+	chunkSize    = 64 << 10
+	markerPrefix = "independent:"
+	markerSize   = len(markerPrefix) + 8
+)
+
+// content describes a file by one seed per chunk, so that the record needs no file bytes.
+type content struct {
+	Seeds []uint64
+	Size  int
+}
+
+// generateBytes starts each chunk with markerPrefix and its seed. The rest is incompressible.
+func (c content) generateBytes() []byte {
+	data := make([]byte, c.Size)
+	for index, seed := range c.Seeds {
+		chunk := data[index*chunkSize : min(c.Size, (index+1)*chunkSize)]
+		var key [32]byte
+		binary.BigEndian.PutUint64(key[:], seed)
+		_, _ = rand.NewChaCha8(key).Read(chunk)
+		copy(chunk, markerPrefix+string(key[:8]))
+	}
+	return data
+}
+
+func computeHash(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+const blocksMediaType = "application/vnd.tessera.blocks.v1"
+
+func encodeBlockFrame(data []byte) []byte {
+	hash := sha256.Sum256(data)
+	return append(binary.BigEndian.AppendUint32(hash[:], uint32(len(data))), data...)
+}
