@@ -58,7 +58,7 @@ type responseFields struct {
 	HasMore               bool   `json:"has_more"`
 	Healthy, Damaged      bool
 	Tokens                []string
-	Namespace             string
+	Namespace, Page       string
 	Entries               []journalEntry
 }
 
