@@ -48,8 +48,8 @@ func startProcess(t *testing.T, logPath string, command ...string) (pid int) {
 	process := exec.Command(command[0], command[1:]...)
 	process.Stdout, process.Stderr = logFile, logFile
 	require.NoError(t, process.Start())
-	exited := make(chan error, 1)
-	go func() { exited <- process.Wait() }()
+	exited := make(chan struct{})
+	go func() { _ = process.Wait(); close(exited) }()
 	t.Cleanup(func() {
 		_ = process.Process.Signal(syscall.SIGCONT)
 		_ = process.Process.Signal(syscall.SIGTERM)
