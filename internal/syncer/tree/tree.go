@@ -62,9 +62,10 @@ func (t *Tree) AddNode(kind localfs.Kind) *Node {
 func (t *Tree) LoadNode(id NodeID) *Node {
 	t.pathMutex.Lock()
 	defer t.pathMutex.Unlock()
-	for int(id) >= len(t.nodes) {
-		t.nodes = append(t.nodes, nil)
+	if int(id) >= cap(t.nodes) {
+		t.nodes = append(make([]*Node, 0, id+id/4+1), t.nodes...) // One allocation, even for a distant id.
 	}
+	t.nodes = t.nodes[:max(len(t.nodes), int(id)+1)]
 	if t.nodes[id] == nil {
 		t.nodes[id] = &Node{ID: id}
 	}
