@@ -3,11 +3,13 @@ package watcher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/fsnotify/fsnotify"
@@ -76,7 +78,16 @@ func (w *Watcher) WatchDirectory(path string, identity uint64) {
 	if err := w.notifier.Add(filepath.Join(w.root, path)); err == nil {
 		w.pathsByIdentity[identity], w.identitiesByPath[path] = path, identity
 	} else if !localfs.IsAbsent(err) && !os.IsPermission(err) {
-		w.failure = fmt.Errorf("cannot watch %q (on Linux, raise fs.inotify.max_user_watches): %w", path, err)
+		w.recordWatchFailure(path, err)
+	}
+}
+
+func (w *Watcher) recordWatchFailure(path string, err error) {
+	w.failure = fmt.Errorf("cannot watch %q (on Linux, raise fs.inotify.max_user_watches): %w", path, err)
+	// With kqueue each watched file holds a descriptor. At the limit, polling and transfers would fail too.
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		w.Close()
+		w.notifier, w.pathsByIdentity, w.identitiesByPath = nil, nil, nil
 	}
 }
 

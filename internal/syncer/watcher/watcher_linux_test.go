@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,4 +36,16 @@ func TestFailedWatchIsReportedAndFlushRequestsAFullScan(t *testing.T) {
 	require.ErrorContains(t, watcher.GetFailure(), "max_user_watches")
 	watcher.FlushEvents(t.Context())
 	require.Equal(t, ".", requestedPath)
+}
+
+func TestDescriptorExhaustionReleasesAllWatches(t *testing.T) {
+	watcher := Start(t.TempDir(), func(string, bool) {})
+	defer watcher.Close()
+	notifier := watcher.notifier
+	watcher.WatchDirectory(".", 1)
+	require.NotEmpty(t, notifier.WatchList())
+	watcher.recordWatchFailure("large", syscall.EMFILE)
+	watcher.WatchDirectory(".", 1)
+	require.Empty(t, notifier.WatchList())
+	require.ErrorIs(t, watcher.GetFailure(), syscall.EMFILE)
 }
