@@ -21,13 +21,6 @@ type Hash [HashSize]byte
 // Sum returns the hash of data.
 func Sum(data []byte) Hash { return sha256.Sum256(data) }
 
-// ParseHash decodes the text form of a hash.
-func ParseHash(text string) (Hash, error) {
-	var hash Hash
-	err := hash.UnmarshalText([]byte(text))
-	return hash, err
-}
-
 // IsZero reports whether h is the zero value, which stands for "no hash".
 func (h Hash) IsZero() bool { return h == Hash{} }
 

@@ -78,13 +78,6 @@ func Int(key string, defaultValue int, description string) *Setting[int] {
 	return Declare(key, defaultValue, description, rejectNegative(strconv.Atoi))
 }
 
-// Float declares a non-negative real number.
-func Float(key string, defaultValue float64, description string) *Setting[float64] {
-	return Declare(key, defaultValue, description, rejectNegative(func(text string) (float64, error) {
-		return strconv.ParseFloat(text, 64)
-	}))
-}
-
 // Bytes declares a size, written as a number with an optional unit such as KiB or MB.
 func Bytes(key string, defaultValue int64, description string) *Setting[int64] {
 	return Declare(key, defaultValue, description, rejectNegative(parseBytes))
