@@ -57,12 +57,12 @@ func (r *directResponse) WriteHeader(status int) {
 		return
 	}
 	r.output = outputPool.Get().(*bufio.Writer)
-	r.output.Reset(corkingWriter{r.connection.accepted, netio.LimitRecordSize(r.connection, r.remainingBytes)})
 	var err error
 	if r.remainingBytes, err = strconv.ParseInt(r.header.Get("Content-Length"), 10, 64); err != nil || r.header["Connection"] != nil {
 		r.remainingBytes = -1
 		r.header.Set("Connection", "close")
 	}
+	r.output.Reset(corkingWriter{r.connection.accepted, netio.LimitRecordSize(r.connection, r.remainingBytes)})
 	if now := time.Now(); now.Unix() != r.dateSecond {
 		r.date, r.dateSecond = now.UTC().AppendFormat(r.date[:0], http.TimeFormat), now.Unix()
 	}

@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/netio"
 )
 
 const directHead = "POST /v1/namespaces/0123456789abcdef/commits HTTP/1.1\r\nHost: localhost\r\n"
@@ -74,4 +77,23 @@ func FuzzDirectRequestAgreesWithNetHTTP(f *testing.F) {
 		}
 		require.Equal(t, listFields(expected), listFields(&direct.Request))
 	})
+}
+
+// writeSizeRecorder stands in for a TLS connection, on which each write is a record.
+type writeSizeRecorder struct {
+	net.Conn
+	maxSize int
+}
+
+func (r *writeSizeRecorder) Write(data []byte) (int, error) {
+	r.maxSize = max(r.maxSize, len(data))
+	return len(data), nil
+}
+
+func TestDirectResponseOfOneBlockUsesSmallRecords(t *testing.T) {
+	recorder := new(writeSizeRecorder)
+	parked := &http1Connection{Conn: recorder, accepted: &connection{Conn: netio.NewConn(recorder)}}
+	request := parseDirectRequest([]byte(formatDirectRequest(strings.Repeat("x", 64<<10))), nil)
+	require.True(t, serveDirect(http.HandlerFunc(echoBody), parked, request))
+	require.Equal(t, netio.SmallRecordSize, recorder.maxSize)
 }
