@@ -45,6 +45,8 @@ type Client struct {
 	reportAdded    chan struct{}
 
 	areHeartbeatsSuspended atomic.Bool
+	// contactTime is when the leader or a linearizable read last confirmed the caches.
+	contactTime atomic.Pointer[time.Time]
 
 	// nextRefresh is the read that has not started yet, which new callers of Refresh join.
 	nextRefresh      atomic.Pointer[refreshRound]
@@ -65,6 +67,7 @@ func NewClient(runtime *node.Runtime) *Client {
 	}
 	c.router = route.New(c.pool, c.ListGroupAddresses)
 	c.current.store(&Map{})
+	c.contactTime.Store(new(time.Now()))
 	c.nextRefresh.Store(&refreshRound{done: make(chan struct{})})
 	if runtime.Role == node.RoleGateway {
 		c.accounts = &accountCache{}
@@ -87,6 +90,9 @@ func (c *Client) Run(ctx context.Context) error {
 
 // Map returns the cached map. It is never nil.
 func (c *Client) Map() *Map { return c.current.load() }
+
+// GetCacheAge returns the time since the control group last confirmed the caches.
+func (c *Client) GetCacheAge() time.Duration { return time.Since(*c.contactTime.Load()) }
 
 // Router returns the router that the client uses.
 func (c *Client) Router() *route.Router { return c.router }
@@ -164,6 +170,7 @@ func (c *Client) getPosition() *controlpb.Position {
 // applyChanges updates the caches. Replies may arrive out of order: one that is not newer than
 // the caches is ignored. Map versions increase across a change of the history ID too.
 func (c *Client) applyChanges(changes *controlpb.Changes) {
+	defer c.contactTime.Store(new(time.Now()))
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	previous := c.Map()

@@ -78,6 +78,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	group, ctx := errgroup.WithContext(ctx)
 	g.hub = g.newHub(backendContext)
 	group.Go(func() error { return g.control.Run(backendContext) })
+	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
 	group.Go(func() error {
 		defer stopBackends()
 		if err := g.control.WaitReady(ctx); err != nil {

@@ -21,6 +21,10 @@ func (c *call) authorize(ctx context.Context) (identity control.Identity, err er
 	if c.access == accessPublic {
 		return identity, nil
 	}
+	// Administrative endpoints stay available, because an operator recovers the control group through them.
+	if c.access == accessDevice && c.gateway.areAccountsExpired() {
+		return identity, errAccountsExpired
+	}
 	identity, err = c.gateway.authenticate(ctx, c.request)
 	if err == nil && c.access == accessAdministrator && !identity.IsAdministrator {
 		err = api.NewProblem(api.CodeForbidden, "user %q is not an administrator", identity.User)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/testcluster"
 )
 
@@ -103,4 +105,20 @@ func TestETagOfAnotherFileWithTheSameRevisionDoesNotMatch(t *testing.T) {
 	pinned := owner.send("GET", directories[0]+"poster?revision=2", nil, "Range", "bytes=3-", "If-Range", `"1"`)
 	pinned.requireContent(206, 1, current[3:])
 	require.Equal(t, "no-store", pinned.Header.Get("Cache-Control"), "revisions repeat after a change of the history ID")
+}
+
+func TestGatewayWithoutControlGroupStopsTrustingCachedTokens(t *testing.T) {
+	cluster := testcluster.Start(t, localcluster.Options{Settings: map[string]string{"gateway.max_account_age": "5s"}})
+	administrator := newAdministrator(t, cluster)
+	waitForStatus := func(expected int) {
+		testcluster.WaitUntil(t, fmt.Sprint("GET /v1/me answers ", expected), func() bool {
+			return administrator.send("GET", "/v1/me", nil).StatusCode == expected
+		})
+	}
+	metadataNodes := cluster.ListNodes(node.RoleMetadata)
+	require.NoError(t, localcluster.ForEachNode(metadataNodes, (*localcluster.Node).Kill))
+	waitForStatus(503)
+	administrator.send("GET", "/v1/cluster", nil).requireStatus(200)
+	cluster.StartNodes(metadataNodes...)
+	waitForStatus(200)
 }
