@@ -191,3 +191,17 @@ func TestClientResubmitsNewerFilesAfterServerRestore(t *testing.T) {
 		"edited by both": "ben", formatCopyName("edited by both", "ana", ""): "ana",
 	}, w.requireConvergence())
 }
+
+func TestAncestryOfFilesSurvivesTwoHistoryChanges(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, _ := w.startWithFiles(snapshot{"f": "r1"})
+	ana.writeFile("f", "r2")
+	w.requireConvergence()
+	for _, commitCount := range []int{2, 1} {
+		require.NoError(t, simulated.restoreBackup(w.getTime, commitCount))
+		for _, current := range w.devices {
+			current.engine.ReportReconnection()
+		}
+		require.Equal(t, snapshot{"f": "r2"}, w.requireConvergence())
+	}
+}

@@ -50,7 +50,8 @@ func (d *Database) ArchiveVersions(trees *tree.Tree) error {
 			versions, _ = d.readValue(encodeVersionKey(node.FileID))
 		}
 		key := encodeFormerVersionKey(node.GetPath(tree.Local))
-		if err := d.store.Set(key, appendVersion(versions, node.Synced.Content), pebble.NoSync); err != nil {
+		archived, _ := d.readValue(key) // From an earlier history change.
+		if err := d.store.Set(key, appendVersion(append(archived, versions...), node.Synced.Content), pebble.NoSync); err != nil {
 			return err
 		}
 	}
