@@ -191,6 +191,11 @@ func (u *reconciliation) copyGroup(ctx context.Context, group copyGroup) error {
 	for rotation := int(u.entry.ID); len(group.refs) > 0; rotation++ {
 		var batch block.List
 		batch, group.refs = u.CutBatch(group.refs)
+		if class == throttle.Repair && u.config.AdmitBlocks != nil {
+			if err := u.config.AdmitBlocks(ctx, len(batch)); err != nil {
+				return err
+			}
+		}
 		missing := batch
 		for attempt := 0; attempt < len(group.sources) && len(missing) > 0; attempt++ {
 			var err error

@@ -55,6 +55,8 @@ type Config struct {
 	Cluster  Cluster
 	Throttle Throttle
 	GetPeer  func(nodeID string) Peer
+	// AdmitBlocks, if set, waits until blockCount blocks that have at least two copies may be copied.
+	AdmitBlocks func(ctx context.Context, blockCount int) error
 	// WaitForVersion returns once Cluster.Map has at least that version of the partition, and every
 	// write or pin that can be acknowledged under an older version is visible in Store.
 	WaitForVersion func(ctx context.Context, partition placement.PartitionID, version uint64) error

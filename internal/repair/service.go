@@ -36,6 +36,7 @@ type Service struct {
 func NewService(runtime *node.Runtime, controlClient *control.Client, config Config) *Service {
 	pool := runtime.NewPool()
 	config.NodeID, config.Cluster = runtime.NodeID, controlClient
+	config.AdmitBlocks = newBlockLimiter(runtime.Settings)
 	config.GetPeer = func(nodeID string) Peer {
 		return remotePeer{Endpoint{Pool: pool, GetMap: controlClient.Map, NodeID: nodeID}}
 	}

@@ -1,7 +1,10 @@
 package repair
 
 import (
+	"context"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tessera-drive/tessera/internal/settings"
 	"github.com/tessera-drive/tessera/internal/throttle"
@@ -14,6 +17,8 @@ var (
 		"Bytes per second that each disk is guaranteed while it repairs blocks with one copy.")
 	maxRate = settings.Bytes("repair.max_rate", 1<<30,
 		"Upper limit of background bytes per second on each disk. Equal to repair.min_rate, it fixes the rate.")
+	maxBlockRate = settings.Int("repair.max_block_rate", 5000,
+		"Upper limit of blocks per second that each node copies in, except last copies; 0 disables it.")
 	reconcileInterval = settings.Duration("repair.interval", 10*time.Minute,
 		"Period at which each member compares digests with the other holders; 0 disables it.")
 	scrubInterval = settings.Duration("scrub.interval", 14*24*time.Hour,
@@ -29,4 +34,18 @@ func NewScheduler(store *settings.Store) *throttle.Scheduler {
 			Ceiling:       float64(maxRate.Get(store)),
 		}
 	})
+}
+
+// newBlockLimiter returns a function that waits until repair.max_block_rate admits blockCount blocks.
+// The disk scheduler counts bytes, so it does not bound the CPU time that small blocks take.
+func newBlockLimiter(store *settings.Store) func(ctx context.Context, blockCount int) error {
+	limiter := rate.NewLimiter(rate.Inf, maxBatchLength)
+	return func(ctx context.Context, blockCount int) error {
+		blocksPerSecond := maxBlockRate.Get(store)
+		if blocksPerSecond <= 0 {
+			return nil
+		}
+		limiter.SetLimit(rate.Limit(blocksPerSecond))
+		return limiter.WaitN(ctx, blockCount)
+	}
 }
