@@ -67,6 +67,11 @@ func (d *device) verifyDownload(path string, checksum uint32) error {
 		return err
 	}
 	defer response.Body.Close()
+	if delay, _ := time.ParseDuration(response.Header.Get("Retry-After") + "s"); response.StatusCode == http.StatusTooManyRequests {
+		_, _ = io.Copy(io.Discard, response.Body)
+		time.Sleep(delay)
+		return d.verifyDownload(path, checksum)
+	}
 	digest := crc32.NewIEEE()
 	if _, err = io.Copy(digest, response.Body); err == nil && digest.Sum32() != checksum {
 		return fmt.Errorf("download has status %d and checksum %x, expected %x", response.StatusCode, digest.Sum32(), checksum)

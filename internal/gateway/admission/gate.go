@@ -23,6 +23,7 @@ const (
 // that, and otherwise holds their latency near it. A burst waits in a queue. Under
 // sustained overload the queue is kept short and further requests are refused at
 // once, because each waiting request makes its device open another connection.
+// Tenants take turns, and each has an equal share of the short queue.
 type Gate struct {
 	getTargetLatency func() time.Duration
 
@@ -30,7 +31,7 @@ type Gate struct {
 	runningCount     int
 	completionCounts [intervalCount]int // per interval of the target latency, newest first
 	intervalEnd      time.Time
-	waiters          list.List // of chan struct{}, oldest first
+	waiters          fairQueue
 	queueStartTime   time.Time
 	shedTime         time.Time
 }
@@ -43,13 +44,13 @@ type Slot struct {
 
 // NewGate returns a gate that reads getTargetLatency, which must be positive, at each decision.
 func NewGate(getTargetLatency func() time.Duration) *Gate {
-	return &Gate{getTargetLatency: getTargetLatency}
+	return &Gate{getTargetLatency: getTargetLatency, waiters: fairQueue{elementByTenant: map[string]*list.Element{}}}
 }
 
 // Acquire returns a slot that the caller must release, or false if the request is shed.
-func (g *Gate) Acquire(ctx context.Context) (Slot, bool) {
-	element, isAccepted := g.admitOrEnqueue(time.Now())
-	if !isAccepted || element != nil && !g.waitForAdmission(ctx, element) {
+func (g *Gate) Acquire(ctx context.Context, tenant string) (Slot, bool) {
+	element, isAccepted := g.admitOrEnqueue(tenant, time.Now())
+	if !isAccepted || element != nil && !g.waitForAdmission(ctx, tenant, element) {
 		return Slot{}, false
 	}
 	// The expiry keeps long transfers and requests to a failed shard from occupying the gate.
@@ -65,11 +66,11 @@ func (s Slot) Release() {
 	}
 }
 
-func (g *Gate) admitOrEnqueue(now time.Time) (queued *list.Element, isAccepted bool) {
+func (g *Gate) admitOrEnqueue(tenant string, now time.Time) (queued *list.Element, isAccepted bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	limit := g.computeLimitLocked(now)
-	if g.waiters.Len() == 0 {
+	if g.waiters.getTenantCount() == 0 {
 		if g.runningCount < limit {
 			g.runningCount++
 			return nil, true
@@ -77,14 +78,14 @@ func (g *Gate) admitOrEnqueue(now time.Time) (queued *list.Element, isAccepted b
 		g.queueStartTime = now
 	}
 	isOverloaded := now.Sub(g.queueStartTime) > burstDuration || now.Sub(g.shedTime) < burstDuration
-	if isOverloaded && g.waiters.Len() >= limit/2 {
+	if isOverloaded && (1+g.waiters.getLength(tenant))*g.waiters.getTenantCount() >= limit/2 {
 		g.shedTime = now
 		return nil, false
 	}
-	return g.waiters.PushBack(make(chan struct{}, 1)), true
+	return g.waiters.push(tenant), true
 }
 
-func (g *Gate) waitForAdmission(ctx context.Context, element *list.Element) bool {
+func (g *Gate) waitForAdmission(ctx context.Context, tenant string, element *list.Element) bool {
 	admitted := element.Value.(chan struct{})
 	select {
 	case <-admitted:
@@ -94,7 +95,9 @@ func (g *Gate) waitForAdmission(ctx context.Context, element *list.Element) bool
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.waiters.Remove(element)
+	if len(admitted) == 0 {
+		g.waiters.remove(tenant, element)
+	}
 	return len(admitted) > 0
 }
 
@@ -105,8 +108,8 @@ func (g *Gate) update(freedCount, completedCount int) {
 	limit := g.computeLimitLocked(now)
 	g.runningCount -= freedCount
 	g.completionCounts[0] += completedCount
-	for ; g.runningCount < limit && g.waiters.Len() > 0; g.runningCount++ {
-		g.waiters.Remove(g.waiters.Front()).(chan struct{}) <- struct{}{}
+	for ; g.runningCount < limit && g.waiters.getTenantCount() > 0; g.runningCount++ {
+		g.waiters.admitNext()
 	}
 }
 

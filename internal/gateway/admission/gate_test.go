@@ -20,7 +20,7 @@ func offerLoad(t *testing.T, count int, interval time.Duration, serve func(index
 		time.Sleep(interval)
 		requests.Go(func() {
 			startTime := time.Now()
-			if slot, isAdmitted := gate.Acquire(t.Context()); isAdmitted {
+			if slot, isAdmitted := gate.Acquire(t.Context(), "tenant"); isAdmitted {
 				serve(index)
 				slot.Release()
 				mu.Lock()
@@ -55,6 +55,22 @@ func TestGateKeepsThroughputAndLatencyAtTwiceCapacity(t *testing.T) {
 func TestGateQueuesBurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.Len(t, offerLoad(t, 2000, 0, newBackend()), 2000)
+	})
+}
+
+func TestBacklogOfOneTenantDoesNotDelayAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(func() time.Duration { return targetLatency })
+		for range 2000 {
+			go gate.Acquire(t.Context(), "busy")
+		}
+		time.Sleep(2 * burstDuration)
+		_, isAdmitted := gate.Acquire(t.Context(), "busy")
+		require.False(t, isAdmitted)
+		startTime := time.Now()
+		_, isAdmitted = gate.Acquire(t.Context(), "other")
+		require.True(t, isAdmitted)
+		require.LessOrEqual(t, time.Since(startTime), 2*targetLatency)
 	})
 }
 
