@@ -91,7 +91,7 @@ func (c *Client) replaceGateway(ctx context.Context, silent *gateway) bool {
 		probeContext, finishProbe := context.WithCancel(ctx)
 		probes.Go(func() {
 			defer finishProbe()
-			if candidate.sendProbe(probeContext, heartbeatTimeout) != nil {
+			if candidate.sendProbe(probeContext, heartbeatTimeout, true) != nil {
 				candidate.retire()
 				return
 			}
@@ -140,14 +140,14 @@ func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, p
 // probe reports whether the gateway sends anything within timeout.
 func (g *gateway) probe(timeout time.Duration) bool {
 	// Any response counts, so the result of the request is irrelevant.
-	_, _, _ = g.probes.Do("", func() (any, error) { return nil, g.sendProbe(context.Background(), timeout) })
+	_, _, _ = g.probes.Do("", func() (any, error) { return nil, g.sendProbe(context.Background(), timeout, false) })
 	return g.received.getIdleTime() < silenceTimeout
 }
 
-func (g *gateway) sendProbe(ctx context.Context, timeout time.Duration) error {
+func (g *gateway) sendProbe(ctx context.Context, timeout time.Duration, isForWatch bool) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}
+	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}, isForWatch: isForWatch}
 	return probe.run(ctx, func(*http.Response) error { return nil })
 }
 

@@ -128,6 +128,8 @@ type attempt struct {
 	call       *request
 	connection atomic.Pointer[connection]
 	retryAfter time.Duration // From a refusal.
+	// isForWatch marks a watch, or the probe whose connection a watch will use.
+	isForWatch bool
 }
 
 // runMonitored is run under the watchdog that detects an unresponsive gateway.
@@ -140,7 +142,7 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 }
 
 func (a *attempt) acquireConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
-	if a.call.accept == api.MediaTypeWatch {
+	if a.isForWatch {
 		return a.gateway.acquireWatchConnection(ctx)
 	}
 	return a.gateway.acquireConnection(ctx, a.gateway.getDialDelay())

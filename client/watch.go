@@ -52,7 +52,7 @@ func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchH
 		state.cursors[cursor.Namespace] = &cursor
 	}
 	for {
-		current := &attempt{gateway: c.gateway.Load(), call: state.newRequest()}
+		current := &attempt{gateway: c.gateway.Load(), call: state.newRequest(), isForWatch: true}
 		err := state.runStream(ctx, current)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
