@@ -147,7 +147,7 @@ func (c *Client) runRefresh(ctx context.Context) {
 func (c *Client) readChanges(ctx context.Context, address string) error {
 	for {
 		var changes controlpb.Changes
-		if err := c.pool.Call(ctx, address, methodReadChanges, c.getPosition(), &changes); err != nil {
+		if err := c.pool.Call(ctx, address, methodReadChanges, c.getPosition(), changesReply{&changes}); err != nil {
 			return err
 		}
 		c.applyChanges(&changes)

@@ -129,7 +129,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
 		Position: c.getPosition(), Stats: stats,
 	}
 	var changes controlpb.Changes
-	if err := c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodHeartbeat, heartbeat, &changes); err != nil {
+	if err := c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodHeartbeat, heartbeat, changesReply{&changes}); err != nil {
 		return err
 	}
 	c.applyChanges(&changes)

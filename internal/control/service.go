@@ -171,7 +171,11 @@ func (s *Service) selectChanges(position *controlpb.Position) (*controlpb.Change
 	if position.HistoryId != state.HistoryID {
 		mapVersion, accountVersion = 0, 0
 	}
-	changes := &controlpb.Changes{HistoryId: state.HistoryID, MapDelta: state.selectMapDelta(mapVersion)}
+	delta, err := state.getPackedDelta(mapVersion)
+	if err != nil {
+		return nil, err
+	}
+	changes := &controlpb.Changes{HistoryId: state.HistoryID, MapDelta: delta.plain, CompressedMapDelta: delta.compressed}
 	if position.AccountVersion == nil || accountVersion >= state.accountVersion {
 		return changes, nil
 	}

@@ -37,13 +37,14 @@ type appliedState struct {
 	clusterRecord    *controlpb.Cluster
 	nodeRecords      map[string]*controlpb.Node
 	partitionRecords []*controlpb.Partition
+	deltas           *deltaCache
 
 	accountVersion uint64
 }
 
 func (s *appliedState) withMapDelta(delta *controlpb.MapDelta) *appliedState {
 	next := *s
-	next.Map = s.WithDelta(delta)
+	next.Map, next.deltas = s.WithDelta(delta), newDeltaCache()
 	if delta.Cluster != nil {
 		next.clusterRecord = delta.Cluster
 	}

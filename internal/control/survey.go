@@ -106,7 +106,7 @@ func (s *Survey) readMap(ctx context.Context, pool *rpc.Pool) {
 	defer cancel()
 	readFrom := func(host *controlpb.HostStatus, method rpc.Method) error {
 		var changes controlpb.Changes
-		err := pool.Call(ctx, host.Address, method, &controlpb.Position{HistoryId: s.Map.HistoryID, MapVersion: s.Map.Version}, &changes)
+		err := pool.Call(ctx, host.Address, method, &controlpb.Position{HistoryId: s.Map.HistoryID, MapVersion: s.Map.Version}, changesReply{&changes})
 		if err == nil && changes.MapDelta.GetVersion() > s.Map.Version {
 			s.Map = s.Map.WithDelta(changes.MapDelta)
 		}

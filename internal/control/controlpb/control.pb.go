@@ -1530,12 +1530,14 @@ func (x *Position) GetAccountVersion() uint64 {
 
 // Changes advances a Position. A field is absent if there is nothing newer.
 type Changes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HistoryId     string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	MapDelta      *MapDelta              `protobuf:"bytes,2,opt,name=map_delta,json=mapDelta,proto3" json:"map_delta,omitempty"`
-	AccountDelta  *AccountDelta          `protobuf:"bytes,3,opt,name=account_delta,json=accountDelta,proto3" json:"account_delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId    string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	MapDelta     *MapDelta              `protobuf:"bytes,2,opt,name=map_delta,json=mapDelta,proto3" json:"map_delta,omitempty"`
+	AccountDelta *AccountDelta          `protobuf:"bytes,3,opt,name=account_delta,json=accountDelta,proto3" json:"account_delta,omitempty"`
+	// Replaces a large map_delta: its encoding, compressed with DEFLATE.
+	CompressedMapDelta []byte `protobuf:"bytes,4,opt,name=compressed_map_delta,json=compressedMapDelta,proto3" json:"compressed_map_delta,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
@@ -1585,6 +1587,13 @@ func (x *Changes) GetMapDelta() *MapDelta {
 func (x *Changes) GetAccountDelta() *AccountDelta {
 	if x != nil {
 		return x.AccountDelta
+	}
+	return nil
+}
+
+func (x *Changes) GetCompressedMapDelta() []byte {
+	if x != nil {
+		return x.CompressedMapDelta
 	}
 	return nil
 }
@@ -2854,12 +2863,13 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12,\n" +
 	"\x0faccount_version\x18\x03 \x01(\x04H\x00R\x0eaccountVersion\x88\x01\x01B\x12\n" +
-	"\x10_account_version\"\xa4\x01\n" +
+	"\x10_account_version\"\xd6\x01\n" +
 	"\aChanges\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x126\n" +
 	"\tmap_delta\x18\x02 \x01(\v2\x19.tessera.control.MapDeltaR\bmapDelta\x12B\n" +
-	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\"\x9c\x03\n" +
+	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\x120\n" +
+	"\x14compressed_map_delta\x18\x04 \x01(\fR\x12compressedMapDelta\"\x9c\x03\n" +
 	"\tNodeStats\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12%\n" +

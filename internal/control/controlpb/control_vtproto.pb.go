@@ -1415,6 +1415,13 @@ func (m *Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CompressedMapDelta) > 0 {
+		i -= len(m.CompressedMapDelta)
+		copy(dAtA[i:], m.CompressedMapDelta)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompressedMapDelta)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.AccountDelta != nil {
 		size, err := m.AccountDelta.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3108,6 +3115,10 @@ func (m *Changes) SizeVT() (n int) {
 	}
 	if m.AccountDelta != nil {
 		l = m.AccountDelta.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.CompressedMapDelta)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7351,6 +7362,40 @@ func (m *Changes) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.AccountDelta.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedMapDelta", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompressedMapDelta = append(m.CompressedMapDelta[:0], dAtA[iNdEx:postIndex]...)
+			if m.CompressedMapDelta == nil {
+				m.CompressedMapDelta = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -13851,6 +13896,37 @@ func (m *Changes) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.AccountDelta.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompressedMapDelta", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompressedMapDelta = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
