@@ -8,8 +8,15 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/multiraft"
 	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/settings"
 	"github.com/tessera-drive/tessera/internal/shard/shardpb"
 )
+
+// FeedInterval bounds the feed writes of a node, which otherwise number gateways times Raft entries.
+var FeedInterval = settings.Duration("metadata.feed_interval", 20*time.Millisecond,
+	"Period at which a busy shard sends its entries to each gateway, at most 100ms. An idle shard sends at once.")
+
+const maxFeedInterval = 100 * time.Millisecond
 
 func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *shardpb.FeedRequest, send func(*shardpb.FeedMessage) error) error {
 	id := multiraft.GroupID(request.Group)
@@ -28,7 +35,7 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return confirmPeriodically(ctx, group, confirmations) })
 	tasks.Go(func() error {
-		return sendEvents(ctx, source, request.AfterPosition, confirmations, func(message *shardpb.FeedMessage) error {
+		return s.sendEvents(ctx, source, request.AfterPosition, confirmations, func(message *shardpb.FeedMessage) error {
 			if status := group.Status(); message.IsConfirmed && status.Role != multiraft.RoleLeader {
 				message.LeaderAddress = status.Leader.Address
 			}
@@ -60,7 +67,8 @@ func confirmPeriodically(ctx context.Context, group *multiraft.Group, confirmati
 
 // sendEvents starts directly after a read barrier. It marks a message as
 // confirmed only if no event that was applied before the barrier follows it.
-func sendEvents(ctx context.Context, source *replica, position *uint64, confirmations <-chan struct{}, send func(*shardpb.FeedMessage) error) error {
+func (s *Service) sendEvents(ctx context.Context, source *replica, position *uint64, confirmations <-chan struct{},
+	send func(*shardpb.FeedMessage) error) error {
 	isConfirmationDue := true
 	for {
 		message, changed, err := source.readEvents(position)
@@ -74,6 +82,10 @@ func sendEvents(ctx context.Context, source *replica, position *uint64, confirma
 		}
 		if changed == nil {
 			continue
+		}
+		if interval := min(FeedInterval.Get(s.settings), maxFeedInterval); interval > 0 && len(message.Frames) > 0 {
+			// All feeds resume at the same instants, so those to one gateway share a write.
+			time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
 		}
 		select {
 		case <-ctx.Done():

@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/multiraft/kv"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/settings"
 	"github.com/tessera-drive/tessera/internal/shard/shardpb"
 )
 
@@ -19,8 +20,9 @@ const maxGroupCount = 1 << 16
 
 // Service serves the shards of which this metadata node has a replica.
 type Service struct {
-	server  *rpc.Server
-	metrics *serviceMetrics
+	server   *rpc.Server
+	settings *settings.Store
+	metrics  *serviceMetrics
 	// These queues hold the queries of all shards that read many keys and have passed
 	// their read barrier. Journal reads are separate, so that listings cannot delay watchers.
 	journalReads, scans chan pendingQuery
@@ -43,6 +45,7 @@ type endpoint struct {
 func NewService(runtime *node.Runtime) *Service {
 	return &Service{
 		server:       runtime.Server,
+		settings:     runtime.Settings,
 		metrics:      newServiceMetrics(runtime.Metrics),
 		scans:        make(chan pendingQuery, maxQueuedQueries),
 		journalReads: make(chan pendingQuery, maxQueuedQueries),
