@@ -61,12 +61,14 @@ func (b blockCopies) isIntact() bool {
 // Run checks all blocks. It fails if a shard does not answer; an unreachable storage node is skipped.
 func (c *Check) Run(ctx context.Context) (api.FsckReport, error) {
 	c.report = api.FsckReport{CopiesByDomain: map[string]uint64{}, SkippedNodes: map[string]string{}, Blocks: []api.FsckBlock{}}
+	// Workers beyond minWorkerCount share the memory of those.
+	lengthDivisor := max(1, c.WorkerCount/minWorkerCount)
 	c.index = references.Index{
 		List: func(ctx context.Context, shardIndex int, from block.Hash, limit int) (block.List, bool, error) {
 			return c.Shards.ListReferences(ctx, shardIndex, 0, from, limit)
 		},
 		ShardCount: c.Shards.ShardCount(), PartitionCount: len(c.GetMap().Table),
-		PageLength: references.DefaultPageLength, WindowLength: references.DefaultWindowLength,
+		PageLength: references.DefaultPageLength / lengthDivisor, WindowLength: references.DefaultWindowLength / lengthDivisor,
 	}
 	if err := c.index.Walk(ctx, c.WorkerCount, c.checkWindow); err != nil {
 		return api.FsckReport{}, err

@@ -12,8 +12,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/shard"
 )
 
-// workerCount is the number of partitions checked at once.
-const workerCount = 16
+// Bounds of the number of partitions checked at once. Each occupies one disk at a time.
+const (
+	minWorkerCount = 16
+	maxWorkerCount = 256
+)
 
 // CheckCluster runs a Check against the nodes of a live cluster.
 func CheckCluster(ctx context.Context, controlClient *control.Client, shards *shard.Client, pool *rpc.Pool,
@@ -24,7 +27,8 @@ func CheckCluster(ctx context.Context, controlClient *control.Client, shards *sh
 		return api.FsckReport{}, err
 	}
 	check := &Check{
-		Shards: shards, GetMap: controlClient.Map, IndexOnly: request.Quick, WorkerCount: workerCount,
+		Shards: shards, GetMap: controlClient.Map, IndexOnly: request.Quick,
+		WorkerCount: min(max(len(controlClient.Map().ListNodes(control.RoleStorage)), minWorkerCount), maxWorkerCount),
 		Inspect: func(ctx context.Context, nodeID string, request *fsckpb.InspectRequest) (*fsckpb.InspectResponse, error) {
 			endpoint := repair.Endpoint{Pool: pool, GetMap: controlClient.Map, NodeID: nodeID}
 			return repair.Call[fsckpb.InspectResponse](ctx, endpoint, methodInspect, request, repair.CallTimeout)
