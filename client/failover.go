@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -31,6 +32,8 @@ const (
 	outageGatewayCount = 4
 	outageHoldTime     = 3 * time.Second
 )
+
+var errUnreachable = errors.New("no TCP connection, although another gateway has answered")
 
 var processStart = time.Now()
 

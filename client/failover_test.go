@@ -16,7 +16,7 @@ import (
 
 func TestWatchProbesUnreachableGatewaysConcurrently(t *testing.T) {
 	const lastIndex = 4
-	for name, firstUnreachableIndex := range map[string]int{"after a silent stream": 1, "after a connection timeout": 0} {
+	for name, firstUnreachableIndex := range map[string]int{"after a silent stream": 1, "without a connection": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			handlers := []http.HandlerFunc{newWatchHandler(t, 1), stallRequest, stallRequest, stallRequest, newWatchHandler(t, 1)}

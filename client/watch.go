@@ -64,9 +64,6 @@ func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchH
 			return err
 		}
 		state.reportConnection(err)
-		if errors.Is(err, errUnresponsive) && !current.gateway.hasConnected.Load() && c.replaceGateway(ctx, current.gateway) {
-			continue
-		}
 		c.avoidGateway(current.gateway, err)
 		if errors.Is(err, errUnresponsive) {
 			// Repeated timeouts suggest overload, which further handshakes would prolong.
@@ -115,8 +112,17 @@ func (w *watch) runStream(ctx context.Context, current *attempt) error {
 	defer current.gateway.watchCount.Add(-1)
 	connectTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no watch stream within %s", errUnresponsive, timeout)) })
 	defer connectTimer.Stop()
+	search, stopSearch := context.WithCancel(ctx)
+	defer stopSearch()
+	defer time.AfterFunc(2*connectionAttemptDelay, func() {
+		if target := current.gateway; !target.hasConnected.Load() && target.client.replaceGateway(search, target) {
+			target.isSilent.Store(true)
+			cancel(errUnreachable)
+		}
+	}).Stop()
 	return current.run(ctx, func(response *http.Response) error {
 		connectTimer.Stop()
+		stopSearch()
 		// Adopting the history ID makes a reconnection detect a restore in between.
 		for _, cursor := range w.cursors {
 			cursor.HistoryID = cmp.Or(cursor.HistoryID, response.Header.Get(api.HeaderHistoryID))
