@@ -89,6 +89,26 @@ func (r *Router) Do(ctx context.Context, group uint32, attempt func(ctx context.
 	return r.runAttempts(ctx, group, 0, attempt)
 }
 
+// WaitForLeader probes the replicas of group until one names a leader with a term above afterTerm.
+func (r *Router) WaitForLeader(ctx context.Context, group uint32, afterTerm uint64) (address string, term uint64, err error) {
+	for ctx.Err() == nil {
+		leader := r.getTarget(group)
+		r.mutex.Lock()
+		term = leader.term
+		r.mutex.Unlock()
+		if term > afterTerm {
+			return leader.address, term, nil
+		}
+		r.startProbes(group)
+		select {
+		case <-leader.lifetime.Done():
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+		}
+	}
+	return "", 0, ctx.Err()
+}
+
 func (r *Router) runAttempts(ctx context.Context, group uint32, holdTime time.Duration,
 	attempt func(ctx context.Context, address string) error) error {
 	for attemptCount := 1; ; attemptCount++ {

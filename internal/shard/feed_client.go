@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -35,6 +36,9 @@ type subscription struct {
 	historyID string
 	// retryTimes holds the time from which each failed address is preferred again.
 	retryTimes map[string]time.Time
+	// confirmedAddress sent the last confirmation. leaderTerm is the newest term that the router has reported.
+	confirmedAddress string
+	leaderTerm       uint64
 }
 
 // Subscribe implements Transport.
@@ -85,10 +89,14 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 	defer cancel(nil)
 	watchdog := time.AfterFunc(feedTimeout, func() { cancel(errFeedTimeout) })
 	defer watchdog.Stop()
+	stopSearch := s.startLeaderSearch(ctx, address, cancel)
+	defer stopSearch()
 	request := &shardpb.FeedRequest{Group: s.group, AfterPosition: s.position}
 	err := rpc.Stream(ctx, s.transport.pool, address, methodFeed, request, func(message *shardpb.FeedMessage) error {
 		if message.IsConfirmed {
 			watchdog.Reset(feedTimeout)
+			stopSearch()
+			s.confirmedAddress = address
 		}
 		if err := s.deliverMessage(message); err != nil || !message.IsConfirmed {
 			return err
@@ -99,6 +107,31 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// startLeaderSearch calls redirect if a newly elected leader is not at address. Without it, a
+// subscription would wait feedTimeout for each unreachable metadata node in turn.
+// The search owns the fields of s that it uses until stop returns.
+func (s *subscription) startLeaderSearch(ctx context.Context, address string, redirect context.CancelCauseFunc) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var search sync.WaitGroup
+	search.Go(func() {
+		for {
+			leaderAddress, term, err := s.transport.router.WaitForLeader(ctx, s.group, s.leaderTerm)
+			if err != nil {
+				return
+			}
+			if s.leaderTerm = term; leaderAddress != address && leaderAddress != s.confirmedAddress {
+				delete(s.retryTimes, leaderAddress)
+				redirect(&rpc.Error{Code: rpc.NotLeader, Message: "another replica was elected", Hint: leaderAddress})
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		search.Wait()
+	}
 }
 
 // followLeader returns a redirect if address is a follower and its leader is eligible.

@@ -75,6 +75,23 @@ func TestFeedContinuesWithoutGapAfterLeaderFailovers(t *testing.T) {
 	})
 }
 
+func TestFeedFindsNewLeaderDespiteUnreachableNodes(t *testing.T) {
+	runInCluster(t, func(t *testing.T, cluster *testCluster) {
+		addresses := []string{cluster.findLeader()}
+		for index := range 8 {
+			address := fmt.Sprint("unreachable-", index)
+			defer cluster.network.Listen(address).Close()
+			cluster.setPartitioned(address, true, "writer", "watcher")
+			addresses = append(addresses, address)
+		}
+		cluster.addresses = append(addresses, cluster.addresses...)
+		writer := cluster.newClient("writer")
+		feed := cluster.recordFeed(cluster.newClient("watcher"))
+		cluster.setPartitioned(cluster.findLeader(), true, append([]string{"writer", "watcher"}, cluster.addresses...)...)
+		feed.requireDelivery(writer)
+	})
+}
+
 func TestFeedLeavesFollowerThatStopsHearingFromLeader(t *testing.T) {
 	runInCluster(t, func(t *testing.T, cluster *testCluster) {
 		writer, watcher := cluster.newClient("writer"), cluster.newClient("watcher")
