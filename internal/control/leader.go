@@ -19,8 +19,10 @@ const (
 type leader struct {
 	service *Service
 	// term ends when this node stops leading.
-	term     context.Context
-	edits    chan *edit
+	term  context.Context
+	edits chan *edit
+	// reports are committed only at ticks, because every map version is sent to every node.
+	reports  chan *edit
 	detector *detector
 	// recoveryEpoch is constant during a term.
 	recoveryEpoch uint64
@@ -33,7 +35,10 @@ type edit struct {
 }
 
 func newLeader(term context.Context, service *Service, recoveryEpoch uint64) *leader {
-	return &leader{service: service, term: term, edits: make(chan *edit, maxQueuedEdits), detector: newDetector(), recoveryEpoch: recoveryEpoch}
+	return &leader{
+		service: service, term: term, detector: newDetector(), recoveryEpoch: recoveryEpoch,
+		edits: make(chan *edit, maxQueuedEdits), reports: make(chan *edit, maxQueuedEdits),
+	}
 }
 
 func (l *leader) run() {
@@ -51,6 +56,9 @@ func (l *leader) run() {
 			// A ticker drops ticks while this process is paused or starved, so that time does not
 			// count against the nodes whose heartbeats were not read.
 			l.detector.advance(l.service.LocalMap(), detectionInterval)
+			for range len(l.reports) {
+				batch = append(batch, <-l.reports)
+			}
 		case <-l.term.Done():
 			return
 		}
@@ -115,10 +123,10 @@ func (l *leader) proposeDelta(delta *controlpb.MapDelta) error {
 }
 
 // submitEdit returns once the effect of apply is committed.
-func (l *leader) submitEdit(ctx context.Context, apply func(*draft) error) error {
+func (l *leader) submitEdit(ctx context.Context, queue chan<- *edit, apply func(*draft) error) error {
 	queued := &edit{apply: apply, result: make(chan error, 1)}
 	select {
-	case l.edits <- queued:
+	case queue <- queued:
 	default:
 		return rpc.Errorf(rpc.Overloaded, "%d changes of the cluster map are queued", maxQueuedEdits)
 	}
@@ -144,7 +152,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, heartbeat *controlpb.Heart
 			return rpc.Errorf(rpc.AlreadyExists, "node ID %q is in use by the process at %s", sender.ID, known.Address)
 		}
 	}
-	return l.submitEdit(ctx, func(next *draft) error {
+	return l.submitEdit(ctx, l.edits, func(next *draft) error {
 		err := next.registerNode(*sender)
 		if err == nil {
 			l.detector.recordHeartbeat(sender.ID, heartbeat)

@@ -203,7 +203,11 @@ func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*
 	if err != nil {
 		return nil, err
 	}
-	return &controlpb.Empty{}, current.submitEdit(ctx, func(next *draft) error { return next.applyUpdate(update) })
+	queue := current.edits
+	if update.GetReports() != nil {
+		queue = current.reports
+	}
+	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *draft) error { return next.applyUpdate(update) })
 }
 
 func (s *Service) listAudit(ctx context.Context, query *controlpb.AuditQuery) (*controlpb.AuditPage, error) {
