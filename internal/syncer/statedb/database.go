@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/bits"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,6 +60,8 @@ type Metadata struct {
 	Cursor        api.Seq `json:"cursor"`
 	// CommittedSeq is this device's last commit. Nothing is planned until Cursor reaches it.
 	CommittedSeq api.Seq `json:"committed_seq"`
+	// NodeIDLimit is at least every stored node ID. It bounds the memory that a damaged record can allocate.
+	NodeIDLimit tree.NodeID `json:"node_id_limit,omitempty"`
 	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
 	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
 	// IsAuditPending means that the local changes were found at start-up and may come from a backup.
@@ -161,8 +164,8 @@ func (d *Database) readJSON(prefix byte, output any) error {
 
 // Load reads the state.
 func (d *Database) Load() (*State, error) {
-	state := &State{Trees: tree.New()}
-	if err := errors.Join(d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state.Trees), d.loadCommit(state)); err != nil {
+	state := &State{Trees: tree.New(), Metadata: Metadata{NodeIDLimit: defaultNodeIDLimit}}
+	if err := errors.Join(d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state)); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()
@@ -170,13 +173,13 @@ func (d *Database) Load() (*State, error) {
 	return state, nil
 }
 
-func (d *Database) loadNodes(trees *tree.Tree) error {
+func (d *Database) loadNodes(state *State) error {
 	iterator, err := d.store.NewIter(&pebble.IterOptions{LowerBound: []byte{nodePrefix}, UpperBound: []byte{nodePrefix + 1}})
 	if err != nil {
 		return classifyError(err)
 	}
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		err = decodeNode(trees, binary.BigEndian.Uint32(iterator.Key()[1:]), iterator.Value())
+		err = decodeNode(state.Trees, state.NodeIDLimit, binary.BigEndian.Uint32(iterator.Key()[1:]), iterator.Value())
 	}
 	return errors.Join(err, classifyError(iterator.Close()))
 }
@@ -187,7 +190,7 @@ func (d *Database) loadCommit(state *State) error {
 		return err
 	}
 	state.Commit = &PendingCommit{IdempotencyKey: stored.IdempotencyKey, Operations: stored.Operations}
-	reader := recordReader{trees: state.Trees, data: stored.Effects}
+	reader := recordReader{trees: state.Trees, idLimit: state.NodeIDLimit, data: stored.Effects}
 	for range stored.Operations {
 		node := reader.loadNode(reader.readInteger())
 		node.Kind = localfs.Kind(reader.readInteger())
@@ -198,6 +201,7 @@ func (d *Database) loadCommit(state *State) error {
 
 // Save writes what changed in state as one atomic batch. With isDurable it returns after an fsync.
 func (d *Database) Save(state *State, isDurable bool) error {
+	state.NodeIDLimit = 1 << bits.Len32(uint32(state.Trees.GetMaxID())) // Rounded up, so that it rarely changes.
 	metadata, err := json.Marshal(state.Metadata)
 	if err != nil {
 		return err

@@ -62,16 +62,30 @@ func TestBlockIndexFollowsEditsAndDeletions(t *testing.T) {
 	assert.False(t, isFound)
 }
 
+func TestParentIDAboveTheStoredLimitIsCorruption(t *testing.T) {
+	database, err := Open(vfs.NewMem(), "state", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer database.Close()
+	state := &State{Trees: tree.New()}
+	file := addEditedFile(state.Trees)
+	require.NoError(t, database.Save(state, false))
+	file.Local = file.Local.WithLocation(tree.Location{Parent: &tree.Node{ID: defaultNodeIDLimit}, Name: "file"})
+	require.NoError(t, database.store.Set(encodeNodeKey(nodePrefix, file.ID), appendNode(nil, file), nil))
+	_, err = database.Load()
+	require.ErrorIs(t, err, ErrCorrupt)
+}
+
 func FuzzNodeRecordRoundTrips(f *testing.F) {
+	const idLimit = 1 << 10
 	f.Add(appendNode(nil, addEditedFile(tree.New())))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		first, second := tree.New(), tree.New()
-		if err := decodeNode(first, 1, record); err != nil {
+		if err := decodeNode(first, idLimit, 1, record); err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
 		}
 		encoded := appendNode(nil, first.LoadNode(1))
-		require.NoError(t, decodeNode(second, 1, encoded))
+		require.NoError(t, decodeNode(second, idLimit, 1, encoded))
 		require.Equal(t, encoded, appendNode(nil, second.LoadNode(1)))
 	})
 }

@@ -17,8 +17,8 @@ const (
 	entryRepeated // Equal to the preceding entry.
 )
 
-// maxNodeID bounds the memory that a damaged record can allocate.
-const maxNodeID = 1 << 28
+// defaultNodeIDLimit applies to a state without Metadata.NodeIDLimit.
+const defaultNodeIDLimit = 1 << 28
 
 func appendNode(buffer []byte, node *tree.Node) []byte {
 	buffer = append(buffer, byte(node.Kind), byte(node.Flags))
@@ -61,9 +61,10 @@ func appendText(buffer []byte, text string) []byte {
 
 // recordReader decodes a record. After the first error it returns zero values.
 type recordReader struct {
-	trees *tree.Tree
-	data  []byte
-	err   error
+	trees   *tree.Tree
+	idLimit tree.NodeID
+	data    []byte
+	err     error
 }
 
 func (r *recordReader) setError(format string, arguments ...any) {
@@ -92,8 +93,8 @@ func (r *recordReader) readBytes(length uint64) (value []byte) {
 }
 
 func (r *recordReader) loadNode(id uint64) *tree.Node {
-	if id > maxNodeID {
-		r.setError("node ID %d exceeds %d", id, maxNodeID)
+	if id > uint64(r.idLimit) {
+		r.setError("node ID %d exceeds %d", id, r.idLimit)
 		return r.trees.Root()
 	}
 	return r.trees.LoadNode(tree.NodeID(id))
@@ -115,8 +116,8 @@ func (r *recordReader) readEntry(previous *tree.Entry) *tree.Entry {
 	return entry
 }
 
-func decodeNode(trees *tree.Tree, id uint32, record []byte) error {
-	reader := recordReader{trees: trees, data: record}
+func decodeNode(trees *tree.Tree, idLimit tree.NodeID, id uint32, record []byte) error {
+	reader := recordReader{trees: trees, idLimit: idLimit, data: record}
 	node := reader.loadNode(uint64(id))
 	header := reader.readBytes(2)
 	fileID, revision, conflictOf := api.FileID(reader.readInteger()), api.Seq(reader.readInteger()), api.FileID(reader.readInteger())

@@ -33,6 +33,9 @@ func (t *Tree) Root() *Node { return t.nodes[RootID] }
 // Len returns the number of nodes, without the root.
 func (t *Tree) Len() int { return len(t.nodes) - len(t.freeIDs) - 1 }
 
+// GetMaxID returns the highest ID that any node has had since loading.
+func (t *Tree) GetMaxID() NodeID { return NodeID(len(t.nodes) - 1) }
+
 // Contains reports whether node has not been released.
 func (t *Tree) Contains(node *Node) bool { return t.nodes[node.ID] == node }
 
