@@ -24,9 +24,10 @@ const (
 
 	batchSize          = 4 << 20
 	parallelBatchCount = 12
-	// An interrupted upload repeats at most one checkpoint for each page in flight.
-	checkpointSize    = 64 << 20
-	parallelPageCount = 4
+	// An interrupted upload repeats the checkpoints in flight. They overlap, so that the link does not idle between them.
+	parallelCheckpointCount = 3
+	checkpointSize          = 64 << 20
+	parallelPageCount       = 4
 	// Garbage collection can remove uploaded blocks before their commit, which then uploads them again.
 	maxUploadRounds = 8
 )
@@ -177,18 +178,22 @@ type upload struct {
 // uploadPage uploads the page that starts at offset in the source. A page of
 // large blocks stages checkpoints, so that a later call finds their blocks.
 func (u *upload) uploadPage(ctx context.Context, page block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
-	claims := make([]api.BlockClaim, 0, len(page))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCheckpointCount)
+	claims, nextIndex, nextOffset := make([]api.BlockClaim, len(page)), 0, offset
 	for checkpoint := range splitBySize(page, checkpointSize) {
-		checkpointClaims, err := u.uploadMissingBlocks(ctx, checkpoint, offset, forcedHashes)
-		if err == nil && len(checkpoint) < len(page) {
-			_, err = u.client.StagePage(ctx, u.namespace, checkpointClaims)
-		}
-		if err != nil {
-			return nil, err
-		}
-		claims, offset = append(claims, checkpointClaims...), offset+checkpoint.Size()
+		index, offset := nextIndex, nextOffset
+		nextIndex, nextOffset = index+len(checkpoint), offset+checkpoint.Size()
+		group.Go(func() error {
+			checkpointClaims, err := u.uploadMissingBlocks(ctx, checkpoint, offset, forcedHashes)
+			if err == nil && len(checkpoint) < len(page) {
+				_, err = u.client.StagePage(ctx, u.namespace, checkpointClaims)
+			}
+			copy(claims[index:], checkpointClaims)
+			return err
+		})
 	}
-	return claims, nil
+	return claims, group.Wait()
 }
 
 func (u *upload) uploadMissingBlocks(ctx context.Context, refs block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
