@@ -98,6 +98,7 @@ func (c *Client) replaceGateway(ctx context.Context, silent *gateway) bool {
 				candidate.retire()
 				return
 			}
+			candidate.reserveWatchConnection()
 			c.switchGateway(silent, candidate)
 			isReplaced.Store(true)
 			cancel()

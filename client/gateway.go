@@ -29,12 +29,13 @@ const (
 
 // gateway is the state of the gateway in use. A failover replaces it.
 type gateway struct {
-	client    *Client
-	index     int
-	baseURL   *url.URL
-	tlsConfig *tls.Config // Nil for plain HTTP.
-	idle      chan *connection
-	dialSlots chan struct{}
+	client          *Client
+	index           int
+	baseURL         *url.URL
+	tlsConfig       *tls.Config // Nil for plain HTTP.
+	idle            chan *connection
+	dialSlots       chan struct{}
+	watchConnection atomic.Pointer[connection] // Idle, and reserved for the next watch.
 
 	requestCount atomic.Int32 // In flight, including watches.
 	received     activityClock
@@ -107,9 +108,21 @@ func (g *gateway) waitForConnection(ctx context.Context, delay time.Duration) (*
 	}
 }
 
+// reserveWatchConnection keeps retried requests from taking the connection of a watch's probe.
+func (g *gateway) reserveWatchConnection() {
+	select {
+	case probed := <-g.idle:
+		g.watchConnection.Store(probed)
+	default:
+	}
+}
+
 // acquireWatchConnection returns a connection without waiting behind other requests, here or at the gateway.
 func (g *gateway) acquireWatchConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
-	// Only a probe's connection is taken. Taking another would add a handshake to the next save.
+	if reserved := g.watchConnection.Swap(nil); reserved != nil {
+		return reserved, true, nil
+	}
+	// Once the gateway serves requests, taking their connection would add a handshake to the next save.
 	if !g.hasServed.Load() {
 		select {
 		case acquired = <-g.idle:
@@ -176,6 +189,9 @@ func (g *gateway) retire() {
 }
 
 func (g *gateway) closeIdleConnections() {
+	if reserved := g.watchConnection.Swap(nil); reserved != nil {
+		reserved.close()
+	}
 	for {
 		select {
 		case unused := <-g.idle:

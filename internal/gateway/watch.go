@@ -163,8 +163,10 @@ func (g *Gateway) parseCursors(ctx context.Context, call *call) ([]api.Cursor, e
 			return nil, err
 		}
 		call.watchdog.monitorShard(g.shards.GetShard(cursor.Namespace))
-		if err := g.createIfHome(ctx, newScope(call.identity, cursor.Namespace)); err != nil {
-			return nil, err
+		if cursor.Seq == 0 { // A namespace with entries exists.
+			if err := g.createIfHome(ctx, newScope(call.identity, cursor.Namespace)); err != nil {
+				return nil, err
+			}
 		}
 		cursors, isWatched[cursor.Namespace] = append(cursors, cursor), true
 	}

@@ -13,18 +13,27 @@ import (
 	"github.com/tessera-drive/tessera/api"
 )
 
-const handshakeQueueTimeout = 5 * time.Second
+const (
+	handshakeQueueTimeout = 5 * time.Second
+	// maxOrderedWait is below the 1.5 s after which the SDK abandons a probe.
+	maxOrderedWait = time.Second
+)
 
 var errHandshakeShed = errors.New("the TLS handshake was shed under load")
 
 // handshakeGate bounds the key exchanges that run at once, so that a reconnection
 // storm leaves CPU for heartbeats and established connections. Waiters are served
-// newest first: under overload the oldest clients are about to give up. Watch
+// in order, or newest first once the oldest is about to give up. Watch
 // streams precede other connections, because entries have a deadline and saves do not.
 type handshakeGate struct {
 	mu                       sync.Mutex
 	freeSlots                int
-	waiters, priorityWaiters list.List // of chan struct{}
+	waiters, priorityWaiters list.List // of *handshakeWaiter
+}
+
+type handshakeWaiter struct {
+	arrivalTime time.Time
+	granted     chan struct{}
 }
 
 func (g *handshakeGate) acquire(hasPriority bool) bool {
@@ -39,7 +48,7 @@ func (g *handshakeGate) acquire(hasPriority bool) bool {
 		return true
 	}
 	granted := make(chan struct{}, 1)
-	element := queue.PushBack(granted)
+	element := queue.PushBack(&handshakeWaiter{arrivalTime: time.Now(), granted: granted})
 	g.mu.Unlock()
 	select {
 	case <-granted:
@@ -56,8 +65,11 @@ func (g *handshakeGate) release() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, queue := range [...]*list.List{&g.priorityWaiters, &g.waiters} {
-		if newest := queue.Back(); newest != nil {
-			queue.Remove(newest).(chan struct{}) <- struct{}{}
+		if next := queue.Front(); next != nil {
+			if time.Since(next.Value.(*handshakeWaiter).arrivalTime) > maxOrderedWait {
+				next = queue.Back()
+			}
+			queue.Remove(next).(*handshakeWaiter).granted <- struct{}{}
 			return
 		}
 	}

@@ -8,20 +8,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHandshakeGateServesWatchesThenNewest(t *testing.T) {
+func TestHandshakeGateServesWatchesThenOldestThenNewest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := &handshakeGate{freeSlots: 1}
 		require.True(t, gate.acquire(false))
-		isGranted := make([]bool, 3)
+		isGranted := make([]bool, 4)
 		for index := range isGranted {
-			go func() { isGranted[index] = gate.acquire(index == 0) }()
+			go func() { isGranted[index] = gate.acquire(index == 3) }()
 			synctest.Wait()
 		}
 		gate.release()
 		gate.release()
+		time.Sleep(2 * maxOrderedWait)
+		gate.release()
 		time.Sleep(handshakeQueueTimeout)
 		synctest.Wait()
-		require.Equal(t, []bool{true, false, true}, isGranted)
+		require.Equal(t, []bool{true, false, true, true}, isGranted)
 		gate.release()
 		require.Equal(t, 1, gate.freeSlots)
 	})
