@@ -9,8 +9,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -39,9 +37,6 @@ var (
 		"Memory of one gateway for recently downloaded blocks.")
 )
 
-// gcPercent limits the heap to 1.5 times the memory of the connections; see journal/gateway-connections.md.
-const gcPercent = 50
-
 // Gateway holds what the endpoints share.
 type Gateway struct {
 	runtime  *node.Runtime
@@ -66,9 +61,6 @@ type Gateway struct {
 // Run serves devices on runtime.HTTPListener until ctx ends, and then lets
 // requests in progress finish.
 func Run(ctx context.Context, runtime *node.Runtime) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	g := newGateway(runtime)
 	defer g.blocks.Close()
 
@@ -77,6 +69,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	defer stopBackends()
 	group, ctx := errgroup.WithContext(ctx)
 	g.hub = g.newHub(backendContext)
+	group.Go(func() error { return adjustGCPercent(backendContext) })
 	group.Go(func() error { return g.control.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
 	group.Go(func() error {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	handshakeQueueTimeout = 5 * time.Second
+	handshakeQueueTimeout = 15 * time.Second
 	// maxOrderedWait is below the 1.5 s after which the SDK abandons a probe.
 	maxOrderedWait = time.Second
 )
