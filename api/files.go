@@ -62,10 +62,11 @@ type FileInfo struct {
 // Listing is one page of entries. All pages of a directory or tree listing
 // describe the same Seq. The root directory is not listed.
 type Listing struct {
-	Seq           Seq        `json:"seq"`
-	HistoryID     string     `json:"history_id"`
-	Files         []FileInfo `json:"files"`
+	Seq       Seq    `json:"seq"`
+	HistoryID string `json:"history_id"`
+	// NextPageToken precedes Files, so that a reader can request the next page while it decodes this one.
 	NextPageToken string     `json:"next_page_token,omitempty"`
+	Files         []FileInfo `json:"files"`
 }
 
 // SeqResult is the last Seq committed at or before a time, or 0.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -61,28 +60,11 @@ func (c *Client) Stat(ctx context.Context, namespace api.NamespaceID, query Quer
 
 // ListPage returns one page of a listing.
 func (c *Client) ListPage(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query) (api.Listing, error) {
-	return callJSON[api.Listing](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/"+string(kind), query.encode("seq")), nil)
+	return callJSON[api.Listing](ctx, c, newListingRequest(namespace, kind, query), nil)
 }
 
-// List yields every entry of a listing, with query.Limit as the page size. It ends after the first error.
-func (c *Client) List(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query) iter.Seq2[api.FileInfo, error] {
-	return func(yield func(api.FileInfo, error) bool) {
-		for pageQuery := query; ; {
-			page, err := c.ListPage(ctx, namespace, kind, pageQuery)
-			if err != nil {
-				yield(api.FileInfo{}, err)
-				return
-			}
-			for _, file := range page.Files {
-				if !yield(file, nil) {
-					return
-				}
-			}
-			if pageQuery.PageToken = page.NextPageToken; pageQuery.PageToken == "" {
-				return
-			}
-		}
-	}
+func newListingRequest(namespace api.NamespaceID, kind ListingKind, query Query) request {
+	return newNamespaceRequest(http.MethodGet, namespace, "/"+string(kind), query.encode("seq"))
 }
 
 // ReadJournal returns up to limit entries after cursor. A zero limit is the server's default.

@@ -33,3 +33,7 @@ The SDK writes its own request header and does not read `HTTPS_PROXY`; a caller 
 ## Huge pages: no gain
 
 Profiles showed a cache miss in every layer of a delivery, and touching 1 GiB took 0.07 s with huge pages against 0.61 s without. Backing the Go heap with them (the commit "Try huge pages for the heap of gateways and metadata nodes") gave, at half of `peak` and one run each, 1.32 against 1.24 ms of gateway CPU per save and 0.74 against 0.77 ms in the generator. Two runs of one binary differed by as much, so it was removed.
+
+## Listings
+
+Listing a directory of a million files was the slowest metadata operation: 20.0 s, with the shard, the gateway and the SDK's JSON decoder taking turns on pages of 1,000. The page token now comes first in the response, so the SDK requests the next page while it decodes, and later pages hold 10,000 entries. Together that gives 10.3 s (`go test ./test/namespace -bench . -benchtime 1x`, one run each on a busy machine). The shard's reads and the gateway's encoding are still sequential.

@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -81,6 +82,9 @@ func main() {
 	}
 	for line := range strings.SplitSeq(strings.TrimSpace(err.Error()), "\n") {
 		fmt.Fprintln(os.Stderr, "tessera:", terminal.Escape(strings.TrimSpace(line)))
+	}
+	if _, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); isUnknown {
+		fmt.Fprintln(os.Stderr, "Pass the cluster's ca.pem with \"tessera login --ca-file\" or TESSERA_CA_FILE.")
 	}
 	status := getExitStatus(err, defaultStatus)
 	if status == exitUsage {
