@@ -33,7 +33,8 @@ func (f *faultInjector) injectFaults(duration time.Duration) {
 		{"empty disks", f.emptyDisks},
 		{"old disks", f.rollBackDisks},
 		{"two live storage domains", f.stopThreeDomains},
-		{"crash", f.crashNodes},
+		{"crashes during recovery", f.crashDuringRecovery},
+		{"stale majority", f.formStaleMajority},
 		{"crash of all nodes", f.crashAllNodes},
 	}
 	for round := 0; round < len(scenarios) || f.getTime() < duration; round++ {
@@ -85,26 +86,62 @@ func (f *faultInjector) restartNodes(targets []*node, modifyDisk func(directory 
 	f.cluster.startNodes(f.t, targets)
 }
 
-func (f *faultInjector) crashNodes() { f.restartNodes(f.chooseTargets(), func(string) {}) }
-
-func (f *faultInjector) emptyDisks() {
-	f.restartNodes(f.chooseTargets(), func(directory string) {
-		require.NoError(f.t, os.RemoveAll(directory))
-		require.NoError(f.t, os.Mkdir(directory, 0o700))
-	})
+func (f *faultInjector) emptyDirectory(directory string) {
+	require.NoError(f.t, os.RemoveAll(directory))
+	require.NoError(f.t, os.Mkdir(directory, 0o700))
 }
 
+func (f *faultInjector) copyDirectory(directory string) {
+	require.NoError(f.t, os.CopyFS(directory+".old", os.DirFS(directory)))
+}
+
+func (f *faultInjector) restoreDirectory(directory string) {
+	require.NoError(f.t, os.RemoveAll(directory))
+	require.NoError(f.t, os.Rename(directory+".old", directory))
+}
+
+func (f *faultInjector) emptyDisks() { f.restartNodes(f.chooseTargets(), f.emptyDirectory) }
+
+// rollBackDisks sometimes restores a copy that predates a disk replacement.
 func (f *faultInjector) rollBackDisks() {
 	targets := f.chooseTargets()
-	f.restartNodes(targets, func(directory string) {
-		require.NoError(f.t, os.CopyFS(directory+".old", os.DirFS(directory)))
-	})
+	f.restartNodes(targets, f.copyDirectory)
+	if f.random.IntN(2) == 0 {
+		f.restartNodes(targets, f.emptyDirectory)
+	}
 	f.cluster.waitUntilHealthy(f.t)
 	f.waitForSaves(f.t, 50)
-	f.restartNodes(targets, func(directory string) {
-		require.NoError(f.t, os.RemoveAll(directory))
-		require.NoError(f.t, os.Rename(directory+".old", directory))
-	})
+	f.restartNodes(targets, f.restoreDirectory)
+}
+
+func (f *faultInjector) crashDuringRecovery() {
+	targets := f.chooseTargets()
+	f.restartNodes(targets, f.emptyDirectory)
+	for range 4 {
+		time.Sleep(time.Duration(f.random.IntN(600)) * time.Millisecond)
+		stopNodes(f.t, syscall.SIGKILL, targets)
+		f.cluster.startNodes(f.t, targets)
+	}
+}
+
+// formStaleMajority lets three voters commit, rolls one of them back and pauses the other two.
+// The three voters that then run all lack those commits.
+func (f *faultInjector) formStaleMajority() {
+	voters := f.chooseNodes("metadata", 5)
+	f.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	rolledBack, lagging, current := voters[:1], voters[1:3], voters[3:]
+	f.restartNodes(rolledBack, f.copyDirectory)
+	f.cluster.waitUntilHealthy(f.t)
+	signalNodes(f.t, syscall.SIGSTOP, lagging)
+	f.waitForSaves(f.t, 50)
+	start := f.getTime()
+	signalNodes(f.t, syscall.SIGSTOP, current)
+	f.restartNodes(rolledBack, f.restoreDirectory)
+	f.restartNodes(lagging, func(string) {}) // Discards the entries in their socket buffers.
+	time.Sleep(*maxFaultDuration)
+	signalNodes(f.t, syscall.SIGCONT, current)
+	f.cluster.waitUntilHealthy(f.t)
+	f.updateRecord(func(r *record) { r.QuorumOutages = append(r.QuorumOutages, interval{start, f.getTime()}) })
 }
 
 func (f *faultInjector) stopThreeDomains() {
