@@ -57,7 +57,12 @@ func (m *Monitor) ModifyDisk(directory string, modify func() error) error {
 
 // Run checks queued blocks until ctx ends, and returns the violations.
 func (m *Monitor) Run(ctx context.Context) ([]history.Violation, error) {
-	defer m.scanner.closeSegments()
+	defer func() {
+		m.scanMutex.Lock()
+		defer m.scanMutex.Unlock()
+		m.scanner.closeSegments()
+		m.scanner.disks = nil // A later ModifyDisk must not reopen the files.
+	}()
 	var violations []history.Violation
 	for isLastScan := false; !isLastScan; time.Sleep(scanInterval) {
 		isLastScan = ctx.Err() != nil
