@@ -54,8 +54,10 @@ type Client struct {
 	tlsConfig      *tls.Config
 	dialContext    func(ctx context.Context, network, address string) (net.Conn, error)
 
-	gateway  atomic.Pointer[gateway]
-	chunking atomic.Pointer[block.Chunking]
+	gateway atomic.Pointer[gateway]
+	// silentGateway is the last one whose watch stream was replaced for missing heartbeats.
+	silentGateway atomic.Pointer[gateway]
+	chunking      atomic.Pointer[block.Chunking]
 }
 
 // New validates config and returns a client without connecting.

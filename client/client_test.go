@@ -73,6 +73,18 @@ func TestClientKeepsOneGatewayOnceAllHaveRefused(t *testing.T) {
 	require.NotSame(t, held, sdk.gateway.Load())
 }
 
+func TestFailoverSkipsTheGatewayThatJustWentSilent(t *testing.T) {
+	answerRequest := func(http.ResponseWriter, *http.Request) {}
+	sdk := connectToHandlers(t, stallRequest, answerRequest, answerRequest)
+	silent := sdk.gateway.Load()
+	require.True(t, sdk.replaceGateway(t.Context(), silent))
+	silent.received.record()
+	for range 6 {
+		sdk.avoidGateway(sdk.gateway.Load(), io.EOF)
+		require.NotEqual(t, silent.index, sdk.gateway.Load().index)
+	}
+}
+
 func TestRefusalIsNotRetried(t *testing.T) {
 	var commitCount atomic.Int32
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {

@@ -26,7 +26,8 @@ const (
 	// connectionAttemptDelay is how long a probe may wait for its TCP connection before the next gateway is probed too.
 	connectionAttemptDelay = 200 * time.Millisecond
 	// progressTimeout abandons a connection that is stuck although its gateway answers others.
-	progressTimeout = time.Minute
+	progressTimeout      = time.Minute
+	silentGatewayBackoff = 8 * time.Second
 	// When all gateways, or more than outageGatewayCount, fail in a row, the cause is behind them. The
 	// client then retries on one connection, because a TLS handshake per retry would delay the recovery.
 	outageGatewayCount = 4
@@ -61,7 +62,13 @@ func (c *Client) avoidGateway(failed *gateway, cause error) {
 func (g *gateway) isHeld() bool { return !g.hasServed.Load() && time.Now().Before(g.holdUntil) }
 
 func (c *Client) newSuccessor(previous *gateway) *gateway {
-	successor := c.newGateway((previous.index + c.failoverStride) % len(c.baseURLs))
+	index := (previous.index + c.failoverStride) % len(c.baseURLs)
+	// Returning to a gateway that has just gone silent would cost another timeout.
+	if silent := c.silentGateway.Load(); silent != nil && silent.index == index &&
+		len(c.baseURLs) > 2 && silent.received.getIdleTime() < silentGatewayBackoff {
+		index = (index + c.failoverStride) % len(c.baseURLs)
+	}
+	successor := c.newGateway(index)
 	if successor.failedPredecessorCount = 1; !previous.hasServed.Load() {
 		successor.failedPredecessorCount += previous.failedPredecessorCount
 	}
@@ -94,17 +101,18 @@ func (c *Client) replaceGateway(ctx context.Context, silent *gateway) bool {
 		probeContext, finishProbe := context.WithCancel(ctx)
 		probes.Go(func() {
 			defer finishProbe()
-			if candidate.sendProbe(probeContext, heartbeatTimeout, true) != nil {
+			if candidate.sendProbe(probeContext, maxStreamSilence, true) != nil {
 				candidate.retire()
 				return
 			}
 			candidate.reserveWatchConnection()
+			c.silentGateway.Store(silent)
 			c.switchGateway(silent, candidate)
 			isReplaced.Store(true)
 			cancel()
 		})
 		if sleep(probeContext, connectionAttemptDelay); candidate.hasConnected.Load() {
-			<-probeContext.Done()
+			sleep(probeContext, heartbeatTimeout-connectionAttemptDelay) // The probe continues, so its handshake is not wasted.
 		}
 		previous = candidate
 	}
