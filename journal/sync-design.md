@@ -43,5 +43,14 @@ The scripted cases found none of these.
 
 Two wrong guesses: one loss was the in-memory filesystem allowing a hard link to a directory, and the first tracing of the real loss hid the staging directory, where the cause was.
 
-At 2fd7347, seeds 1 to 10,000 pass in both tests.
+At 2fd7347, seeds 1 to 10,000 passed in both tests. 40,000 further seeds then gave 17 failures:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Content only in the history (2) | Two devices move identical files over each other; each sees one unchanged file and one deletion | A move onto a file counts as an edit, and any new revision wins over a deletion |
+| An edit appears in two files (1) | A recovered package shared inodes with its successor | Copy its files |
+| Conflict copies from an idle device (9) | A crash after a download or move onto a name that had just been freed; the scanner saw an edit of the old file | Prefer the entry to which the server gave the name |
+| Deletions undone as a backup (5) | Moved files counted as new inodes; edits that the running client had seen counted as evidence | |
+
+At c5f082b, seeds 1 to 10,000 and 900,000 to 909,999 (new) pass in both tests. Backup detection remains a heuristic; when it is wrong, it restores files and says so.
 The in-memory filesystem undoes directory changes in order, as a journaling filesystem does; it does not reorder them.
