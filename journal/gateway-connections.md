@@ -62,3 +62,23 @@ CPU use hardly depends on the rate, because batches grow with it. Eight load pro
 
 The SDK's watch used to take the idle request connection, so every device's first save paid for a handshake. Keeping that
 connection took the median from 1,098 to 367 ms (one run each, shared machine).
+
+`GOGC=50` made a gateway with few devices collect every 32 MiB, so the headroom now has a floor of 160 MiB (not measured
+separately; the memory figures above precede it).
+
+## Failover and reconnection
+
+All runs are on a shared machine with 2 to 9 cores of unrelated load.
+
+`failover` with 60,000 devices at 4,500 saves/s lost no save. Storage and metadata faults kept each second's p99 under 0.8 s,
+but a paused gateway broke P7 (maximum 6.6 s): its 6,000 devices need two handshakes each. The watch now keeps its probe's
+connection, and queued handshakes are served in order until they near their timeout. Two runs with gateway faults only then
+gave maxima of 9.5 s (9 cores of unrelated load) and 4.6 s (6.8 cores, and the headroom floor), so P7 is marginal here.
+
+`reconnect` fails. At full size and half rate, throughput had not recovered 18 s after the storm and entries were up to 78 s
+late. With 19,640 devices they were up to 22 s late. A load process runs 5,000 devices on 2 to 4 scheduler threads, and its own
+scheduling delay reached 6 to 13 s, so it abandons connection attempts after 1.5 s and repeats them. How much of the failure
+remains with devices on their own processors was not measured.
+
+`BenchmarkPopularFile` (2,000 new connections download one 8 MiB file) takes 2.9, 2.0 and 1.9 s and reads each block from storage once.
+The slowest save of another user meanwhile was 367, 186 and 381 ms.

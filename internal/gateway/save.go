@@ -76,20 +76,18 @@ func (s *save) runAttempt(ctx context.Context) (api.CommitResult, error) {
 
 // resolvePinFailure lets the shard's verdict take precedence over pinError. A
 // retry of an applied commit then succeeds without storage, and the reply to a
-// claim does not reveal whether another namespace has stored the block.
+// claim does not reveal whether another namespace has stored the block. The commit
+// is proposed, not previewed, so that a conflict is recorded under its idempotency key.
 func (s *save) resolvePinFailure(ctx context.Context, pinError error) (api.CommitResult, error) {
 	if errors.Is(pinError, chain.ErrOverloaded) {
 		return api.CommitResult{}, pinError
 	}
-	preview, err := s.gateway.shards.PreviewCommit(ctx, s.call.scope, s.commit)
-	switch {
-	case err != nil:
-		return api.CommitResult{}, err
-	case preview.Recorded != nil:
-		return *preview.Recorded, nil
-	default:
-		return api.CommitResult{}, pinError
+	s.commit.Pins.IsIncomplete = true
+	result, err := s.gateway.shards.Commit(ctx, s.call.scope, s.commit)
+	if errors.Is(err, shard.ErrStalePins) {
+		return result, pinError
 	}
+	return result, err
 }
 
 func (s *save) obtainPins(ctx context.Context) (err error) {

@@ -50,6 +50,9 @@ func (t *transaction) checkPins(pins *journalpb.Pins, missingBlocks []byte) *ref
 	if len(missingBlocks)+len(t.missingPages) > 0 {
 		return newMissingBlocksRefusal(missingBlocks, t.missingPages)
 	}
+	if pins.GetIsIncomplete() {
+		return newRefusal(CodeStalePins, "some blocks are not pinned")
+	}
 	if pins.GetEpoch() < t.shard.Fence && !fault.IsDefectEnabled(fault.SkipGCFence) {
 		return newRefusal(CodeStalePins, "pins have GC epoch %d, and the fence is %d", pins.GetEpoch(), t.shard.Fence)
 	}

@@ -19,6 +19,9 @@ type Pins struct {
 	IsProven func(block.Ref) bool
 	// ContentIDs holds the ID of each of Preview.Sources whose blocks are all pinned.
 	ContentIDs []block.Hash
+	// IsIncomplete reports that pinning failed. A commit then records its refusal,
+	// or returns its recorded result, but gives ErrStalePins instead of adding references.
+	IsIncomplete bool
 }
 
 // Commit is an atomic list of operations. Before Client.Commit, the caller pins
@@ -109,7 +112,7 @@ func (p *Pins) addClaim(compact *journalpb.Pins, ref block.Ref) {
 
 func (c *Commit) newCommand(scope Scope) (*journalpb.Command, error) {
 	compact := &journalpb.Commit{Operations: make([]*journalpb.Operation, len(c.Operations))}
-	pins := &journalpb.Pins{Epoch: c.Pins.Epoch, ContentIds: journalpb.PackHashes(c.Pins.ContentIDs)}
+	pins := &journalpb.Pins{Epoch: c.Pins.Epoch, ContentIds: journalpb.PackHashes(c.Pins.ContentIDs), IsIncomplete: c.Pins.IsIncomplete}
 	for index := range c.Operations {
 		compact.Operations[index] = journalpb.NewOperation(&c.Operations[index])
 		for _, claim := range c.Operations[index].Blocks {

@@ -27,6 +27,7 @@ func TestAPI(t *testing.T) {
 		"special characters in names":       testSpecialCharactersInNames,
 		"idempotency":                       testIdempotency,
 		"one of concurrent writers wins":    testOneOfConcurrentWritersWins,
+		"conflict is final without pins":    testConflictIsFinalWithoutPins,
 		"journal":                           testJournal,
 		"listings":                          testListings,
 		"move, copy and restore":            testMoveCopyAndRestore,

@@ -114,3 +114,16 @@ func testInvalidBlocksChangeNothing(_ *testing.T, owner *device) {
 	owner.commit(prefix, newPut("file", claim)).requireProblem(400, "invalid_block")
 	owner.requireHeadSeq(prefix, 0)
 }
+
+func testConflictIsFinalWithoutPins(_ *testing.T, owner *device) {
+	_, prefix := owner.createNamespace()
+	owner.createFile(prefix, "file", "first")
+	data := []byte("uploaded only after the conflict")
+	commitClaim := func(claim object) reply {
+		return owner.send("POST", prefix+"/commits", object{"operations": []object{newPut("file", claim)}}, "Idempotency-Key", "save")
+	}
+	commitClaim(newRef(data)).requireConflict(1)
+	owner.send("DELETE", prefix+"/files/file", nil, "If-Match", `"1"`).requireStatus(200)
+	commitClaim(owner.uploadBlock(prefix, data)).requireConflict(1)
+	owner.requireHeadSeq(prefix, 2)
+}

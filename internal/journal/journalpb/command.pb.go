@@ -342,7 +342,9 @@ type Pins struct {
 	// The packed list of blocks that the namespace must already reference.
 	ClaimedBlocks []byte `protobuf:"bytes,2,opt,name=claimed_blocks,json=claimedBlocks,proto3" json:"claimed_blocks,omitempty"`
 	// The concatenated content IDs of the pinned sources of copies and restores.
-	ContentIds    []byte `protobuf:"bytes,3,opt,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
+	ContentIds []byte `protobuf:"bytes,3,opt,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
+	// Some block is not pinned, so the command must add no reference.
+	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Pins) GetContentIds() []byte {
 		return x.ContentIds
 	}
 	return nil
+}
+
+func (x *Pins) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 type Commit struct {
@@ -1274,12 +1283,13 @@ const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	"\fexpire_pages\x18\x0e \x01(\v2\x1f.tessera.journal.v1.ExpirePagesH\x00R\vexpirePages\x12A\n" +
 	"\vadvance_age\x18\x0f \x01(\v2\x1e.tessera.journal.v1.AdvanceAgeH\x00R\n" +
 	"advanceAgeB\b\n" +
-	"\x06action\"d\n" +
+	"\x06action\"\x89\x01\n" +
 	"\x04Pins\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eclaimed_blocks\x18\x02 \x01(\fR\rclaimedBlocks\x12\x1f\n" +
 	"\vcontent_ids\x18\x03 \x01(\fR\n" +
-	"contentIds\"u\n" +
+	"contentIds\x12#\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"u\n" +
 	"\x06Commit\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.tessera.journal.v1.OperationR\n" +
