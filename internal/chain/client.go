@@ -12,7 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/placement"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
 )
@@ -112,7 +114,7 @@ func (c *Client) isSuperseded(list *holderList) bool {
 
 func isStaleError(err error) bool { return rpc.GetCode(err) == rpc.FailedPrecondition }
 
-// runWithRetries repeats attempt until it succeeds, fails with ErrFull or ErrNotFound, or
+// runWithRetries repeats attempt until it succeeds, fails with ErrNotFound or in a full cluster, or
 // RequestTimeout has passed. attempt must return by deadline.
 func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterView, deadline time.Time) error) error {
 	deadline := time.Now().Add(RequestTimeout.Get(c.settings))
@@ -122,7 +124,7 @@ func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterV
 		if len(view.Table) > 0 {
 			err = attempt(view, deadline)
 		}
-		if err == nil || errors.Is(err, ErrFull) || errors.Is(err, ErrNotFound) {
+		if err == nil || errors.Is(err, ErrFull) && !c.hasWritableDomains() || errors.Is(err, ErrNotFound) {
 			return err
 		}
 		if isStaleError(err) && c.cluster.Map() == view.Map {
@@ -143,6 +145,17 @@ func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterV
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 	}
+}
+
+// hasWritableDomains reports whether the control group can still give a partition with full nodes new standbys.
+func (c *Client) hasWritableDomains() bool {
+	var writable []placement.Node
+	for _, candidate := range c.cluster.Map().ListNodes(control.RoleStorage) {
+		if candidate.IsUp() && !candidate.IsFull {
+			writable = append(writable, candidate.Node)
+		}
+	}
+	return placement.CountDomains(writable) >= placement.MemberCount
 }
 
 func (c *Client) refreshMap(ctx context.Context, deadline time.Time) error {

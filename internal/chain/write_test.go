@@ -173,6 +173,20 @@ func TestNodesRefuseDataThatFailsItsChecksum(t *testing.T) {
 	})
 }
 
+func TestWriteToAFullPartitionIsRetriedWhileTheMapHasWritableDomains(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		for _, id := range testNodeIDs {
+			capacity := &cluster.nodes[id].disk.CapacityBytes
+			capacity.Store(1)
+			time.AfterFunc(2*time.Second, func() { capacity.Store(1 << 30) })
+		}
+		startTime := time.Now()
+		_, err := cluster.client.Write(t.Context(), cluster.makeBlocks(1, 4000))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(startTime), 2*time.Second, "simulated time")
+	})
+}
+
 func TestFullClusterRefusesClearlyAndRecoversByCollecting(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		for index, id := range testNodeIDs {
