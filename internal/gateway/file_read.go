@@ -43,6 +43,7 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 		return api.NewProblem(api.CodeNotFound, "%q is a %s, not a file", file.Path, file.Kind)
 	}
 	call.setPreviewType(file.Path)
+	file.Revision = cmp.Or(content.PathRevision, file.Revision)
 	etag, conditions := formatETag(file.Revision), call.request.Header
 	if ifMatch := conditions.Get("If-Match"); ifMatch != "" && !containsETag(ifMatch, etag) {
 		problem := api.NewProblem(api.CodeConflict, "%q has revision %d, but If-Match is %s", file.Path, file.Revision, ifMatch)

@@ -41,6 +41,27 @@ func (v *view) findLastOccupantWithin(directory *node, path string, window seqRa
 	return nil
 }
 
+// getPathRevision returns the base revision for a write to file by its path. Files of one commit share a
+// revision, so if a directory move replaced such a file with this one, the result is the seq of that move.
+// It examines the path's occupant as of the revision, and its last occupant before the move.
+func (v *view) getPathRevision(file *entry) uint64 {
+	moveSeq := file.Revision
+	for ancestor := file.parent; ancestor != nil; ancestor = ancestor.parent {
+		moveSeq = max(moveSeq, ancestor.Revision)
+	}
+	// A move in the commit being applied is known to its author.
+	if moveSeq == file.Revision || moveSeq > v.head.Seq {
+		return file.Revision
+	}
+	for _, end := range [...]uint64{file.Revision + 1, moveSeq} {
+		other := v.findLastOccupantWithin(rootEntry.node, file.getPath(), seqRange{start: file.Revision, end: end})
+		if other != nil && other.FileId != file.FileId && v.withSeq(file.Revision).getNode(other.FileId).GetRevision() == file.Revision {
+			return moveSeq
+		}
+	}
+	return file.Revision
+}
+
 // scanLinkHistory yields each file that has had foldedName in directory, newest first.
 func (v *view) scanLinkHistory(directory *node, foldedName string) iter.Seq2[uint64, seqRange] {
 	return func(yield func(uint64, seqRange) bool) {

@@ -132,6 +132,9 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 	appendFileInfo(answer, file, "")
 	if query.Type == journalpb.Query_OPEN_FILE {
 		answer.Contents = append(answer.Contents, v.getContent(file.node))
+		if query.FileId == 0 && query.Seq == 0 {
+			answer.PathRevision = v.getPathRevision(file)
+		}
 	}
 	return nil
 }

@@ -42,6 +42,8 @@ type Content struct {
 	Blocks block.List
 	// Pages describes a longer list; see Client.ReadPage. All but the last page are full.
 	Pages []PageRef
+	// PathRevision is set by OpenFile for a current path: the base revision that a write by that path must state.
+	PathRevision api.Seq
 }
 
 // JournalRange is a contiguous range of a journal.
@@ -78,6 +80,7 @@ func (c *Client) OpenFile(ctx context.Context, scope Scope, selector Selector) (
 		return api.FileInfo{}, Content{}, err
 	}
 	content, err := getOnlyElement(decodeContents(answer.Contents))
+	content.PathRevision = api.Seq(answer.PathRevision)
 	return file, content, err
 }
 

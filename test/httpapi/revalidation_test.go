@@ -97,14 +97,22 @@ func TestETagOfAnotherFileWithTheSameRevisionDoesNotMatch(t *testing.T) {
 		object{"op": "move", "path": "final", "destination": "old", "base_revision": 1},
 		object{"op": "move", "path": "draft", "destination": "final", "base_revision": 1},
 	).requireStatus(200)
-	for _, directory := range directories {
-		owner.send("GET", directory+"poster", nil, "If-None-Match", `"1"`).requireContent(200, 1, current)
-		owner.send("GET", directory+"poster", nil, "Range", "bytes=3-", "If-Range", `"1"`).requireContent(200, 1, current)
+	for directory, revision := range map[string]int{directories[0]: 2, directories[1]: 1} {
+		owner.send("GET", directory+"poster", nil, "If-None-Match", `"1"`).requireContent(200, revision, current)
+		owner.send("GET", directory+"poster", nil, "Range", "bytes=3-", "If-Range", `"1"`).requireContent(200, revision, current)
 		owner.send("GET", directory+"unique", nil, "Range", "bytes=3-", "If-Range", `"1"`).requireContent(206, 1, current[3:])
 	}
 	pinned := owner.send("GET", directories[0]+"poster?revision=2", nil, "Range", "bytes=3-", "If-Range", `"1"`)
 	pinned.requireContent(206, 1, current[3:])
 	require.Equal(t, "no-store", pinned.Header.Get("Cache-Control"), "revisions repeat after a change of the history ID")
+
+	poster := directories[0] + "poster"
+	for _, method := range []string{"GET", "PUT", "DELETE"} {
+		owner.send(method, poster, nil, "If-Match", `"1"`).requireConflict(2)
+	}
+	owner.send("PUT", poster, "edited", "If-Match", `"2"`).requireStatus(200)
+	owner.send("GET", poster, nil).requireContent(200, 3, []byte("edited"))
+	owner.send("PUT", prefix+"/files/old/art/poster", "edited", "If-Match", `"1"`).requireStatus(200)
 }
 
 func TestGatewayWithoutControlGroupStopsTrustingCachedTokens(t *testing.T) {

@@ -285,8 +285,10 @@ type Answer struct {
 	RecordedResult  *Result       `protobuf:"bytes,11,opt,name=recorded_result,json=recordedResult,proto3" json:"recorded_result,omitempty"`
 	BlockUses       []*BlockUse   `protobuf:"bytes,12,rep,name=block_uses,json=blockUses,proto3" json:"block_uses,omitempty"`
 	IsPageCommitted bool          `protobuf:"varint,13,opt,name=is_page_committed,json=isPageCommitted,proto3" json:"is_page_committed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For OPEN_FILE by a current path: the base revision that a write by that path must state.
+	PathRevision  uint64 `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -408,6 +410,13 @@ func (x *Answer) GetIsPageCommitted() bool {
 		return x.IsPageCommitted
 	}
 	return false
+}
+
+func (x *Answer) GetPathRevision() uint64 {
+	if x != nil {
+		return x.PathRevision
+	}
+	return 0
 }
 
 // Membership is a user's role in a namespace.
@@ -676,7 +685,7 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0eLIST_CONFLICTS\x10\x0f\x12\x12\n" +
 	"\x0ePREVIEW_COMMIT\x10\x10\x12\x13\n" +
 	"\x0fLIST_REFERENCES\x10\x11\x12\x12\n" +
-	"\x0eFIND_REVISIONS\x10\x12\"\xb7\x04\n" +
+	"\x0eFIND_REVISIONS\x10\x12\"\xdc\x04\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -692,7 +701,8 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0frecorded_result\x18\v \x01(\v2\x1a.tessera.journal.v1.ResultR\x0erecordedResult\x12;\n" +
 	"\n" +
 	"block_uses\x18\f \x03(\v2\x1c.tessera.journal.v1.BlockUseR\tblockUses\x12*\n" +
-	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\"\x8b\x01\n" +
+	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\x12#\n" +
+	"\rpath_revision\x18\x0e \x01(\x04R\fpathRevision\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +

@@ -170,6 +170,11 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PathRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PathRevision))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsPageCommitted {
 		i--
 		if m.IsPageCommitted {
@@ -610,6 +615,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.IsPageCommitted {
 		n += 2
+	}
+	if m.PathRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PathRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1509,6 +1517,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPageCommitted = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathRevision", wireType)
+			}
+			m.PathRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PathRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2875,6 +2902,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsPageCommitted = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PathRevision", wireType)
+			}
+			m.PathRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PathRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,7 @@ export const session = {identity: null};
 export class Problem extends Error {
   constructor(status, body) {
     super(body?.detail ?? (status ? `The server answered with status ${status}.` : 'The server is unreachable.'));
-    Object.assign(this, {status, code: body?.code, operationIndex: body?.operation_index});
+    Object.assign(this, {status, code: body?.code, operationIndex: body?.operation_index, currentRevision: body?.current_revision});
   }
 }
 

@@ -51,6 +51,17 @@ function putFile({namespace, content, signal, onProgress}, path, baseRevision) {
   }));
 }
 
+/** After a directory move, the base of a path can be the seq of that move although its file is unchanged. */
+async function replaceFile(upload, existing) {
+  try {
+    return await putFile(upload, upload.path, existing?.revision);
+  } catch (error) {
+    const current = existing && error.currentRevision && await findEntry(upload.namespace, upload.path);
+    if (!current || current.file_id !== existing.file_id || current.revision !== existing.revision) throw error;
+    return putFile(upload, upload.path, error.currentRevision);
+  }
+}
+
 async function saveConflictCopy(upload, original) {
   for (let attempt = 1; ; attempt++) {
     const name = formatConflictName(getBaseName(upload.path), attempt);
@@ -80,7 +91,7 @@ export async function saveFile(upload, confirmReplacement) {
   if (isCurrent === null) return 'skipped';
   if (isCurrent) {
     try {
-      recordBaseRevision(namespace, await putFile(upload, path, existing?.revision));
+      recordBaseRevision(namespace, await replaceFile(upload, existing));
       return 'saved';
     } catch (error) {
       if (!['conflict', 'locked'].includes(error.code)) throw error;
