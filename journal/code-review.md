@@ -1,0 +1,67 @@
+# Independent code review
+
+A reviewer who wrote none of the code read it for data loss, wrong answers and leaks, and fuzzed its parsers.
+The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledge; their source was not reread.
+
+## Fixed
+
+| Kind | Finding | Regression test |
+|---|---|---|
+| Access | A request was authenticated only at its start. A revoked device could commit a slow upload at any later time | `TestUploadInProgressIsNotCommittedAfterRevocation` * |
+| Access | A download outlived the revocation of its device, membership or link | `TestDownloadInProgressEndsWhenAccessIsRevoked` * |
+| Access | A gateway cut off from the control group trusted cached tokens without limit | `TestGatewayWithoutControlGroupStopsTrustingCachedTokens` (requests only, not the closing of streams) |
+| Wrong answer | Files of one commit share an ETag. After a directory move, `If-None-Match` gave 304 for another file, and `If-Range` would join two files | `TestETagOfAnotherFileWithTheSameRevisionDoesNotMatch` * |
+| P3 | In the same case `PUT` and `DELETE` replaced the other file. The state machine now requires the seq of the move | The same test. The browser's retry with that seq is not tested |
+| Availability | A write got 507 in the seconds before the control group replaced full standbys | `TestWriteToAFullPartitionIsRetriedWhileTheMapHasWritableDomains` |
+| Wrong answer | An interrupted forced recovery could leave the control group truncated under the old history ID | `TestForcedRecoveryChangesTheHistoryIDWithoutARequest` |
+| Durability | A running node with a dead disk kept sending heartbeats, so its blocks stayed at two copies | `TestRunningNodeWithFailedDiskIsReplacedAndReturnsWhenTheDiskRecovers` |
+| Resources | With kqueue the watcher would keep all descriptors after `EMFILE`, leaving none for polling. Not run on macOS | `TestDescriptorExhaustionReleasesAllWatches` |
+| Resources | Direct responses chose their TLS record size before parsing `Content-Length`, so the limit never applied. The effect on CPU is not measured | `TestDirectResponseOfOneBlockUsesSmallRecords` * |
+| Resources | A state record with a distant parent ID grew the node table one slot at a time, to 2 GiB | `TestLoadingADistantNodeIDGrowsTheTableOnce`, `TestParentIDAboveTheStoredLimitIsCorruption` |
+
+Tests marked * were also run against the old code, and failed as described.
+
+## Choices
+
+- An ETag with the file ID would be exact, but clients build `If-Match` from the revision. The gateway instead checks for ambiguity,
+  only when a condition matches. Ignoring conditions after every directory move would have ended resumable downloads in renamed
+  directories. Responses are `no-store`, because revisions also repeat after a restore.
+- `gateway.max_account_age` trades availability for revocation: a gateway cannot tell its own isolation from an outage of the control
+  group. One hour gives an operator time to recover the group. A relay through metadata nodes would not help in a clean partition.
+- A node with a failed disk suspends its heartbeats and keeps serving reads. If it exited, each restart would reset `repair.out_delay`.
+- A forced recovery of the control group changes the history ID twice: once by the leader and once by the command.
+
+## Known and not fixed
+
+- A write by path is compared with two former occupants of the path, so three or more moves can still hide a file of the same commit.
+  A copy, restore or move by path is not checked. A replaced revision stays in the history, and `file_id` is exact.
+- `PUT` carries no history ID.
+- A browser's conflict copy takes two commits. If the tab closes between them, the copy exists but is not listed as a conflict.
+- An unreadable sector in a segment without a summary keeps the store from opening, so the whole node is replaced.
+  A disk that hangs without an error is bypassed but not replaced.
+- An administrator's invitation for another user survives the revocation of the device that issued it.
+- The cluster's authority has no name constraints, and a join token obtains a certificate for any host name. Browsers should trust
+  a `--http-certificate` instead.
+- The SDK returns its last error, so a final 429 can follow an attempt whose outcome is unknown.
+
+## No defect found by reading
+
+The order of durability and responses under `AsyncStorageWrites`; memtable ingestion against log truncation; fsync and rename order in
+the Raft log, segments and sync client; the GC fence and I4 to I7; pooled buffers and `UnmarshalVTUnsafe`; request framing; server-sent
+events. Not read: `placement`, most of the control group's planning, `fsck`, `throttle`, `gateway/admission`, the benchmark, most
+browser scripts and CLI commands.
+
+Both edits of `TestDedupHitDoesNotCountCorruptCopies` keep every assertion. They only establish its premise, that no intact copy exists.
+With the longer hedge delay it no longer meets a hedged pin by chance.
+
+Running the shard tests with `GOMAXPROCS(1)` keeps their assertions and schedules, and the race detector still checks happens-before.
+They explore fewer interleavings; only the multi-process tests run that code in parallel.
+
+`deadcode` found three unreachable functions, which are removed. The 200 largest duplicates outside generated code are
+import lists, declarations and other runs of equal shape. Two copies of a cancellable sleep became `internal/wait`.
+
+## Fuzzing
+
+Each of the 21 targets ran for 10 minutes on one core, about 79 million executions with reruns. Twenty found nothing.
+`FuzzNodeRecordRoundTrips` hung after 11 s. The first fix, a single allocation, was insufficient: the rerun failed after 9m56s on ID 2^28.
+With the stored ID limit it passed 10 minutes. Use `-fuzzminimizetime=1s`: with it `FuzzReadFile` ran 1.2 million inputs instead of 0.26.
