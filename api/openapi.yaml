@@ -97,6 +97,8 @@ paths:
       tags: [Namespaces]
       summary: Add a member or change a role
       description: Owners only. The last owner cannot be demoted.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
       requestBody:
         required: true
         content:
@@ -119,6 +121,8 @@ paths:
       description: >-
         Owners remove anyone but the last owner, and other members remove themselves. The member's watch streams
         end.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
       responses:
         "204":
           description: No content
@@ -610,6 +614,8 @@ paths:
       operationId: acquireLock
       tags: [Locks]
       summary: Lock a file
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
       responses:
         "200":
           description: OK
@@ -627,6 +633,7 @@ paths:
       summary: Unlock a file
       description: "With `force`, an owner breaks another user's lock, which the journal and the audit log record."
       parameters:
+        - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/force"
       responses:
         "204":
@@ -684,6 +691,8 @@ paths:
       tags: [Accounts]
       summary: "Disable, enable, promote or demote a user"
       description: Administrators only.
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
       requestBody:
         required: true
         content:

@@ -75,12 +75,12 @@ func TestRevocationReachesGatewayThatCannotReachLeader(t *testing.T) {
 func TestDisabledUserLosesAccessUntilEnabled(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
 		token, administrator := h.createUser("ada", false), h.authenticate(administratorToken)
-		require.NoError(t, h.gateway.UpdateUser(t.Context(), administrator, "ada", nil, new(true)))
+		require.NoError(t, h.gateway.UpdateUser(t.Context(), administrator, "", "ada", nil, new(true)))
 		_, err := h.gateway.Authenticate(t.Context(), token)
 		require.ErrorIs(t, err, ErrInvalidToken)
-		require.NoError(t, h.gateway.UpdateUser(t.Context(), administrator, "ada", new(true), new(false)))
+		require.NoError(t, h.gateway.UpdateUser(t.Context(), administrator, "", "ada", new(true), new(false)))
 		require.True(t, h.authenticate(token).IsAdministrator)
-		requireCode(t, rpc.NotFound, h.gateway.UpdateUser(t.Context(), administrator, "absent", nil, new(true)))
+		requireCode(t, rpc.NotFound, h.gateway.UpdateUser(t.Context(), administrator, "", "absent", nil, new(true)))
 		requireCode(t, rpc.NotFound, h.gateway.RevokeDevice(t.Context(), administrator, "ada", administrator.DeviceID))
 	})
 }
@@ -89,8 +89,8 @@ func TestLastAdministratorKeepsAccess(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
 		ctx, self := t.Context(), h.authenticate(administratorToken)
 		requireCode(t, rpc.FailedPrecondition, h.gateway.RevokeDevice(ctx, self, self.User, self.DeviceID))
-		requireCode(t, rpc.FailedPrecondition, h.gateway.UpdateUser(ctx, self, self.User, new(false), nil))
-		requireCode(t, rpc.FailedPrecondition, h.gateway.UpdateUser(ctx, self, self.User, nil, new(true)))
+		requireCode(t, rpc.FailedPrecondition, h.gateway.UpdateUser(ctx, self, "", self.User, new(false), nil))
+		requireCode(t, rpc.FailedPrecondition, h.gateway.UpdateUser(ctx, self, "", self.User, nil, new(true)))
 		h.createUser("ada", true)
 		require.NoError(t, h.gateway.RevokeDevice(ctx, self, self.User, self.DeviceID))
 	})

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/control/controlpb"
 )
 
@@ -112,14 +113,15 @@ func (c *Client) CreateUser(ctx context.Context, actor Identity, idempotencyKey,
 	command := &controlpb.Command{
 		CreateUser: user, AuditEvent: actor.newEvent("user.create", name, fmt.Sprintf("administrator=%t", isAdministrator)),
 	}
-	command.RequestId = c.deriveSecret(idempotencyKey, "create user", actor.DeviceID, name, command.AuditEvent.Detail)
+	command.RequestId = c.deriveSecret(idempotencyKey, "create user", actor.User, actor.DeviceID)
+	command.RequestDigest = c.deriveSecret(idempotencyKey, name, command.AuditEvent.Detail)
 	receipt, err := c.executeCommand(ctx, command)
 	user.CreatedUnixMs = receipt.UnixMs
 	return user, err
 }
 
 // UpdateUser sets the attributes that are not nil. It refuses to lock out the last administrator.
-func (c *Client) UpdateUser(ctx context.Context, actor Identity, name string, isAdministrator, isDisabled *bool) error {
+func (c *Client) UpdateUser(ctx context.Context, actor Identity, idempotencyKey, name string, isAdministrator, isDisabled *bool) error {
 	var details []string
 	if isAdministrator != nil {
 		details = append(details, fmt.Sprintf("administrator=%t", *isAdministrator))
@@ -128,8 +130,10 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, name string, is
 		details = append(details, fmt.Sprintf("disabled=%t", *isDisabled))
 	}
 	return c.executeAndRefresh(ctx, &controlpb.Command{
-		UpdateUser: &controlpb.UserUpdate{Name: name, IsAdministrator: isAdministrator, IsDisabled: isDisabled},
-		AuditEvent: actor.newEvent("user.update", name, strings.Join(details, " ")),
+		RequestId:     c.deriveSecret(idempotencyKey, "update user", actor.User, actor.DeviceID),
+		RequestDigest: c.deriveSecret(idempotencyKey, name, strings.Join(details, " ")),
+		UpdateUser:    &controlpb.UserUpdate{Name: name, IsAdministrator: isAdministrator, IsDisabled: isDisabled},
+		AuditEvent:    actor.newEvent("user.update", name, strings.Join(details, " ")),
 	})
 }
 
@@ -140,7 +144,8 @@ func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name, r
 	token := tokenPrefix + c.deriveSecret(retrySecret, "device token", user, name)
 	device := newDevice(user, name, token)
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
-		RequestId: device.Id, CreateDevice: device, AuditEvent: actor.newEvent("device.create", user+"/"+device.Id, name),
+		RequestId: c.deriveSecret(retrySecret, "create device"), RequestDigest: device.Id,
+		CreateDevice: device, AuditEvent: actor.newEvent("device.create", user+"/"+device.Id, name),
 	})
 	device.CreatedUnixMs = receipt.UnixMs
 	return device, token, err
@@ -184,7 +189,11 @@ func (c *Client) executeCommand(ctx context.Context, command *controlpb.Command)
 	command.RequestId = cmp.Or(command.RequestId, rand.Text())
 	command.UnixMs = time.Now().UnixMilli()
 	receipt := &controlpb.Receipt{}
-	return receipt, c.router.Call(ctx, GroupID, methodExecute, command, receipt)
+	err := c.router.Call(ctx, GroupID, methodExecute, command, receipt)
+	if err == nil && receipt.RequestDigest != command.RequestDigest {
+		err = api.NewProblem(api.CodeIdempotencyKeyReused, "the idempotency key was used for a different request")
+	}
+	return receipt, err
 }
 
 // executeAndRefresh makes command take effect on this gateway before it returns.

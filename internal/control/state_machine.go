@@ -148,7 +148,7 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 		writeCounter(batch, keyAuditSeq, event.Seq)
 		writeRecord(batch, formatNumberKey(prefixAuditEvent, event.Seq), event)
 	}
-	receipt := &controlpb.Receipt{UnixMs: command.UnixMs}
+	receipt := &controlpb.Receipt{UnixMs: command.UnixMs, RequestDigest: command.RequestDigest}
 	if command.RequestId != "" {
 		writeRecord(batch, prefixRequest+command.RequestId, receipt)
 	}

@@ -37,6 +37,7 @@ func (g *Gateway) resolveScope(ctx context.Context, call *call, namespaceText st
 		return api.NewProblem(api.CodeNamespaceNotFound, "%v", err)
 	}
 	call.scope = newScope(call.identity, namespace)
+	call.scope.IdempotencyKey = call.getIdempotencyKey()
 	call.watchdog.monitorShard(g.shards.GetShard(namespace))
 	return g.createIfHome(ctx, call.scope)
 }

@@ -60,7 +60,7 @@ func (g *Gateway) updateUser(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	if err := g.control.UpdateUser(ctx, call.identity, name, request.IsAdministrator, request.IsDisabled); err != nil {
+	if err := g.control.UpdateUser(ctx, call.identity, call.getIdempotencyKey(), name, request.IsAdministrator, request.IsDisabled); err != nil {
 		return err
 	}
 	user, err := g.control.GetUser(ctx, name)

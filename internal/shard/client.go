@@ -68,6 +68,8 @@ type Scope struct {
 	User      string
 	// Device is the caller's device ID. Reads ignore it.
 	Device string
+	// IdempotencyKey applies to changes of members and locks. It may be empty.
+	IdempotencyKey string
 }
 
 // Removal reports that a user is no longer a member of a namespace.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -85,7 +86,8 @@ func (c *Client) RemoveMember(ctx context.Context, scope Scope, user string) err
 }
 
 func (c *Client) changeMember(ctx context.Context, scope Scope, user string, role api.Role) error {
-	command := scope.newCommand("")
+	command := scope.newCommand(scope.IdempotencyKey)
+	command.RequestDigest = computeRequestDigest([]byte("member:" + string(role) + ":" + user))
 	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role)}}
 	_, err := c.executeInNamespace(ctx, command)
 	return err
@@ -101,7 +103,8 @@ func (c *Client) ListMembers(ctx context.Context, scope Scope) ([]api.Member, er
 
 // AcquireLock locks the file at path. If the caller holds the lock already, it returns that lock.
 func (c *Client) AcquireLock(ctx context.Context, scope Scope, path string) (api.Lock, error) {
-	command := scope.newCommand("")
+	command := scope.newCommand(scope.IdempotencyKey)
+	command.RequestDigest = computeRequestDigest([]byte("lock:" + path))
 	command.Action = &journalpb.Command_AcquireLock{AcquireLock: &journalpb.AcquireLock{Path: path}}
 	result, err := c.executeInNamespace(ctx, command)
 	if err != nil {
@@ -113,7 +116,8 @@ func (c *Client) AcquireLock(ctx context.Context, scope Scope, path string) (api
 // ReleaseLock unlocks the file at path and returns the released lock, or nil if
 // there was none. With isForced, an owner breaks another user's lock.
 func (c *Client) ReleaseLock(ctx context.Context, scope Scope, path string, isForced bool) (*api.Lock, error) {
-	command := scope.newCommand("")
+	command := scope.newCommand(scope.IdempotencyKey)
+	command.RequestDigest = computeRequestDigest([]byte("unlock:" + strconv.FormatBool(isForced) + ":" + path))
 	command.Action = &journalpb.Command_ReleaseLock{ReleaseLock: &journalpb.ReleaseLock{Path: path, IsForced: isForced}}
 	result, err := c.executeInNamespace(ctx, command)
 	if err != nil || result.Lock == nil {

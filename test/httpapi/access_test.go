@@ -68,3 +68,32 @@ func testHomeNamespace(t *testing.T, owner *device) {
 	owner.createFile("/v1/namespaces/"+home, "notes", "text")
 	require.Equal(t, []any{home}, collectField(owner.withGateway(1).send("GET", "/v1/namespaces", nil).requireJSON(200)["namespaces"], "id"))
 }
+
+func testRetriesRepeatNoChange(t *testing.T, owner *device) {
+	const key = "Idempotency-Key"
+	_, prefix := owner.createNamespace()
+	member := owner.createUser()
+	share := func(role string) reply {
+		return owner.send("PUT", prefix+"/members/"+member.user, object{"role": role}, key, "share")
+	}
+	for range 2 {
+		share("editor").requireStatus(200)
+		member.send("PUT", prefix+"/files/file", make([]byte, pageSize+1), "If-None-Match", "*", key, "save").requireStatus(201)
+		member.send("PUT", prefix+"/locks/file", nil, key, "lock").requireStatus(200)
+		member.send("DELETE", prefix+"/locks/file", nil, key, "unlock").requireStatus(204)
+		owner.send("DELETE", prefix+"/members/"+member.user, nil, key, "unshare").requireStatus(204)
+		member.send("GET", prefix, nil).requireProblem(404, "namespace_not_found")
+		owner.requireHeadSeq(prefix, 3)
+	}
+	share("owner").requireProblem(422, "idempotency_key_reused")
+	member.send("PUT", prefix+"/files/file", make([]byte, pageSize), "If-None-Match", "*", key, "save").requireProblem(422, "idempotency_key_reused")
+
+	administrator := owner.withToken(owner.cluster.AdminToken)
+	for _, path := range []string{"/v1/users", "/v1/users/" + member.user + "/devices"} {
+		create := func(suffix string) reply {
+			return administrator.send("POST", path, object{"name": member.user + suffix}, key, "create")
+		}
+		require.Equal(t, create("-a").requireJSON(201), create("-a").requireJSON(201))
+		create("-b").requireProblem(422, "idempotency_key_reused")
+	}
+}

@@ -28,6 +28,7 @@ func TestAPI(t *testing.T) {
 		"idempotency":                       testIdempotency,
 		"one of concurrent writers wins":    testOneOfConcurrentWritersWins,
 		"conflict is final without pins":    testConflictIsFinalWithoutPins,
+		"retries repeat no change":          testRetriesRepeatNoChange,
 		"journal":                           testJournal,
 		"listings":                          testListings,
 		"move, copy and restore":            testMoveCopyAndRestore,

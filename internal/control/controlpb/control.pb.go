@@ -1263,7 +1263,9 @@ type Command struct {
 	CreateShareLink    *ShareLink `protobuf:"bytes,9,opt,name=create_share_link,json=createShareLink,proto3" json:"create_share_link,omitempty"`
 	// Only namespace, id and user are read. A non-empty user must be the creator.
 	RevokeShareLink *ShareLink `protobuf:"bytes,10,opt,name=revoke_share_link,json=revokeShareLink,proto3" json:"revoke_share_link,omitempty"`
-	UnixMs          int64      `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Distinguishes different requests that a client sent under one idempotency key.
+	RequestDigest string `protobuf:"bytes,13,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
+	UnixMs        int64  `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// An account change is refused if audit_event.device_id names a device that has lost access.
 	AuditEvent    *AuditEvent `protobuf:"bytes,15,opt,name=audit_event,json=auditEvent,proto3" json:"audit_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1370,6 +1372,13 @@ func (x *Command) GetRevokeShareLink() *ShareLink {
 	return nil
 }
 
+func (x *Command) GetRequestDigest() string {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return ""
+}
+
 func (x *Command) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
@@ -1388,7 +1397,9 @@ func (x *Command) GetAuditEvent() *AuditEvent {
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of the first command with the same request_id.
-	UnixMs        int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The request_digest of that command.
+	RequestDigest string `protobuf:"bytes,2,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1439,13 @@ func (x *Receipt) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Receipt) GetRequestDigest() string {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return ""
 }
 
 type Empty struct {
@@ -2835,7 +2853,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tdevice_id\x18\x04 \x01(\tR\bdeviceId\x12\x16\n" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"\xb5\x05\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\"\xdc\x05\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -2850,12 +2868,14 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x14invitation_code_hash\x18\b \x01(\fR\x12invitationCodeHash\x12F\n" +
 	"\x11create_share_link\x18\t \x01(\v2\x1a.tessera.control.ShareLinkR\x0fcreateShareLink\x12F\n" +
 	"\x11revoke_share_link\x18\n" +
-	" \x01(\v2\x1a.tessera.control.ShareLinkR\x0frevokeShareLink\x12\x17\n" +
+	" \x01(\v2\x1a.tessera.control.ShareLinkR\x0frevokeShareLink\x12%\n" +
+	"\x0erequest_digest\x18\r \x01(\tR\rrequestDigest\x12\x17\n" +
 	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12<\n" +
 	"\vaudit_event\x18\x0f \x01(\v2\x1b.tessera.control.AuditEventR\n" +
-	"auditEvent\"\"\n" +
+	"auditEvent\"I\n" +
 	"\aReceipt\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\a\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12%\n" +
+	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\"\a\n" +
 	"\x05Empty\"\x8c\x01\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
