@@ -100,6 +100,22 @@ func TestRefusalIsNotRetried(t *testing.T) {
 	require.EqualValues(t, 3, commitCount.Load())
 }
 
+func TestOverloadAfterAnUnknownOutcomeIsNotReportedAsARefusal(t *testing.T) {
+	var commitCount atomic.Int32
+	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {
+		problem := api.NewProblem(api.CodeUnavailable, "no quorum")
+		if request.Method == http.MethodPost && commitCount.Add(1) > 1 {
+			problem = api.NewProblem(api.CodeOverloaded, "queue is full")
+			response.Header().Set("Retry-After", "3600")
+		}
+		response.WriteHeader(problem.Status)
+		assert.NoError(t, json.NewEncoder(response).Encode(problem))
+	})
+	_, err := sdk.Apply(t.Context(), 1)
+	require.Equal(t, api.CodeUnavailable, api.GetCode(err))
+	require.EqualValues(t, 2, commitCount.Load())
+}
+
 func TestFetchResumesAfterACorruptBlock(t *testing.T) {
 	blocks := []block.Block{block.New([]byte("a")), block.New([]byte("b")), block.New([]byte("c"))}
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {

@@ -87,6 +87,7 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		return api.NewProblem(api.CodeInvalidRequest, "idempotency key %q contains a control character", call.idempotencyKey)
 	}
 	var deadline time.Time
+	isOutcomeUnknown := false
 	for index, overloadCount := 0, 0; ; index++ {
 		current := &attempt{gateway: c.gateway.Load(), call: &call}
 		err := current.runMonitored(ctx, index, readResponse)
@@ -108,6 +109,12 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 			overloadCount++
 		} else if index < maxImmediateFailovers {
 			current.retryAfter = 0
+		}
+		if api.GetCode(err) != api.CodeOverloaded {
+			isOutcomeUnknown = true
+		} else if isOutcomeUnknown {
+			// A final 429 would tell the caller that nothing changed.
+			err = api.NewProblem(api.CodeUnavailable, "an earlier attempt may have been applied, and its retry was refused: %v", err)
 		}
 		if index == 0 {
 			deadline = time.Now().Add(c.retryTimeout)
