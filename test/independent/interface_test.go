@@ -16,6 +16,7 @@ func TestDocumentedInterface(t *testing.T) {
 	t.Run("cluster file", c.checkClusterFile)
 	t.Run("conditional writes", c.checkConditionalWrites)
 	t.Run("idempotency keys", c.checkIdempotencyKeys)
+	t.Run("conflict with a collected block", c.checkConflictWithCollectedBlock)
 	t.Run("journal and watch", c.checkJournalAndWatch)
 	t.Run("file commands", c.checkFileCommands)
 	t.Run("sync commands", c.checkSyncCommands)
@@ -105,6 +106,28 @@ func (c *cluster) checkIdempotencyKeys(t *testing.T) {
 	user.requireStatus(t, 422, "DELETE", prefix+"/files/a", nil, "Idempotency-Key", "key", "If-Match", `"1"`)
 	user.requireStatus(t, 201, "PUT", otherPrefix+"/files/b", "two", headers...)
 	require.EqualValues(t, 2, user.requireStatus(t, 200, "GET", prefix, nil).fields.Seq)
+}
+
+// checkConflictWithCollectedBlock requires that a conflict is final for its key, even if GC removed the upload first.
+func (c *cluster) checkConflictWithCollectedBlock(t *testing.T) {
+	const text = "collected bytes"
+	_, prefix := c.admin.createNamespace(t, "collected")
+	c.admin.createFile(t, prefix+"/files/a", "existing")
+	uploadBlock := func() request {
+		upload := c.admin.requireStatus(t, 200, "POST", prefix+"/blocks", encodeBlockFrame([]byte(text)), "Content-Type", blocksMediaType)
+		commit := buildCommit(object{"op": "put", "path": "a", "blocks": buildClaims(text, upload.fields.Tokens[0])})
+		return newRequest("POST", prefix+"/commits", commit, "Idempotency-Key", "key")
+	}
+	commit := uploadBlock()
+	c.waitUntilHealthy(t)
+	for range 2 { // A partition is not swept in the epoch in which a holder joined.
+		c.requireExitCode(t, 0, c.admin, "gc", "run")
+	}
+	refusal := c.admin.sendWithRetries(commit)
+	require.Contains(t, []string{"conflict", "missing_blocks"}, refusal.fields.Code)
+	c.admin.requireStatus(t, 200, "DELETE", prefix+"/files/a", nil, "If-Match", `"1"`)
+	expectedStatus := map[string]int{"conflict": 412, "missing_blocks": 200}[refusal.fields.Code]
+	require.Equal(t, expectedStatus, c.admin.sendWithRetries(uploadBlock()).status, "retry after %s", refusal.body)
 }
 
 func (c *cluster) checkJournalAndWatch(t *testing.T) {
