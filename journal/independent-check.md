@@ -1,0 +1,84 @@
+# Independent check of the promises
+
+## Problem
+
+The other fault tests were written with the implementation and share its SDK, so they can share its wrong assumptions.
+`test/independent` was written from the README, `docs/` and `api/openapi.yaml`, without reading the code or its tests.
+It imports nothing from this module. `test/independent/doc.go` has the commands.
+
+## What the product promises
+
+| Promise | Check |
+|---|---|
+| P1. An acknowledged commit has its blocks in three domains | All processes are killed under load, and the storage files are searched for a marker from the first block of every acknowledged save. No save is acknowledged while only two domains run. `fsck` passes at the end |
+| P2. Revisions read back exactly with two copies lost | Every read is compared by SHA-256. Two domains are emptied at once. On one machine the final read-back runs with two domains stopped |
+| P3. A stale base is a conflict | Replay of the journal: each applied base was current, and each conflict names a revision that was current during the request |
+| P4. No revision is replaced, and all stay retrievable | Acknowledged writes and journal entries match one to one. Each is read by path and seq after the last fault |
+| P5. One order, no gaps, no cursor regression | Each watcher receives 1, 2, 3 and so on across reconnections. The order respects real time |
+| P6. No acknowledged commit is lost | Every acknowledged or delivered entry is in the final journal, unchanged |
+| P7. Delivery within 5 s | Time from the first moment at which any device knew of the entry, with `-max-delay 5s`. Deliberate quorum loss is exempt |
+| Reads are linearizable | Each current read returns a revision that was current during the request |
+| A 4xx changes nothing; a retry returns the original result | 5% of writes get a timeout of 0 to 20 ms and are resolved only after the load. 10% are repeated then |
+| GC with zero grace and trash periods is safe | Cycles run throughout, and one save in eight reuses the content of a refused write |
+| Nodes rejoin with empty or old disks, unaided | The cluster must become healthy, and the next fault starts as soon as it says so |
+| Status codes, ranges, cursors, exit codes, `cluster.json`, purge | `interface_test.go` |
+| Roles, revocation, share links; a hash grants nothing | `access_test.go`, on each gateway |
+| Sync loses no save, shows conflicts, obeys locks and holds mass deletions | By hand, below |
+| Deployment, runbook, backup and restore, Debian package | By hand, below |
+
+Not checked here: the browser interface, OpenID Connect, the 7-day retention of keys, failed fsyncs, size limits, throughput targets,
+and the systemd units (the machine had no running systemd).
+
+## Design
+
+A generic linearizability search is unnecessary, because the journal states the order. The checker replays that order and tests every
+reply against it. One process runs all devices, so all times come from one monotonic clock.
+Parsing segment files would check every block for P1, but it would copy the implementation's format. Markers need no format.
+
+`TestCheckerDetectsDoctoredRecords` alters a valid record in 22 ways. The short run was also pointed at a `-tags faults` build with `TESSERA_DEFECTS`:
+
+| Defect | Result |
+|---|---|
+| `skip-base-check` | 49 violations of P3 |
+| `acknowledge-two-copies` | 103 of P1, 413 of P4 |
+| `drop-watch-event` | 306 of P5 |
+| `skip-restart-recovery` | Fails, but only because the cluster never becomes healthy after the stale majority |
+| `skip-gc-fence` | **Not detected.** A client cannot hold a commit between its pin and its proposal. `test/chaos` can |
+
+## Runs
+
+All machines are 4-core VMs. Several machines means five servers, each one domain with a metadata node, two storage nodes and a gateway,
+and a client with 48 writers and 15 watchers. Their network is tunnelled, so the delays are no benchmark.
+
+| Commit | Machines | Faults | Writes | Deliveries | Longest delay | Violations |
+|---|---|---|--:|--:|--:|---|
+| 37a7202 | One | 33 rounds, seed 2 | 7,167 | 23,680 | 1.5 s | 0 |
+| 37a7202 | Several | On two machines at once: pause, empty, old and full disks, clock skew. Bit rot on one | 52,556 | 641,850 | 1.5 s | 0 |
+| 0dae0c2 | Several | Rolling upgrade of 20 nodes. Also 494 `tessera put`, none failed | 24,879 | 308,745 | 0.2 s | 0 |
+| 0dae0c2 | Several | Minority, partial and one-way partitions; silent power loss of two machines | 11,082 | 140,565 | 1.7 s | 0 |
+| 0dae0c2 | Several | 20% packet loss and a 30 IOPS disk; power loss of all five | 9,028 | 113,115 | 2.3 s; 19.6 s across the 19 s outage | 0 |
+| 627e7c0 | One, seven times | 533 rounds, seeds 115 to 121 | 186,514 | 568,564 | 1.6 s | **1** |
+
+The short run passed three times out of three on two cores shared with four busy loops, in 26 to 31 s.
+
+## Findings
+
+**A conflict was not always final.** With seed 120, one retry returned `current_revision` 2864 where the first attempt had returned 714.
+Both were conflicts, so a comparison of status codes alone would have passed. The first attempt overlapped the loss of two disks, which suggested
+that a commit with a missing block is refused without a record. That reproduces in one second: upload, `gc run`, commit (412), delete the
+other file, upload, commit with the same key (200). The regression test is `checkConflictWithCollectedBlock`.
+
+| Finding | State |
+|---|---|
+| A conflict with a collected block was not recorded under its key | Fixed in f0ad8d9 |
+| Members and locks ignored the key; reuse for users and devices gave no 422; a demoted user's retry gave 403 | Fixed in f693b3c |
+| Saves got 507 for under 2 s when two of five domains filled at once | Fixed in 6f6360a |
+| The runbook said that `gc run` frees abandoned uploads, which it does not within the default periods, and that any dead rack raises `mass_failure` | Corrected |
+| In a partial partition (two domains cut from two others, the fifth reaching all), two gateways failed 87% of their write attempts for as long as it lasted | Open. P6 allows it |
+| After a backup is restored, a file edited since then returns to the restored revision, and the newer content becomes a conflict copy | Open. Nothing is lost |
+
+A wrong guess: three sync clients appended unique lines to nine files, with renames and 83 SIGKILLs, and 83 of 1,587 lines were in no file afterwards.
+That looked like data loss. All were in earlier revisions of conflict copies, which the same device's next losing save had replaced, as `docs/sync.md` specifies.
+
+By hand, these worked as documented: the demo from a fresh clone; conflicts, locks, case clashes, an edit during a move, held deletions and undeletion;
+the deployment on five machines; every runbook procedure; backup and restore; and the Debian package outside a checkout.
