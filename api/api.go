@@ -10,7 +10,7 @@
 //	GET    NS/members                                         MemberList
 //	PUT    NS/members/{user}       Member
 //	DELETE NS/members/{user}
-//	PUT    NS/files/{path}         bytes                      FileResult
+//	PUT    NS/files/{path}?conflict_of  bytes                 FileResult
 //	DELETE NS/files/{path}                                    FileResult
 //	GET    NS/files/{path}?revision                           bytes
 //	POST   NS/commits              CommitRequest              CommitResult

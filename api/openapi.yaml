@@ -182,6 +182,7 @@ paths:
         - $ref: "#/components/parameters/idempotency_key"
         - $ref: "#/components/parameters/if_match"
         - $ref: "#/components/parameters/if_none_match"
+        - $ref: "#/components/parameters/conflict_of"
       requestBody:
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
@@ -1231,6 +1232,11 @@ components:
       name: file_id
       in: query
       description: "Takes precedence over `path`."
+      schema: {$ref: "#/components/schemas/FileID"}
+    conflict_of:
+      name: conflict_of
+      in: query
+      description: Marks the file, in the same commit, as a conflict copy of the entry with this ID.
       schema: {$ref: "#/components/schemas/FileID"}
     revision:
       name: revision

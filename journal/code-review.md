@@ -18,6 +18,7 @@ The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledg
 | Resources | With kqueue the watcher would keep all descriptors after `EMFILE`, leaving none for polling. Not run on macOS | `TestDescriptorExhaustionReleasesAllWatches` |
 | Resources | Direct responses chose their TLS record size before parsing `Content-Length`, so the limit never applied. The effect on CPU is not measured | `TestDirectResponseOfOneBlockUsesSmallRecords` * |
 | Resources | A state record with a distant parent ID grew the node table one slot at a time, to 2 GiB | `TestLoadingADistantNodeIDGrowsTheTableOnce`, `TestParentIDAboveTheStoredLimitIsCorruption` |
+| Wrong answer | A browser's conflict copy took two commits, so closing the tab between them left it out of the conflict list. `PUT` now takes `conflict_of` | `TestPutCreatesAConflictCopyInOneCommit`, `TestWebInterface` |
 
 Tests marked * were also run against the old code, and failed as described.
 
@@ -36,7 +37,6 @@ Tests marked * were also run against the old code, and failed as described.
 - A write by path is compared with two former occupants of the path, so three or more moves can still hide a file of the same commit.
   A copy, restore or move by path is not checked. A replaced revision stays in the history, and `file_id` is exact.
 - `PUT` carries no history ID.
-- A browser's conflict copy takes two commits. If the tab closes between them, the copy exists but is not listed as a conflict.
 - An unreadable sector in a segment without a summary keeps the store from opening, so the whole node is replaced.
   A disk that hangs without an error is bypassed but not replaced.
 - An administrator's invitation for another user survives the revocation of the device that issued it.

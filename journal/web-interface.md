@@ -11,7 +11,7 @@ bearer token gains two comparisons (empty header, session expiry) and no allocat
 | Invitation storage | One record for each user, which bounds the state without a sweep. The code has a MAC, so guesses cause no Raft entry. | Records by hash need a lookup RPC and cleanup. |
 | Link check | A linearizable read of the control group for each request. Cost: links need its quorum. | A cache on every gateway grows the account deltas and delays revocation. |
 | Live updates | The stream only invalidates; the page reloads its visible rows at most twice a second. Cost: three or four reads for each reload. | Applying changes in JavaScript would duplicate name folding and subtree moves. |
-| Upload | One `PUT`. Cost: no resume, and a conflict copy takes a second commit for its mark. | Block uploads would duplicate both chunkers in JavaScript. |
+| Upload | One `PUT`. Cost: no resume. | Block uploads would duplicate both chunkers in JavaScript. |
 | Save latency | Each heartbeat subtracts a minute-old snapshot of the existing histogram. | A sliding-window summary takes a lock on every save. |
 
 ## First ideas that were wrong

@@ -32,6 +32,11 @@ func (g *Gateway) putFile(ctx context.Context, call *call) error {
 	if call.request.Header.Get("Content-Range") != "" {
 		return api.NewProblem(api.CodeInvalidRequest, "the request has a Content-Range header, but PUT replaces the whole file")
 	}
+	originalID, err := call.getUintParameter("conflict_of")
+	if err != nil {
+		return err
+	}
+	operation.ConflictOf = api.FileID(originalID)
 	result, err := g.commitBody(ctx, call, operation)
 	if api.GetCode(err) == api.CodeMissingBlocks {
 		return api.NewProblem(api.CodeUnavailable, "the upload outlasted gc.grace_period and lost blocks to garbage collection; retry it")

@@ -103,12 +103,16 @@ func (f fixture) testConflicts(t *testing.T) {
 		p.closeDialog()
 
 		// The listing shows bob's revision before the upload, which is still based on the download.
-		p.writeRemoteFile(choice+"/"+name, revision, "edited by bob")
+		revision = p.writeRemoteFile(choice+"/"+name, revision, "edited by bob")
 		p.waitForText("13\u00a0B")
 		p.dropFile(name, "edited by alice")
 		p.waitForText("Saved as a conflict copy")
 		p.activateControl("Clear finished")
 		require.Equal(t, "edited by bob", p.readRemoteFile(choice+"/"+name))
+		conflicts, err := p.bob.ListConflicts(t.Context(), p.namespace)
+		require.NoError(t, err)
+		require.Len(t, conflicts, 1)
+		require.Equal(t, revision+1, conflicts[0].Copy.Revision, "one commit must create the copy and set conflict_of")
 
 		p.activateControl("Conflicts")
 		p.waitForText("edited by bob")

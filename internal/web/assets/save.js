@@ -1,6 +1,6 @@
 // Saves one local file without overwriting a revision that the user has not seen.
 
-import {Problem, commitOperations, createOperation, formatNamespaceURL, readNamespace, sendWithRetries, session} from './api.js';
+import {Problem, formatNamespaceURL, readNamespace, sendWithRetries, session} from './api.js';
 import {getBaseName, getParentPath, joinPath} from './format.js';
 
 const MAX_NAME_BYTES = 255;
@@ -34,12 +34,12 @@ function findEntry(namespace, path) {
 }
 
 /** Uses XMLHttpRequest, because fetch reports no upload progress. */
-function putFile({namespace, content, signal, onProgress}, path, baseRevision) {
+function putFile({namespace, content, signal, onProgress}, path, baseRevision, parameters) {
   const condition = baseRevision ? {'If-Match': `"${baseRevision}"`} : {'If-None-Match': '*'};
   return sendWithRetries((headers) => new Promise((resolve, reject) => {
     signal.throwIfAborted();
     const request = new XMLHttpRequest();
-    request.open('PUT', formatNamespaceURL(namespace, `files/${path}`));
+    request.open('PUT', formatNamespaceURL(namespace, `files/${path}`, parameters));
     for (const [name, value] of Object.entries({...headers, ...condition})) request.setRequestHeader(name, value);
     request.responseType = 'json';
     request.upload.onprogress = (event) => onProgress(event.loaded);
@@ -67,10 +67,7 @@ async function saveConflictCopy(upload, original) {
     const name = formatConflictName(getBaseName(upload.path), attempt);
     const path = joinPath(getParentPath(upload.path), name);
     if (await findEntry(upload.namespace, path)) continue;
-    const copy = await putFile(upload, path, 0);
-    // PUT cannot set conflict_of. A move to the same path changes only that field.
-    await commitOperations(upload.namespace, [createOperation('move', copy, {destination: path, conflict_of: original.file_id})]);
-    return;
+    return putFile(upload, path, 0, {conflict_of: original.file_id});
   }
 }
 
