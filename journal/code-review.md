@@ -19,6 +19,7 @@ The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledg
 | Resources | Direct responses chose their TLS record size before parsing `Content-Length`, so the limit never applied. The effect on CPU is not measured | `TestDirectResponseOfOneBlockUsesSmallRecords` * |
 | Resources | A state record with a distant parent ID grew the node table one slot at a time, to 2 GiB | `TestLoadingADistantNodeIDGrowsTheTableOnce`, `TestParentIDAboveTheStoredLimitIsCorruption` |
 | Wrong answer | A browser's conflict copy took two commits, so closing the tab between them left it out of the conflict list. `PUT` now takes `conflict_of` | `TestPutCreatesAConflictCopyInOneCommit`, `TestWebInterface` |
+| Access | An administrator's invitation for another user survived the revocation of the device that issued it | `TestSignIn` |
 
 Tests marked * were also run against the old code, and failed as described.
 
@@ -31,6 +32,8 @@ Tests marked * were also run against the old code, and failed as described.
   group. One hour gives an operator time to recover the group. A relay through metadata nodes would not help in a clean partition.
 - A node with a failed disk suspends its heartbeats and keeps serving reads. If it exited, each restart would reset `repair.out_delay`.
 - A forced recovery of the control group changes the history ID twice: once by the leader and once by the command.
+- Signing out revokes a session, so it also ends that session's invitations. Exempting it would let the holder of a stolen session
+  keep an invitation by signing out before the revocation.
 
 ## Known and not fixed
 
@@ -39,7 +42,6 @@ Tests marked * were also run against the old code, and failed as described.
 - `PUT` carries no history ID.
 - An unreadable sector in a segment without a summary keeps the store from opening, so the whole node is replaced.
   A disk that hangs without an error is bypassed but not replaced.
-- An administrator's invitation for another user survives the revocation of the device that issued it.
 - The cluster's authority has no name constraints, and a join token obtains a certificate for any host name. Browsers should trust
   a `--http-certificate` instead.
 - The SDK returns its last error, so a final 429 can follow an attempt whose outcome is unknown.

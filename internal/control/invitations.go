@@ -124,8 +124,11 @@ func (w *accountWriter) redeemInvitation(codeHash []byte, device *Device) error 
 // isIssuerAuthorized keeps a revoked device or a former administrator from regaining access with
 // an invitation that it created earlier.
 func (w *accountWriter) isIssuerAuthorized(invitation *controlpb.Invitation) bool {
+	if w.checkActor(invitation.IssuerDeviceId) != nil {
+		return false
+	}
 	if invitation.Issuer == invitation.User {
-		return w.checkActor(invitation.IssuerDeviceId) == nil
+		return true
 	}
 	issuer := readRecord[User](w.batch, prefixUser+invitation.Issuer)
 	return issuer.GetIsAdministrator() && !issuer.GetIsDisabled()

@@ -99,6 +99,17 @@ func (f fixture) testInvalidatedInvitations(t *testing.T) {
 	requireRefused("expired", invitation)
 
 	f.updateUser(t, "dan", api.UpdateUserRequest{IsAdministrator: new(true)})
+	tablet, err := f.Connect("").RedeemInvitation(t.Context(), createInvitation(t, dan.Client, "dan"), "tablet")
+	require.NoError(t, err)
+	invitation = createInvitation(t, f.Connect(tablet.Token), "cleo")
+	require.NoError(t, f.Admin.RevokeDevice(t.Context(), "dan", tablet.ID))
+	requireRefused("revoked device of an administrator", invitation)
+
+	invitation = createInvitation(t, dan.Client, "cleo")
+	f.updateUser(t, "dan", api.UpdateUserRequest{IsDisabled: new(true)})
+	requireRefused("disabled issuer", invitation)
+	f.updateUser(t, "dan", api.UpdateUserRequest{IsDisabled: new(false)})
+
 	invitation = createInvitation(t, dan.Client, "cleo")
 	f.updateUser(t, "dan", api.UpdateUserRequest{IsAdministrator: new(false)})
 	requireRefused("demoted issuer", invitation)

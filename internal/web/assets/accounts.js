@@ -9,7 +9,7 @@ import {createTable} from './table.js';
 async function showInvitation(user) {
   const {code, expires_at} = await sendRequest('POST', formatUserURL(user, '/invitations'), {});
   showSecretLink(`Sign-in link for ${user}`, `#/invitation/${encodeURIComponent(user)}/${code}`,
-    `Open it in a browser, or pass it to "tessera login". It works once, until ${formatTime(expires_at)}, and replaces earlier links.`);
+    `Open it in a browser, or pass it to "tessera login". It works once, until ${formatTime(expires_at)}, and replaces earlier links. Signing out of this browser cancels it.`);
 }
 
 export function createDevicesView([user = session.identity.user]) {
