@@ -56,7 +56,8 @@ const (
 
 	// HeaderIdempotencyKey makes a retried request return the original result.
 	HeaderIdempotencyKey = "Idempotency-Key"
-	// HeaderHistoryID on the response of a watch stream names the history of its entries.
+	// HeaderHistoryID on the response of a watch stream names the history of its entries. On a PUT or
+	// DELETE of a file it names the history of the base revision, which must be the current one.
 	HeaderHistoryID = "Tessera-History-Id"
 )
 

@@ -180,6 +180,7 @@ paths:
         directories take one seq, even if the bytes are unchanged.
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/history_id_header"
         - $ref: "#/components/parameters/if_match"
         - $ref: "#/components/parameters/if_none_match"
         - $ref: "#/components/parameters/conflict_of"
@@ -201,6 +202,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
         "412": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/KeyReused"}
@@ -217,6 +219,7 @@ paths:
         revisions stay readable.
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/history_id_header"
         - $ref: "#/components/parameters/if_match"
       responses:
         "200":
@@ -227,6 +230,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
         "412": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/KeyReused"}
         "423": {$ref: "#/components/responses/Locked"}
@@ -1300,6 +1304,11 @@ components:
         Makes a retry return the original result. Keys of commits are scoped to a device and namespace, and are
         kept at least 7 days.
       schema: {type: string, maxLength: 255}
+    history_id_header:
+      name: Tessera-History-Id
+      in: header
+      description: The history ID of the base revision. The request is refused unless it is the cluster's.
+      schema: {type: string}
     if_match:
       name: If-Match
       in: header

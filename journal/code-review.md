@@ -11,7 +11,7 @@ The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledg
 | Access | A download outlived the revocation of its device, membership or link | `TestDownloadInProgressEndsWhenAccessIsRevoked` * |
 | Access | A gateway cut off from the control group trusted cached tokens without limit | `TestGatewayWithoutControlGroupStopsTrustingCachedTokens` (requests only, not the closing of streams) |
 | Wrong answer | Files of one commit share an ETag. After a directory move, `If-None-Match` gave 304 for another file, and `If-Range` would join two files | `TestETagOfAnotherFileWithTheSameRevisionDoesNotMatch` * |
-| P3 | In the same case `PUT` and `DELETE` replaced the other file. The state machine now requires the seq of the move | The same test. The browser's retry with that seq is not tested |
+| P3 | In the same case `PUT` and `DELETE` replaced the other file. The state machine now requires the seq of the move | The same test, and `TestWebInterface` for the browser's retry with that seq |
 | Availability | A write got 507 in the seconds before the control group replaced full standbys | `TestWriteToAFullPartitionIsRetriedWhileTheMapHasWritableDomains` |
 | Wrong answer | An interrupted forced recovery could leave the control group truncated under the old history ID | `TestForcedRecoveryChangesTheHistoryIDWithoutARequest` |
 | Durability | A running node with a dead disk kept sending heartbeats, so its blocks stayed at two copies | `TestRunningNodeWithFailedDiskIsReplacedAndReturnsWhenTheDiskRecovers` |
@@ -20,6 +20,7 @@ The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledg
 | Resources | A state record with a distant parent ID grew the node table one slot at a time, to 2 GiB | `TestLoadingADistantNodeIDGrowsTheTableOnce`, `TestParentIDAboveTheStoredLimitIsCorruption` |
 | Wrong answer | A browser's conflict copy took two commits, so closing the tab between them left it out of the conflict list. `PUT` now takes `conflict_of` | `TestPutCreatesAConflictCopyInOneCommit`, `TestWebInterface` |
 | Access | An administrator's invitation for another user survived the revocation of the device that issued it | `TestSignIn` |
+| P3 | `PUT` and `DELETE` carried no history ID, so a base revision from before a restore could match | `TestFileWritesOfAnotherHistoryAreRefused`, `TestWebInterface` |
 
 Tests marked * were also run against the old code, and failed as described.
 
@@ -39,7 +40,7 @@ Tests marked * were also run against the old code, and failed as described.
 
 - A write by path is compared with two former occupants of the path, so three or more moves can still hide a file of the same commit.
   A copy, restore or move by path is not checked. A replaced revision stays in the history, and `file_id` is exact.
-- `PUT` carries no history ID.
+- The gateway compares a write's history ID with its cached map, which can lag a forced recovery. The shard does not compare it.
 - An unreadable sector in a segment without a summary keeps the store from opening, so the whole node is replaced.
   A disk that hangs without an error is bypassed but not replaced.
 - The cluster's authority has no name constraints, and a join token obtains a certificate for any host name. Browsers should trust

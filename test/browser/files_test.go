@@ -129,6 +129,40 @@ func (f fixture) testConflicts(t *testing.T) {
 	}
 }
 
+func (f fixture) testUploadAfterDirectorySwap(t *testing.T) {
+	p := f.openProject(t, "Swap")
+	created, err := p.bob.Apply(t.Context(), p.namespace,
+		api.Operation{Op: api.OpPut, Path: "final/poster.txt"}, api.Operation{Op: api.OpPut, Path: "draft/poster.txt"})
+	require.NoError(t, err)
+	p.openTab("files/final")
+	p.activateControl("poster.txt")
+	p.activateControl("Download")
+	p.waitUntil("Object.keys(localStorage).some((key) => key.startsWith('base/'))")
+	p.closeDialog()
+	_, err = p.bob.Apply(t.Context(), p.namespace,
+		api.Operation{Op: api.OpMove, Path: "final", Destination: "old", BaseRevision: created.Seq},
+		api.Operation{Op: api.OpMove, Path: "draft", Destination: "final", BaseRevision: created.Seq})
+	require.NoError(t, err)
+
+	// The downloaded file has the same revision as the path's new file, but is not a base for it.
+	p.dropFile("poster.txt", "edited by alice")
+	p.activateControl("Replace")
+	p.waitForText("Saved")
+	require.Equal(t, "edited by alice", p.readRemoteFile("final/poster.txt"))
+	require.Empty(t, p.readRemoteFile("old/poster.txt"))
+}
+
+func (f fixture) testUploadAfterHistoryChange(t *testing.T) {
+	p := f.openProject(t, "Recovered")
+	p.writeRemoteFile("script.txt", 0, "current history")
+	// A page replaces its history ID within a second, so the test passes an outdated one to the upload queue.
+	evaluateScript[bool](p.page, fmt.Sprintf(`import(new URL('uploads.js', document.querySelector('script[type=module]').src)).then((uploads) =>
+		uploads.enqueueUpload({id: %q, history_id: 'outdated'}, 'script.txt', new File(['old history'], 'script.txt'))), true`, p.namespace))
+	p.activateControl("Replace")
+	p.waitForText(`history ID is "outdated"`)
+	require.Equal(t, "current history", p.readRemoteFile("script.txt"))
+}
+
 func (f fixture) testRestore(t *testing.T) {
 	p := f.openProject(t, "Archive")
 	p.writeRemoteFile("drafts/act 1/scene.txt", p.writeRemoteFile("drafts/act 1/scene.txt", 0, "first draft"), "second draft")

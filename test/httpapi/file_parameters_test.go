@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testcluster"
 )
@@ -21,4 +23,34 @@ func TestPutCreatesAConflictCopyInOneCommit(t *testing.T) {
 	owner.send("GET", prefix+"/files/copy", nil).requireContent(200, 2, []byte("second"))
 	require.Equal(t, originalID, owner.send("GET", prefix+"/stat?path=copy", nil).requireJSON(200)["conflict_of"])
 	require.Len(t, owner.send("GET", prefix+"/conflicts", nil).requireJSON(200)["conflicts"], 1)
+}
+
+func TestFileWritesOfAnotherHistoryAreRefused(t *testing.T) {
+	cluster := testcluster.Start(t, localcluster.Options{})
+	owner := newAdministrator(t, cluster)
+	owner.transport.ExpectContinueTimeout = testcluster.Timeout
+	_, prefix := owner.createNamespace()
+	getHistoryID := func() string { return owner.send("GET", prefix, nil).requireJSON(200)["history_id"].(string) }
+	path, oldID := prefix+"/files/script", getHistoryID()
+	owner.send("PUT", path, "first", "If-None-Match", "*", "Tessera-History-Id", oldID).requireStatus(201)
+
+	body, bodyWriter := io.Pipe()
+	replies := make(chan reply, 1)
+	go func() {
+		received, _ := owner.trySend("PUT", path, body, "If-Match", `"1"`, "Tessera-History-Id", oldID, "Expect", "100-continue")
+		replies <- received
+	}()
+	_, err := bodyWriter.Write([]byte("started in the old history"))
+	require.NoError(t, err)
+	recovered, err := cluster.Admin.ForceRecover(t.Context(), api.ForceRecoverRequest{AcceptDataLoss: true, Force: true})
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "the gateway has the new history ID", func() bool { return getHistoryID() == recovered.HistoryID })
+	require.NoError(t, bodyWriter.Close())
+	require.Equal(t, "history_mismatch", (<-replies).requireJSON(409)["code"])
+
+	for _, method := range []string{"PUT", "DELETE"} {
+		require.Equal(t, "history_mismatch", owner.send(method, path, nil, "If-Match", `"1"`, "Tessera-History-Id", oldID).requireJSON(409)["code"])
+	}
+	owner.send("GET", path, nil).requireContent(200, 1, []byte("first"))
+	owner.send("DELETE", path, nil, "If-Match", `"1"`, "Tessera-History-Id", recovered.HistoryID).requireStatus(200)
 }

@@ -36,6 +36,7 @@ function findEntry(namespace, path) {
 /** Uses XMLHttpRequest, because fetch reports no upload progress. */
 function putFile({namespace, content, signal, onProgress}, path, baseRevision, parameters) {
   const condition = baseRevision ? {'If-Match': `"${baseRevision}"`} : {'If-None-Match': '*'};
+  condition['Tessera-History-Id'] = namespace.history_id; // Revisions repeat after a restore.
   return sendWithRetries((headers) => new Promise((resolve, reject) => {
     signal.throwIfAborted();
     const request = new XMLHttpRequest();
