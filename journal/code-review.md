@@ -21,6 +21,7 @@ The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledg
 | Wrong answer | A browser's conflict copy took two commits, so closing the tab between them left it out of the conflict list. `PUT` now takes `conflict_of` | `TestPutCreatesAConflictCopyInOneCommit`, `TestWebInterface` |
 | Access | An administrator's invitation for another user survived the revocation of the device that issued it | `TestSignIn` |
 | P3 | `PUT` and `DELETE` carried no history ID, so a base revision from before a restore could match | `TestFileWritesOfAnotherHistoryAreRefused`, `TestWebInterface` |
+| Availability | One unreadable sector in a segment without a summary kept the store from opening | `TestUnreadableSectorLosesOnlyItsRecordsUntilItIsReadable` |
 
 Tests marked * were also run against the old code, and failed as described.
 
@@ -35,14 +36,15 @@ Tests marked * were also run against the old code, and failed as described.
 - A forced recovery of the control group changes the history ID twice: once by the leader and once by the command.
 - Signing out revokes a session, so it also ends that session's invitations. Exempting it would let the holder of a stolen session
   keep an invitation by signing out before the revocation.
+- A segment whose scan skipped sectors gets no summary and is not compacted: either would make a transient read error permanent, and
+  the store cannot tell whether the skipped records were replaced. It costs one segment's space and a scan at each start.
 
 ## Known and not fixed
 
 - A write by path is compared with two former occupants of the path, so three or more moves can still hide a file of the same commit.
   A copy, restore or move by path is not checked. A replaced revision stays in the history, and `file_id` is exact.
 - The gateway compares a write's history ID with its cached map, which can lag a forced recovery. The shard does not compare it.
-- An unreadable sector in a segment without a summary keeps the store from opening, so the whole node is replaced.
-  A disk that hangs without an error is bypassed but not replaced.
+- A disk that hangs without an error is bypassed but not replaced.
 - The cluster's authority has no name constraints, and a join token obtains a certificate for any host name. Browsers should trust
   a `--http-certificate` instead.
 - The SDK returns its last error, so a final 429 can follow an attempt whose outcome is unknown.

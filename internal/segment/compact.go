@@ -57,6 +57,9 @@ func (s *Store) Compact(ctx context.Context, minDeadFraction float64, throttle f
 func (s *Store) selectCandidates(minDeadFraction float64) []*segmentFile {
 	referencedBytes := map[uint32]int64{}
 	candidates := slices.DeleteFunc(s.files.list(), func(file *segmentFile) bool {
+		if file.isPartiallyIndexed {
+			return true
+		}
 		referencedBytes[file.id] = file.referenced.bytes.Load()
 		if referencedBytes[file.id] == 0 && !file.isActive.Load() {
 			return false

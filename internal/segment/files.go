@@ -43,6 +43,9 @@ type segmentFile struct {
 	referenced total
 	// isActive is set while the writer may add records.
 	isActive atomic.Bool
+	// isPartiallyIndexed is set during Open if the scan skipped unreadable sectors. They may hold the
+	// last copy of a block and become readable, so the segment gets no summary and is not compacted.
+	isPartiallyIndexed bool
 
 	// These fields are guarded by fileSet.mutex.
 	reader      vfs.File

@@ -48,14 +48,15 @@ func (s *Store) recoverSegment(id uint32) error {
 	if err != nil {
 		return err
 	}
+	file := s.files.add(id, false)
+	file.size.Store(info.Size())
 	entries, err := readSummary(s.options.FS, s.files.getPath(id, summarySuffix))
 	if err != nil && !errors.Is(err, ErrUnknownFormat) {
-		entries, err = s.rebuildSummary(id, info.Size())
+		entries, err = s.rebuildSummary(file)
 	}
 	if err != nil {
 		return err
 	}
-	s.files.add(id, false).size.Store(info.Size())
 	s.loadSummary(id, entries, info.Size())
 	return nil
 }
@@ -95,7 +96,8 @@ func (s *Store) countLoadedEntries() {
 }
 
 // rebuildSummary scans a segment that was active at a crash, or whose summary is damaged.
-func (s *Store) rebuildSummary(id uint32, fileSize int64) (summary, error) {
+func (s *Store) rebuildSummary(scanned *segmentFile) (summary, error) {
+	id, fileSize := scanned.id, scanned.size.Load()
 	file, err := s.options.FS.OpenReadWrite(s.files.getPath(id, segmentSuffix), writeCategory)
 	if err != nil {
 		return nil, err
@@ -108,11 +110,18 @@ func (s *Store) rebuildSummary(id uint32, fileSize int64) (summary, error) {
 	}
 	evictPageCache(file)
 	releasePreallocation(file, fileSize)
-	entries, err := scanRecords(file, fileSize)
-	if err == nil {
+	reader := &sectorReader{file: file, fileSize: fileSize, isUnreadable: map[int64]bool{}}
+	entries, err := scanRecords(reader, fileSize)
+	if err != nil {
+		return nil, err
+	}
+	if sectorCount := len(reader.isUnreadable); sectorCount > 0 {
+		scanned.isPartiallyIndexed = true
+		s.options.Logger.Warn("skipped unreadable sectors of a segment", "segment", id, "sector_count", sectorCount)
+	} else {
 		s.saveSummary(id, entries)
 	}
-	return entries, err
+	return entries, nil
 }
 
 // saveSummary only logs a failure, whose cost is a scan at the next start.
