@@ -92,9 +92,12 @@ func (w *Watcher) recordWatchFailure(path string, err error) {
 }
 
 func (w *Watcher) removeWatch(path string) {
-	_ = w.notifier.Remove(filepath.Join(w.root, path)) // The kernel may have removed it already.
 	delete(w.pathsByIdentity, w.identitiesByPath[path])
 	delete(w.identitiesByPath, path)
+	// In fsnotify v1.10.1, Add leaves a nil watch for a path that has come to name another watched
+	// directory. Remove dereferences it after deleting the path, and unlocks, so its state stays valid.
+	defer func() { _ = recover() }()
+	_ = w.notifier.Remove(filepath.Join(w.root, path)) // The kernel may have removed it already.
 }
 
 // PruneWatches forgets the directories that were deleted or moved out of the root.

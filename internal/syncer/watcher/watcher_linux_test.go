@@ -49,3 +49,24 @@ func TestDescriptorExhaustionReleasesAllWatches(t *testing.T) {
 	require.Empty(t, notifier.WatchList())
 	require.ErrorIs(t, watcher.GetFailure(), syscall.EMFILE)
 }
+
+func TestWatchIsRenewedAfterItsPathResolvedToAnotherWatchedDirectory(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "current/inner"), 0o755))
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "next/inner"), 0o755))
+	var requested sync.Map
+	watcher := Start(root, func(path string, _ bool) { requested.Store(path, true) })
+	defer watcher.Close()
+	watcher.WatchDirectory("current/inner", 1)
+	watcher.WatchDirectory("next/inner", 2)
+	require.NoError(t, os.Rename(filepath.Join(root, "current"), filepath.Join(root, "previous")))
+	require.NoError(t, os.Rename(filepath.Join(root, "next"), filepath.Join(root, "current")))
+	watcher.WatchDirectory("current/inner", 1) // The scanner read this identity before the renames.
+
+	watcher.WatchDirectory("current/inner", 2)
+	watcher.WatchDirectory("previous/inner", 1)
+	for _, path := range []string{"current/inner/f", "previous/inner/f"} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, path), nil, 0o644))
+		require.Eventually(t, func() bool { _, isRequested := requested.Load(path); return isRequested }, time.Minute, time.Millisecond, path)
+	}
+}
