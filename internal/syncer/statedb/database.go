@@ -103,6 +103,8 @@ type Database struct {
 	store         *pebble.DB
 	savedMetadata string
 	savedCommit   *PendingCommit
+	// hasUnsyncedSave is set while the last batch of Save has had no fsync.
+	hasUnsyncedSave bool
 }
 
 // Open opens or creates the database in directory.
@@ -228,9 +230,13 @@ func (d *Database) Save(state *State, isDurable bool) error {
 		}
 	}
 	d.savedMetadata, d.savedCommit = string(metadata), state.Commit
+	if isDurable && d.hasUnsyncedSave && batch.Empty() {
+		_ = batch.LogData(nil, nil) // Pebble skips the fsync of an empty batch.
+	}
 	if batch.Empty() {
 		return nil
 	}
+	d.hasUnsyncedSave = !isDurable
 	return batch.Commit(&pebble.WriteOptions{Sync: isDurable})
 }
 

@@ -89,3 +89,14 @@ func FuzzNodeRecordRoundTrips(f *testing.F) {
 		require.Equal(t, encoded, appendNode(nil, second.LoadNode(1)))
 	})
 }
+
+func TestDurableSaveWithoutChangesSyncsEarlierSaves(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	database, state := openDatabase(t, filesystem)
+	state.Cursor = 7
+	require.NoError(t, database.Save(state, false))
+	require.NoError(t, database.Save(state, true))
+
+	_, loaded := openDatabase(t, filesystem.CrashClone(vfs.CrashCloneCfg{}))
+	assert.Equal(t, state.Cursor, loaded.Cursor)
+}
