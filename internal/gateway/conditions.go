@@ -16,10 +16,14 @@ func formatETag(revision api.Seq) string {
 	return `"` + strconv.FormatUint(uint64(revision), 10) + `"`
 }
 
+// getETagLists joins repeated field lines, which RFC 9110 defines as one list.
+func getETagLists(header http.Header) (ifMatch, ifNoneMatch string) {
+	return strings.Join(header.Values("If-Match"), ","), strings.Join(header.Values("If-None-Match"), ",")
+}
+
 // parseBaseRevision returns the base revision of a PUT or DELETE, or 0 to create a file.
 func parseBaseRevision(request *http.Request) (api.Seq, error) {
-	ifMatch := strings.Join(request.Header.Values("If-Match"), ",")
-	ifNoneMatch := strings.Join(request.Header.Values("If-None-Match"), ",")
+	ifMatch, ifNoneMatch := getETagLists(request.Header)
 	switch {
 	case ifMatch != "" && ifNoneMatch != "":
 		return 0, api.NewProblem(api.CodeInvalidRequest, "the request has both If-Match and If-None-Match, expected one")
@@ -33,7 +37,7 @@ func parseBaseRevision(request *http.Request) (api.Seq, error) {
 	if len(tag) != len(ifMatch)-2 || ifMatch[0] != ifMatch[len(ifMatch)-1] || strings.Contains(tag, `"`) {
 		return 0, api.NewProblem(api.CodeInvalidRequest, `If-Match is %s, expected one revision in double quotes, such as "7"`, ifMatch)
 	}
-	if revision, err := strconv.ParseUint(tag, 10, 63); err == nil && revision > 0 {
+	if revision, err := strconv.ParseUint(tag, 10, 63); err == nil && revision > 0 && formatETag(api.Seq(revision)) == ifMatch {
 		return api.Seq(revision), nil
 	}
 	return unmatchedRevision, nil

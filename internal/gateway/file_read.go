@@ -45,13 +45,14 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 	call.setPreviewType(file.Path)
 	file.Revision = cmp.Or(content.PathRevision, file.Revision)
 	etag, conditions := formatETag(file.Revision), call.request.Header
-	if ifMatch := conditions.Get("If-Match"); ifMatch != "" && !containsETag(ifMatch, etag) {
+	ifMatch, ifNoneMatch := getETagLists(conditions)
+	if ifMatch != "" && !containsETag(ifMatch, etag) {
 		problem := api.NewProblem(api.CodeConflict, "%q has revision %d, but If-Match is %s", file.Path, file.Revision, ifMatch)
 		problem.CurrentRevision = &file.Revision
 		return problem
 	}
 	ifRange := conditions.Get("If-Range")
-	isCached, canResume := containsETag(strings.ReplaceAll(conditions.Get("If-None-Match"), "W/", ""), etag), ifRange == etag
+	isCached, canResume := containsETag(strings.ReplaceAll(ifNoneMatch, "W/", ""), etag), ifRange == etag
 	if (isCached || canResume) && isCurrentPath && g.isETagAmbiguous(ctx, call.scope, file) {
 		isCached, canResume = false, false
 	}

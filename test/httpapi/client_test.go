@@ -114,7 +114,7 @@ func (d *device) startRequest(ctx context.Context, method, path string, body any
 		request.Header.Set("Authorization", "Bearer "+d.token)
 	}
 	for index := 0; index < len(headers); index += 2 {
-		request.Header.Set(headers[index], headers[index+1])
+		request.Header.Add(headers[index], headers[index+1])
 	}
 	return d.transport.RoundTrip(request)
 }

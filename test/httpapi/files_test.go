@@ -46,9 +46,11 @@ func testConditions(_ *testing.T, owner *device) {
 	owner.send("PUT", prefix+"/files/DOCS/PLAN", "x", "If-None-Match", "*").requireConflict(2)
 	owner.send("PUT", file, make([]byte, 8<<20), "If-Match", `"1"`).requireConflict(2)
 	owner.send("GET", file, nil, "If-Match", `"1"`).requireConflict(2)
+	owner.send("GET", file, nil, "If-Match", `"1"`, "If-Match", `"2"`).requireStatus(200)
+	owner.send("GET", file, nil, "If-None-Match", `"1"`, "If-None-Match", `"2"`).requireStatus(304)
 	owner.send("DELETE", file, nil, "If-None-Match", "*").requireProblem(428, "precondition_required")
 	for _, method := range []string{"PUT", "DELETE"} {
-		for _, tag := range []string{`"0"`, `"1"`, `"3"`, `"text"`} {
+		for _, tag := range []string{`"0"`, `"1"`, `"3"`, `"02"`, `"text"`} {
 			owner.send(method, file, nil, "If-Match", tag).requireConflict(2)
 			owner.send(method, prefix+"/files/absent", nil, "If-Match", tag).requireConflict(0)
 			owner.send(method, prefix+"/files/docs", nil, "If-Match", tag).requireProblem(412, "conflict")
