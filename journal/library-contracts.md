@@ -1,0 +1,46 @@
+# Library contracts
+
+The [code review](code-review.md) applied library contracts from memory. A second reviewer, who wrote none of the code,
+compared it with the source of the pinned versions.
+
+## Fixed
+
+Each test failed on the old code.
+
+| Source | Mismatch | Regression test |
+|---|---|---|
+| fsnotify `updatePath`, `removePath` | If directories are swapped between the scanner's `stat` and `Add`, fsnotify keeps a path without a watch. The next `Remove` crashed the sync client with a nil dereference | `TestWatchIsRenewedAfterItsPathResolvedToAnotherWatchedDirectory` |
+| Pebble `WriteOptions.Sync`, `commitPipeline.Commit` | An unsynced write can be lost even by a process crash, and an empty batch is never synced. A durable `statedb.Save` without changes left earlier saves volatile. No loss of files is known: a new commit or cursor is never an empty batch | `TestDurableSaveWithoutChangesSyncsEarlierSaves` |
+| `net/http` `etagStrongMatch` | `If-Match: "02"` matched revision 2 in `PUT` and `DELETE` | `testConditions` |
+| RFC 9110 list fields (from memory; `net/http` also reads one line) | `GET` read only the first line of `If-Match` and `If-None-Match`, unlike `PUT` | `testConditions` |
+
+The watcher recovers from that panic, which occurs after fsnotify has deleted the path. No check before `Add` can close the race,
+and a `Remove` before every `Add` would queue one event per directory in each full scan.
+
+## Opened, with no further defect found
+
+| Source | Checked |
+|---|---|
+| raft v3.7.0: `Config`, `Ready`, `Node`, `Storage`, `rawnode.go` | `MsgStorageAppendResp` is the last response. Votes and acknowledgements wait for all earlier writes. Returned slices are clipped. Merged apply responses release the same quota |
+| `read_only.go`; `MsgReadIndex`, `hup` and `restore` in `raft.go` | Heartbeat contexts are forwarded and lost requests are retried. The single-voter workaround is necessary. Every `MsgSnap` that is stepped returns before its placeholder `ConfState` is installed. Every offer is reported |
+| Pebble v2.1.7: `Ingest`, `DisableWAL`, `Flush`, `NewSnapshot`, `Close`, `vfs` | `Finish` syncs the table before ingestion. `Create` unlinks, so a leftover `flush.tmp` cannot truncate a linked table. The engine never uses Pebble's memtable. Iterators close first. No durability depends on `SyncTo` or `Preallocate`. A node holds its lock's closer until it exits |
+| fsnotify v1.10.1: `Add`, `backend_inotify.go` | An overflow causes a full scan. A watch removed by `IN_MOVE_SELF` is added again before the directory is listed |
+| `net/http` `fs.go` | Order of preconditions, strong `If-Range`, suffix and unsatisfiable ranges |
+| Secondary pages on `fsync`, `rename` and server-sent events | `atomicfile` syncs the file, renames and syncs the directory. Events have one data line and end with an empty line |
+
+## Deviations that remain
+
+- `MsgStorageAppendResp` is delivered before the write is durable, deliberately. A commit still needs a durable quorum.
+- `vfs.File` documents `WriteAt` only for `OpenReadWrite`, and `segment` uses it after `Create`. The default `Create` opens without `O_APPEND`, so it works. Check it when upgrading Pebble.
+- fsnotify reports neither remote changes on network volumes nor an unmount. The periodic rescan finds them; `docs/sync.md` now recommends `--poll`.
+- Events have no `id`, so an `EventSource` that reconnects by itself repeats entries. The web interface reconnects with a new cursor.
+
+Not opened: the text of RFC 9110, the HTML standard and the man pages (two searches returned only secondary pages); fsnotify's kqueue and
+Windows backends; recovery in `multiraft/core`; `segment` except its appender; the system calls of `localfs`.
+
+## Second reading of e8088fd and 66cc6e0
+
+The replacement is as strict. Seeds, faults, step limit, the per-step invariant and the final exact count are unchanged.
+It allows one GC cycle instead of two, and also requires uncondemned garbage to reach three copies. Condemned copies are exempt only
+from that wait, not from the final count. The random test no longer starts its last cycle with under-replicated, uncondemned garbage;
+`TestGarbageWithUnequalStampsIsReclaimedByTheNextCycle` covers one such schedule. This is from reading; the tests were not rerun.
