@@ -155,5 +155,10 @@ func (c *Cluster) deriveManifest() {
 // computeCPUCount divides the machine among the nodes of a role. With a
 // scheduler thread per core in every process, idle threads spin against each other.
 func (c *Cluster) computeCPUCount(role node.Role) int {
-	return max(2, runtime.NumCPU()/len(c.ListNodes(role)))
+	const minSingleThreadNodeCount = 100
+	nodeCount := len(c.ListNodes(role))
+	if nodeCount >= minSingleThreadNodeCount {
+		return 1
+	}
+	return max(2, runtime.NumCPU()/nodeCount)
 }
