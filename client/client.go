@@ -55,9 +55,9 @@ type Client struct {
 	dialContext    func(ctx context.Context, network, address string) (net.Conn, error)
 
 	gateway atomic.Pointer[gateway]
-	// silentGateway is the last one whose watch stream was replaced for missing heartbeats.
-	silentGateway atomic.Pointer[gateway]
-	chunking      atomic.Pointer[block.Chunking]
+	// lastFailedGateway is the last one whose watch stream ended.
+	lastFailedGateway atomic.Pointer[gateway]
+	chunking          atomic.Pointer[block.Chunking]
 }
 
 // New validates config and returns a client without connecting.

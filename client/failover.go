@@ -27,7 +27,7 @@ const (
 	connectionAttemptDelay = 200 * time.Millisecond
 	// progressTimeout abandons a connection that is stuck although its gateway answers others.
 	progressTimeout      = time.Minute
-	silentGatewayBackoff = 8 * time.Second
+	failedGatewayBackoff = 8 * time.Second
 	// When all gateways, or more than outageGatewayCount, fail in a row, the cause is behind them. The
 	// client then retries on one connection, because a TLS handshake per retry would delay the recovery.
 	outageGatewayCount = 4
@@ -63,9 +63,9 @@ func (g *gateway) isHeld() bool { return !g.hasServed.Load() && time.Now().Befor
 
 func (c *Client) newSuccessor(previous *gateway) *gateway {
 	index := (previous.index + c.failoverStride) % len(c.baseURLs)
-	// Returning to a gateway that has just gone silent would cost another timeout.
-	if silent := c.silentGateway.Load(); silent != nil && silent.index == index &&
-		len(c.baseURLs) > 2 && silent.received.getIdleTime() < silentGatewayBackoff {
+	// Returning to a gateway whose stream has just failed would cost another timeout, or a hold.
+	if failed := c.lastFailedGateway.Load(); failed != nil && failed.index == index &&
+		len(c.baseURLs) > 2 && failed.received.getIdleTime() < failedGatewayBackoff {
 		index = (index + c.failoverStride) % len(c.baseURLs)
 	}
 	successor := c.newGateway(index)
@@ -106,7 +106,7 @@ func (c *Client) replaceGateway(ctx context.Context, silent *gateway) bool {
 				return
 			}
 			candidate.reserveWatchConnection()
-			c.silentGateway.Store(silent)
+			c.lastFailedGateway.Store(silent)
 			c.switchGateway(silent, candidate)
 			isReplaced.Store(true)
 			cancel()

@@ -133,6 +133,7 @@ func (w *watch) runStream(ctx context.Context, current *attempt) error {
 
 		start := time.Now()
 		err := w.readStream(response.Body)
+		current.gateway.client.lastFailedGateway.Store(current.gateway)
 		if w.failureCount = 0; time.Since(start) > stableStreamDuration {
 			w.timeoutCount = 0
 		}
