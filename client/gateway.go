@@ -23,6 +23,8 @@ const (
 	maxConcurrentDials = 2
 	// A short request in flight usually releases its connection sooner than a handshake would end.
 	dialDelay = 25 * time.Millisecond
+	// Nearly every watching device sometimes has two requests, so a latency spike must not make them all dial.
+	secondRequestDialDelay = 250 * time.Millisecond
 	// After a 429, further connections would only lengthen the gateway's queues.
 	overloadDialDelay = 10 * time.Second
 )
@@ -145,6 +147,8 @@ func (g *gateway) getDialDelay() time.Duration {
 		return 0
 	case g.overloaded.elapsed.Load() != 0 && g.overloaded.getIdleTime() < overloadDialDelay:
 		return overloadDialDelay - g.overloaded.getIdleTime()
+	case g.requestCount.Load()-g.watchCount.Load() == 2 && g.watchCount.Load() > 0:
+		return secondRequestDialDelay
 	default:
 		return dialDelay
 	}

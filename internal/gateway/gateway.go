@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,9 @@ var (
 
 // Gateway holds what the endpoints share.
 type Gateway struct {
+	// recentSaveCount is reset every second by adjustGCPercent.
+	recentSaveCount atomic.Uint64
+
 	runtime  *node.Runtime
 	control  *control.Client
 	shards   *shard.Client
@@ -69,7 +73,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	defer stopBackends()
 	group, ctx := errgroup.WithContext(ctx)
 	g.hub = g.newHub(backendContext)
-	group.Go(func() error { return adjustGCPercent(backendContext) })
+	group.Go(func() error { return g.adjustGCPercent(backendContext) })
 	group.Go(func() error { return g.control.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
 	group.Go(func() error {

@@ -20,7 +20,7 @@ import (
 // MaxCoalescingInterval trades the delay of entries in busy namespaces against writes.
 // At peak, 600 ms saves under 4% of CPU and triples conflicts, so raise it only on
 // gateways that are short of CPU; see journal/watch-delivery.md.
-var MaxCoalescingInterval = settings.Duration("watch.max_coalescing_interval", 200*time.Millisecond,
+var MaxCoalescingInterval = settings.Duration("watch.max_coalescing_interval", 350*time.Millisecond,
 	"Longest time that an entry of a busy namespace waits to share a write with later entries.")
 
 const (

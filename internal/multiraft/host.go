@@ -34,7 +34,7 @@ var (
 	LogSize = settings.Bytes("metadata.log_size", 64<<20,
 		"Growth of a metadata node's Raft log that triggers its truncation, limited to between 4 KiB and 512 MiB.")
 	// BatchInterval trades commit latency for fewer messages and fsyncs; see journal/raft-log.md.
-	BatchInterval = settings.Duration("metadata.batch_interval", 5*time.Millisecond,
+	BatchInterval = settings.Duration("metadata.batch_interval", 10*time.Millisecond,
 		"Minimum time between two rounds of commits and reads on a busy metadata node, at most 100ms.")
 )
 

@@ -21,7 +21,7 @@ import (
 const startupRetryDelay = 500 * time.Millisecond
 
 // SyncInterval trades latency under load for CPU time and disk flushes. See journal/segment-engine.md.
-var SyncInterval = settings.Duration("storage.sync_interval", 4*time.Millisecond,
+var SyncInterval = settings.Duration("storage.sync_interval", 8*time.Millisecond,
 	"Shortest time between two fsyncs of a busy storage node. Writes wait for their fsync at any value.")
 
 // Run serves blocks until ctx ends.
