@@ -160,5 +160,8 @@ func (c *Cluster) computeCPUCount(role node.Role) int {
 	if nodeCount >= minSingleThreadNodeCount {
 		return 1
 	}
+	if role == node.RoleGateway {
+		nodeCount = max(2, nodeCount/2) // Fan-out comes in bursts.
+	}
 	return max(2, runtime.NumCPU()/nodeCount)
 }
