@@ -7,7 +7,7 @@ var (
 	BlockSize = Declare("block.size", 4<<20, "Size of the blocks into which new files are split.", parseBlockSize)
 	// Chunker is the method that chooses the block boundaries of new files.
 	// Content-defined blocks survive insertions, but cost a scan of every byte;
-	// enable them for large files that shift. See journal/chunking.md.
+	// enable them for large files that shift. See journal/sync-performance.md.
 	Chunker = Enum("block.chunker", "Block boundaries of new files: fixed or content-defined.", block.Fixed, block.ContentDefined)
 )
 
