@@ -42,3 +42,26 @@ Six runs of 240 s with seeds 107 to 112 and the default workload, one per 8-core
 |---|---|
 | d22bb81 | 0, 255, 14,728, 241, 2,241, 13,501 |
 | With 1 and 2 (not measured separately; it also includes unrelated changes) | 0, 1, 0, 0, 0 (ended early by 4), 0 |
+| With 3 as well (188e20b) | 5,172, 0, 0, 0, 4,374, 0 |
+
+Change 3 therefore shows no measurable gain. The VMs' speed varied between runs (median save latency from 9 to 70 ms for the same
+workload), and that variation is larger than the effect of every change after 1 and 2.
+
+## The one-hour runs
+
+Six runs of 600 s each, same seeds. None had a violation of P1 to P6 or failed to recover.
+
+| Commit | Workload | Change before it | Faults | P7 violations per run |
+|---|---|---|--:|---|
+| 8995631 | default | Watch handshakes have priority | 834 | 0, 0, 0, 0, 0, 2 |
+| 8e53391 | default | The failover probe has that priority too | 844 | 0, 1, 0, 2, 0, 1,489 |
+| aa1b6c1 | default | A slow probe is not abandoned; a silent gateway is skipped | 811 | 0, 0, 3,230, 1, 18, 542 |
+| af32609 | `peak-300.json` | Any gateway whose stream just failed is skipped | 844 | 0, 0, 0, 0, 0, 0 |
+
+The last row changes the workload, so it does not show that the default workload passes; that remains open. The small counts were
+single devices that rotated back to the failed gateway, which the last two changes address. The large counts coincide with CPU
+saturation: in a sampled run the VM was 60 to 70% busy without a fault and over 90% during reconnection, with three to four of its
+eight cores spent on the simulated devices. `--scale` leaves the 2,000-device namespace at full size, and `peak-300.json` scales it
+like the rest. Not tried: TLS session tickets shared between gateways, and devices on a separate machine.
+
+Two storage nodes that fail together stall some saves for 5 to 9 s: `control.down_delay` starts again after a control group election.
