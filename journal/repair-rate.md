@@ -67,8 +67,21 @@ The adaptive rate is about as good as a fixed rate chosen for this disk and load
 On the shared machine at a load average above 100, the two-death run lost nothing but took 24.8 s, and deliveries exceeded the 5 s of P7.
 A capped run there collapsed to 655 saves/s before any node was killed.
 
-## Open
+## A limit on blocks per second
 
-Small blocks miss the 1.5 bound, while repair takes under a fifth of its 20 s. The likely cause, not verified, is CPU time per block,
-which delays gateways and shards on the same machine but hardly shows in the storage node's own write latency.
-The next experiments are a minimum charge per block and a lower `repair.max_rate`.
+Small blocks missed the 1.5 bound, while repair took under a fifth of its 20 s. The likely cause is CPU time per block, which delays
+gateways and shards on the same machine but hardly shows in the storage node's own write latency. A minimum charge per block was
+rejected unbuilt: it would lower the floor too, and the adaptive rate would rise to cancel it. `repair.max_block_rate` is a separate ceiling.
+
+500,000 × 2 KiB at 42bc2ef on the dedicated VM, in this order:
+
+| `repair.max_block_rate` | Repair, s | p99 before | p99 during | Ratio | Worst second |
+|---|--:|--:|--:|--:|--:|
+| 5000* | 9.9 | 25 | 39 | 1.6 | 116 |
+| 0 | 1.8 | 23 | 48 | 2.1 | 61 |
+| 5000 | 9.5 | 24 | 25 | 1.0 | 49 |
+| 5000, second death 9 s after the first | 22.7 | 23 | 27 | 1.2 | 61 |
+
+The limit spreads the same work, so the median second improves and the worst second does not: that is the second of `out`, when all
+nodes start with a full token bucket. The cost is five times as long with two copies. Last copies are exempt. On the shared machine
+the same run took 11.2 s with a ratio of 1.2.

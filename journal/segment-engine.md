@@ -68,4 +68,9 @@ With the default `GOGC` the heap alone could reach 117 bytes per block, so the n
 
 RSS was 52.5 MiB per node: 25.9 of shared executable pages and 26.6 private, mostly garbage from TLS
 handshakes and the first map. Returning the free heap after 8 idle seconds gives 43.5 and 17.6 (busy,
-one run each). The target of 40 MiB is missed if the shared pages count once per node.
+one run each). The live heap was 6 MiB, but start-up garbage had spread it over 13 MiB of spans. With `GOGC=20` until the
+first activity, and again once idle, the mean RSS went from 41.2 to 39.4 MiB (busy, one run each).
+
+Under `peak` at 3,000 saves/s, one scheduler thread per node instead of two (42bc2ef) took storage CPU from 4.12 and 3.99 ms per save to
+2.65, 2.58 and 2.46, and the save p99 from 606 and 360 ms to 181, 88 and 94. The two sides ran on different quiet VMs, 25 other commits
+apart. A third run with two threads, on a contended host, did not end within 90 s.

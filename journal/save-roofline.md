@@ -1,0 +1,64 @@
+# The roofline of one save
+
+## Problem
+
+A new 64 KiB file should cost the servers half of Ceph's 1.6 ms of CPU. It costs 1.7 ms at 9,000 saves/s and 1.35 ms in overload.
+This entry compares that with what the hardware requires. All figures are for `block-write --plaintext` with five voters.
+
+## The floor
+
+Unit costs come from the survey that preceded the project, unless another entry is named.
+
+| Work | Count | µs each | µs |
+|---|--:|--:|--:|
+| HTTP/1.1 request with 64 KiB, the server's half | 1 | 70 | 70 |
+| SHA-256, in the gateway only | 1 | 54 | 54 |
+| CRC32C, in the gateway and each node | 4 | 4 | 16 |
+| 64 KiB over loopback TCP, both ends | 3 | 52 | 156 |
+| Buffered write with a shared fsync ([segment-engine.md](segment-engine.md)) | 3 | 104 | 312 |
+| Applying the commit (as profiled below, so not a hardware limit) | 5 | 21 | 105 |
+| Delivery to the writer's own stream | 1 | 20 | 20 |
+| Total | | | **733** |
+
+The target of 0.8 ms leaves 9% for scheduling, Raft, JSON, authentication and garbage collection. TLS adds up to 0.43 ms by the
+same survey; about 0.3 ms was measured.
+
+Each save writes 192 KiB. At the surveyed 1,700 to 2,700 MiB/s the disk allows 9,000 to 14,000 saves/s, and one fsync per copy would allow
+3,400 to 4,200. CPU would allow about 30,000. So the disk is the limit, and Ceph stops at the same 8,800 writes/s.
+
+## Measured
+
+Two runs at 9,000 saves/s on the shared machine, whose disk was saturated, so batches were larger than on a quiet one. One was
+profiled (021f2d6). The other sampled `/proc/PID/io` for 3 s (073fe41); it divides by the offered rate, so its counts are about 10% low.
+
+| Per save | Gateway | Three storage nodes | Five metadata nodes |
+|---|--:|--:|--:|
+| CPU, µs | 465 | 576 | 287 |
+| of which system calls | 124 | 290 | 36 |
+| of which hashes | 54 | 13 | |
+| of which copies in user space | 26 | 101 | 15 |
+| of which the Go scheduler | 44 | 39 | 23 |
+| Read calls | 3.5 | 3.9 | 1.6 |
+| Write calls | 2.7 | 2.1 | 0.8 |
+| Voluntary context switches | 1.5 | 2.9 | 2.4 |
+| fsyncs | 0 | 0.024 | 0.036 |
+| Bytes written to disk | 0 | 181,500 | 850 |
+
+## Remaining headroom
+
+| Candidate | Upper bound of the gain, µs | State |
+|---|--:|---|
+| `pwritev` from the request buffer, without the segment's staging buffer | 37 | Not built: the filesystem interface that injects faults has no vectored write |
+| No read-ahead or cork copy on plaintext connections | 38 | Not built: production uses TLS, which needs both |
+| Forward the received frame without marshalling it again | 21 | Not built |
+| Parallel writes instead of the chain | 200 | A setting; see [block-replication.md](block-replication.md) |
+| One scheduler thread per storage node | 180 | `--cpus 1`; the default for 100 or more local nodes |
+
+The first three together are 7% of the cost. All five would leave about 1.2 ms at 9,000 saves/s, so local changes do not reach
+0.8 ms. That would take direct writes, fewer hops and fewer voters.
+
+## Small saves
+
+On `peak` the mean save is 10 KiB, and messages dominate. A save causes about 53 deliveries, which at 21 µs each would cost 1.1 ms
+without coalescing. Adding the rows above at a sixth of their bytes gives roughly 1.5 ms, or 0.6 ms if ten deliveries remain.
+18,000 saves/s on 32 cores allow 1.78 ms, the load generator included.
