@@ -58,6 +58,19 @@ and a client with 48 writers and 15 watchers. Their network is tunnelled, so the
 | 0dae0c2 | Several | Minority, partial and one-way partitions; silent power loss of two machines | 11,082 | 140,565 | 1.7 s | 0 |
 | 0dae0c2 | Several | 20% packet loss and a 30 IOPS disk; power loss of all five | 9,028 | 113,115 | 2.3 s; 19.6 s across the 19 s outage | 0 |
 | 627e7c0 | One, seven times | 533 rounds, seeds 115 to 121 | 186,514 | 568,564 | 1.6 s | **1** |
+| f693b3c | One | 41 rounds, seed 120, after the fix | 22,884 | 72,397 | 1.6 s | 0 |
+| f693b3c | Several | Pause, disk and clock faults as above | 60,103 | 738,210 | 1.7 s | 0 |
+
+The repeat on the release candidate, 6e11e03:
+
+| Machines | Faults | Writes | Deliveries | GC cycles | Longest delay | Violations |
+|---|---|--:|--:|--:|--:|---|
+| One | 43 rounds, seed 120 | 22,344 | 69,198 | 161 | 1.6 s | 0 |
+| Several | Pause, disk and clock faults as above | 56,361 | 691,005 | 40 | 1.7 s | 0 |
+| Several | Minority, one-way and partial partitions; silent power loss of two machines | 10,895 | 137,895 | 8 | 1.6 s | 0 |
+| Several | 20% packet loss and a 30 IOPS disk; power loss of all five | 5,429 | 68,955 | 2 | 1.3 s | 0 |
+
+The load is at most about 300 writes/s with 15 watchers. It says nothing about P7 at the target size or in a reconnection storm.
 
 The short run passed three times out of three on two cores shared with four busy loops, in 26 to 31 s.
 
@@ -75,7 +88,7 @@ other file, upload, commit with the same key (200). The regression test is `chec
 | Saves got 507 for under 2 s when two of five domains filled at once | Fixed in 6f6360a |
 | The runbook said that `gc run` frees abandoned uploads, which it does not within the default periods, and that any dead rack raises `mass_failure` | Corrected |
 | In a partial partition (two domains cut from two others, the fifth reaching all), two gateways failed 87% of their write attempts for as long as it lasted | Open. P6 allows it |
-| After a backup is restored, a file edited since then returns to the restored revision, and the newer content becomes a conflict copy | Open. Nothing is lost |
+| After a forced recovery and then a restore, sync turned a file's newer content into a conflict copy | Fixed in fd4fa2d |
 
 A wrong guess: three sync clients appended unique lines to nine files, with renames and 83 SIGKILLs, and 83 of 1,587 lines were in no file afterwards.
 That looked like data loss. All were in earlier revisions of conflict copies, which the same device's next losing save had replaced, as `docs/sync.md` specifies.
