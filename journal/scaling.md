@@ -84,10 +84,14 @@ Twelve BBR connections retransmitted 22% of their bytes at the rate limiter, so 
 
 - **A rebalance saturates new machines.** The scheduler observes disk latency, but four new machines ran out of network and CPU first, at about 170 MB/s each.
   The per-second p99 rose from 100 ms to 290 to 590 ms for as long as it lasted. A delay signal from the network would be the remedy; for now the operator sets `repair.max_rate`.
-- **Restart after a total power loss** takes 4 to 5 s, and all devices then reconnect at once. At quarter size on 88405a9+ the last streams returned 6.5 s after the restart, with 48 deliveries of 5.0 to 5.4 s.
-  Watch handshakes have had priority since 6390dcd.
-- **One namespace has one load worker**, which bounds what `peak` can measure on these machines.
+  At 8 MiB the p99 was 80 to 160 ms per second once the nodes had joined.
+- **P7 after a total power loss.** At quarter size on 88405a9+ the last streams returned 6.5 s after the restart, with 48 deliveries of 5.0 to 5.4 s.
+  Priority for watch handshakes (6390dcd) was not enough. On 43e8713 gateways served 6.6 s after the restart, the last leader was elected after 10.5 s, and the slowest
+  devices needed 9 s more. My unconfirmed guess: their connect timeout had doubled to 12 s while the gateways had bound their ports but accepted no connection.
+- **One namespace has one load worker**, which bounds what `peak` can measure on these machines. I expected four such namespaces at a quarter of the rate each
+  to pass at 22,500 saves/s, but the p99 was 346 ms. The busiest machines were at 72 to 76% CPU, and I did not find which role sets that limit.
 
 ## What scaled without a change
 
-Leaders were 3 or 4 per metadata node. Storage CPU per save was about the same at every size. Connections per storage process grew only with the gateway count.
+Leaders were 3 or 4 per metadata node. Connections per storage process grew from about 220 to 360 for four times the nodes.
+Storage machines were 50% busy at 4,500 saves/s per quarter, at both the quarter and the full size.
