@@ -65,7 +65,7 @@ The repeat on the release candidate, 6e11e03:
 
 | Machines | Faults | Writes | Deliveries | GC cycles | Longest delay | Violations |
 |---|---|--:|--:|--:|--:|---|
-| One | 43 rounds, seed 120 | 22,344 | 69,198 | 161 | 1.6 s | 0 |
+| One, seven times | 516 rounds, seeds 115 to 121 | 205,109 | 621,190 | 893 | 1.6 s | 0 |
 | Several | Pause, disk and clock faults as above | 56,361 | 691,005 | 40 | 1.7 s | 0 |
 | Several | Minority, one-way and partial partitions; silent power loss of two machines | 10,895 | 137,895 | 8 | 1.6 s | 0 |
 | Several | 20% packet loss and a 30 IOPS disk; power loss of all five | 5,429 | 68,955 | 2 | 1.3 s | 0 |
