@@ -57,8 +57,9 @@ Six runs of 600 s each, same seeds. None had a violation of P1 to P6 or failed t
 | 8e53391 | default | The failover probe has that priority too | 844 | 0, 1, 0, 2, 0, 1,489 |
 | aa1b6c1 | default | A slow probe is not abandoned; a silent gateway is skipped | 811 | 0, 0, 3,230, 1, 18, 542 |
 | af32609 | `peak-300.json` | Any gateway whose stream just failed is skipped | 844 | 0, 0, 0, 0, 0, 0 |
+| 12711f2 | `peak-300.json` | New batching and coalescing defaults | 856 | 0, 0, 0, 0, 0, 0 |
 
-The last row changes the workload, so it does not show that the default workload passes; that remains open. The small counts were
+The last two rows change the workload, so they do not show that the default workload passes; that remains open. The small counts were
 single devices that rotated back to the failed gateway, which the last two changes address. The large counts coincide with CPU
 saturation: in a sampled run the VM was 60 to 70% busy without a fault and over 90% during reconnection, with three to four of its
 eight cores spent on the simulated devices. `--scale` leaves the 2,000-device namespace at full size, and `peak-300.json` scales it
