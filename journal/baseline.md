@@ -2,6 +2,9 @@
 
 The tag `baseline` is commit c141a7b, the first version that ran the main job end to end. Later versions are measured against it.
 
+One `make test` at the tag passed 57 packages and failed two tests. Both are defects of the test code that were fixed later: a data race in the chaos
+test's disk audit, and `TestDedupHitDoesNotCountCorruptCopies` overlooking a hedged copy.
+
 ## Figures
 
 An otherwise idle 32-core AMD EPYC VM (family 25), default cluster, TLS, five voters. `baseline` and 4643ae5 ran alternately, three
