@@ -66,3 +66,9 @@ eight cores spent on the simulated devices. `--scale` leaves the 2,000-device na
 like the rest. Not tried: TLS session tickets shared between gateways, and devices on a separate machine.
 
 Two storage nodes that fail together stall some saves for 5 to 9 s: `control.down_delay` starts again after a control group election.
+
+## Half an hour on a faster machine
+
+At 4ee97c8, seeds 109, 111 and 112 of the default workload ran side by side for 600 s on one otherwise idle 32-core machine: 431 faults,
+506,891 revisions read back, and no violation. Those seeds had failed on the 8-core VMs. Both the hardware and the code differ, so this does not
+show which one helped, and it is not the full hour. Save p99 was 6.2 to 6.5 s, deliberate outages included.
