@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/diskhealth"
 	"github.com/tessera-drive/tessera/internal/gc"
 	"github.com/tessera-drive/tessera/internal/multiraft"
 	"github.com/tessera-drive/tessera/internal/multiraft/kv"
@@ -36,6 +37,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		runtime: runtime, controlService: control.NewService(runtime), controlClient: control.NewClient(runtime),
 		shardService: shard.NewService(runtime),
 	}
+	watchdog := diskhealth.NewWatchdog(runtime, s.controlClient)
 	var err error
 	if s.host, err = multiraft.NewHost(runtime, backup.WrapFactory(s.newStateMachine)); err != nil {
 		return err
@@ -54,6 +56,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	tasks.Go(func() error { return s.host.Run(taskContext) })
 	tasks.Go(func() error { return s.shardService.Run(taskContext, s.host) })
 	tasks.Go(func() error { return s.controlClient.Run(taskContext) })
+	tasks.Go(func() error { return watchdog.Run(taskContext, nil) })
 	tasks.Go(func() error {
 		s.controlService.Run(taskContext, controlReplica{s.host.Group(control.GroupID)})
 		return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/chain"
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/diskhealth"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/segment"
 	"github.com/tessera-drive/tessera/internal/settings"
@@ -27,13 +28,14 @@ var SyncInterval = settings.Duration("storage.sync_interval", 8*time.Millisecond
 // Run serves blocks until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
 	controlClient := control.NewClient(runtime)
+	watchdog := diskhealth.NewWatchdog(runtime, controlClient)
 	status := newMonitor(runtime.Metrics)
 	controlClient.AddStatsSource(status.fillNodeStats)
 
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return controlClient.Run(taskContext) })
 	tasks.Go(func() error { return serveBlocks(taskContext, runtime, controlClient, status) })
-	tasks.Go(func() error { return watchDisk(taskContext, runtime, controlClient, status) })
+	tasks.Go(func() error { return watchdog.Run(taskContext, status.getDiskErrors) })
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -1,0 +1,87 @@
+package diskhealth
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/segment/segmenttest"
+	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/wait"
+)
+
+type fakeHeartbeats struct {
+	isSuspended atomic.Bool
+	changeCount atomic.Int64
+	fillStats   func(*control.NodeStats)
+}
+
+func (h *fakeHeartbeats) SetHeartbeatsSuspended(isSuspended bool) {
+	if h.isSuspended.Swap(isSuspended) != isSuspended {
+		h.changeCount.Add(1)
+	}
+}
+
+func (h *fakeHeartbeats) AddStatsSource(source func(*control.NodeStats)) { h.fillStats = source }
+
+// runWithWriter runs test on a fake clock while a goroutine fsyncs one file continuously.
+func runWithWriter(t *testing.T, test func(t *testing.T, disk *segmenttest.Disk, heartbeats *fakeHeartbeats)) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, heartbeats := segmenttest.NewDisk(), &fakeHeartbeats{}
+		runtime := &node.Runtime{FS: disk, Settings: new(settings.Store), Logger: slog.New(slog.DiscardHandler)}
+		watchdog := NewWatchdog(runtime, heartbeats)
+		file, err := runtime.FS.Create("log", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		go func() { _ = watchdog.Run(t.Context(), nil) }()
+		go func() {
+			for wait.Sleep(t.Context(), 100*time.Millisecond) == nil && file.SyncData() == nil {
+			}
+		}()
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // Goroutines that sleep must end before the bubble does.
+		test(t, disk, heartbeats)
+	})
+}
+
+func TestSlowDiskRaisesAnAlarmButKeepsItsHeartbeats(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, disk *segmenttest.Disk, heartbeats *fakeHeartbeats) {
+		disk.SyncDelay.Store(int64(40 * time.Second))
+		time.Sleep(20 * time.Second)
+		var stats control.NodeStats
+		heartbeats.fillStats(&stats)
+		require.Equal(t, []string{"a disk write or fsync has not returned for 20s"}, stats.Alarms)
+		time.Sleep(20 * time.Minute)
+		require.Zero(t, heartbeats.changeCount.Load())
+	})
+}
+
+func TestHungDiskSuspendsHeartbeatsWithoutFlapping(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, disk *segmenttest.Disk, heartbeats *fakeHeartbeats) {
+		disk.SyncDelay.Store(int64(70 * time.Second))
+		time.Sleep(62 * time.Second)
+		require.True(t, heartbeats.isSuspended.Load())
+		time.Sleep(20 * time.Minute)
+		require.EqualValues(t, 1, heartbeats.changeCount.Load())
+
+		disk.SyncDelay.Store(0)
+		time.Sleep(80 * time.Second)
+		require.False(t, heartbeats.isSuspended.Load())
+	})
+}
+
+func TestSuccessfulProbesDoNotHideOneHungCall(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, disk *segmenttest.Disk, heartbeats *fakeHeartbeats) {
+		disk.SyncDelay.Store(int64(30 * time.Minute))
+		time.Sleep(time.Second)
+		disk.SyncDelay.Store(0)
+		time.Sleep(20 * time.Minute)
+		require.True(t, heartbeats.isSuspended.Load())
+		require.EqualValues(t, 1, heartbeats.changeCount.Load())
+	})
+}
