@@ -130,14 +130,15 @@ func (b *balancer) findOutside(excludedDomains []int) *candidate {
 	return best
 }
 
-// findInSameDomain returns the least loaded other eligible node in the domain of node, or nil.
-func (b *balancer) findInSameDomain(node *candidate) *candidate {
+// findInDomain returns the least loaded eligible node of a domain that is not in excluded, or nil.
+// At most two nodes of the domain may be excluded.
+func (b *balancer) findInDomain(domainIndex int, excluded []*candidate) *candidate {
 	var best *candidate
-	domain := b.domains[node.domainIndex]
-	// The two least loaded nodes of a binary heap are among its first three entries.
-	for _, other := range domain[:min(3, len(domain))] {
-		if other != node && (best == nil || other.precedes(best)) {
-			best = other
+	domain := b.domains[domainIndex]
+	// The three least loaded nodes of a binary heap are among its first seven entries.
+	for _, node := range domain[:min(7, len(domain))] {
+		if !slices.Contains(excluded, node) && (best == nil || node.precedes(best)) {
+			best = node
 		}
 	}
 	return best
@@ -165,17 +166,33 @@ func (b *balancer) moveAssignment(set []string, source, destination *candidate) 
 }
 
 // replaceLeavingNodes replaces the draining, out and removed nodes in sets. A node without an
-// eligible replacement stays, because a set never shrinks.
-func (b *balancer) replaceLeavingNodes(sets [][]string) {
-	for _, set := range sets {
+// eligible replacement stays, because a set never shrinks. preferredSets is nil or parallel to sets.
+func (b *balancer) replaceLeavingNodes(sets, preferredSets [][]string) {
+	for index, set := range sets {
+		var preferred []string
+		if preferredSets != nil {
+			preferred = preferredSets[index]
+		}
 		for _, nodeID := range set {
 			if source := b.byID[nodeID]; source.isLeaving() {
-				if destination := b.findOutside(b.listDomains(set, nodeID)); destination != nil {
+				if destination := b.findReplacement(b.listDomains(set, nodeID), preferred); destination != nil {
 					b.moveAssignment(set, source, destination)
 				}
 			}
 		}
 	}
+}
+
+// findReplacement is findOutside, except that the first node of preferred with the same load wins.
+func (b *balancer) findReplacement(excludedDomains []int, preferred []string) *candidate {
+	best := b.findOutside(excludedDomains)
+	for _, nodeID := range preferred {
+		node := b.byID[nodeID]
+		if node.isEligible() && !slices.Contains(excludedDomains, node.domainIndex) && node.nextLoad() <= best.nextLoad() {
+			return node
+		}
+	}
+	return best
 }
 
 func (b *balancer) isSetUp(set []string) bool {

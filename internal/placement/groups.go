@@ -43,7 +43,7 @@ func PlanGroups(groups []Group, nodes []Node) []Group {
 		next[index].Voters = sets[index]
 	}
 	voters := newBalancer(nodes, sets, 0)
-	voters.replaceLeavingNodes(sets)
+	voters.replaceLeavingNodes(sets, nil)
 	voters.rebalance(sets)
 	assignLeaders(next, voters.byID)
 	return next

@@ -54,7 +54,8 @@ func (t Table) Plan(input Input) Table {
 	for index, partition := range t {
 		members.restoreFormerMembers(memberSets[index], partition)
 	}
-	members.replaceLeavingNodes(memberSets)
+	// The first standby already holds the blocks that were written while a member was down.
+	members.replaceLeavingNodes(memberSets, standbySets)
 	members.rebalance(memberSets)
 
 	standbys := newBalancer(input.Nodes, standbySets, input.Version+1)

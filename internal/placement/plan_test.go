@@ -156,6 +156,28 @@ func TestWritesSurviveOneMoreFailureAfterDomainsGoDown(t *testing.T) {
 	}
 }
 
+func TestWritesSurviveAnyTwoFailuresWithoutANewTable(t *testing.T) {
+	for domainCount := 3; domainCount <= 6; domainCount++ {
+		nodes := makeNodes(4*domainCount, domainCount)
+		table := makeTable(t, 16, nodes)
+		for index, planned := range table.Plan(Input{Nodes: nodes, Version: 2}) {
+			if slices.Equal(planned.Members, table[index].Members) {
+				require.Same(t, table[index], planned)
+			}
+		}
+		for _, partition := range table {
+			for index, first := range nodes {
+				for _, second := range nodes[:index] {
+					isAvailable := func(nodeID string) bool {
+						return nodeID != first.ID && nodeID != second.ID && partition.IsCurrent(nodeID)
+					}
+					require.GreaterOrEqual(t, countWritableDomains(nodes, isAvailable), MemberCount, "%d domains", domainCount)
+				}
+			}
+		}
+	}
+}
+
 func TestRejoinAssignsNewVersionAndInvalidatesReports(t *testing.T) {
 	nodes := makeNodes(3, 3)
 	table := makeTable(t, 1, nodes)
@@ -235,7 +257,7 @@ func checkTransition(before, after *Partition, nodes []Node) error {
 		return fmt.Errorf("%+v lists a holder twice", after)
 	}
 	eligibleDomainCount := countWritableDomains(nodes, func(nodeID string) bool { return eligible[nodeID] })
-	if actual := countWritableDomains(nodes, after.IsCurrent); actual < min(eligibleDomainCount, MemberCount+1) {
+	if actual := countWritableDomains(nodes, after.IsCurrent); actual < min(eligibleDomainCount, MemberCount+toleratedFailureCount) {
 		return fmt.Errorf("%+v is writable in %d of %d domains", after, actual, eligibleDomainCount)
 	}
 	return nil

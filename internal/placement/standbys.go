@@ -2,10 +2,14 @@ package placement
 
 import "slices"
 
+// toleratedFailureCount is the number of nodes that can fail together without a write having to
+// wait for a new table.
+const toleratedFailureCount = 2
+
 // planStandbys returns the standbys for members, keeping those in previous where possible.
 //
-// The goal is that writes survive the loss of one more node: the writable members and standbys
-// span four domains or, if only three are available, each of the three has two nodes.
+// The goal is that writes survive the loss of toleratedFailureCount more nodes: the writable members
+// and standbys span five domains or, if fewer are available, include several nodes of each.
 func (b *balancer) planStandbys(members, previous []string) []string {
 	var writable, reusable []*candidate
 	for _, nodeID := range members {
@@ -43,11 +47,11 @@ func (b *balancer) planStandbys(members, previous []string) []string {
 
 // extendWriteSet appends standbys to nodes, taking them from reusable where possible.
 func (b *balancer) extendWriteSet(nodes, reusable []*candidate) []*candidate {
-	domains := make([]int, 0, MemberCount+1)
+	domains := make([]int, 0, MemberCount+toleratedFailureCount)
 	for _, node := range nodes {
 		domains = append(domains, node.domainIndex)
 	}
-	for len(domains) <= MemberCount {
+	for len(domains) < MemberCount+toleratedFailureCount {
 		next := findCandidate(reusable, func(node *candidate) bool { return !slices.Contains(domains, node.domainIndex) })
 		if next == nil {
 			next = b.findOutside(domains)
@@ -60,17 +64,20 @@ func (b *balancer) extendWriteSet(nodes, reusable []*candidate) []*candidate {
 	return nodes
 }
 
-// addSameDomainStandbys appends a second node from the domain of each entry of nodes.
+// addSameDomainStandbys appends further nodes from the domains of nodes, which are distinct.
+// With three domains each needs three nodes. With four, one domain may be lost, so two nodes in
+// each of the first three suffice.
 func (b *balancer) addSameDomainStandbys(nodes, reusable []*candidate) []*candidate {
-	for _, first := range slices.Clone(nodes) {
-		second := findCandidate(reusable, func(node *candidate) bool {
-			return node != first && node.domainIndex == first.domainIndex
+	addedPerDomain := toleratedFailureCount - max(len(nodes)-MemberCount, 0)
+	for _, first := range slices.Repeat(nodes[:min(len(nodes), MemberCount)], addedPerDomain) {
+		next := findCandidate(reusable, func(node *candidate) bool {
+			return node.domainIndex == first.domainIndex && !slices.Contains(nodes, node)
 		})
-		if second == nil {
-			second = b.findInSameDomain(first)
+		if next == nil {
+			next = b.findInDomain(first.domainIndex, nodes)
 		}
-		if second != nil {
-			nodes = append(nodes, second)
+		if next != nil {
+			nodes = append(nodes, next)
 		}
 	}
 	return nodes
