@@ -18,8 +18,12 @@ import (
 	"github.com/tessera-drive/tessera/internal/rpc"
 )
 
-// refreshTimeout bounds one linearizable read, including a leader election.
-const refreshTimeout = 5 * time.Second
+const (
+	// refreshTimeout bounds one linearizable read, including a leader election.
+	refreshTimeout = 5 * time.Second
+	// followerReadDelay is how long that read waits for the leader before it also asks the followers.
+	followerReadDelay = 500 * time.Millisecond
+)
 
 // Client registers a node with the control group, sends its heartbeats and caches the cluster map.
 // On a gateway it also caches every user and device. The caches stay usable while the control group
@@ -140,7 +144,18 @@ func (c *Client) runRefresh(ctx context.Context) {
 	defer close(round.done)
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	round.err = c.router.Do(ctx, GroupID, c.readChanges)
+	// In a partial partition, a follower may reach the leader although this node does not.
+	var hasFollowerAnswered atomic.Bool
+	hedge := time.AfterFunc(followerReadDelay, func() {
+		if c.readFromAnyReplica(ctx) {
+			hasFollowerAnswered.Store(true)
+			cancel()
+		}
+	})
+	defer hedge.Stop()
+	if err := c.router.Do(ctx, GroupID, c.readChanges); !hasFollowerAnswered.Load() {
+		round.err = err
+	}
 }
 
 // readChanges brings the caches up to date from the replica at address.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/control/controlpb"
@@ -136,17 +137,21 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
 	return nil
 }
 
-// readFromAnyReplica delivers revocations to a gateway that reaches a follower but not the leader.
-func (c *Client) readFromAnyReplica(ctx context.Context) {
+// readFromAnyReplica updates the caches of a node that reaches a follower but not the leader, and
+// reports whether it did. The read is linearizable.
+func (c *Client) readFromAnyReplica(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, followerReadTimeout)
 	defer cancel()
 	var reads sync.WaitGroup
+	var isAnswered atomic.Bool
 	for _, address := range c.ListGroupAddresses(GroupID) {
 		reads.Go(func() {
 			if c.readChanges(ctx, address) == nil {
+				isAnswered.Store(true)
 				cancel()
 			}
 		})
 	}
 	reads.Wait()
+	return isAnswered.Load()
 }

@@ -88,3 +88,42 @@ func TestFullNodeGetsSubstitutesAndIsReconciledAfterwards(t *testing.T) {
 		}
 	})
 }
+
+func TestFailuresThatBlockWritesDoNotWaitForDownDelay(t *testing.T) {
+	for hasElection, delay := range map[bool]time.Duration{false: 600 * time.Millisecond, true: 2100 * time.Millisecond} {
+		runCluster(t, 15, 5, func(t *testing.T, h *harness) {
+			time.Sleep(heartbeatHoldTime / 2)
+			for _, storage := range h.storage[:3] {
+				storage.stop()
+			}
+			if hasElection {
+				h.electLeader(metadataIDs[1])
+			}
+			h.requireStateAfter(delay, placement.Down, "storage-0", "storage-1", "storage-2")
+			require.Zero(t, (&Survey{Map: h.getMap()}).countPartitions().Unwritable)
+			h.requireStateAfter(4*time.Second-delay, placement.Down, "storage-0", "storage-1", "storage-2")
+		})
+	}
+}
+
+func TestTwoFailuresNeedNoNewTable(t *testing.T) {
+	runCluster(t, 10, 5, func(t *testing.T, h *harness) {
+		before := h.getMap()
+		h.storage[0].stop()
+		h.storage[1].stop()
+		time.Sleep(2500 * time.Millisecond)
+		require.Same(t, before, h.getMap())
+	})
+}
+
+func TestRefreshUsesAFollowerWhileTheLeaderIsUnreachable(t *testing.T) {
+	runCluster(t, 5, 5, func(t *testing.T, h *harness) {
+		h.network.SetBlocked("storage-0", metadataIDs[0], true)
+		h.network.SetBlocked(metadataIDs[0], "storage-0", true)
+		expected, err := h.gateway.AdvanceGCEpoch(t.Context())
+		require.NoError(t, err)
+		refreshed, err := h.storage[0].Refresh(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, refreshed.GCEpoch)
+	})
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	// minMassFailureNodes keeps the two failures that the block store tolerates from counting as a
 	// mass failure in a small cluster.
 	minMassFailureNodes = 3
+	// A node is suspect after minDownDelay without a heartbeat, or reconnectTimeout after its
+	// heartbeat was aborted.
+	reconnectTimeout = 2 * detectionInterval
 	// rateWindow is the period over which a node's repair rate is averaged.
 	rateWindow = 2 * time.Second
 )
@@ -37,6 +41,7 @@ type liveness struct {
 	// last mass failure.
 	downFor, replaceableFor time.Duration
 	isDisconnected          bool
+	disconnectedFor         time.Duration
 	stats                   *NodeStats
 	mapVersion              uint64
 
@@ -73,7 +78,7 @@ func (d *detector) recordDisconnect(nodeID string, stats *NodeStats) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if node := d.getLivenessLocked(nodeID); node.stats == stats {
-		node.isDisconnected = true
+		node.isDisconnected, node.disconnectedFor = true, 0
 	}
 }
 
@@ -84,6 +89,7 @@ func (d *detector) advance(current *Map, elapsed time.Duration) {
 	for nodeID, record := range current.Nodes {
 		node := d.getLivenessLocked(nodeID)
 		node.silentFor += elapsed
+		node.disconnectedFor += elapsed
 		node.windowAge += elapsed
 		if record.State == placement.Down {
 			node.downFor += elapsed
@@ -101,6 +107,7 @@ func (d *detector) findFailures(current *Map, policy failurePolicy) map[string]p
 	findUrgentNodes := sync.OnceValue(current.findLastCopyPeers)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	blockingNodes := d.findBlockingSuspectsLocked(current)
 	for nodeID, record := range current.Nodes {
 		node := d.getLivenessLocked(nodeID)
 		downFor := node.downFor
@@ -110,12 +117,43 @@ func (d *detector) findFailures(current *Map, policy failurePolicy) map[string]p
 		switch {
 		case record.IsUp() && node.silentFor >= policy.downDelay:
 			failures[nodeID] = placement.Down
+		case blockingNodes[nodeID]:
+			// The negative durations keep the node from also going out early.
+			node.downFor, node.replaceableFor = node.silentFor-policy.downDelay, node.silentFor-policy.downDelay
+			failures[nodeID] = placement.Down
 		case record.State != placement.Down || downFor < correlationWindow:
 		case downFor >= policy.outDelay || (record.Role == RoleStorage && findUrgentNodes()[nodeID]):
 			failures[nodeID] = placement.Out
 		}
 	}
 	return failures
+}
+
+// findBlockingSuspectsLocked returns the suspect storage nodes without which some partition cannot
+// be written, provided that the other nodes can provide standbys. They go down before downDelay.
+func (d *detector) findBlockingSuspectsLocked(current *Map) map[string]bool {
+	suspects, otherDomains := make(map[string]bool), make(map[string]bool)
+	for nodeID, record := range current.Nodes {
+		switch node := d.getLivenessLocked(nodeID); {
+		case record.Role != RoleStorage || !record.IsUp() || record.IsFull:
+		case node.silentFor >= minDownDelay || (node.isDisconnected && node.disconnectedFor >= reconnectTimeout):
+			suspects[nodeID] = true
+		case !record.IsDraining:
+			otherDomains[record.Domain] = true
+		}
+	}
+	if len(suspects) == 0 || len(otherDomains) < placement.MemberCount {
+		return nil
+	}
+	blocking := make(map[string]bool)
+	for _, partition := range current.Table {
+		if !current.isWritable(partition, suspects) {
+			for _, nodeID := range slices.Concat(partition.Members, partition.Standbys) {
+				blocking[nodeID] = suspects[nodeID]
+			}
+		}
+	}
+	return blocking
 }
 
 func (d *detector) listReports() *controlpb.NodeReports {

@@ -100,6 +100,18 @@ func (m *Map) CountUp(nodeIDs []string) int {
 	return count
 }
 
+// isWritable reports whether the members and standbys of partition that are up, not full and not in
+// excluded span three domains.
+func (m *Map) isWritable(partition *placement.Partition, excluded map[string]bool) bool {
+	domains := make(map[string]bool)
+	for _, nodeID := range slices.Concat(partition.Members, partition.Standbys) {
+		if node := m.Nodes[nodeID]; node.IsUp() && !node.IsFull && !excluded[nodeID] {
+			domains[node.Domain] = true
+		}
+	}
+	return len(domains) >= placement.MemberCount
+}
+
 // listPlacementNodes returns the nodes of role, removed ones included, ordered by ID.
 func (m *Map) listPlacementNodes(role string) []placement.Node {
 	var nodes []placement.Node

@@ -37,13 +37,10 @@ func (s *Survey) isLive(nodeID string) bool {
 func (s *Survey) countPartitions() api.PartitionSummary {
 	summary := api.PartitionSummary{Total: len(s.Map.Table)}
 	for _, partition := range s.Map.Table {
-		liveCount, writableDomains := 0, make(map[string]bool)
-		for _, nodeID := range slices.Concat(partition.Members, partition.Standbys) {
-			if partition.IsMember(nodeID) && s.isLive(nodeID) {
+		liveCount := 0
+		for _, nodeID := range partition.Members {
+			if s.isLive(nodeID) {
 				liveCount++
-			}
-			if node := s.Map.Nodes[nodeID]; node.IsUp() && !node.IsFull {
-				writableDomains[node.Domain] = true
 			}
 		}
 		switch {
@@ -56,7 +53,7 @@ func (s *Survey) countPartitions() api.PartitionSummary {
 		default:
 			summary.Critical++
 		}
-		if len(writableDomains) < placement.MemberCount {
+		if !s.Map.isWritable(partition, nil) {
 			summary.Unwritable++
 		}
 	}
