@@ -26,6 +26,7 @@ const (
 
 var (
 	errTimeout  = errors.New("no answer within storage.request_timeout")
+	errIsolated = errors.New("this gateway cannot use storage nodes that are up; retry at another gateway")
 	errStaleMap = rpc.Errorf(rpc.FailedPrecondition, "the partition version has changed")
 )
 
@@ -115,9 +116,10 @@ func (c *Client) isSuperseded(list *holderList) bool {
 func isStaleError(err error) bool { return rpc.GetCode(err) == rpc.FailedPrecondition }
 
 // runWithRetries repeats attempt until it succeeds, fails with ErrNotFound or in a full cluster, or
-// RequestTimeout has passed. attempt must return by deadline.
+// RequestTimeout (for errIsolated, isolationTimeout) has passed. attempt must return by deadline.
 func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterView, deadline time.Time) error) error {
-	deadline := time.Now().Add(RequestTimeout.Get(c.settings))
+	startTime := time.Now()
+	deadline := startTime.Add(RequestTimeout.Get(c.settings))
 	for retryDelay := time.Duration(0); ; retryDelay = min(max(2*retryDelay, minRetryDelay), maxRetryDelay) {
 		view := c.getView()
 		var err error = errStaleMap
@@ -130,7 +132,8 @@ func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterV
 		if isStaleError(err) && c.cluster.Map() == view.Map {
 			_ = c.refreshMap(ctx, deadline) // After a failure the next attempt is refused in the same way.
 		}
-		if ctx.Err() != nil || time.Until(deadline) <= retryDelay {
+		isIsolated := errors.Is(err, errIsolated) && time.Since(startTime) >= isolationTimeout
+		if ctx.Err() != nil || isIsolated || time.Until(deadline) <= retryDelay {
 			if rpc.GetCode(err) == rpc.Overloaded {
 				return fmt.Errorf("%w: %w", ErrOverloaded, err)
 			}

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/rpc"
 )
 
 const (
@@ -16,13 +18,42 @@ const (
 	latenessFactor     = 10
 	maxLatenessBackoff = 5 * time.Second
 	maxHedgeDelay      = 2 * time.Second
+	// A node is unreachable once its requests have failed for unreachableDelay, which exceeds the
+	// time that the control group takes to replace nodes whose failure blocks writes.
+	unreachableDelay = 3 * time.Second
+	// isolationTimeout replaces RequestTimeout for a partition without a reachable quorum.
+	isolationTimeout = 250 * time.Millisecond
 )
 
-// nodeHealth is one client's recent experience of a storage node. It only affects which nodes are tried first.
+// nodeHealth is one client's recent experience of a storage node. It affects which nodes are tried
+// first and when a request is refused, never what counts as a copy.
 type nodeHealth struct {
 	// dueTime is when the node becomes suspect unless it answers one of its bypassed requests.
 	dueTime    atomic.Pointer[time.Time]
 	avoidUntil atomic.Pointer[time.Time]
+	// outage is nil unless the latest request failed with Unavailable.
+	outage atomic.Pointer[outage]
+}
+
+// outage spans consecutive failures, from the start of the first request to the end of the last.
+type outage struct{ startTime, endTime time.Time }
+
+// recordResult notes the outcome of a request that was sent to the node at or after startTime.
+func (h *nodeHealth) recordResult(startTime time.Time, err error) {
+	current := h.outage.Load()
+	if err != nil && rpc.GetCode(err) == rpc.Unavailable {
+		if current != nil {
+			startTime = current.startTime
+		}
+		h.outage.CompareAndSwap(current, &outage{startTime: startTime, endTime: time.Now()})
+	} else if current != nil {
+		h.outage.Store(nil)
+	}
+}
+
+func (h *nodeHealth) isUnreachable() bool {
+	current := h.outage.Load()
+	return current != nil && current.endTime.Sub(current.startTime) >= unreachableDelay
 }
 
 func (h *nodeHealth) isSuspect() bool {

@@ -42,6 +42,10 @@ const (
 	costSuspect   = 30
 	costFull      = 100
 	costDown      = 400
+	// costUnreachable is added to the costs above: the client's own evidence outranks the control group's.
+	costUnreachable = 1500
+	// costOverdue replaces costLate in the last hedge rounds, so that every other node is tried.
+	costOverdue = 6000
 )
 
 type holder struct {
@@ -66,6 +70,22 @@ type holderList struct {
 
 func (l *holderList) hasQuorum(nodes nodeSet) bool {
 	return slices.ContainsFunc(l.quorums, func(quorum nodeSet) bool { return quorum&nodes == quorum })
+}
+
+// selectCurrent returns the members and standbys that match.
+func (l *holderList) selectCurrent(matches func(holder) bool) (selected nodeSet) {
+	for index := range l.current.iterateIndexes() {
+		if matches(l.holders[index]) {
+			selected |= 1 << index
+		}
+	}
+	return selected
+}
+
+// isClientIsolated reports whether the control group reaches a quorum and this client does not.
+func (l *holderList) isClientIsolated() bool {
+	isReachable := func(candidate holder) bool { return !candidate.health.isUnreachable() }
+	return l.hasQuorum(l.selectCurrent(holder.IsUp)) && !l.hasQuorum(l.selectCurrent(isReachable))
 }
 
 // selectQuorum returns the cheapest quorum without an excluded node, or 0 if there is none.
@@ -108,13 +128,18 @@ func (l *holderList) appendChain(chain []holder, nodes nodeSet) []holder {
 
 // getWriteCost returns the cost of a node to which nothing has been sent.
 func (l *holderList) getWriteCost(index int) int {
-	switch candidate := l.holders[index]; {
+	candidate, penalty := l.holders[index], 0
+	isSuspect := candidate.health.isSuspect()
+	if isSuspect && candidate.health.isUnreachable() {
+		penalty = costUnreachable
+	}
+	switch {
 	case !candidate.IsUp():
-		return costDown
+		return costDown + penalty
 	case candidate.IsFull:
-		return costFull
-	case candidate.health.isSuspect():
-		return costSuspect
+		return costFull + penalty
+	case isSuspect:
+		return costSuspect + penalty
 	case memberSet.contains(index):
 		return costMember
 	default:

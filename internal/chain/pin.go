@@ -116,8 +116,9 @@ func (c *Client) copyBlocks(ctx context.Context, batch []pendingPin, result *Pin
 		}
 		writes = append(writes, blockWrite{block: Block{Hash: pending.pin.ref.Hash}, list: pending.pin.list, confirmed: confirmed})
 		write := &writes[len(writes)-1]
+		hasDownNodeConfirmed := confirmed&^pending.pin.list.selectCurrent(holder.IsUp) != 0
 		readers.Go(func() error {
-			data, err := c.readBlock(readContext, pending.pin.ref, false)
+			data, err := c.readBlock(readContext, pending.pin.ref, hasDownNodeConfirmed)
 			if err == nil {
 				write.block.Data, write.block.Checksum = data, segment.ComputeChecksum(data)
 			} else if errors.Is(err, ErrNotFound) {

@@ -20,6 +20,10 @@ type blockPin struct {
 	asked, answered, confirmed nodeSet
 }
 
+func (p blockPin) isBlockedByIsolation() bool {
+	return !p.list.hasQuorum(p.answered) && p.list.isClientIsolated()
+}
+
 // pinCall is one request to one node.
 type pinCall struct {
 	target  holder
@@ -94,13 +98,18 @@ func (a *pinAttempt) run(ctx context.Context, deadline time.Time) error {
 			return ctx.Err()
 		case time.Until(deadline) <= 0:
 			return errTimeout
-		case a.hasSupersededPin():
+		case a.hasPin(func(pin blockPin) bool { return client.isSuperseded(pin.list) }):
 			return errStaleMap
+		case a.hasPin(blockPin.isBlockedByIsolation):
+			return errIsolated
 		}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.unansweredCount > 0 {
+		if !isStaleError(a.err) && slices.ContainsFunc(a.pins, blockPin.isBlockedByIsolation) {
+			return errIsolated
+		}
 		return a.err
 	}
 	for _, call := range a.calls {
@@ -121,10 +130,10 @@ func selectFirstPinTargets(list *holderList) nodeSet {
 	return memberSet
 }
 
-func (a *pinAttempt) hasSupersededPin() bool {
+func (a *pinAttempt) hasPin(matches func(blockPin) bool) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return slices.ContainsFunc(a.pins, func(pin blockPin) bool { return a.view.client.isSuperseded(pin.list) })
+	return slices.ContainsFunc(a.pins, matches)
 }
 
 // waitUntil reports whether condition, which runs under the mutex, became true within timeout.
@@ -208,6 +217,7 @@ func (a *pinAttempt) handleReply(call *pinCall, body []byte, err error) {
 	if err == nil && len(response.Outcomes) != len(call.pins) {
 		err = fmt.Errorf("node %s returned %d outcomes for %d pins", call.target.ID, len(response.Outcomes), len(call.pins))
 	}
+	call.target.health.recordResult(call.startTime, err)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	call.isAnswered = true

@@ -28,6 +28,9 @@ const (
 // confirmed. Before it, such silence is taken for overload, which another copy would worsen.
 const unconditionalHedgeRound = 4
 
+// exhaustiveHedgeRound is the first round that prefers a suspect or down node to a late one.
+const exhaustiveHedgeRound = 5
+
 // blockWrite is the progress of one block under one partition version.
 type blockWrite struct {
 	block Block
@@ -43,6 +46,8 @@ type blockWrite struct {
 	original nodeSet
 	// failed nodes returned an error in this hedge round, which for full nodes was DiskFull.
 	failed, full nodeSet
+	// isOverdue is set from exhaustiveHedgeRound on.
+	isOverdue bool
 	// dueTime is set once the block is written without its late nodes.
 	dueTime time.Time
 }
@@ -53,6 +58,8 @@ func (w *blockWrite) getCost(index int) int {
 	switch {
 	case w.confirmed.contains(index):
 		return costConfirmed
+	case w.late.contains(index) && w.isOverdue:
+		return costOverdue
 	case w.late.contains(index):
 		return costLate
 	case w.inFlight.contains(index):
@@ -159,11 +166,13 @@ func (a *writeAttempt) runHedgeRound(round int) {
 		case write.isFinished():
 		case a.view.client.isSuperseded(write.list):
 			a.finishLocked(write, errStaleMap)
+		case time.Since(a.startTime) >= isolationTimeout && write.list.isClientIsolated():
+			a.finishLocked(write, errIsolated)
 		default:
 			if write.confirmed != 0 || round >= unconditionalHedgeRound {
 				write.late = write.inFlight
 			}
-			write.failed = write.full
+			write.failed, write.isOverdue = write.full, round >= exhaustiveHedgeRound
 			a.advanceLocked(write, nil)
 		}
 	}
@@ -188,6 +197,8 @@ func (a *writeAttempt) advanceLocked(write *blockWrite, lastError error) {
 		}
 	case write.full != 0 && !write.list.hasQuorum(^write.full):
 		a.finishLocked(write, fmt.Errorf("%w: partition %d has no three nodes with free space", ErrFull, id))
+	case write.list.isClientIsolated():
+		a.finishLocked(write, errors.Join(errIsolated, lastError))
 	default:
 		a.finishLocked(write, errors.Join(fmt.Errorf("partition %d has no three working nodes in distinct failure domains", id), lastError))
 	}
@@ -231,6 +242,9 @@ func (a *writeAttempt) handleChainReply(write *blockWrite, quorum nodeSet, body 
 	defer a.mutex.Unlock()
 	if err == nil {
 		a.observeLatencyLocked(write)
+		for index := range quorum.iterateIndexes() {
+			write.list.holders[index].health.recordResult(a.startTime, nil)
+		}
 	}
 	a.applyReplyLocked(write, quorum, epoch, err)
 }
@@ -246,6 +260,7 @@ func (a *writeAttempt) observeLatencyLocked(write *blockWrite) {
 func (a *writeAttempt) handleDirectReply(write *blockWrite, index int, body []byte, err error) {
 	epoch, err := decodeWriteResponse(body, err)
 	sender, health := nodeSet(1<<index), write.list.holders[index].health
+	health.recordResult(a.startTime, err)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if write.phase == phaseWritten && write.late.contains(index) {

@@ -28,9 +28,13 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
-	started := testcluster.Start(t, localcluster.Options{StorageNodeCount: 5, Settings: map[string]string{
+	return startClusterWithOptions(t, localcluster.Options{StorageNodeCount: 5, Settings: map[string]string{
 		"gc.grace_period": "0s", "gc.trash_period": "0s", "purge.enabled": "true",
 	}})
+}
+
+func startClusterWithOptions(t *testing.T, options localcluster.Options) *cluster {
+	started := testcluster.Start(t, options)
 	started.WaitUntilHealthy()
 	return &cluster{Cluster: started, t: t, namespace: started.CreateNamespace(started.Admin, "project"), contents: map[string][]byte{}}
 }
