@@ -11,15 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const mebibyte = 1 << 20
+const (
+	mebibyte            = 1 << 20
+	measurementDuration = 10 * time.Second
+)
 
 var testLimits = Limits{Floor: 4 * mebibyte, LastCopyFloor: 32 * mebibyte, Ceiling: 256 * mebibyte}
 
 // measureRates saturates classes for 10 s of fake time, while foreground writes take getLatency,
 // and returns the bytes per second that each class obtained.
 func measureRates(scheduler *Scheduler, getLatency func() time.Duration, classes ...Class) (rates [classCount]float64) {
-	const duration = 10 * time.Second
-	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	ctx, cancel := context.WithTimeout(context.Background(), measurementDuration)
 	defer cancel()
 	var workers sync.WaitGroup
 	var byteCounts [classCount]atomic.Int64
@@ -38,7 +40,7 @@ func measureRates(scheduler *Scheduler, getLatency func() time.Duration, classes
 	}
 	workers.Wait()
 	for class := range rates {
-		rates[class] = float64(byteCounts[class].Load()) / duration.Seconds()
+		rates[class] = float64(byteCounts[class].Load()) / measurementDuration.Seconds()
 	}
 	return rates
 }
@@ -82,7 +84,15 @@ func TestFloorsHoldWhileForegroundLatencyRises(t *testing.T) {
 				latency += latency / 400
 				return latency
 			}
-			require.InDelta(t, expected, measureRates(scheduler, getRisingLatency, class)[class], 2*MaxBatchBytes)
+			// Over three measurements, one batch of rounding at each end is below 2% of the lower floor.
+			const measurementCount = 3
+			meanRate := 0.0
+			for range measurementCount {
+				rate := measureRates(scheduler, getRisingLatency, class)[class]
+				require.InDelta(t, expected, rate, 2*MaxBatchBytes/measurementDuration.Seconds())
+				meanRate += rate / measurementCount
+			}
+			require.InEpsilon(t, expected, meanRate, 0.02)
 		})
 	}
 }
