@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"io"
 	"os"
 	"strings"
 
@@ -67,9 +66,12 @@ func (o *loginOptions) getIdentity(ctx context.Context) (api.Identity, error) {
 // obtainToken sets o.Token.
 func (o *loginOptions) obtainToken(ctx context.Context) error {
 	if o.Token == "-" {
-		token, err := io.ReadAll(os.Stdin)
-		o.Token = strings.TrimSpace(string(token))
-		return err
+		var token strings.Builder
+		if _, err := copyInput(ctx, &token, os.Stdin); err != nil {
+			return err
+		}
+		o.Token = strings.TrimSpace(token.String())
+		return nil
 	}
 	if o.Token != "" {
 		return nil

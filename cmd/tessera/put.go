@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -25,7 +24,13 @@ Without --base the remote file must not exist. Repeating an interrupted upload r
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(2),
 		RunE: withRemote(1, func(command *cobra.Command, target remote, arguments []string) error {
-			if target.isDirectorySyntax {
+			directory, err := target.findDirectory(command.Context())
+			switch {
+			case err != nil:
+				return err
+			case directory != nil && arguments[0] == "-":
+				return newUsageError("%q is a directory, and standard input has no file name", arguments[1])
+			case directory != nil:
 				target.path = path.Join(target.path, filepath.Base(arguments[0]))
 			}
 			result, err := putFile(command.Context(), arguments[0], target, api.Seq(baseRevision))
@@ -54,12 +59,15 @@ func putFile(ctx context.Context, localPath string, target remote, baseRevision 
 		return result, err
 	}
 	save := client.SaveRequest{Path: target.path, BaseRevision: baseRevision}
+	isNamedFile := info.Mode().IsRegular() && localPath != "-"
+	if isNamedFile {
+		save.Attributes = api.Attributes{ModifiedTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}
+	}
 	switch {
 	case info.IsDir():
 		return result, fmt.Errorf("%s is a directory; upload it with \"tessera sync --once\"", localPath)
-	case info.Mode().IsRegular() && localPath != "-":
-		save.Source, save.Size = file, info.Size()
-		save.Attributes = api.Attributes{ModifiedTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}
+	case isNamedFile && info.Size() > 0: // Files of /proc and of some FUSE volumes have content but report 0.
+		save.Source, save.Size = unchangedFile{file, info}, info.Size()
 	default:
 		// A retry reads the content again, which a pipe does not allow.
 		spool, err := os.CreateTemp("", "tessera-put-*")
@@ -68,7 +76,7 @@ func putFile(ctx context.Context, localPath string, target remote, baseRevision 
 		}
 		defer os.Remove(spool.Name())
 		defer spool.Close()
-		if save.Size, err = io.Copy(spool, file); err != nil {
+		if save.Size, err = copyInput(ctx, spool, file); err != nil {
 			return result, err
 		}
 		save.Source = spool

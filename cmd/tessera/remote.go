@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"strings"
@@ -54,6 +55,18 @@ func withRemote(argumentIndex int, run func(command *cobra.Command, target remot
 	})
 }
 
+// withLocalOrRemote is withRemote for a first argument that may also be a path in a synced directory.
+// Commands such as rm and restore do not use it, because a local name could hide a namespace.
+func withLocalOrRemote(run func(command *cobra.Command, target remote) error) func(*cobra.Command, []string) error {
+	return withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+		target, err := resolveLocalOrRemote(command.Context(), sdk, arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(command, target)
+	})
+}
+
 // withNamespace is withRemote for a first argument that must name a whole namespace.
 func withNamespace(run func(command *cobra.Command, target remote, arguments []string) error) func(*cobra.Command, []string) error {
 	return withRemote(0, func(command *cobra.Command, target remote, arguments []string) error {
@@ -71,15 +84,25 @@ func resolveDestination(ctx context.Context, source remote, file api.FileInfo, a
 	if err != nil {
 		return destination, err
 	}
-	if !destination.isDirectorySyntax {
-		existing, err := destination.stat(ctx, 0)
-		if err != nil && api.GetCode(err) != api.CodeNotFound && api.GetCode(err) != api.CodePurged {
-			return destination, err
-		}
-		if existing.Kind != api.KindDirectory || destination.namespace.ID == source.namespace.ID && existing.FileID == file.FileID {
-			return destination, nil
-		}
+	directory, err := destination.findDirectory(ctx)
+	if directory != nil && (destination.namespace.ID != source.namespace.ID || directory.FileID != file.FileID) {
+		destination.path = path.Join(destination.path, path.Base(cmp.Or(file.Path, source.namespace.Name)))
 	}
-	destination.path = path.Join(destination.path, path.Base(file.Path))
-	return destination, nil
+	return destination, err
+}
+
+// findDirectory returns nil unless r is a directory or is written as one. In the latter case it
+// need not exist, and the result has no file ID.
+func (r remote) findDirectory(ctx context.Context) (*api.FileInfo, error) {
+	if r.isDirectorySyntax {
+		return &api.FileInfo{}, nil
+	}
+	switch existing, err := r.stat(ctx, 0); {
+	case err == nil && existing.Kind == api.KindDirectory:
+		return &existing, nil
+	case api.GetCode(err) == api.CodeNotFound || api.GetCode(err) == api.CodePurged:
+		return nil, nil
+	default:
+		return nil, err
+	}
 }

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+)
+
+// copyInput is io.Copy that returns when ctx ends. A read of a terminal or pipe cannot be
+// interrupted, so the goroutine then remains until the process exits.
+func copyInput(ctx context.Context, output io.Writer, input io.Reader) (int64, error) {
+	var byteCount int64
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		byteCount, err = io.Copy(output, input)
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		return byteCount, err
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+}
+
+// unchangedFile fails every read after the size or modification time of file differs from initial,
+// so that a revision is never a prefix or a mixture of two versions.
+type unchangedFile struct {
+	file    *os.File
+	initial os.FileInfo
+}
+
+// ReadAt implements io.ReaderAt.
+func (f unchangedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, readError := f.file.ReadAt(buffer, offset)
+	current, err := f.file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if current.Size() != f.initial.Size() || !current.ModTime().Equal(f.initial.ModTime()) {
+		return 0, fmt.Errorf("%s changed during the upload; repeat the command when it is complete", f.file.Name())
+	}
+	return byteCount, readError
+}
