@@ -61,7 +61,7 @@ func init() {
 	flags.IntVar(&plan.StorageNodeCount, "storage-nodes", 3, "number of storage nodes that must join before the first save")
 	flags.IntVar(&plan.ShardCount, "shards", 64, "number of journal shards; permanent")
 	flags.IntVar(&plan.VoterCount, "voters", 5, "voters in each metadata group: 5, or 3 to tolerate only one failure")
-	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions, a power of two of about ten per eventual storage node; permanent")
+	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions, about ten per eventual storage node; permanent")
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
 	rootCommand.AddCommand(command, newJoinTokenCommand())
 }

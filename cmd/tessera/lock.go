@@ -8,11 +8,11 @@ import (
 
 func init() {
 	lockCommand := &cobra.Command{
-		Use:     "lock REMOTE",
+		Use:     "lock REMOTE | SYNCED_PATH",
 		Short:   "Prevent other users from changing a file",
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
-		RunE: withRemote(0, func(command *cobra.Command, target remote, _ []string) error {
+		RunE: withLocalOrRemote(func(command *cobra.Command, target remote) error {
 			lock, err := target.sdk.Lock(command.Context(), target.namespace.ID, target.path)
 			if err != nil {
 				return err
@@ -22,11 +22,11 @@ func init() {
 	}
 	var isForced bool
 	unlockCommand := &cobra.Command{
-		Use:     "unlock REMOTE",
+		Use:     "unlock REMOTE | SYNCED_PATH",
 		Short:   "Release a lock",
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
-		RunE: withRemote(0, func(command *cobra.Command, target remote, _ []string) error {
+		RunE: withLocalOrRemote(func(command *cobra.Command, target remote) error {
 			if err := target.sdk.Unlock(command.Context(), target.namespace.ID, target.path, isForced); err != nil {
 				return err
 			}

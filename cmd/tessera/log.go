@@ -15,11 +15,11 @@ import (
 func init() {
 	var limit uint64
 	command := &cobra.Command{
-		Use:     "log REMOTE",
+		Use:     "log REMOTE | SYNCED_PATH",
 		Short:   "Show the revisions of a file, or the latest commits of a namespace",
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
-		RunE: withRemote(0, func(command *cobra.Command, target remote, _ []string) error {
+		RunE: withLocalOrRemote(func(command *cobra.Command, target remote) error {
 			if target.path == "" {
 				return printJournal(command.Context(), target, api.Seq(limit))
 			}
