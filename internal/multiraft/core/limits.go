@@ -38,6 +38,8 @@ const (
 	maxInflightBytes    = 8 << 20
 	maxInflightMessages = 1024
 	maxApplyBytes       = 4 << 20
+	// maxDeferredBytes bounds the committed entries that a follower collects before it applies them.
+	maxDeferredBytes = 256 << 10
 	// maxUnappliedBytes bounds one group's queued proposals, and its entries that are not yet applied.
 	maxUnappliedBytes = 32 << 20
 	// maxUnwrittenBytes bounds the entries of all groups that wait for the disk.

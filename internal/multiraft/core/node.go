@@ -67,6 +67,8 @@ type Node struct {
 	outboxesByNode  map[string]*outbox
 	outboxes        []*outbox
 	writer          logWriter
+	// runningDeferredTask is the deferred task that started last, until it completes.
+	runningDeferredTask *queuedTask
 }
 
 // NewNode restores a node from its stored states and log records. Every

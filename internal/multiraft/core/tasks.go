@@ -12,6 +12,10 @@ type queuedTask struct {
 	state.Task
 	// done is set for a task that replaces the replica's state or identity.
 	done func()
+	// queueTick is when the first of Entries was queued, and size is their total size.
+	queueTick, size int
+	// isUrgent is set if Entries holds anything but commands that another node proposed.
+	isUrgent bool
 }
 
 // taskQueue runs one group's state changes in order. Entries that commit while
@@ -30,8 +34,14 @@ func (t *queuedTask) endsWithHashCheck() bool {
 	return last.GetType() == raftpb.EntryNormal && len(last.Data) > 0 && last.Data[0] == replicapb.KindHashCheck
 }
 
+func (t *queuedTask) addEntry(entry state.CommittedEntry) {
+	isCommand := entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 && entry.Data[0] == replicapb.KindCommand
+	t.Entries, t.size = append(t.Entries, entry), t.size+getEntrySize(entry.Data)
+	t.isUrgent = t.isUrgent || !isCommand || entry.Done != nil
+}
+
 func (r *replica) queueTask(task *queuedTask) {
-	task.Group = r.group
+	task.Group, task.queueTick = r.group, r.node.tick
 	r.tasks.queue = append(r.tasks.queue, task)
 	r.markDirty()
 }
@@ -46,7 +56,7 @@ func (r *replica) queueCommittedEntries(message *raftpb.Message) {
 			task = &queuedTask{Task: state.Task{Entries: make([]state.CommittedEntry, 0, len(message.GetEntries()))}}
 			r.queueTask(task)
 		}
-		task.Entries = append(task.Entries, state.CommittedEntry{Entry: entry, Done: r.takeProposalCallback(entry)})
+		task.addEntry(state.CommittedEntry{Entry: entry, Done: r.takeProposalCallback(entry)})
 		task.ObservedTerm, r.tasks.lastIndex = r.log.term, entry.GetIndex()
 	}
 }
@@ -56,21 +66,48 @@ func (r *replica) measureApplyBacklog() {
 	r.tasks.isFull = len(limitEntries(backlog, maxUnappliedBytes)) < len(backlog)
 }
 
+// canDeferTask reports whether no request waits for task, which is the first in the queue.
+func (r *replica) canDeferTask(task *queuedTask) bool {
+	return r.election.leader != raft.None && !r.isLeader() && r.reads.count == 0 &&
+		len(r.tasks.queue) == 1 && task.done == nil && !task.isUrgent && task.size < maxDeferredBytes
+}
+
+// startNextTask lets a follower collect entries until the next tick, because a
+// large batch runs with warm CPU caches (journal/metadata-cpu.md). During that tick
+// the deferred tasks run one at a time, which leaves the other threads to the leaders.
 func (r *replica) startNextTask() {
 	if r.tasks.isRunning || len(r.tasks.queue) == 0 {
 		return
 	}
 	task := r.tasks.queue[0]
+	if r.canDeferTask(task) {
+		if age := r.node.tick - task.queueTick; age == 0 || age == 1 && r.node.runningDeferredTask != nil {
+			return
+		}
+		r.node.runningDeferredTask = task
+	}
 	r.tasks.queue[0], r.tasks.queue, r.tasks.isRunning = nil, r.tasks.queue[1:], true
 	r.node.Effects.RunTask(&task.Task, func() {
 		r.tasks.isRunning = false
 		r.markDirty()
+		if r.node.runningDeferredTask == task {
+			r.node.finishDeferredTask()
+		}
 		if task.done != nil {
 			task.done()
 		} else if r.raft != nil { // otherwise a later task replaces the state
 			r.completeApply(task)
 		}
 	})
+}
+
+func (n *Node) finishDeferredTask() {
+	n.runningDeferredTask = nil
+	for _, local := range n.replicas {
+		if len(local.tasks.queue) > 0 && local.tasks.queue[0].queueTick != n.tick {
+			local.markDirty()
+		}
+	}
 }
 
 func (r *replica) completeApply(task *queuedTask) {
