@@ -114,9 +114,15 @@ func waitForCallback(ctx context.Context, start func(callback)) (any, error) {
 // ReadIndex waits until the local state includes every command that was
 // committed before the call, as confirmed by a quorum. It works on any serving
 // replica, and concurrent calls share one round of messages.
-func (g *Group) ReadIndex(ctx context.Context) error {
+func (g *Group) ReadIndex(ctx context.Context) error { return g.ReadIndexDeferred(ctx, func() {}) }
+
+// ReadIndexDeferred is ReadIndex as of its call of onRoundStart, so that it also covers
+// the reads that arrive until the next round. onRoundStart must not block. After an
+// error it may be called later or never.
+func (g *Group) ReadIndexDeferred(ctx context.Context, onRoundStart func()) error {
 	_, err := waitForCallback(ctx, func(done callback) {
 		g.submitRequest(0, done, func(protocol *core.Node, done callback) {
+			onRoundStart()
 			protocol.ReadIndex(g.id, func(err error) { done(nil, err) })
 		})
 	})

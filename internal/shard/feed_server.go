@@ -26,7 +26,7 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 	}
 	// After the barrier this replica has reached any position that the client received from another.
 	group := host.Group(id)
-	if err := waitForReadBarrier(ctx, group); err != nil {
+	if err := waitForReadBarrier(ctx, group, func() {}); err != nil {
 		return multiraft.ToRPCError(err)
 	}
 	s.metrics.feeds.Inc()
@@ -55,7 +55,7 @@ func confirmPeriodically(ctx context.Context, group *multiraft.Group, confirmati
 			return ctx.Err()
 		case <-ticker.C:
 		}
-		if err := waitForReadBarrier(ctx, group); err != nil {
+		if err := waitForReadBarrier(ctx, group, func() {}); err != nil {
 			return multiraft.ToRPCError(err)
 		}
 		select {

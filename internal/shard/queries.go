@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
@@ -50,26 +51,28 @@ func enqueueQuery(request *rpc.Request, getEndpoint func(group uint32) (*endpoin
 	}
 }
 
-// answerQueries runs until ctx ends. The queries that arrive during one read
-// barrier share the next barrier and one snapshot.
+// answerQueries runs until ctx ends. The queries that arrive before a round
+// starts share its read barrier and one snapshot.
 func (s *Service) answerQueries(ctx context.Context, source *endpoint) {
 	for {
-		var batch []pendingQuery
+		var first pendingQuery
 		select {
 		case <-ctx.Done():
 			return
-		case first := <-source.queries:
-			batch = append(make([]pendingQuery, 0, 1+len(source.queries)), first)
+		case first = <-source.queries:
 		}
+		current := s.getReplica(source.group.Status().Group)
+		var coveredCount atomic.Int64
+		err := waitForReadBarrier(ctx, source.group, func() { coveredCount.Store(int64(len(source.queries))) })
+		batch := append(make([]pendingQuery, 0, 1+coveredCount.Load()), first)
 		for len(batch) < cap(batch) {
 			batch = append(batch, <-source.queries)
 		}
 		s.metrics.queries.Add(float64(len(batch)))
-		current := s.getReplica(source.group.Status().Group)
 		for index := range batch {
 			batch[index].replica = current
 		}
-		if err := waitForReadBarrier(ctx, source.group); err != nil {
+		if err != nil {
 			failQueries(batch, err)
 			continue
 		}
@@ -77,11 +80,11 @@ func (s *Service) answerQueries(ctx context.Context, source *endpoint) {
 	}
 }
 
-// waitForReadBarrier returns nil once the local replica has applied everything that was committed before the call.
-func waitForReadBarrier(ctx context.Context, group *multiraft.Group) error {
+// waitForReadBarrier returns nil once the local replica has applied everything that was committed before onRoundStart ran.
+func waitForReadBarrier(ctx context.Context, group *multiraft.Group, onRoundStart func()) error {
 	ctx, cancel := context.WithTimeout(ctx, readBarrierTimeout)
 	defer cancel()
-	return group.ReadIndex(ctx)
+	return group.ReadIndexDeferred(ctx, onRoundStart)
 }
 
 // dispatchScans passes the expensive queries of batch to answerScans and returns the others.
