@@ -28,6 +28,12 @@ type pacer struct {
 	isClosed         bool
 }
 
+// GetDelayUntilMultiple returns the positive time from now to the next multiple of interval in
+// Unix time. Nodes that act at such instants share wake-ups and fsyncs if their clocks agree.
+func GetDelayUntilMultiple(now time.Time, interval time.Duration) time.Duration {
+	return interval - time.Duration(uint64(now.UnixNano())%uint64(interval))
+}
+
 // addRequest queues start for the next round. Unless it returns an error, the
 // caller calls finishRequest when the request ends.
 func (p *pacer) addRequest(id GroupID, size int, interval time.Duration, start func()) error {
@@ -45,8 +51,8 @@ func (p *pacer) addRequest(id GroupID, size int, interval time.Duration, start f
 	}
 	if len(p.requests) == 0 {
 		var delay time.Duration
-		if now.Sub(p.overlapTime) < concurrencyWindow*interval {
-			delay = interval - now.Sub(p.roundTime)
+		if now.Sub(p.overlapTime) < concurrencyWindow*interval && now.Sub(p.roundTime) < interval {
+			delay = GetDelayUntilMultiple(now, interval)
 		}
 		p.timer.Reset(delay)
 	}

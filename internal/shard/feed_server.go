@@ -85,7 +85,7 @@ func (s *Service) sendEvents(ctx context.Context, source *replica, position *uin
 		}
 		if interval := min(FeedInterval.Get(s.settings), maxFeedInterval); interval > 0 && len(message.Frames) > 0 {
 			// All feeds resume at the same instants, so those to one gateway share a write.
-			time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
+			time.Sleep(multiraft.GetDelayUntilMultiple(time.Now(), interval))
 		}
 		select {
 		case <-ctx.Done():
