@@ -23,6 +23,10 @@ type outbox struct {
 	// isUrgent is false while messages holds only what may wait for the next tick.
 	isUrgent  bool
 	queueTick int
+	// pendingResponseCount is the number of responses to the node that wait for the local disk.
+	pendingResponseCount int
+	// hasDeferredHeartbeat makes the next of those responses urgent.
+	hasDeferredHeartbeat bool
 }
 
 func (n *Node) getOutbox(peer group.Peer) *outbox {
@@ -37,11 +41,11 @@ func (n *Node) getOutbox(peer group.Peer) *outbox {
 
 func (n *Node) sendOutboxes() {
 	for _, destination := range n.outboxes {
-		if len(destination.messages) > 0 && (destination.isUrgent || destination.queueTick != n.tick) {
+		if len(destination.messages) > 0 && (destination.isUrgent || destination.hasDeferredHeartbeat && destination.pendingResponseCount == 0 || destination.queueTick != n.tick) {
 			n.Effects.Send(destination.Peer, &replicapb.Batch{
 				FromNodeId: n.Self.NodeID, FromAddress: n.Self.Address, ToNodeId: destination.NodeID, Messages: destination.messages,
 			})
-			destination.messages, destination.isUrgent = nil, false
+			destination.messages, destination.isUrgent, destination.hasDeferredHeartbeat = nil, false, false
 		}
 	}
 }
@@ -160,6 +164,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			acknowledged := entryID{encoded.Term, encoded.Index}
 			canWait, to.lastAcknowledged = acknowledged == to.lastAcknowledged, acknowledged
 		}
+	case raftpb.MsgHeartbeatResp:
+		canWait, to.outbox.hasDeferredHeartbeat = true, true
 	case raftpb.MsgPreVoteResp:
 		encoded.VoterIncarnation = r.election.incarnation
 	case raftpb.MsgVote:

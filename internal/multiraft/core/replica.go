@@ -252,7 +252,16 @@ func (r *replica) deliverWhenDurable(responses []*raftpb.Message) {
 		return
 	}
 	rawNode := r.raft
+	var destination *outbox
+	if to := r.remotes[responses[0].GetTo()]; to != nil {
+		destination = to.outbox
+		destination.pendingResponseCount++
+	}
 	r.runWhenDurable(func() {
+		if destination != nil {
+			destination.pendingResponseCount--
+			destination.isUrgent = destination.isUrgent || destination.hasDeferredHeartbeat
+		}
 		if r.raft != rawNode {
 			return
 		}
