@@ -17,11 +17,6 @@ const (
 	bytesPerCost = 256
 )
 
-// requester receives the outcome of a request. *rpc.Request implements it.
-type requester interface {
-	Reply(response rpc.Marshaler, err error)
-}
-
 type pendingCommand struct {
 	encoded   []byte
 	cost      int

@@ -20,6 +20,7 @@ type proposeFunc func(build func() []byte, done func(result any, err error))
 // goroutine: an arrival or a completion proposes the next batch.
 type proposer struct {
 	propose proposeFunc
+	replies *replyQueue
 	metrics *serviceMetrics
 
 	mutex         sync.Mutex
@@ -29,8 +30,8 @@ type proposer struct {
 	isBatchRequested bool
 }
 
-func newProposer(propose proposeFunc, metrics *serviceMetrics) *proposer {
-	return &proposer{propose: propose, metrics: metrics, queue: newAdmissionQueue()}
+func newProposer(propose proposeFunc, replies *replyQueue, metrics *serviceMetrics) *proposer {
+	return &proposer{propose: propose, replies: replies, metrics: metrics, queue: newAdmissionQueue()}
 }
 
 // submitCommand either returns an error, or replies to the command's requester later. It does not block.
@@ -68,6 +69,7 @@ func (p *proposer) requestBatch() {
 
 // takeBatch returns the commands of the requested batch, of which there is at least one.
 func (p *proposer) takeBatch() []pendingCommand {
+	p.replies.startBatch()
 	p.mutex.Lock()
 	p.isBatchRequested = false
 	batch := p.queue.popBatch()
@@ -85,14 +87,18 @@ func (p *proposer) finishBatch(batch []pendingCommand, startTime time.Time, resu
 		err = refusal // The shard is being restored from a backup.
 	}
 	if err != nil {
-		for _, command := range batch {
-			command.requester.Reply(nil, multiraft.ToRPCError(err))
-		}
+		p.replies.finishBatch(func() {
+			for _, command := range batch {
+				finishRequest(command.requester, nil, multiraft.ToRPCError(err))
+			}
+		})
 		return
 	}
-	for index, commandResult := range result.([]*journalpb.Result) {
-		batch[index].requester.Reply(commandResult, nil)
-	}
+	p.replies.finishBatch(func() {
+		for index, commandResult := range result.([]*journalpb.Result) {
+			finishRequest(batch[index].requester, commandResult, nil)
+		}
+	})
 	p.metrics.batchCommands.Observe(float64(len(batch)))
 	p.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())
 }

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
@@ -19,6 +19,8 @@ const (
 	maxConcurrentScans = 8
 	// maxPointQueryCost is the number of lookups up to which a query runs on the shard's own goroutine.
 	maxPointQueryCost = 64
+	// maxHeldAnswerBytes bounds the answers of a batch that wait to be sent together.
+	maxHeldAnswerBytes = 16 << 10
 	// readBarrierTimeout frees the queue of a replica that does not reach a quorum.
 	readBarrierTimeout = time.Second
 )
@@ -55,29 +57,37 @@ func enqueueQuery(request *rpc.Request, getEndpoint func(group uint32) (*endpoin
 // starts share its read barrier and one snapshot.
 func (s *Service) answerQueries(ctx context.Context, source *endpoint) {
 	for {
-		var first pendingQuery
 		select {
 		case <-ctx.Done():
 			return
-		case first = <-source.queries:
+		case first := <-source.queries:
+			batch, err := s.collectQueries(ctx, source, first)
+			if err != nil {
+				s.replies.finishBatch(func() { failQueries(batch, err) })
+			} else {
+				s.replies.finishBatch(answerFromSnapshot(s.dispatchScans(batch)))
+			}
 		}
-		current := s.getReplica(source.group.Status().Group)
-		var coveredCount atomic.Int64
-		err := waitForReadBarrier(ctx, source.group, func() { coveredCount.Store(int64(len(source.queries))) })
-		batch := append(make([]pendingQuery, 0, 1+coveredCount.Load()), first)
-		for len(batch) < cap(batch) {
-			batch = append(batch, <-source.queries)
-		}
-		s.metrics.queries.Add(float64(len(batch)))
-		for index := range batch {
-			batch[index].replica = current
-		}
-		if err != nil {
-			failQueries(batch, err)
-			continue
-		}
-		answerFromSnapshot(s.dispatchScans(batch))
 	}
+}
+
+// collectQueries starts a batch in s.replies, waits for a read barrier and returns the queries that precede it.
+func (s *Service) collectQueries(ctx context.Context, source *endpoint, first pendingQuery) ([]pendingQuery, error) {
+	current := s.getReplica(source.group.Status().Group)
+	countQueued := sync.OnceValue(func() int {
+		s.replies.startBatch()
+		return len(source.queries)
+	})
+	err := waitForReadBarrier(ctx, source.group, func() { countQueued() })
+	batch := append(make([]pendingQuery, 0, 1+countQueued()), first)
+	for len(batch) < cap(batch) {
+		batch = append(batch, <-source.queries)
+	}
+	s.metrics.queries.Add(float64(len(batch)))
+	for index := range batch {
+		batch[index].replica = current
+	}
+	return batch, err
 }
 
 // waitForReadBarrier returns nil once the local replica has applied everything that was committed before onRoundStart ran.
@@ -127,34 +137,46 @@ func answerScans(ctx context.Context, queue <-chan pendingQuery) {
 		case <-ctx.Done():
 			return
 		case pending := <-queue:
-			answerFromSnapshot([]pendingQuery{pending})
+			answerFromSnapshot([]pendingQuery{pending})()
 		}
 	}
 }
 
 // answerFromSnapshot answers queries of one group that have passed their read barrier.
-func answerFromSnapshot(batch []pendingQuery) {
+func answerFromSnapshot(batch []pendingQuery) (sendReplies func()) {
 	if len(batch) == 0 {
-		return
+		return func() {}
+	}
+	answers, answerBytes := make([]*journalpb.Answer, 0, len(batch)), 0
+	sendAnswers := func() {
+		for index, answer := range answers {
+			finishRequest(batch[index].request, answer, nil)
+		}
+		batch, answers, answerBytes = batch[len(answers):], answers[:0], 0
 	}
 	err := batch[0].group.View(func(state kv.Reader) error {
 		if !batch[0].replica.isOpen() {
 			return errReplicaClosed
 		}
-		for ; len(batch) > 0; batch = batch[1:] {
-			answer := journal.AnswerQuery(state, batch[0].query)
+		for _, pending := range batch {
+			answer := journal.AnswerQuery(state, pending.query)
 			if err := state.Err(); err != nil {
 				return err
 			}
-			batch[0].request.Reply(answer, nil)
+			if answers, answerBytes = append(answers, answer), answerBytes+answer.SizeVT(); answerBytes > maxHeldAnswerBytes {
+				sendAnswers()
+			}
 		}
 		return nil
 	})
-	failQueries(batch, err)
+	return func() {
+		sendAnswers()
+		failQueries(batch, err)
+	}
 }
 
 func failQueries(batch []pendingQuery, err error) {
 	for _, pending := range batch {
-		pending.request.Reply(nil, multiraft.ToRPCError(err))
+		finishRequest(pending.request, nil, multiraft.ToRPCError(err))
 	}
 }

@@ -26,6 +26,7 @@ type Service struct {
 	// These queues hold the queries of all shards that read many keys and have passed
 	// their read barrier. Journal reads are separate, so that listings cannot delay watchers.
 	journalReads, scans chan pendingQuery
+	replies             replyQueue
 	workers             sync.WaitGroup
 
 	mutex     sync.RWMutex
@@ -125,7 +126,9 @@ func (s *Service) getEndpoint(ctx context.Context, host *multiraft.Host, id mult
 		return nil, rpc.Errorf(rpc.Unavailable, "the shard service has stopped")
 	}
 	if s.endpoints[id] == nil {
-		created := &endpoint{group: group, proposer: newProposer(group.ProposeDeferred, s.metrics), queries: make(chan pendingQuery, maxQueuedQueries)}
+		created := &endpoint{
+			group: group, proposer: newProposer(group.ProposeDeferred, &s.replies, s.metrics), queries: make(chan pendingQuery, maxQueuedQueries),
+		}
 		s.endpoints[id] = created
 		s.workers.Go(func() { s.answerQueries(ctx, created) })
 	}
