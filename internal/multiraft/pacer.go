@@ -7,6 +7,9 @@ import (
 	"github.com/tessera-drive/tessera/internal/multiraft/core"
 )
 
+// MaxBatchInterval limits BatchInterval.
+const MaxBatchInterval = core.TickInterval
+
 // concurrencyWindow is the number of batch intervals for which two overlapping
 // requests keep pacing on.
 const concurrencyWindow = 4
@@ -45,7 +48,7 @@ func (p *pacer) addRequest(id GroupID, size int, interval time.Duration, start f
 	if p.size > maxQueuedBytes {
 		return ErrOverloaded
 	}
-	now, interval := time.Now(), min(interval, core.TickInterval)
+	now, interval := time.Now(), min(interval, MaxBatchInterval)
 	if p.outstandingCount++; p.outstandingCount > 1 {
 		p.overlapTime = now
 	}

@@ -45,6 +45,8 @@ type Cluster struct {
 	// ShardCount is 0 until the map is known, and constant afterwards.
 	ShardCount int
 	HistoryID  string
+	// BatchInterval is the value of multiraft.BatchInterval. If it is 0, every request is sent at once.
+	BatchInterval time.Duration
 }
 
 // Client reads and changes namespaces. It is safe for concurrent use.
