@@ -123,7 +123,8 @@ func callEachNode(ctx context.Context, nodes []BootstrapNode, call func(ctx cont
 	return calls.Wait()
 }
 
-func (spec BootstrapSpec) validate() error {
+// Validate checks every field of spec except Nodes.
+func (spec BootstrapSpec) Validate() error {
 	switch {
 	case spec.ShardCount < 0 || spec.ShardCount > maxShardCount:
 		return fmt.Errorf("the shard count is %d, expected 1 to %d", spec.ShardCount, maxShardCount)
@@ -140,7 +141,7 @@ func (spec BootstrapSpec) validate() error {
 }
 
 func (spec BootstrapSpec) buildMap() (control.Map, error) {
-	if err := spec.validate(); err != nil {
+	if err := spec.Validate(); err != nil {
 		return control.Map{}, err
 	}
 	partitionCount := min(max(spec.ExpectedStorageNodes*partitionsPerNode, minDefaultPartitionCount), maxPartitionCount)
