@@ -217,6 +217,9 @@ func (r *replica) handleLogPage(sender *remote, page *replicapb.LogPage) {
 	}
 	switch transfer := r.recovery.copy; {
 	case page.AfterIndex != transfer.last.index: // a duplicate
+	case page.IsCompacted && page.Commit < transfer.target.index && r.node.tick-transfer.progressTick < retryTicks:
+		// A snapshot would end before the target, and the source may truncate the rest
+		// during the transfer. The next request follows the election that commits it.
 	case page.IsCompacted:
 		r.fetchSnapshot(sender)
 	case page.AfterTerm != transfer.last.term || len(page.Entries) == 0:
