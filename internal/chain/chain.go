@@ -68,6 +68,8 @@ var (
 		"How long a gateway retries one batch of block writes, pins or reads before it reports the failure.")
 	MinHedgeDelay = settings.Duration("storage.min_hedge_delay", 30*time.Millisecond,
 		"Lower bound of the adaptive delay after which a gateway bypasses a slow storage node.")
+	PollInterval = settings.Duration("storage.poll_interval", time.Millisecond,
+		"How often a busy storage node polls its connections. 0s wakes it for each message, which lowers latency and costs CPU time.")
 	WriteTopology = settings.Enum("storage.write_topology",
 		"Whether storage nodes forward blocks (chain) or the gateway sends all three copies (parallel).",
 		TopologyChain, TopologyParallel)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/chain/chainpb"
+	"github.com/tessera-drive/tessera/internal/eventloop"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/segment"
@@ -47,6 +48,9 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 		writeBudget: byteBudget{limit: maxPendingWriteBytes}, readBudget: byteBudget{limit: maxPendingReadBytes},
 		pendingWrites: map[block.Hash][]*incomingWrite{},
 	}
+	loop := eventloop.New(func() time.Duration { return PollInterval.Get(runtime.Settings) })
+	runtime.Server.SetEventLoop(loop)
+	service.smallPool.SetEventLoop(loop)
 	runtime.Server.Handle(methodWrite, service.handleWrite)
 	runtime.Server.Handle(methodPin, service.handlePin)
 	runtime.Server.Handle(methodRead, func(request *rpc.Request) { service.handleRef(request, service.serveRead) })

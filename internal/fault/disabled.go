@@ -14,6 +14,9 @@ const IsAvailable = false
 // IsDefectEnabled returns false.
 func IsDefectEnabled(Defect) bool { return false }
 
+// IsReachable returns true.
+func IsReachable(string) bool { return true }
+
 // WaitUntilReachable returns at once.
 func WaitUntilReachable(context.Context, string) error { return nil }
 

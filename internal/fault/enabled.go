@@ -39,9 +39,14 @@ func IsDefectEnabled(defect Defect) bool {
 	return isEnabled == true
 }
 
+// IsReachable reports whether frames may be sent to peerAddress.
+func IsReachable(peerAddress string) bool {
+	return !slices.Contains(conditions.Load().BlockedAddresses, peerAddress)
+}
+
 // WaitUntilReachable blocks while peerAddress is blocked, as TCP does during a partition.
 func WaitUntilReachable(ctx context.Context, peerAddress string) error {
-	for ctx.Err() == nil && slices.Contains(conditions.Load().BlockedAddresses, peerAddress) {
+	for ctx.Err() == nil && !IsReachable(peerAddress) {
 		time.Sleep(pollInterval)
 	}
 	return context.Cause(ctx)

@@ -9,10 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tessera-drive/tessera/internal/netio"
+	"github.com/tessera-drive/tessera/internal/eventloop"
 )
-
-const readBufferSize = 4 << 10
 
 type pendingCall struct {
 	finish      func(body []byte, err error)
@@ -107,13 +105,12 @@ func (c *clientConnection) checkLiveness() {
 }
 
 // run serves the connection until it fails, and then fails its pending calls.
-func (c *clientConnection) run(options PoolOptions) {
+func (c *clientConnection) run(options PoolOptions, loop *eventloop.Loop) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	connection, err := c.dial(options)
+	connection, err := c.dial(options, loop)
 	if err == nil {
-		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, connection, c.address)) })
-		err = c.readFrames(bufio.NewReaderSize(connection.stream, readBufferSize))
+		err = connection.serve(c.queue, func() { writer.Go(func() { c.fail(c.queue.runWriter(c.ctx)) }) }, c.readFrames)
 	}
 	c.fail(err)
 
@@ -126,23 +123,24 @@ func (c *clientConnection) run(options PoolOptions) {
 	}
 }
 
-func (c *clientConnection) dial(options PoolOptions) (transport, error) {
+func (c *clientConnection) dial(options PoolOptions, loop *eventloop.Loop) (*transport, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
 	conn, err := options.Dial(ctx, c.address)
 	if err != nil {
-		return transport{}, err
+		return nil, err
 	}
-	context.AfterFunc(c.ctx, func() { conn.Close() })
-	socket := netio.NewConn(conn)
+	connection := newTransport(c.ctx, conn, loop)
+	connection.peerAddress = c.address
 	if options.TLS == nil {
-		return transport{socket: socket, stream: socket}, nil
+		return connection, nil
 	}
-	stream := tls.Client(socket, options.TLS)
-	return transport{socket: socket, stream: stream}, stream.HandshakeContext(ctx)
+	stream := tls.Client(connection.socket, options.TLS)
+	connection.stream = stream
+	return connection, stream.HandshakeContext(ctx)
 }
 
-func (c *clientConnection) readFrames(reader io.Reader) error {
+func (c *clientConnection) readFrames(reader *bufio.Reader) error {
 	var scratch [headerSize]byte
 	for {
 		frame, size, err := readHeader(reader, &scratch)

@@ -5,7 +5,10 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/eventloop"
 )
 
 const (
@@ -39,6 +42,7 @@ type Pool struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	loop       atomic.Pointer[eventloop.Loop]
 
 	mutex       sync.RWMutex
 	connections map[string]*clientConnection
@@ -56,6 +60,9 @@ func NewPool(options PoolOptions) *Pool {
 	pool.goroutines.Go(pool.monitorLiveness)
 	return pool
 }
+
+// SetEventLoop makes loop serve the connections that are dialed from now on.
+func (p *Pool) SetEventLoop(loop *eventloop.Loop) { p.loop.Store(loop) }
 
 // Close fails all calls in flight and waits for the pool's goroutines.
 func (p *Pool) Close() {
@@ -132,7 +139,7 @@ func (p *Pool) getConnection(address string) *clientConnection {
 
 func (p *Pool) runConnection(connection *clientConnection) {
 	earliestRedial := time.Now().Add(redialDelay)
-	connection.run(p.options)
+	connection.run(p.options, p.loop.Load())
 	// In Go 1.26, concurrent selects on expired timers crash the race detector under testing/synctest.
 	if delay := time.Until(earliestRedial); delay > 0 {
 		select {

@@ -2,13 +2,13 @@ package rpc
 
 import (
 	"context"
-	"net"
+	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessera-drive/tessera/internal/bufferpool"
 	"github.com/tessera-drive/tessera/internal/fault"
-	"github.com/tessera-drive/tessera/internal/netio"
 )
 
 const (
@@ -19,15 +19,18 @@ const (
 	queueByteLimit     = 64 << 20
 )
 
-// transport is an established connection: stream is socket itself, or TLS above it.
-type transport struct {
-	socket *netio.Conn
-	stream net.Conn
-}
-
 // sendQueue holds the frames that a connection has not yet written. Enqueuing never blocks on the network.
 type sendQueue struct {
 	signal chan struct{}
+	// transport is nil until the connection is established.
+	transport atomic.Pointer[transport]
+	// loopTask is writeWithoutBlocking, bound once so that scheduling it does not allocate.
+	loopTask func()
+
+	// writeMutex is held by whichever of runWriter and the event loop is writing. It is taken before mutex.
+	writeMutex    sync.Mutex
+	writtenChunks [][]byte
+	writeError    error
 
 	mutex     sync.Mutex
 	chunks    [][]byte
@@ -35,7 +38,9 @@ type sendQueue struct {
 }
 
 func newSendQueue() *sendQueue {
-	return &sendQueue{signal: make(chan struct{}, 1)}
+	queue := &sendQueue{signal: make(chan struct{}, 1)}
+	queue.loopTask = queue.writeWithoutBlocking
+	return queue
 }
 
 // enqueue marshals one frame. message may be nil. At queueByteLimit it refuses requests
@@ -73,7 +78,7 @@ func (q *sendQueue) enqueue(frame header, message Marshaler) error {
 	q.mutex.Unlock()
 
 	if previousCount == 0 {
-		notify(q.signal)
+		q.scheduleWrite()
 	}
 	return err
 }
@@ -93,9 +98,42 @@ func (q *sendQueue) appendToSharedChunkLocked(frame header, message Marshaler, s
 	return nil
 }
 
-// writeTo writes queued frames until ctx ends or a write fails.
-func (q *sendQueue) writeTo(ctx context.Context, connection transport, peerAddress string) error {
-	var chunks [][]byte
+// scheduleWrite arranges for the queued frames to be written, by the event loop if that is awake.
+func (q *sendQueue) scheduleWrite() {
+	if connection := q.transport.Load(); connection == nil || connection.loopSocket == nil || !connection.loopSocket.TrySchedule(q.loopTask) {
+		notify(q.signal)
+	}
+}
+
+// writeWithoutBlocking runs on the event loop. It leaves large writes, waiting and failures to runWriter.
+func (q *sendQueue) writeWithoutBlocking() {
+	connection, isFinished := q.transport.Load(), false
+	if fault.IsReachable(connection.peerAddress) && q.writeMutex.TryLock() {
+		if q.writeError == nil && !connection.loopSocket.HasBacklog() && q.takeChunksLocked(maxNonBlockingWriteSize) {
+			q.writeError = connection.writeChunks(q.writtenChunks)
+			isFinished = q.writeError == nil && !connection.loopSocket.HasBacklog()
+		}
+		q.writeMutex.Unlock()
+	}
+	if !isFinished {
+		notify(q.signal)
+	}
+}
+
+// takeChunksLocked moves the queued frames to writtenChunks, unless they exceed maxByteCount. It requires writeMutex.
+func (q *sendQueue) takeChunksLocked(maxByteCount int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.byteCount > maxByteCount {
+		return false
+	}
+	q.writtenChunks, q.chunks, q.byteCount = q.chunks, q.writtenChunks[:0], 0
+	return true
+}
+
+// runWriter writes queued frames to q.transport until ctx ends or a write fails.
+func (q *sendQueue) runWriter(ctx context.Context) error {
+	connection := q.transport.Load()
 	for {
 		select {
 		case <-q.signal:
@@ -104,30 +142,23 @@ func (q *sendQueue) writeTo(ctx context.Context, connection transport, peerAddre
 		}
 		// Runnable goroutines enqueue first and share the system call. An idle process returns at once.
 		runtime.Gosched()
-		if err := fault.WaitUntilReachable(ctx, peerAddress); err != nil {
+		if err := fault.WaitUntilReachable(ctx, connection.peerAddress); err != nil {
 			return err
 		}
-		q.mutex.Lock()
-		chunks, q.chunks, q.byteCount = q.chunks, chunks[:0], 0
-		q.mutex.Unlock()
-		if err := connection.writeChunks(chunks); err != nil {
+		if err := q.writeAndWait(connection); err != nil {
 			return err
 		}
-		clear(chunks)
 	}
 }
 
-func (t transport) writeChunks(chunks [][]byte) error {
-	if len(chunks) > 1 || len(chunks) == 1 && len(chunks[0]) > chunkSize && t.stream != t.socket {
-		t.socket.Cork()
+func (q *sendQueue) writeAndWait(connection *transport) error {
+	q.writeMutex.Lock()
+	defer q.writeMutex.Unlock()
+	if q.writeError == nil {
+		q.takeChunksLocked(math.MaxInt)
+		q.writeError = connection.writeChunksAndWait(q.writtenChunks)
 	}
-	for _, chunk := range chunks {
-		if _, err := t.stream.Write(chunk); err != nil {
-			return err
-		}
-		bufferpool.Put(chunk)
-	}
-	return t.socket.Uncork()
+	return q.writeError
 }
 
 // notify makes a channel of capacity 1 readable, without blocking.

@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/eventloop"
 )
 
 const acceptRetryDelay = 100 * time.Millisecond
@@ -32,6 +34,7 @@ type ServerOptions struct {
 type Server struct {
 	options ServerOptions
 	routes  sync.Map // Method to *route.
+	loop    atomic.Pointer[eventloop.Loop]
 }
 
 // route has exactly one of its fields set.
@@ -47,6 +50,9 @@ func NewServer(options ServerOptions) *Server {
 	}
 	return &Server{options: options}
 }
+
+// SetEventLoop makes loop serve the connections that are accepted from now on.
+func (s *Server) SetEventLoop(loop *eventloop.Loop) { s.loop.Store(loop) }
 
 // Serve accepts connections until ctx ends or listener is closed. It closes
 // listener and every connection, and waits for running handlers.

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/bufferpool"
-	"github.com/tessera-drive/tessera/internal/netio"
 )
 
 const (
@@ -53,10 +52,10 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	connection.ctx, connection.cancel = context.WithCancel(ctx)
 	defer connection.goroutines.Wait()
 	defer connection.cancel()
-	context.AfterFunc(connection.ctx, func() { conn.Close() })
+	established := newTransport(connection.ctx, conn, s.loop.Load())
 
 	timeout := time.AfterFunc(handshakeTimeout, connection.cancel)
-	established, err := connection.handshake(conn)
+	err := connection.handshake(established)
 	timeout.Stop()
 	if err != nil {
 		if connection.ctx.Err() == nil && !errors.Is(err, io.EOF) {
@@ -65,21 +64,21 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 		return
 	}
 	// The client reports transport errors, so this side only closes the connection.
-	connection.goroutines.Go(func() {
-		defer connection.cancel()
-		_ = connection.queue.writeTo(connection.ctx, established, connection.peerAddress)
-	})
-	_ = connection.readFrames(bufio.NewReaderSize(established.stream, readBufferSize))
+	startWriter := func() {
+		connection.goroutines.Go(func() {
+			defer connection.cancel()
+			_ = connection.queue.runWriter(connection.ctx)
+		})
+	}
+	_ = established.serve(connection.queue, startWriter, connection.readFrames)
 }
 
 // handshake authenticates the peer and checks its hello frame.
-func (c *serverConnection) handshake(conn net.Conn) (transport, error) {
-	socket := netio.NewConn(conn)
-	established := transport{socket: socket, stream: socket}
+func (c *serverConnection) handshake(established *transport) error {
 	if c.server.options.TLS != nil {
-		stream := tls.Server(socket, c.server.options.TLS)
+		stream := tls.Server(established.socket, c.server.options.TLS)
 		if err := stream.Handshake(); err != nil {
-			return established, err
+			return err
 		}
 		established.stream = stream
 		if certificates := stream.ConnectionState().PeerCertificates; len(certificates) > 0 {
@@ -88,23 +87,23 @@ func (c *serverConnection) handshake(conn net.Conn) (transport, error) {
 	}
 	frame, size, err := readHeader(established.stream, new([headerSize]byte))
 	if err != nil {
-		return established, err
+		return err
 	}
 	if frame.kind != kindHello || size > maxHelloSize {
-		return established, fmt.Errorf("first frame has kind %d and %d bytes, expected a hello", frame.kind, size)
+		return fmt.Errorf("first frame has kind %d and %d bytes, expected a hello", frame.kind, size)
 	}
 	hello := make([]byte, size)
 	if _, err := io.ReadFull(established.stream, hello); err != nil {
-		return established, err
+		return err
 	}
 	clusterID, peerAddress, _ := strings.Cut(string(hello), fieldSeparator)
 	if clusterID != c.server.options.ClusterID {
 		refusal := Errorf(PermissionDenied, "client is in cluster %q but server is in cluster %q", clusterID, c.server.options.ClusterID)
 		err := c.queue.enqueue(header{kind: kindError}, encodeError(refusal))
-		return established, errors.Join(refusal, err, established.writeChunks(c.queue.chunks))
+		return errors.Join(refusal, err, established.writeChunks(c.queue.chunks))
 	}
-	c.peerAddress = peerAddress
-	return established, nil
+	c.peerAddress, established.peerAddress = peerAddress, peerAddress
+	return nil
 }
 
 func (c *serverConnection) readFrames(reader *bufio.Reader) error {

@@ -1,0 +1,121 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/eventloop"
+	"github.com/tessera-drive/tessera/internal/netio"
+)
+
+const (
+	readBufferSize = 4 << 10
+	// maxNonBlockingWriteSize bounds the time that the event loop spends on one connection, and the backlog of a loopSocket.
+	maxNonBlockingWriteSize = 512 << 10
+)
+
+// transport is the layers of one connection.
+type transport struct {
+	// stream is socket itself, or TLS above it.
+	stream net.Conn
+	socket *netio.Conn
+	// loopSocket is beneath socket, or nil if no event loop serves the connection.
+	loopSocket eventloop.Socket
+	// isUnbuffered is set once a plaintext connection uses loopSocket directly, without the copies of socket.
+	isUnbuffered bool
+	peerAddress  string
+}
+
+// newTransport returns a plaintext transport that is closed when ctx ends. loop may be nil.
+func newTransport(ctx context.Context, conn net.Conn, loop *eventloop.Loop) *transport {
+	loopSocket := loop.NewSocket(conn)
+	if loopSocket != nil {
+		conn = loopSocket
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	socket := netio.NewConn(conn)
+	return &transport{stream: socket, socket: socket, loopSocket: loopSocket}
+}
+
+// serve connects queue to the transport, calls startWriter and returns the result of readFrames.
+func (t *transport) serve(queue *sendQueue, startWriter func(), readFrames func(*bufio.Reader) error) error {
+	var source io.Reader = t.stream
+	if t.loopSocket != nil {
+		if err := t.loopSocket.Attach(); err != nil {
+			return err
+		}
+		// A plaintext handshake reads too few bytes to make socket read ahead.
+		if t.isUnbuffered = t.stream == t.socket; t.isUnbuffered {
+			source = t.loopSocket
+		}
+	}
+	queue.transport.Store(t)
+	startWriter()
+	reader := bufio.NewReaderSize(source, readBufferSize)
+	if t.loopSocket == nil {
+		return readFrames(reader)
+	}
+	return t.loopSocket.Serve(func() error { return readFrames(reader) })
+}
+
+// writeChunks writes and recycles chunks. On an event loop it does not block, and may leave a backlog in loopSocket.
+func (t *transport) writeChunks(chunks [][]byte) error {
+	defer recycleChunks(chunks)
+	return t.writeBuffers(chunks)
+}
+
+// writeChunksAndWait is writeChunks, but returns only when the kernel has accepted every byte.
+func (t *transport) writeChunksAndWait(chunks [][]byte) error {
+	if t.loopSocket == nil {
+		return t.writeChunks(chunks)
+	}
+	defer recycleChunks(chunks)
+	var group [][]byte
+	groupSize := 0
+	for _, chunk := range chunks {
+		for part := range slices.Chunk(chunk, maxNonBlockingWriteSize) {
+			if group, groupSize = append(group, part), groupSize+len(part); groupSize >= maxNonBlockingWriteSize {
+				if err := t.writeBuffersAndDrain(group); err != nil {
+					return err
+				}
+				group, groupSize = group[:0], 0
+			}
+		}
+	}
+	return t.writeBuffersAndDrain(group)
+}
+
+func (t *transport) writeBuffersAndDrain(buffers [][]byte) error {
+	if err := t.writeBuffers(buffers); err != nil {
+		return err
+	}
+	return t.loopSocket.DrainBacklog()
+}
+
+func (t *transport) writeBuffers(buffers [][]byte) error {
+	switch {
+	case len(buffers) == 0:
+		return nil
+	case t.isUnbuffered:
+		return t.loopSocket.WriteBuffers(buffers)
+	case len(buffers) > 1 || len(buffers[0]) > chunkSize && t.stream != t.socket:
+		t.socket.Cork()
+	}
+	for _, buffer := range buffers {
+		if _, err := t.stream.Write(buffer); err != nil {
+			return err
+		}
+	}
+	return t.socket.Uncork()
+}
+
+func recycleChunks(chunks [][]byte) {
+	for _, chunk := range chunks {
+		bufferpool.Put(chunk)
+	}
+	clear(chunks)
+}
