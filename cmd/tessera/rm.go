@@ -26,7 +26,8 @@ func init() {
 			}
 			operation := api.NewDeleteOperation(file, target.namespace.Seq)
 			if command.Flags().Changed("base") {
-				operation.BaseRevision = api.Seq(baseRevision)
+				// The base refers to the path, which may have held another file of the same commit.
+				operation = api.Operation{Op: api.OpDelete, Path: target.path, BaseRevision: api.Seq(baseRevision)}
 			}
 			result, err := target.sdk.Apply(command.Context(), target.namespace.ID, operation)
 			if err != nil {

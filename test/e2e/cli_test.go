@@ -128,3 +128,15 @@ func TestSharingLockingAndLogin(t *testing.T) {
 	f.runAsAdmin(0, "unshare", "project", "bob")
 	f.runAs(bob.Token, 1, "ls", "project:")
 }
+
+func TestRemoveWithABaseRefusesAnotherFileOfTheSameCommit(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	created, err := f.Admin.Apply(t.Context(), f.namespace,
+		api.Operation{Op: api.OpPut, Path: "final/poster"}, api.Operation{Op: api.OpPut, Path: "draft/poster"})
+	require.NoError(t, err)
+	f.runAsAdmin(0, "mv", "project:final", "project:old")
+	f.runAsAdmin(0, "mv", "project:draft", "project:final")
+	f.runAsAdmin(3, "rm", "project:final/poster", "--base", fmt.Sprint(created.Seq))
+	f.runAsAdmin(0, "rm", "project:old/poster", "--base", fmt.Sprint(created.Seq))
+	f.runAsAdmin(0, "rm", "-r", "project:final", "--base", fmt.Sprint(f.getSeq()))
+}
