@@ -18,8 +18,8 @@ bearer token gains two comparisons (empty header, session expiry) and no allocat
 
 - **The displayed revision as the base of an upload.** With live updates it is always current, so every stale upload would overwrite.
   The base is the revision that this browser last downloaded. That still fails if the user downloads the newer revision to look at it and then uploads
-  the older edit, so a file with an mtime before the download causes a prompt. An older edit that is saved again after that download is not detected;
-  the replaced revision stays in the history.
+  the older edit, so a file with an mtime before the download causes a prompt. An older edit that is saved again after that download has a newer mtime,
+  so downloading a second revision also causes one. The cost is a prompt for an edit of that second download, which looks the same.
 - **Sessions counted as ordinary devices.** The last administrator could revoke the only token and be locked out when the session expired. They have their own counter.
 - **Page tokens passed through a share link.** A token contains a seq, so a visitor could list deleted names. The gateway signs them.
 - **`SameSite` alone against CSRF.** It treats other ports and sibling subdomains as the same site.

@@ -30,6 +30,7 @@ func TestWebInterface(t *testing.T) {
 	t.Run("a stale upload becomes a resolvable conflict", f.testConflicts)
 	t.Run("an upload after a directory swap prompts and then replaces", f.testUploadAfterDirectorySwap)
 	t.Run("an upload based on another history is refused", f.testUploadAfterHistoryChange)
+	t.Run("upload after two downloads", f.testUploadAfterTwoDownloads)
 	t.Run("revisions and deleted folders are restored", f.testRestore)
 	t.Run("previews seek in video and run no script", f.testPreviews)
 	t.Run("a share link works until it is revoked", f.testShareLink)

@@ -152,6 +152,24 @@ func (f fixture) testUploadAfterDirectorySwap(t *testing.T) {
 	require.Empty(t, p.readRemoteFile("old/poster.txt"))
 }
 
+func (f fixture) testUploadAfterTwoDownloads(t *testing.T) {
+	p := f.openProject(t, "Two downloads")
+	var revision api.Seq
+	for _, content := range []string{"draft", "edited by bob"} {
+		revision = p.writeRemoteFile("scene.txt", revision, content)
+		p.activateControl("scene.txt")
+		p.activateControl("Download")
+		p.waitUntil("Object.keys(localStorage).some((key) => key.startsWith('base/') && JSON.parse(localStorage[key]).revision === %d)", revision)
+		p.closeDialog()
+	}
+
+	// The edit of the first download is saved after the second download.
+	p.dropFile("scene.txt", "draft edited by alice")
+	p.activateControl("Keep both")
+	p.waitForText("Saved as a conflict copy")
+	require.Equal(t, "edited by bob", p.readRemoteFile("scene.txt"))
+}
+
 func (f fixture) testUploadAfterHistoryChange(t *testing.T) {
 	p := f.openProject(t, "Recovered")
 	p.writeRemoteFile("script.txt", 0, "current history")

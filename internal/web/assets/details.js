@@ -7,7 +7,7 @@ import {describeRevision, formatSize, formatTime, getBaseName} from './format.js
 import {openShareForm} from './links.js';
 import {createUnlockButton} from './locks.js';
 import {createPreview} from './preview.js';
-import {recordBaseRevision} from './save.js';
+import {recordDownload} from './save.js';
 import {createTable} from './table.js';
 
 const LABEL_BY_OP = {create: 'Created', mkdir: 'Created', update: 'Edited', move: 'Moved', delete: 'Deleted', purge: 'Purged'};
@@ -20,7 +20,7 @@ export const createFilePreview = (namespace, file) => createPreview(getBaseName(
 export const createDownloadLink = (namespace, file, properties) =>
   createElement('a.button', {href: formatContentURL(namespace, file), download: getBaseName(file.path), ...properties}, 'Download');
 
-const createBaseDownloadLink = (namespace, file) => createDownloadLink(namespace, file, {onclick: () => recordBaseRevision(namespace, file)});
+const createBaseDownloadLink = (namespace, file) => createDownloadLink(namespace, file, {onclick: () => recordDownload(namespace, file)});
 
 function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
   return createTable({

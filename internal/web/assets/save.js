@@ -8,13 +8,21 @@ const MAX_LABEL_BYTES = 40;
 
 const formatBaseKey = (namespace, file) => `base/${session.identity.user}/${namespace.history_id}/${namespace.id}/${file.file_id}`;
 
+const readBase = (namespace, file) => JSON.parse(localStorage.getItem(formatBaseKey(namespace, file)));
+
 /** Records the revision of file that this browser last downloaded or uploaded: the base of its next upload. */
-export function recordBaseRevision(namespace, file) {
+function recordBase(namespace, file, isAmbiguous = false) {
   try {
-    localStorage.setItem(formatBaseKey(namespace, file), JSON.stringify({revision: file.revision, time: Date.now()}));
+    localStorage.setItem(formatBaseKey(namespace, file), JSON.stringify({revision: file.revision, time: Date.now(), isAmbiguous}));
   } catch {
     localStorage.clear(); // The quota is exhausted. Without a record, an upload asks before it replaces a file.
   }
+}
+
+/** With local copies of two revisions, the next upload may be an edit of either. */
+export function recordDownload(namespace, file) {
+  const previous = readBase(namespace, file);
+  recordBase(namespace, file, Boolean(previous) && (previous.isAmbiguous || previous.revision !== file.revision));
 }
 
 function truncateText(text, maxBytes) {
@@ -81,15 +89,15 @@ export async function saveFile(upload, confirmReplacement) {
   let existing = await findEntry(namespace, path);
   let isCurrent = !existing;
   if (existing?.kind === 'file') {
-    const base = JSON.parse(localStorage.getItem(formatBaseKey(namespace, existing)));
+    const base = readBase(namespace, existing);
     isCurrent = base?.revision === existing.revision;
     // A local file that was last modified before the download is not an edit of that download.
-    if (!base || (isCurrent && upload.content.lastModified < base.time)) isCurrent = await confirmReplacement(existing);
+    if (!base || (isCurrent && (base.isAmbiguous || upload.content.lastModified < base.time))) isCurrent = await confirmReplacement(existing);
   }
   if (isCurrent === null) return 'skipped';
   if (isCurrent) {
     try {
-      recordBaseRevision(namespace, await replaceFile(upload, existing));
+      recordBase(namespace, await replaceFile(upload, existing));
       return 'saved';
     } catch (error) {
       if (!['conflict', 'locked'].includes(error.code)) throw error;

@@ -23,7 +23,7 @@ addEventListener('beforeunload', (event) => activeCount > 0 && event.preventDefa
 
 /** Shows one prompt at a time. */
 function confirmReplacement(file) {
-  const message = `${describeRevision(file)}. Your file is not based on a download of it in this browser, so it may lack its changes. A replaced revision stays in the history.`;
+  const message = `${describeRevision(file)}. This browser cannot tell whether your file includes the changes of that revision. A replaced revision stays in the history.`;
   lastPrompt = lastPrompt.then(() => promptChoice(`${getBaseName(file.path)} already exists`, message, Object.keys(REPLACEMENT_BY_LABEL)));
   return lastPrompt.then((label) => REPLACEMENT_BY_LABEL[label] ?? null);
 }
