@@ -54,10 +54,7 @@ func bootstrapCluster(ctx context.Context, pool *rpc.Pool, directory string, see
 	if plan.IsBootstrapped {
 		return fmt.Errorf("the cluster in %s is already bootstrapped", directory)
 	}
-	spec := metadata.BootstrapSpec{
-		ShardCount: plan.ShardCount, VoterCount: plan.VoterCount, PartitionCount: plan.PartitionCount,
-		ExpectedStorageNodes: plan.StorageNodeCount, Settings: plan.Settings, AdministratorToken: strings.TrimSpace(string(token)),
-	}
+	spec := plan.buildSpec(strings.TrimSpace(string(token)))
 	if spec.Nodes, err = describeMetadataNodes(ctx, pool, seeds); err != nil {
 		return err
 	}

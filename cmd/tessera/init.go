@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/metadata"
 	"github.com/tessera-drive/tessera/internal/pki"
 	"github.com/tessera-drive/tessera/internal/settings"
 )
@@ -34,6 +35,14 @@ type bootstrapPlan struct {
 	PartitionCount   int               `json:"partitions"`
 	Settings         map[string]string `json:"settings"`
 	IsBootstrapped   bool              `json:"bootstrapped"`
+}
+
+// buildSpec returns the specification of the cluster without its nodes.
+func (p bootstrapPlan) buildSpec(administratorToken string) metadata.BootstrapSpec {
+	return metadata.BootstrapSpec{
+		ShardCount: p.ShardCount, VoterCount: p.VoterCount, PartitionCount: p.PartitionCount,
+		ExpectedStorageNodes: p.StorageNodeCount, Settings: p.Settings, AdministratorToken: administratorToken,
+	}
 }
 
 func init() {
@@ -67,6 +76,10 @@ func init() {
 }
 
 func initializeCluster(directory string, plan bootstrapPlan) error {
+	administratorToken := control.NewToken()
+	if err := plan.buildSpec(administratorToken).Validate(); err != nil {
+		return exitError{err, exitUsage}
+	}
 	if err := pki.CreateAuthority(directory); err != nil {
 		return err
 	}
@@ -80,7 +93,7 @@ func initializeCluster(directory string, plan bootstrapPlan) error {
 	}
 	err = errors.Join(
 		atomicfile.WriteJSON(filepath.Join(directory, planFileName), plan),
-		atomicfile.WriteBytes(filepath.Join(directory, adminTokenFileName), 0o600, []byte(control.NewToken()+"\n")),
+		atomicfile.WriteBytes(filepath.Join(directory, adminTokenFileName), 0o600, []byte(administratorToken+"\n")),
 		atomicfile.WriteBytes(filepath.Join(directory, joinTokenFileName), 0o600, []byte(joinToken+"\n")),
 	)
 	if err != nil {

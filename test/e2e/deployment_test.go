@@ -64,6 +64,7 @@ func TestInitServeAndJoinFormAClusterWithProductionDefaults(t *testing.T) {
 	t.Cleanup(d.ports.Release)
 	d.seeds = []string{d.allocateAddress(), d.allocateAddress(), d.allocateAddress()}
 	initialize := []string{"init", d.getPath("cluster"), "--voters", "3", "--shards", "2", "--partitions", "64"}
+	require.Contains(t, runTessera(t, append(initialize, "--shards", "5000")...).Stderr, "shard count is 5000")
 	require.Zero(t, runTessera(t, initialize...).ExitCode)
 	require.Contains(t, runTessera(t, initialize...).Stderr, "already holds")
 
