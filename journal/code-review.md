@@ -53,8 +53,7 @@ Tests marked * were also run against the old code, and failed as described.
 
 The order of durability and responses under `AsyncStorageWrites`; memtable ingestion against log truncation; fsync and rename order in
 the Raft log, segments and sync client; the GC fence and I4 to I7; pooled buffers and `UnmarshalVTUnsafe`; request framing; server-sent
-events. Not read: `placement`, most of the control group's planning, `fsck`, `throttle`, `gateway/admission`, the benchmark, most
-browser scripts and CLI commands.
+events. The remaining packages were read in the [second review](#second-review).
 
 Both edits of `TestDedupHitDoesNotCountCorruptCopies` keep every assertion. They only establish its premise, that no intact copy exists.
 With the longer hedge delay it no longer meets a hedged pin by chance.
@@ -70,3 +69,50 @@ import lists, declarations and other runs of equal shape. Two copies of a cancel
 Each of the 21 targets ran for 10 minutes on one core, about 79 million executions with reruns. Twenty found nothing.
 `FuzzNodeRecordRoundTrips` hung after 11 s. The first fix, a single allocation, was insufficient: the rerun failed after 9m56s on ID 2^28.
 With the stored ID limit it passed 10 minutes. Use `-fuzzminimizetime=1s`: with it `FuzzReadFile` ran 1.2 million inputs instead of 0.26.
+
+## Second reading of changed fault tests
+
+By a reviewer who wrote neither the tests nor the changes.
+
+| Change | Verdict |
+|---|---|
+| f2ee83a, delete attribution | As strict. Either timed-out delete explains the entry, each explains at most one, and P3 still fails if no base was current |
+| d22bb81, read reduction | As strict for generated histories. Revision 0 is current twice, so a false "not found" could be dropped if another read preceded the creation. The generator reads a file only after an acknowledged commit to it |
+| 67ff4c5, `skip-gc-fence` | **Weaker**: skipped below 8 CPUs, and otherwise longer and without bursts. Accepted, because it tests the checker's sensitivity and no promise, and `test/repairsim` detects the same defect on every machine. Below 8 CPUs nothing shows that the chaos test would |
+| 3e107db, floor measurement | **Not as strict.** A byte count became the tolerance of a rate, so 2% became 50% of the repair floor. The scheduler was correct. 3a8b67a restores 2%, over 30 s of fake time |
+| `test/chaos` ignores P7 | Acceptable for the 5 s bound, which the race detector on two cores cannot meet. **Not acceptable** for a device that never catches up, which was also counted as P7 |
+
+The arithmetic of `history.Outages` is right, but the P7 check exempted more than the promise does:
+
+1. An entry was timed from its acknowledgement only. If that was late or lost, as in a failover, its deliveries had no delay.
+2. A deliberate outage lasted until every node was ready, storage nodes included. P7 needs only a gateway and a quorum.
+3. `worker --outage` exempted any interval, and the report did not show it.
+
+P7 counts recorded up to 5a8c0aa are therefore lower bounds.
+
+## Second review
+
+Read: `placement`, `fsck`, `throttle`, the control group's planning and status, `gateway/admission`, the benchmark's checking, timing and
+reporting, every browser script and every command. The README's demo, the user guide's commands and the deployment procedure (on
+loopback, without systemd) were carried out.
+
+| Kind | Finding | Regression test |
+|---|---|---|
+| Wrong answer | `tessera put` of a file that was being written could save a prefix or a mixture of two versions | `TestReadFailsAfterTheFileChanges` |
+| Wrong answer | It saved an empty revision of a file that reports size 0, such as those of `/proc` | `TestFileCommandsWithSpecialPaths` |
+| P3 | `tessera rm --base` sent the file ID that the path has now, so after a directory swap it deleted another file | `TestRemoveWithABaseRefusesAnotherFileOfTheSameCommit` |
+| P3 | In the browser, an old edit that was saved after a newer download replaced that revision without a prompt | `TestWebInterface` |
+| Usability | `mv` between namespaces did not mention its copy when the deletion failed. `cp` of a namespace root into a directory failed. `lock` and `log` refused synced paths | `TestFileCommandsWithSpecialPaths` |
+| Usability | Ctrl-C did not interrupt a read of standard input | `TestCopyInputReturnsOnCancellationWhileTheInputBlocks` |
+| Usability | `init` accepted counts that only `cluster bootstrap` refused | `TestInitServeAndJoinFormAClusterWithProductionDefaults` |
+
+No defect was found in placement, planning or admission. `deadcode -test` finds nothing outside generated code, no file exceeds 330 lines,
+and the 25 largest duplicates outside generated code are declarations of equal shape.
+
+Not fixed:
+
+- The benchmark does not count a block that fails the SDK's hash check and is then fetched correctly.
+- `resolve --keep copy` names its source by path, so a directory swap between its two requests could copy another file. Every revision stays in the history.
+- The browser's card for a directory conflict keeps its first seq. After a change beneath the directory, a choice that deletes it is refused until the tab is reopened.
+- A namespace whose name contains a colon, or equals that of another of the user's namespaces, can be addressed only by ID.
+- A gateway accepts connections but answers none until the first partition table exists, so an early `tessera login` waits without a message.

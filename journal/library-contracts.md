@@ -35,8 +35,27 @@ and a `Remove` before every `Add` would queue one event per directory in each fu
 - fsnotify reports neither remote changes on network volumes nor an unmount. The periodic rescan finds them; `docs/sync.md` now recommends `--poll`.
 - Events have no `id`, so an `EventSource` that reconnects by itself repeats entries. The web interface reconnects with a new cursor.
 
-Not opened: the text of RFC 9110, the HTML standard and the man pages (two searches returned only secondary pages); fsnotify's kqueue and
-Windows backends; recovery in `multiraft/core`; `segment` except its appender; the system calls of `localfs`.
+Not opened: fsnotify's kqueue and Windows backends; recovery in `multiraft/core`; `segment` except its appender; the system calls of `localfs`.
+
+## Specifications
+
+A third reviewer compared the code, and a running gateway, with the texts.
+
+| Text | Opened | Result |
+|---|---|---|
+| RFC 9110 (`rfc9110.xml` of httpwg/http-core) | 13.1.1 to 14.3, and 15.3.7 | **Mismatch with 13.1.1**: share links ignored `If-Match`, so a resumed download received 206 from a newer revision. Precedence, weak and strong comparison, ignored dates, overflow, suffix ranges, empty files and the fields of 206 agree |
+| `fsync(2)` (man-pages, 2016 edition) | All | `atomicfile`, the Raft log, new segments and a new data directory each sync their parent directory. `fdatasync` covers a changed size |
+| `rename(2)` (man-pages, with `renameat2`) | All | `localfs` falls back on `EINVAL`, which means an unsupported flag. `atomicfile` renames within one directory |
+| WHATWG HTML, 9.2 | **Only the introduction.** The available copies of the standard's source were far shorter than the current one and were not read. The dispatch rule and the authoring notes were read as quotations elsewhere | Heartbeats have data, so they are dispatched. The browser closes its stream on both kinds of `error` event |
+
+Deviations that remain:
+
+- `PUT` and `DELETE` answer a list, a weak tag or `*` in `If-Match` with 400 or 428 instead of evaluating it. They never write.
+- `GET` treats an empty `If-Match` as absent, where 13.1.1 makes it false.
+- `os.MkdirAll` is not followed by a sync of every directory that it created: only the data directory's own entry is synced, and not that of a
+  credentials directory. Create their parents beforehand.
+- On NFS a rename can succeed and report failure. The sync client's handling of that was not checked.
+- Each tab holds one event stream. Over HTTP/1.1 (`--plaintext`, or some proxies), several tabs can use up a browser's connections to the host.
 
 ## Second reading of e8088fd and 66cc6e0
 
