@@ -29,12 +29,12 @@ func (g *Gateway) getFile(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	return g.serveFile(ctx, call, shard.Selector{Path: path, Seq: api.Seq(revision)}, revision == 0)
+	return g.serveFile(ctx, call, shard.Selector{Path: path, Seq: api.Seq(revision)}, false)
 }
 
 // serveFile answers a GET or HEAD with a file of call.scope, honouring conditions and Range.
-// isCurrentPath tells that the URL names a path in the current tree, where another file may have been before.
-func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Selector, isCurrentPath bool) error {
+// isSharedPath tells that the URL names a path within a share link, where another file may have been before.
+func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Selector, isSharedPath bool) error {
 	file, content, err := g.shards.OpenFile(ctx, call.scope, selector)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 	}
 	ifRange := conditions.Get("If-Range")
 	isCached, canResume := containsETag(strings.ReplaceAll(ifNoneMatch, "W/", ""), etag), ifRange == etag
-	if (isCached || canResume) && isCurrentPath && g.isETagAmbiguous(ctx, call.scope, file) {
+	if (isCached || canResume) && isSharedPath && g.isETagAmbiguous(ctx, call.scope, file) {
 		isCached, canResume = false, false
 	}
 	if isCached {

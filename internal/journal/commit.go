@@ -103,12 +103,9 @@ func (t *transaction) checkPreconditions(step *operation, target *entry) *refusa
 		}
 		return nil
 	}
-	revision := t.getPreviousRevision(target)
+	revision := t.getRequiredBase(step, target)
 	if target.isDirectory() && op == api.OpDelete {
 		revision = max(revision, t.getLastChangeBeneath(target))
-	}
-	if step.FileId == 0 && !target.isDirectory() && (op == api.OpPut || op == api.OpDelete) && revision == target.Revision {
-		revision = t.getCommittedView().getPathRevision(target)
 	}
 	isCurrent := step.BaseRevision == revision
 	if target.isDirectory() {

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"iter"
+	"math"
 	"sort"
 	"strings"
 
@@ -15,51 +16,46 @@ import (
 type seqRange struct{ start, end uint64 }
 
 // findLastOccupant returns the entry that is, or last was, at path, as of the last seq at which it was there.
-func (v *view) findLastOccupant(path string) *entry {
-	return v.findLastOccupantWithin(rootEntry.node, path, seqRange{start: 0, end: v.seq + 1})
+func (v *view) findLastOccupant(path string) (last *entry) {
+	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt, yield: func(occupant *entry) bool {
+		last = occupant
+		return false
+	}}
+	search.visitDirectory(rootEntry.node, path, seqRange{start: 0, end: v.seq + 1})
+	return last
 }
 
-// findLastOccupantWithin searches the seqs during which directory had the path that leads to it.
-func (v *view) findLastOccupantWithin(directory *node, path string, window seqRange) *entry {
+// occupantSearch enumerates the entries that have been at one path, newest first.
+type occupantSearch struct {
+	*view
+	// yield receives each entry as of the last seq of an interval in which it was at the path. False ends the search.
+	yield func(*entry) bool
+	// remainingFormerLinks is the number of superseded links after which the search ends.
+	remainingFormerLinks int
+}
+
+// visitDirectory searches window, the seqs during which directory had the path that leads to it.
+// It returns false if the search ended early.
+func (s *occupantSearch) visitDirectory(directory *node, path string, window seqRange) (isComplete bool) {
 	name, remainder, hasRemainder := strings.Cut(path, "/")
-	for fileID, lifetime := range v.scanLinkHistory(directory, api.FoldName(name)) {
-		if lifetime.end <= window.start {
+	for fileID, lifetime := range s.scanLinkHistory(directory, api.FoldName(name)) {
+		if lifetime.end != currentSeq {
+			if s.remainingFormerLinks--; s.remainingFormerLinks < 0 {
+				return false
+			}
+		}
+		if overlap := (seqRange{start: max(lifetime.start, window.start), end: min(lifetime.end, window.end)}); overlap.start < overlap.end {
+			switch found := s.withSeq(overlap.end - 1).findByID(fileID); {
+			case found == nil:
+			case hasRemainder && !s.visitDirectory(found.node, remainder, overlap), !hasRemainder && !s.yield(found):
+				return false
+			}
+		}
+		if lifetime.start <= window.start {
 			break
 		}
-		overlap := seqRange{start: max(lifetime.start, window.start), end: min(lifetime.end, window.end)}
-		if overlap.start >= overlap.end {
-			continue
-		}
-		found := v.withSeq(overlap.end - 1).findByID(fileID)
-		if found != nil && hasRemainder {
-			found = v.findLastOccupantWithin(found.node, remainder, overlap)
-		}
-		if found != nil {
-			return found
-		}
 	}
-	return nil
-}
-
-// getPathRevision returns the base revision for a write to file by its path. Files of one commit share a
-// revision, so if a directory move replaced such a file with this one, the result is the seq of that move.
-// It examines the path's occupant as of the revision, and its last occupant before the move.
-func (v *view) getPathRevision(file *entry) uint64 {
-	moveSeq := file.Revision
-	for ancestor := file.parent; ancestor != nil; ancestor = ancestor.parent {
-		moveSeq = max(moveSeq, ancestor.Revision)
-	}
-	// A move in the commit being applied is known to its author.
-	if moveSeq == file.Revision || moveSeq > v.head.Seq {
-		return file.Revision
-	}
-	for _, end := range [...]uint64{file.Revision + 1, moveSeq} {
-		other := v.findLastOccupantWithin(rootEntry.node, file.getPath(), seqRange{start: file.Revision, end: end})
-		if other != nil && other.FileId != file.FileId && v.withSeq(file.Revision).getNode(other.FileId).GetRevision() == file.Revision {
-			return moveSeq
-		}
-	}
-	return file.Revision
+	return true
 }
 
 // scanLinkHistory yields each file that has had foldedName in directory, newest first.

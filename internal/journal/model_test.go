@@ -72,6 +72,25 @@ type model struct {
 
 func (m *model) getHeadSeq() api.Seq { return api.Seq(len(m.trees) - 1) }
 
+// getPathSeq returns the last revision of the entry with id and of its ancestors, or 0.
+func (t modelTree) getPathSeq(id api.FileID) (seq api.Seq) {
+	for entry, found := t.findEntry(id, ""); found; entry, found = t.findEntry(0, path.Dir(entry.path)) {
+		seq = max(seq, entry.revision)
+	}
+	return seq
+}
+
+func (m *model) getPathRevision(target modelEntry) api.Seq {
+	for _, tree := range m.trees[target.revision:] {
+		other, found := tree.findEntry(0, target.path)
+		if found && other.id != target.id && (target.kind == api.KindDirectory || other.kind == api.KindDirectory ||
+			m.trees[target.revision].getPathSeq(other.id) == target.revision) {
+			return m.trees[m.getHeadSeq()].getPathSeq(target.id)
+		}
+	}
+	return target.revision
+}
+
 type modelCommit struct {
 	*model
 	tree   modelTree
@@ -176,6 +195,9 @@ func (c *modelCommit) isBaseCurrent(operation api.Operation, target modelEntry, 
 		return operation.BaseRevision == 0 && !requiresTarget && (operation.FileID == 0 || operation.Op == api.OpRestore)
 	}
 	previous, _ := c.trees[c.getHeadSeq()].findEntry(target.id, "")
+	if operation.FileID == 0 && previous.id != 0 {
+		previous.revision = c.getPathRevision(previous)
+	}
 	switch {
 	case operation.BaseRevision == 0 && operation.FileID == 0 && !requiresTarget:
 		return false

@@ -133,7 +133,7 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 	if query.Type == journalpb.Query_OPEN_FILE {
 		answer.Contents = append(answer.Contents, v.getContent(file.node))
 		if query.FileId == 0 && query.Seq == 0 {
-			answer.PathRevision = v.getPathRevision(file)
+			answer.PathRevision = v.getPathRevision(file, rootID)
 		}
 	}
 	return nil

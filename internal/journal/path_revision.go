@@ -1,0 +1,62 @@
+package journal
+
+// A revision identifies a state of one file ID, but a path and a revision do not: entries of
+// one commit share a revision, and moving a directory changes the paths of its descendants
+// without changing their revisions. An operation by path therefore states a path revision.
+//
+// Invariant: a base that was valid for one entry at a path is never valid for another entry
+// at that path. journal/path-revisions.md has the proof.
+
+// maxFormerLinks bounds the superseded links that one path revision examines.
+const maxFormerLinks = 64
+
+// getPathSeq returns the last revision of e and of its ancestors beneath startID.
+// The path from startID has named e without interruption since that seq.
+func (e *entry) getPathSeq(startID uint64) (seq uint64) {
+	for ; e != nil && e.FileId != startID; e = e.parent {
+		seq = max(seq, e.Revision)
+	}
+	return seq
+}
+
+// getPathRevision returns the base revision for an operation that names target by its path from
+// startID, or from the root if that is not an ancestor. It is the revision of target, unless that
+// base may have been valid for another entry at the path. It is then the result of getPathSeq.
+func (v *view) getPathRevision(target *entry, startID uint64) uint64 {
+	pathSeq := target.getPathSeq(startID)
+	if pathSeq <= target.Revision {
+		return target.Revision
+	}
+	start, path := target.parent, target.Name
+	for ; start.FileId != startID && start.parent != nil; start = start.parent {
+		path = start.Name + "/" + path
+	}
+	search := occupantSearch{view: v, remainingFormerLinks: maxFormerLinks, yield: func(other *entry) (isDistinguishable bool) {
+		if other.FileId == target.FileId {
+			return true
+		}
+		// A directory accepts a range of bases.
+		return !target.isDirectory() && !other.isDirectory() &&
+			v.withSeq(target.Revision).findByID(other.FileId).getPathSeq(startID) != target.Revision
+	}}
+	if isComplete := search.visitDirectory(start.node, path, seqRange{start: target.Revision, end: pathSeq}); isComplete {
+		return target.Revision
+	}
+	return pathSeq
+}
+
+// getRequiredBase returns the revision, or for a step by path the path revision, that target
+// had before this commit. It is 0 if target did not exist.
+func (t *transaction) getRequiredBase(step *operation, target *entry) uint64 {
+	if step.FileId != 0 {
+		return t.getPreviousRevision(target)
+	}
+	if target.Revision != t.getNextSeq() && target.getPathSeq(step.ParentId) == target.Revision {
+		return target.Revision
+	}
+	committed := t.getCommittedView()
+	if previous := committed.findByID(target.FileId); previous != nil {
+		return committed.getPathRevision(previous, step.ParentId)
+	}
+	return 0
+}
