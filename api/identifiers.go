@@ -106,3 +106,11 @@ func (c Cursor) String() string {
 	}
 	return text
 }
+
+// CheckHistoryID gives CodeHistoryMismatch if statedID is set and is not currentID.
+func CheckHistoryID(statedID, currentID string) error {
+	if statedID != "" && statedID != currentID {
+		return NewProblem(CodeHistoryMismatch, "history ID is %q, but the cluster's is %q", statedID, currentID)
+	}
+	return nil
+}

@@ -23,7 +23,7 @@ func (g *Gateway) createCommit(ctx context.Context, call *call) error {
 	if err := decodeJSON(encoded, &request); err != nil {
 		return err
 	}
-	if err := g.checkHistoryID(request.HistoryID); err != nil {
+	if err := call.requireHistory(request.HistoryID); err != nil {
 		return err
 	}
 	attached, err := parseBlockFrames(frames)

@@ -74,9 +74,6 @@ func (g *Gateway) uploadFile(ctx context.Context, call *call, operation api.Oper
 	if taskError := upload.tasks.Wait(); api.GetCode(err) == "" {
 		err = cmp.Or(taskError, err)
 	}
-	if err == nil {
-		err = call.checkHistoryHeader() // A forced recovery can change the history ID during the upload.
-	}
 	if err != nil {
 		return api.CommitResult{}, err
 	}

@@ -22,14 +22,9 @@ func (c *call) parseFileOperation(op api.Op) (operation api.Operation, err error
 		operation.BaseRevision, err = parseBaseRevision(c.request)
 	}
 	if err == nil {
-		err = c.checkHistoryHeader()
+		err = c.requireHistory(c.request.Header.Get(api.HeaderHistoryID))
 	}
 	return operation, err
-}
-
-// checkHistoryHeader refuses a request whose base revision belongs to another history.
-func (c *call) checkHistoryHeader() error {
-	return c.gateway.checkHistoryID(c.request.Header.Get(api.HeaderHistoryID))
 }
 
 func (g *Gateway) putFile(ctx context.Context, call *call) error {

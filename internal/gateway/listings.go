@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -122,8 +123,8 @@ func (g *Gateway) readJournal(ctx context.Context, call readCall) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	historyID := g.control.Map().HistoryID
-	if err := g.checkHistoryID(call.query.Get("history_id")); err != nil {
+	historyID := cmp.Or(call.query.Get("history_id"), g.control.Map().HistoryID)
+	if err := call.requireHistory(historyID); err != nil {
 		return nil, err
 	}
 	encoded, err := g.shards.ReadJournal(ctx, call.scope, api.Seq(afterSeq), call.pagination.Limit, maxJournalPageBytes)

@@ -69,10 +69,13 @@ func (g *Gateway) requireEditor(ctx context.Context, scope shard.Scope) error {
 }
 
 func (g *Gateway) checkHistoryID(historyID string) error {
-	if current := g.control.Map().HistoryID; historyID != "" && historyID != current {
-		return api.NewProblem(api.CodeHistoryMismatch, "history ID is %q, but the cluster's is %q", historyID, current)
-	}
-	return nil
+	return api.CheckHistoryID(historyID, g.control.Map().HistoryID)
+}
+
+// requireHistory makes the gateway and the shard refuse the call in any history but historyID, if that is set.
+func (c *call) requireHistory(historyID string) error {
+	c.scope.HistoryID = historyID
+	return c.gateway.checkHistoryID(historyID)
 }
 
 func (g *Gateway) getIdentity(_ context.Context, call *call) error {

@@ -31,6 +31,7 @@ const (
 	prefixStagedPage     = 'Q' // namespace, page hash                        staging time in Unix nanoseconds
 	prefixBlockReference = 'R' // block hash, namespace                       BlockReference
 	prefixIdempotency    = 'S' // generation, idempotency ID                  IdempotencyRecord
+	prefixHistory        = 'T' //                                             History
 )
 
 const (

@@ -13,6 +13,7 @@
 //  4. A block has a reference record in a namespace if an unpurged revision or a
 //     stored page of that namespace contains it.
 //  5. A command that adds references carries pins of at least the GC fence.
+//  6. A command that states a history ID takes effect only in that history.
 package journal
 
 import (
@@ -45,9 +46,10 @@ func (e *Events) IsEmpty() bool { return len(e.Frames) == 0 && len(e.Removals) =
 // Machine applies commands to the state of one shard. It is not safe for
 // concurrent use, and must be replaced if the state changes by other means.
 type Machine struct {
-	shard  *journalpb.ShardState
-	cache  *cachedState
-	buffer writeBuffer
+	shard   *journalpb.ShardState
+	history *journalpb.History
+	cache   *cachedState
+	buffer  writeBuffer
 }
 
 // NewMachine returns a machine for state, which is empty for a new shard.
@@ -57,7 +59,8 @@ func NewMachine(state kv.Reader) (*Machine, error) {
 		return nil, fmt.Errorf("shard state has format version %d, this release supports %d", shard.FormatVersion, FormatVersion)
 	}
 	cache := newCachedState()
-	return &Machine{shard: shard, cache: cache, buffer: writeBuffer{Reader: cache}}, state.Err()
+	history := getRecord[journalpb.History](state, newKey(prefixHistory))
+	return &Machine{shard: shard, history: history, cache: cache, buffer: writeBuffer{Reader: cache}}, state.Err()
 }
 
 func getShardState(state kv.Reader) *journalpb.ShardState {
@@ -91,6 +94,15 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 			results[index] = &journalpb.Result{Refusal: convertValidationError(err)}
 			continue
 		}
+		if reason := CheckHistory(m.history, batch.RecoveryEpoch, command.HistoryId); reason != nil {
+			results[index] = &journalpb.Result{Refusal: reason}
+			continue
+		}
+		if history := command.GetSetHistory(); history != nil {
+			m.setHistory(state, history)
+			results[index] = &journalpb.Result{}
+			continue
+		}
 		execution := newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		results[index] = execution.executeCommand()
 		m.buffer.flushWrites(m.cache)
@@ -104,7 +116,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 	return results, events
 }
 
-// EncodeBatch returns the Raft entry for encodedCommands at the leader's time.
-func EncodeBatch(timeUnixNano int64, encodedCommands [][]byte) []byte {
-	return encodeRecord(&journalpb.Batch{FormatVersion: FormatVersion, TimeUnixNano: timeUnixNano, Commands: encodedCommands})
+// EncodeBatch returns the Raft entry for encodedCommands at the leader's time and recovery epoch.
+func EncodeBatch(timeUnixNano int64, recoveryEpoch uint64, encodedCommands [][]byte) []byte {
+	return encodeRecord(&journalpb.Batch{FormatVersion: FormatVersion, TimeUnixNano: timeUnixNano, RecoveryEpoch: recoveryEpoch, Commands: encodedCommands})
 }

@@ -21,6 +21,19 @@ const (
 	forceRecoveryTimeout = 2 * time.Minute
 )
 
+// historySource implements shard.HistorySource.
+type historySource struct{ client *control.Client }
+
+func (h historySource) GetCachedHistoryID() string { return h.client.Map().HistoryID }
+
+func (h historySource) ReadHistoryID(ctx context.Context) (historyID string, mapVersion uint64, err error) {
+	current, err := h.client.Refresh(ctx)
+	if err != nil {
+		return "", 0, err
+	}
+	return current.HistoryID, current.Version, nil
+}
+
 // forceRecover rebuilds the groups that have no leader. The history ID changes after the control
 // group is back and before any shard is, so no device reads a truncated journal under the old ID.
 func (s *server) forceRecover(ctx context.Context, request *controlpb.ForceRecoverRequest) (*controlpb.ForceRecoverResult, error) {

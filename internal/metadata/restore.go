@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/journal"
 	"github.com/tessera-drive/tessera/internal/multiraft/kv"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/rpc"
@@ -56,11 +57,16 @@ func Restore(ctx context.Context, pool *rpc.Pool, clusterID string, nodes []Boot
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return RestoreResult{}, err
 	}
-	if err := backup.Import(ctx, router, file, summary, isMapKey); err != nil {
+	if err := backup.Import(ctx, router, file, summary, isReplacedKey); err != nil {
 		return RestoreResult{}, err
 	}
 	historyID, err := control.InitializeFromBackup(ctx, router, backedUp, &planned, summary.BackupID)
 	return RestoreResult{Backup: summary, HistoryID: historyID}, err
+}
+
+// isReplacedKey selects the keys that name the history of the backup. The restored cluster writes them again.
+func isReplacedKey(group uint32, key []byte) bool {
+	return isMapKey(group, key) || (group != control.GroupID && journal.IsHistoryKey(key))
 }
 
 func isMapKey(group uint32, key []byte) bool {

@@ -33,10 +33,8 @@ type server struct {
 
 // Run serves the groups assigned to this node until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
-	s := &server{
-		runtime: runtime, controlService: control.NewService(runtime), controlClient: control.NewClient(runtime),
-		shardService: shard.NewService(runtime),
-	}
+	s := &server{runtime: runtime, controlService: control.NewService(runtime), controlClient: control.NewClient(runtime)}
+	s.shardService = shard.NewService(runtime, historySource{s.controlClient})
 	watchdog := diskhealth.NewWatchdog(runtime, s.controlClient)
 	var err error
 	if s.host, err = multiraft.NewHost(runtime, backup.WrapFactory(s.newStateMachine)); err != nil {

@@ -72,6 +72,8 @@ type Scope struct {
 	Device string
 	// IdempotencyKey applies to changes of members and locks. It may be empty.
 	IdempotencyKey string
+	// HistoryID is the history to which the caller's seqs belong. Empty selects that of the cluster map.
+	HistoryID string
 }
 
 // Removal reports that a user is no longer a member of a namespace.
@@ -127,7 +129,7 @@ func (s Scope) newCommand(idempotencyKey string) *journalpb.Command {
 		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
 	}
 	digest := sha256.Sum256(input)
-	return &journalpb.Command{Namespace: uint64(s.Namespace), User: s.User, Device: s.Device, IdempotencyId: digest[:digestSize]}
+	return &journalpb.Command{Namespace: uint64(s.Namespace), User: s.User, Device: s.Device, IdempotencyId: digest[:digestSize], HistoryId: s.HistoryID}
 }
 
 func (c *Client) executeInShard(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
@@ -147,8 +149,13 @@ func (c *Client) executeInShard(ctx context.Context, shard int, command *journal
 	return result, convertRefusal(result.Refusal)
 }
 
-func (c *Client) executeInNamespace(ctx context.Context, command *journalpb.Command) (*journalpb.Result, error) {
-	return c.executeInShard(ctx, c.GetShard(api.NamespaceID(command.Namespace)), command)
+func (c *Client) executeInNamespace(ctx context.Context, command *journalpb.Command) (result *journalpb.Result, err error) {
+	err = c.callInHistory(ctx, command.HistoryId, func(historyID string) (err error) {
+		command.HistoryId = historyID
+		result, err = c.executeInShard(ctx, c.GetShard(api.NamespaceID(command.Namespace)), command)
+		return err
+	})
+	return result, err
 }
 
 func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Query) (*journalpb.Answer, error) {
@@ -162,9 +169,19 @@ func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Que
 	return answer, convertRefusal(answer.Refusal)
 }
 
+// queryInHistory is queryShard that also sets query.HistoryId to the history of the answer.
+func (c *Client) queryInHistory(ctx context.Context, shard int, query *journalpb.Query) (answer *journalpb.Answer, err error) {
+	err = c.callInHistory(ctx, query.HistoryId, func(historyID string) (err error) {
+		query.HistoryId = historyID
+		answer, err = c.queryShard(ctx, shard, query)
+		return err
+	})
+	return answer, err
+}
+
 func (c *Client) queryNamespace(ctx context.Context, scope Scope, query *journalpb.Query) (*journalpb.Answer, error) {
-	query.Namespace, query.User = uint64(scope.Namespace), scope.User
-	return c.queryShard(ctx, c.GetShard(scope.Namespace), query)
+	query.Namespace, query.User, query.HistoryId = uint64(scope.Namespace), scope.User, scope.HistoryID
+	return c.queryInHistory(ctx, c.GetShard(scope.Namespace), query)
 }
 
 func convertRefusal(refusal *journalpb.Refusal) error {
@@ -173,6 +190,8 @@ func convertRefusal(refusal *journalpb.Refusal) error {
 		return nil
 	case api.Code(refusal.Code) == journal.CodeStalePins:
 		return fmt.Errorf("%w: %s", ErrStalePins, refusal.Detail)
+	case api.Code(refusal.Code) == journal.CodeOtherHistory:
+		return fmt.Errorf("%w: %s", errOtherHistory, refusal.Detail)
 	default:
 		return refusal.ToAPI()
 	}

@@ -16,21 +16,23 @@ import (
 // succeeds if that user owns the namespace already and name is equal; any other
 // existing namespace gives api.CodeAlreadyExists.
 func (c *Client) CreateNamespace(ctx context.Context, scope Scope, name string) (api.Namespace, error) {
-	result, err := c.executeInNamespace(ctx, &journalpb.Command{
+	command := &journalpb.Command{
 		Namespace: uint64(scope.Namespace),
 		User:      scope.User,
 		Action:    &journalpb.Command_CreateNamespace{CreateNamespace: &journalpb.CreateNamespace{Name: name}},
-	})
+	}
+	result, err := c.executeInNamespace(ctx, command)
 	if err != nil {
 		return api.Namespace{}, err
 	}
-	return api.Namespace{ID: scope.Namespace, Name: name, Role: api.RoleOwner, Seq: api.Seq(result.Seq), HistoryID: c.getCluster().HistoryID}, nil
+	return api.Namespace{ID: scope.Namespace, Name: name, Role: api.RoleOwner, Seq: api.Seq(result.Seq), HistoryID: command.HistoryId}, nil
 }
 
 // GetNamespace returns the name, the end of the journal and the caller's role.
 func (c *Client) GetNamespace(ctx context.Context, scope Scope) (api.Namespace, error) {
-	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_GET_NAMESPACE})
-	return getOnlyElement(c.decodeNamespaces(answer), err)
+	query := &journalpb.Query{Type: journalpb.Query_GET_NAMESPACE}
+	answer, err := c.queryNamespace(ctx, scope, query)
+	return getOnlyElement(decodeNamespaces(answer, query.HistoryId), err)
 }
 
 // ListNamespaces returns the namespaces of which user is a member, ordered by name. It reads every shard.
@@ -38,11 +40,13 @@ func (c *Client) ListNamespaces(ctx context.Context, user string) ([]api.Namespa
 	if err := c.checkShard(0); err != nil {
 		return nil, err
 	}
-	answers := make([]*journalpb.Answer, c.ShardCount())
+	answers := make([][]api.Namespace, c.ShardCount())
 	readers, ctx := errgroup.WithContext(ctx)
 	for shard := range answers {
-		readers.Go(func() (err error) {
-			answers[shard], err = c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user})
+		readers.Go(func() error {
+			query := &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user}
+			answer, err := c.queryInHistory(ctx, shard, query)
+			answers[shard] = decodeNamespaces(answer, query.HistoryId)
 			return err
 		})
 	}
@@ -51,7 +55,7 @@ func (c *Client) ListNamespaces(ctx context.Context, user string) ([]api.Namespa
 	}
 	namespaces := []api.Namespace{}
 	for _, answer := range answers {
-		namespaces = append(namespaces, c.decodeNamespaces(answer)...)
+		namespaces = append(namespaces, answer...)
 	}
 	slices.SortFunc(namespaces, func(a, b api.Namespace) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
@@ -59,14 +63,14 @@ func (c *Client) ListNamespaces(ctx context.Context, user string) ([]api.Namespa
 	return namespaces, nil
 }
 
-func (c *Client) decodeNamespaces(answer *journalpb.Answer) []api.Namespace {
+func decodeNamespaces(answer *journalpb.Answer, historyID string) []api.Namespace {
 	return convertAll(answer.GetMemberships(), func(membership *journalpb.Membership) api.Namespace {
 		return api.Namespace{
 			ID:        api.NamespaceID(membership.Namespace),
 			Name:      membership.NamespaceName,
 			Role:      api.Role(membership.Role),
 			Seq:       api.Seq(membership.Seq),
-			HistoryID: c.getCluster().HistoryID,
+			HistoryID: historyID,
 		}
 	})
 }

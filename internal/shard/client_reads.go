@@ -153,13 +153,12 @@ func (c *Client) ListConflicts(ctx context.Context, scope Scope) ([]api.Conflict
 
 func (c *Client) queryListing(ctx context.Context, scope Scope, query *journalpb.Query, pagination Pagination) (api.Listing, error) {
 	query.PageToken, query.Limit = pagination.Token, clampToUint32(pagination.Limit)
-	historyID := c.getCluster().HistoryID
 	answer, err := c.queryNamespace(ctx, scope, query)
 	if err != nil {
 		return api.Listing{}, err
 	}
 	files, err := decodeFiles(answer.Entries)
-	return api.Listing{Seq: api.Seq(answer.Seq), HistoryID: historyID, Files: files, NextPageToken: answer.NextPageToken}, err
+	return api.Listing{Seq: api.Seq(answer.Seq), HistoryID: query.HistoryId, Files: files, NextPageToken: answer.NextPageToken}, err
 }
 
 func clampToUint32(value int) uint32 { return uint32(min(max(value, 0), math.MaxInt32)) }

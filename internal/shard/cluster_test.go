@@ -36,6 +36,7 @@ type testCluster struct {
 	network    *simnet.Network
 	addresses  []string
 	groups     map[string]*multiraft.Group
+	histories  historySource
 	goroutines sync.WaitGroup
 }
 
@@ -74,7 +75,7 @@ func (c *testCluster) startNode(address string) *multiraft.Host {
 		Server: rpc.NewServer(rpc.ServerOptions{}), NewPool: func() *rpc.Pool { return c.newPool(address) },
 		Settings: &settings.Store{}, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
 	}
-	service := shard.NewService(runtime)
+	service := shard.NewService(runtime, &c.histories)
 	host, err := multiraft.NewHost(runtime, service.NewStateMachine)
 	require.NoError(c.t, err)
 	group := host.Group(testGroup)
@@ -93,9 +94,14 @@ func (c *testCluster) startNode(address string) *multiraft.Host {
 }
 
 func (c *testCluster) newClient(address string) *shard.Client {
+	return c.newClientInHistory(address, "history-0")
+}
+
+// newClientInHistory returns a client whose cluster map always has historyID.
+func (c *testCluster) newClientInHistory(address, historyID string) *shard.Client {
 	pool := c.newPool(address)
 	router := route.New(pool, func(uint32) []string { return c.addresses })
-	return shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: 1} })
+	return shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: 1, HistoryID: historyID} })
 }
 
 // waitUntil polls for at most timeout of simulated time.

@@ -91,7 +91,7 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 	defer watchdog.Stop()
 	stopSearch := s.startLeaderSearch(ctx, address, cancel)
 	defer stopSearch()
-	request := &shardpb.FeedRequest{Group: s.group, AfterPosition: s.position}
+	request := &shardpb.FeedRequest{Group: s.group, AfterPosition: s.position, HistoryId: s.historyID}
 	err := rpc.Stream(ctx, s.transport.pool, address, methodFeed, request, func(message *shardpb.FeedMessage) error {
 		if message.IsConfirmed {
 			watchdog.Reset(feedTimeout)

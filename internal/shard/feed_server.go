@@ -29,6 +29,9 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 	if err := waitForReadBarrier(ctx, group, func() {}); err != nil {
 		return multiraft.ToRPCError(err)
 	}
+	if reason := source.checkHistory(group, request.HistoryId); reason != nil {
+		return rpc.Errorf(rpc.FailedPrecondition, "%s", reason.Detail)
+	}
 	s.metrics.feeds.Inc()
 	defer s.metrics.feeds.Dec()
 	confirmations := make(chan struct{})

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/journal"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/multiraft"
 )
@@ -19,9 +18,10 @@ type proposeFunc func(build func() []byte, done func(result any, err error))
 // proposer packs the commands of one shard into Raft entries. It has no
 // goroutine: an arrival or a completion proposes the next batch.
 type proposer struct {
-	propose proposeFunc
-	replies *replyQueue
-	metrics *serviceMetrics
+	propose     proposeFunc
+	encodeBatch func(encodedCommands [][]byte) []byte
+	replies     *replyQueue
+	metrics     *serviceMetrics
 
 	mutex         sync.Mutex
 	queue         *admissionQueue
@@ -30,8 +30,8 @@ type proposer struct {
 	isBatchRequested bool
 }
 
-func newProposer(propose proposeFunc, replies *replyQueue, metrics *serviceMetrics) *proposer {
-	return &proposer{propose: propose, replies: replies, metrics: metrics, queue: newAdmissionQueue()}
+func newProposer(propose proposeFunc, encodeBatch func([][]byte) []byte, replies *replyQueue, metrics *serviceMetrics) *proposer {
+	return &proposer{propose: propose, encodeBatch: encodeBatch, replies: replies, metrics: metrics, queue: newAdmissionQueue()}
 }
 
 // submitCommand either returns an error, or replies to the command's requester later. It does not block.
@@ -58,7 +58,7 @@ func (p *proposer) requestBatch() {
 	startTime := time.Now()
 	p.propose(func() []byte {
 		batch = p.takeBatch()
-		return journal.EncodeBatch(time.Now().UnixNano(), convertAll(batch, func(command pendingCommand) []byte { return command.encoded }))
+		return p.encodeBatch(convertAll(batch, func(command pendingCommand) []byte { return command.encoded }))
 	}, func(result any, err error) {
 		if batch == nil {
 			batch = p.takeBatch()

@@ -159,7 +159,10 @@ func answerFromSnapshot(batch []pendingQuery) (sendReplies func()) {
 			return errReplicaClosed
 		}
 		for _, pending := range batch {
-			answer := journal.AnswerQuery(state, pending.query)
+			answer := &journalpb.Answer{Refusal: pending.replica.checkHistory(pending.group, pending.query.GetHistoryId())}
+			if answer.Refusal == nil {
+				answer = journal.AnswerQuery(state, pending.query)
+			}
 			if err := state.Err(); err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessera-drive/tessera/internal/journal"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/multiraft/kv"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/shard/shardpb"
@@ -28,6 +29,7 @@ type replica struct {
 	machine     *journal.Machine
 	unpublished []journal.Events
 	age         atomic.Uint64
+	history     atomic.Pointer[journalpb.History]
 
 	mutex sync.Mutex
 	// retained holds consecutive batches, of which the last has the feed position lastPosition.
@@ -42,6 +44,7 @@ type replica struct {
 func newReplica(machine *journal.Machine) *replica {
 	created := &replica{machine: machine, lastPosition: machine.FeedPosition()}
 	created.age.Store(machine.Age())
+	created.history.Store(machine.History())
 	return created
 }
 
@@ -57,6 +60,7 @@ func (r *replica) Apply(state kv.ReadWriter, _ uint64, entry []byte) any {
 // Publish implements multiraft.Observer.
 func (r *replica) Publish(uint64) {
 	r.age.Store(r.machine.Age())
+	r.history.Store(r.machine.History())
 	if len(r.unpublished) == 0 {
 		return
 	}

@@ -20,9 +20,10 @@ const maxGroupCount = 1 << 16
 
 // Service serves the shards of which this metadata node has a replica.
 type Service struct {
-	server   *rpc.Server
-	settings *settings.Store
-	metrics  *serviceMetrics
+	server    *rpc.Server
+	histories HistorySource
+	settings  *settings.Store
+	metrics   *serviceMetrics
 	// These queues hold the queries of all shards that read many keys and have passed
 	// their read barrier. Journal reads are separate, so that listings cannot delay watchers.
 	journalReads, scans chan pendingQuery
@@ -42,9 +43,21 @@ type endpoint struct {
 	queries  chan pendingQuery
 }
 
+func (e *endpoint) encodeBatch(encodedCommands [][]byte) []byte {
+	return journal.EncodeBatch(time.Now().UnixNano(), e.group.Status().RecoveryEpoch, encodedCommands)
+}
+
+// proposeWithoutResult bypasses the admission queue. The command may be lost.
+func (e *endpoint) proposeWithoutResult(command *journalpb.Command) {
+	if encoded, err := command.MarshalVT(); err == nil {
+		e.group.ProposeAsync(e.encodeBatch([][]byte{encoded}), func(any, error) {})
+	}
+}
+
 // NewService returns a service that answers requests while Run runs.
-func NewService(runtime *node.Runtime) *Service {
+func NewService(runtime *node.Runtime, histories HistorySource) *Service {
 	return &Service{
+		histories:    histories,
 		server:       runtime.Server,
 		settings:     runtime.Settings,
 		metrics:      newServiceMetrics(runtime.Metrics),
@@ -88,6 +101,7 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 		s.workers.Go(func() { answerScans(ctx, s.journalReads) })
 		s.workers.Go(func() { answerScans(ctx, s.scans) })
 	}
+	s.workers.Go(func() { s.recordHistories(ctx, getEndpoint) })
 	s.advanceAgesPeriodically(ctx, getEndpoint)
 	s.mutex.Lock()
 	s.isStopped = true
@@ -126,9 +140,8 @@ func (s *Service) getEndpoint(ctx context.Context, host *multiraft.Host, id mult
 		return nil, rpc.Errorf(rpc.Unavailable, "the shard service has stopped")
 	}
 	if s.endpoints[id] == nil {
-		created := &endpoint{
-			group: group, proposer: newProposer(group.ProposeDeferred, &s.replies, s.metrics), queries: make(chan pendingQuery, maxQueuedQueries),
-		}
+		created := &endpoint{group: group, queries: make(chan pendingQuery, maxQueuedQueries)}
+		created.proposer = newProposer(group.ProposeDeferred, created.encodeBatch, &s.replies, s.metrics)
 		s.endpoints[id] = created
 		s.workers.Go(func() { s.answerQueries(ctx, created) })
 	}
@@ -170,10 +183,7 @@ func (s *Service) advanceAgesPeriodically(ctx context.Context, getEndpoint func(
 				continue
 			}
 			command := &journalpb.Command{Action: &journalpb.Command_AdvanceAge{AdvanceAge: &journalpb.AdvanceAge{ExpectedAge: age}}}
-			if encoded, err := command.MarshalVT(); err == nil {
-				// A lost command only lengthens the retention of the records.
-				target.group.ProposeAsync(journal.EncodeBatch(time.Now().UnixNano(), [][]byte{encoded}), func(any, error) {})
-			}
+			target.proposeWithoutResult(command) // A lost command only lengthens the retention of the records.
 		}
 	}
 }

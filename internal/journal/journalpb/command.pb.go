@@ -27,6 +27,7 @@ type Batch struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	TimeUnixNano  int64                  `protobuf:"fixed64,2,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // The leader's clock.
 	Commands      [][]byte               `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`                                 // Encoded Command messages.
+	RecoveryEpoch uint64                 `protobuf:"varint,4,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"` // Of the Raft group, when the leader proposed the entry.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +83,13 @@ func (x *Batch) GetCommands() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
 // Command is one atomic change to a shard.
 type Command struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -104,7 +112,10 @@ type Command struct {
 	//	*Command_RaiseFence
 	//	*Command_ExpirePages
 	//	*Command_AdvanceAge
-	Action        isCommand_Action `protobuf_oneof:"action"`
+	//	*Command_SetHistory
+	Action isCommand_Action `protobuf_oneof:"action"`
+	// If set, the command is refused unless the shard's state belongs to this history.
+	HistoryId     string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +282,22 @@ func (x *Command) GetAdvanceAge() *AdvanceAge {
 	return nil
 }
 
+func (x *Command) GetSetHistory() *History {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SetHistory); ok {
+			return x.SetHistory
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -315,6 +342,10 @@ type Command_AdvanceAge struct {
 	AdvanceAge *AdvanceAge `protobuf:"bytes,15,opt,name=advance_age,json=advanceAge,proto3,oneof"`
 }
 
+type Command_SetHistory struct {
+	SetHistory *History `protobuf:"bytes,17,opt,name=set_history,json=setHistory,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Action() {}
 
 func (*Command_StagePage) isCommand_Action() {}
@@ -334,6 +365,8 @@ func (*Command_RaiseFence) isCommand_Action() {}
 func (*Command_ExpirePages) isCommand_Action() {}
 
 func (*Command_AdvanceAge) isCommand_Action() {}
+
+func (*Command_SetHistory) isCommand_Action() {}
 
 // Pins describes the evidence that a gateway obtained for the blocks of a command.
 type Pins struct {
@@ -1257,11 +1290,12 @@ var File_internal_journal_journalpb_command_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a&internal/journal/journalpb/state.proto\"p\n" +
+	"(internal/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a&internal/journal/journalpb/state.proto\"\x97\x01\n" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
-	"\bcommands\x18\x03 \x03(\fR\bcommands\"\xbe\x06\n" +
+	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\x9d\a\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -1282,7 +1316,11 @@ const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	"raiseFence\x12D\n" +
 	"\fexpire_pages\x18\x0e \x01(\v2\x1f.tessera.journal.v1.ExpirePagesH\x00R\vexpirePages\x12A\n" +
 	"\vadvance_age\x18\x0f \x01(\v2\x1e.tessera.journal.v1.AdvanceAgeH\x00R\n" +
-	"advanceAgeB\b\n" +
+	"advanceAge\x12>\n" +
+	"\vset_history\x18\x11 \x01(\v2\x1b.tessera.journal.v1.HistoryH\x00R\n" +
+	"setHistory\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x10 \x01(\tR\thistoryIdB\b\n" +
 	"\x06action\"\x89\x01\n" +
 	"\x04Pins\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
@@ -1389,8 +1427,9 @@ var file_internal_journal_journalpb_command_proto_goTypes = []any{
 	(*Result)(nil),            // 14: tessera.journal.v1.Result
 	(*Refusal)(nil),           // 15: tessera.journal.v1.Refusal
 	(*IdempotencyRecord)(nil), // 16: tessera.journal.v1.IdempotencyRecord
-	(*Attributes)(nil),        // 17: tessera.journal.v1.Attributes
-	(*Lock)(nil),              // 18: tessera.journal.v1.Lock
+	(*History)(nil),           // 17: tessera.journal.v1.History
+	(*Attributes)(nil),        // 18: tessera.journal.v1.Attributes
+	(*Lock)(nil),              // 19: tessera.journal.v1.Lock
 }
 var file_internal_journal_journalpb_command_proto_depIdxs = []int32{
 	3,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -1403,19 +1442,20 @@ var file_internal_journal_journalpb_command_proto_depIdxs = []int32{
 	11, // 7: tessera.journal.v1.Command.raise_fence:type_name -> tessera.journal.v1.RaiseFence
 	12, // 8: tessera.journal.v1.Command.expire_pages:type_name -> tessera.journal.v1.ExpirePages
 	13, // 9: tessera.journal.v1.Command.advance_age:type_name -> tessera.journal.v1.AdvanceAge
-	4,  // 10: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	2,  // 11: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	17, // 12: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	2,  // 13: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	15, // 14: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	18, // 15: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	18, // 16: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	14, // 17: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
+	4,  // 11: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	2,  // 12: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	18, // 13: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	2,  // 14: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	15, // 15: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	19, // 16: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	19, // 17: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	14, // 18: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_command_proto_init() }
@@ -1435,6 +1475,7 @@ func file_internal_journal_journalpb_command_proto_init() {
 		(*Command_RaiseFence)(nil),
 		(*Command_ExpirePages)(nil),
 		(*Command_AdvanceAge)(nil),
+		(*Command_SetHistory)(nil),
 	}
 	file_internal_journal_journalpb_command_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

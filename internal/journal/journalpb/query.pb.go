@@ -136,6 +136,7 @@ type Query struct {
 	TimeUnixNano  int64                  `protobuf:"fixed64,12,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"`
 	MinFence      uint64                 `protobuf:"varint,13,opt,name=min_fence,json=minFence,proto3" json:"min_fence,omitempty"`
 	Command       *Command               `protobuf:"bytes,14,opt,name=command,proto3" json:"command,omitempty"`
+	HistoryId     string                 `protobuf:"bytes,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"` // As in Command.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +267,13 @@ func (x *Query) GetCommand() *Command {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Query) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
 }
 
 // Answer is the result of a Query.
@@ -646,7 +654,7 @@ var File_internal_journal_journalpb_query_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"&internal/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a(internal/journal/journalpb/command.proto\x1a&internal/journal/journalpb/state.proto\"\x89\x06\n" +
+	"&internal/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a(internal/journal/journalpb/command.proto\x1a&internal/journal/journalpb/state.proto\"\xa8\x06\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -663,7 +671,9 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\x06blocks\x18\v \x01(\fR\x06blocks\x12$\n" +
 	"\x0etime_unix_nano\x18\f \x01(\x10R\ftimeUnixNano\x12\x1b\n" +
 	"\tmin_fence\x18\r \x01(\x04R\bminFence\x125\n" +
-	"\acommand\x18\x0e \x01(\v2\x1b.tessera.journal.v1.CommandR\acommand\"\xde\x02\n" +
+	"\acommand\x18\x0e \x01(\v2\x1b.tessera.journal.v1.CommandR\acommand\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x0f \x01(\tR\thistoryId\"\xde\x02\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +

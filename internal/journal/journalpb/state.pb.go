@@ -93,6 +93,69 @@ func (x *ShardState) GetFeedPosition() uint64 {
 	return 0
 }
 
+// History names the cluster history to which the seqs of a shard belong.
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The record is void in any other recovery epoch of the Raft group.
+	RecoveryEpoch uint64 `protobuf:"varint,2,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// The version of the cluster map that had this ID. It orders the records of one epoch.
+	MapVersion    uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *History) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *History) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *History) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 // Head holds the counters of a namespace.
 type Head struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -110,7 +173,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[1]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +185,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[1]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +198,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Head) GetName() string {
@@ -207,7 +270,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +282,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +295,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Attributes) GetMtimeSeconds() int64 {
@@ -296,7 +359,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +371,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +384,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetFileId() uint64 {
@@ -468,7 +531,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +543,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +556,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Link) GetFileId() uint64 {
@@ -524,7 +587,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +599,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +612,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lock) GetFileId() uint64 {
@@ -600,7 +663,7 @@ type PagedContent struct {
 
 func (x *PagedContent) Reset() {
 	*x = PagedContent{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +675,7 @@ func (x *PagedContent) String() string {
 func (*PagedContent) ProtoMessage() {}
 
 func (x *PagedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +688,7 @@ func (x *PagedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PagedContent.ProtoReflect.Descriptor instead.
 func (*PagedContent) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PagedContent) GetReferenceCount() uint64 {
@@ -668,7 +731,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +743,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +756,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PageHeader) GetReferenceCount() uint64 {
@@ -728,7 +791,7 @@ type BlockReference struct {
 
 func (x *BlockReference) Reset() {
 	*x = BlockReference{}
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +803,7 @@ func (x *BlockReference) String() string {
 func (*BlockReference) ProtoMessage() {}
 
 func (x *BlockReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_state_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +816,7 @@ func (x *BlockReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReference.ProtoReflect.Descriptor instead.
 func (*BlockReference) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journalpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlockReference) GetReferenceCount() uint64 {
@@ -780,7 +843,12 @@ const file_internal_journal_journalpb_state_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x04R\x03age\x12#\n" +
-	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"\x81\x02\n" +
+	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"a\n" +
+	"\aHistory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
+	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersion\"\x81\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -865,20 +933,21 @@ func file_internal_journal_journalpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_journal_journalpb_state_proto_rawDescData
 }
 
-var file_internal_journal_journalpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_journal_journalpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_journal_journalpb_state_proto_goTypes = []any{
 	(*ShardState)(nil),     // 0: tessera.journal.v1.ShardState
-	(*Head)(nil),           // 1: tessera.journal.v1.Head
-	(*Attributes)(nil),     // 2: tessera.journal.v1.Attributes
-	(*Node)(nil),           // 3: tessera.journal.v1.Node
-	(*Link)(nil),           // 4: tessera.journal.v1.Link
-	(*Lock)(nil),           // 5: tessera.journal.v1.Lock
-	(*PagedContent)(nil),   // 6: tessera.journal.v1.PagedContent
-	(*PageHeader)(nil),     // 7: tessera.journal.v1.PageHeader
-	(*BlockReference)(nil), // 8: tessera.journal.v1.BlockReference
+	(*History)(nil),        // 1: tessera.journal.v1.History
+	(*Head)(nil),           // 2: tessera.journal.v1.Head
+	(*Attributes)(nil),     // 3: tessera.journal.v1.Attributes
+	(*Node)(nil),           // 4: tessera.journal.v1.Node
+	(*Link)(nil),           // 5: tessera.journal.v1.Link
+	(*Lock)(nil),           // 6: tessera.journal.v1.Lock
+	(*PagedContent)(nil),   // 7: tessera.journal.v1.PagedContent
+	(*PageHeader)(nil),     // 8: tessera.journal.v1.PageHeader
+	(*BlockReference)(nil), // 9: tessera.journal.v1.BlockReference
 }
 var file_internal_journal_journalpb_state_proto_depIdxs = []int32{
-	2, // 0: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
+	3, // 0: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -897,7 +966,7 @@ func file_internal_journal_journalpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_state_proto_rawDesc), len(file_internal_journal_journalpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -158,6 +158,7 @@ type FeedRequest struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The position of the last message received from any replica. Absent starts at the end.
 	AfterPosition *uint64 `protobuf:"varint,2,opt,name=after_position,json=afterPosition,proto3,oneof" json:"after_position,omitempty"`
+	HistoryId     string  `protobuf:"bytes,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"` // As in tessera.journal.v1.Command.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +205,13 @@ func (x *FeedRequest) GetAfterPosition() uint64 {
 		return *x.AfterPosition
 	}
 	return 0
+}
+
+func (x *FeedRequest) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
 }
 
 type FeedMessage struct {
@@ -356,10 +364,12 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x05query\x18\x02 \x01(\v2\x19.tessera.journal.v1.QueryR\x05query\x12'\n" +
-	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\"b\n" +
+	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\"\x81\x01\n" +
 	"\vFeedRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
-	"\x0eafter_position\x18\x02 \x01(\x04H\x00R\rafterPosition\x88\x01\x01B\x11\n" +
+	"\x0eafter_position\x18\x02 \x01(\x04H\x00R\rafterPosition\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\tR\thistoryIdB\x11\n" +
 	"\x0f_after_position\"\xdd\x01\n" +
 	"\vFeedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +

@@ -41,13 +41,15 @@ type memoryShard struct {
 // NewTransport returns the transport of NewClient.
 func NewTransport(shardCount int, now func() time.Time) *Transport {
 	transport := &Transport{now: now}
-	for range shardCount {
+	for index := range shardCount {
 		state := kv.NewMemory()
 		machine, err := journal.NewMachine(state)
 		if err != nil {
 			panic(fmt.Sprintf("empty state is refused: %v", err))
 		}
 		transport.shards = append(transport.shards, memoryShard{state: state, machine: machine, changed: make(chan struct{})})
+		action := &journalpb.Command_SetHistory{SetHistory: &journalpb.History{Id: HistoryID}}
+		_, _ = transport.Execute(context.Background(), index, &journalpb.Command{Action: action}) // The command always encodes.
 	}
 	return transport
 }
@@ -61,7 +63,7 @@ func (t *Transport) Execute(_ context.Context, shardIndex int, command *journalp
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	target := &t.shards[shardIndex]
-	results, events := target.machine.Apply(target.state, journal.EncodeBatch(t.now().UnixNano(), [][]byte{encoded}))
+	results, events := target.machine.Apply(target.state, journal.EncodeBatch(t.now().UnixNano(), 0, [][]byte{encoded}))
 	if !events.IsEmpty() {
 		target.events = append(target.events, events)
 		close(target.changed)
