@@ -153,16 +153,17 @@ func (c *Client) runRefresh(ctx context.Context) {
 		}
 	})
 	defer hedge.Stop()
-	if err := c.router.Do(ctx, GroupID, c.readChanges); !hasFollowerAnswered.Load() {
+	readFromLeader := func(ctx context.Context, address string) error { return c.readChanges(ctx, address, methodReadChanges) }
+	if err := c.router.Do(ctx, GroupID, readFromLeader); !hasFollowerAnswered.Load() {
 		round.err = err
 	}
 }
 
-// readChanges brings the caches up to date from the replica at address.
-func (c *Client) readChanges(ctx context.Context, address string) error {
+// readChanges brings the caches up to date from the node at address.
+func (c *Client) readChanges(ctx context.Context, address string, method rpc.Method) error {
 	for {
 		var changes controlpb.Changes
-		if err := c.pool.Call(ctx, address, methodReadChanges, c.getPosition(), changesReply{&changes}); err != nil {
+		if err := c.pool.Call(ctx, address, method, c.getPosition(), changesReply{&changes}); err != nil {
 			return err
 		}
 		c.applyChanges(&changes)

@@ -138,7 +138,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
 }
 
 // readFromAnyReplica updates the caches of a node that reaches a follower but not the leader, and
-// reports whether it did. The read is linearizable.
+// reports whether it did. The read is linearizable. A gateway also reads through nodes without a replica.
 func (c *Client) readFromAnyReplica(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, followerReadTimeout)
 	defer cancel()
@@ -146,7 +146,7 @@ func (c *Client) readFromAnyReplica(ctx context.Context) bool {
 	var isAnswered atomic.Bool
 	for _, address := range c.ListGroupAddresses(GroupID) {
 		reads.Go(func() {
-			if c.readChanges(ctx, address) == nil {
+			if c.readChanges(ctx, address, methodReadChanges) == nil || (c.accounts != nil && c.readChanges(ctx, address, methodRelayChanges) == nil) {
 				isAnswered.Store(true)
 				cancel()
 			}

@@ -16,6 +16,7 @@ const (
 	methodListNodeReports
 	methodReadLocalMap
 	methodListShareLinks
+	methodRelayChanges
 )
 
 // Methods that package metadata serves on every metadata node, with or without a quorum.

@@ -9,8 +9,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/wait"
 )
 
-// MaxAccountAge bounds how long a partition can hide a revocation from a gateway. It is long because
-// an outage of the control group that exceeds it stops all devices; see journal/code-review.md.
+// MaxAccountAge bounds how long a partition can hide a revocation from a gateway and from every metadata node that it
+// reaches. It is long because an outage of the control group that exceeds it stops all devices; see journal/revocation.md.
 var MaxAccountAge = settings.Duration("gateway.max_account_age", time.Hour,
 	"Time without contact with the control group after which a gateway refuses its cached tokens; 0 disables the limit.")
 

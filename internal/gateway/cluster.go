@@ -11,9 +11,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/settings"
 )
 
+const clusterStatusPattern = "GET /v1/cluster"
+
 func init() {
 	for _, route := range []endpoint{
-		{pattern: "GET /v1/cluster", handle: (*Gateway).getCluster, isUnlimited: true},
+		{pattern: clusterStatusPattern, handle: (*Gateway).getCluster, isUnlimited: true},
 		{pattern: "GET /v1/cluster/partitions", handle: (*Gateway).listPartitions},
 		{pattern: "GET /v1/cluster/settings", handle: (*Gateway).listSettings},
 		{pattern: "PATCH /v1/cluster/settings", handle: (*Gateway).updateSettings, isUnlimited: true},

@@ -12,8 +12,8 @@ const (
 	// accessCheckInterval is the period at which a transfer in progress is authorized again. A client
 	// can otherwise prolong a request without limit, and so read or commit long after a revocation.
 	accessCheckInterval = 2 * time.Second
-	// accessCheckTimeout bounds the delay of a download while its shard or the control group is unavailable.
-	accessCheckTimeout = time.Second
+	// accessCheckTimeout is how long a download waits for that check before it fails. It exceeds an election.
+	accessCheckTimeout = 5 * time.Second
 )
 
 // authorize returns the caller's identity if it has the credential that the endpoint requires.
@@ -21,8 +21,8 @@ func (c *call) authorize(ctx context.Context) (identity control.Identity, err er
 	if c.access == accessPublic {
 		return identity, nil
 	}
-	// Administrative endpoints stay available, because an operator recovers the control group through them.
-	if c.access == accessDevice && c.gateway.areAccountsExpired() {
+	// The status report stays available, because it names the nodes that the control group waits for.
+	if c.request.Pattern != clusterStatusPattern && c.gateway.areAccountsExpired() {
 		return identity, errAccountsExpired
 	}
 	identity, err = c.gateway.authenticate(ctx, c.request)
@@ -42,8 +42,8 @@ func (c *call) reauthorizeUpload() error {
 	return err
 }
 
-// reauthorizeDownload checks the credential and the membership, or the share link. A download
-// continues if the shard or the control group does not answer.
+// reauthorizeDownload checks the credential and the membership, or the share link. An unanswered
+// check ends the download, because it could hide a revocation.
 func (c *call) reauthorizeDownload(ctx context.Context) error {
 	if time.Since(c.accessCheckTime) < accessCheckInterval {
 		return nil
@@ -59,9 +59,6 @@ func (c *call) reauthorizeDownload(ctx context.Context) error {
 	} else {
 		_, err = c.gateway.shards.GetNamespace(ctx, c.scope)
 	}
-	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodeNamespaceNotFound {
-		return err
-	}
 	c.accessCheckTime = time.Now()
-	return nil
+	return err
 }

@@ -44,6 +44,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		return err
 	}
 	s.controlClient.OnChange(s.updatePlacements)
+	s.controlClient.HandleRelayRequests()
 	backup.HandleRequests(runtime.Server, s.host)
 	route.HandleProbes(runtime.Server, s.listLeaders)
 	rpc.HandleUnary(runtime.Server, methodCreateGroups, s.createGroups)

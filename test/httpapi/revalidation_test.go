@@ -127,6 +127,8 @@ func TestGatewayWithoutControlGroupStopsTrustingCachedTokens(t *testing.T) {
 	require.NoError(t, localcluster.ForEachNode(metadataNodes, (*localcluster.Node).Kill))
 	waitForStatus(503)
 	administrator.send("GET", "/v1/cluster", nil).requireStatus(200)
+	problem := administrator.send("POST", "/v1/cluster/force-recover", object{"accept_data_loss": true}).requireProblem(503, "unavailable")
+	require.Contains(t, problem["detail"], "gateway.max_account_age")
 	cluster.StartNodes(metadataNodes...)
 	waitForStatus(200)
 }
