@@ -27,6 +27,10 @@ var (
 // tokenPrefix lets secret scanners recognize a token.
 const tokenPrefix = "tsd_"
 
+// auditReplayWindow is well below the time after which a shard forgets an idempotency key and
+// executes the action again.
+const auditReplayWindow = 24 * time.Hour
+
 // Identity is an authenticated device.
 type Identity struct {
 	User            string
@@ -111,7 +115,7 @@ func (c *Client) ListDevices(ctx context.Context, user string) ([]*Device, error
 func (c *Client) CreateUser(ctx context.Context, actor Identity, idempotencyKey, name string, isAdministrator bool) (*User, error) {
 	user := &User{Name: name, IsAdministrator: isAdministrator}
 	command := &controlpb.Command{
-		CreateUser: user, AuditEvent: actor.newEvent("user.create", name, fmt.Sprintf("administrator=%t", isAdministrator)),
+		CreateUser: user, AuditEvent: actor.NewEvent("user.create", name, fmt.Sprintf("administrator=%t", isAdministrator)),
 	}
 	command.RequestId = c.deriveSecret(idempotencyKey, "create user", actor.User, actor.DeviceID)
 	command.RequestDigest = c.deriveSecret(idempotencyKey, name, command.AuditEvent.Detail)
@@ -133,7 +137,7 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, idempotencyKey,
 		RequestId:     c.deriveSecret(idempotencyKey, "update user", actor.User, actor.DeviceID),
 		RequestDigest: c.deriveSecret(idempotencyKey, name, strings.Join(details, " ")),
 		UpdateUser:    &controlpb.UserUpdate{Name: name, IsAdministrator: isAdministrator, IsDisabled: isDisabled},
-		AuditEvent:    actor.newEvent("user.update", name, strings.Join(details, " ")),
+		AuditEvent:    actor.NewEvent("user.update", name, strings.Join(details, " ")),
 	})
 }
 
@@ -145,7 +149,7 @@ func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name, r
 	device := newDevice(user, name, token)
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
 		RequestId: c.deriveSecret(retrySecret, "create device"), RequestDigest: device.Id,
-		CreateDevice: device, AuditEvent: actor.newEvent("device.create", user+"/"+device.Id, name),
+		CreateDevice: device, AuditEvent: actor.NewEvent("device.create", user+"/"+device.Id, name),
 	})
 	device.CreatedUnixMs = receipt.UnixMs
 	return device, token, err
@@ -164,13 +168,24 @@ func (c *Client) deriveSecret(retrySecret string, inputs ...string) string {
 // RevokeDevice invalidates a device's token. It refuses to lock out the last administrator.
 func (c *Client) RevokeDevice(ctx context.Context, actor Identity, user, deviceID string) error {
 	return c.executeAndRefresh(ctx, &controlpb.Command{
-		RevokeDevice: &Device{Id: deviceID, User: user}, AuditEvent: actor.newEvent("device.revoke", user+"/"+deviceID, ""),
+		RevokeDevice: &Device{Id: deviceID, User: user}, AuditEvent: actor.NewEvent("device.revoke", user+"/"+deviceID, ""),
 	})
 }
 
 // AppendAudit appends event with the current time to the audit log, exactly once if it returns nil.
 func (c *Client) AppendAudit(ctx context.Context, event *AuditEvent) error {
 	_, err := c.executeCommand(ctx, &controlpb.Command{AuditEvent: event})
+	return err
+}
+
+// AppendAuditOnce is AppendAudit for an action that a shard records under idempotencyKey. A repeated
+// call within auditReplayWindow appends nothing.
+func (c *Client) AppendAuditOnce(ctx context.Context, idempotencyKey string, event *AuditEvent) error {
+	requestID := c.deriveSecret(idempotencyKey, "audit", event.DeviceId, event.Action, event.Target, event.Detail)
+	receipt, err := c.executeCommand(ctx, &controlpb.Command{RequestId: requestID, AuditEvent: event})
+	if err == nil && time.Since(time.UnixMilli(receipt.UnixMs)) > auditReplayWindow {
+		return c.AppendAudit(ctx, event)
+	}
 	return err
 }
 
@@ -181,7 +196,8 @@ func (c *Client) ListAudit(ctx context.Context, after uint64, limit int) (events
 	return page.Events, page.HasMore, err
 }
 
-func (i Identity) newEvent(action, target, detail string) *AuditEvent {
+// NewEvent returns the audit event of an action of this device.
+func (i Identity) NewEvent(action, target, detail string) *AuditEvent {
 	return &AuditEvent{User: i.User, DeviceId: i.DeviceID, Action: action, Target: target, Detail: detail}
 }
 

@@ -24,11 +24,11 @@ func (c *Client) CreateInvitation(ctx context.Context, actor Identity, user stri
 	code := c.signInvitationCode(user, c.deriveSecret(retrySecret, "invitation", user, lifetime.String()))
 	codeHash := sha256.Sum256([]byte(code))
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
-		RequestId: formatHashID(codeHash),
+		RequestId: c.deriveSecret(retrySecret, "create invitation"), RequestDigest: formatHashID(codeHash),
 		CreateInvitation: &controlpb.Invitation{
 			User: user, CodeHash: codeHash[:], LifetimeMs: lifetime.Milliseconds(), Issuer: actor.User, IssuerDeviceId: actor.DeviceID,
 		},
-		AuditEvent: actor.newEvent("invitation.create", user, "lifetime="+lifetime.String()),
+		AuditEvent: actor.NewEvent("invitation.create", user, "lifetime="+lifetime.String()),
 	})
 	return api.Invitation{User: user, Code: code, ExpiresAt: time.UnixMilli(receipt.UnixMs).Add(lifetime).UTC()}, err
 }
@@ -66,7 +66,7 @@ func (c *Client) executeSignIn(ctx context.Context, command *controlpb.Command, 
 		device.ExpiresUnixMs = time.Now().Add(sessionLifetime).UnixMilli()
 	}
 	command.RequestId = device.Id
-	command.AuditEvent = Identity{User: device.User}.newEvent("sign_in."+method, device.User+"/"+device.Id, device.Name)
+	command.AuditEvent = Identity{User: device.User}.NewEvent("sign_in."+method, device.User+"/"+device.Id, device.Name)
 	receipt, err := c.executeCommand(ctx, command)
 	device.CreatedUnixMs = receipt.UnixMs
 	return err

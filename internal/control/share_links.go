@@ -31,8 +31,8 @@ func (c *Client) CreateShareLink(
 		FileId: uint64(file.FileID), Path: file.Path, LifetimeMs: lifetime.Milliseconds(),
 	}
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
-		RequestId: link.Id, CreateShareLink: link,
-		AuditEvent: actor.newEvent("link.create", namespace.String()+":"+file.Path, fmt.Sprintf("id=%s lifetime=%s", link.Id, lifetime)),
+		RequestId: c.deriveSecret(retrySecret, "create link", namespace.String()), RequestDigest: link.Id, CreateShareLink: link,
+		AuditEvent: actor.NewEvent("link.create", namespace.String()+":"+file.Path, fmt.Sprintf("id=%s lifetime=%s", link.Id, lifetime)),
 	})
 	link.CreatedUnixMs = receipt.UnixMs
 	return link, token, err
@@ -45,8 +45,9 @@ func (c *Client) RevokeShareLink(ctx context.Context, actor Identity, namespace 
 		link.User = actor.User
 	}
 	_, err := c.executeCommand(ctx, &controlpb.Command{
-		RequestId:       c.deriveSecret(idempotencyKey, "revoke link", actor.DeviceID, namespace.ID.String(), linkID),
-		RevokeShareLink: link, AuditEvent: actor.newEvent("link.revoke", namespace.ID.String(), "id="+linkID),
+		RequestId:       c.deriveSecret(idempotencyKey, "revoke link", actor.DeviceID, namespace.ID.String()),
+		RequestDigest:   linkID,
+		RevokeShareLink: link, AuditEvent: actor.NewEvent("link.revoke", namespace.ID.String(), "id="+linkID),
 	})
 	return err
 }

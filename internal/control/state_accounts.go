@@ -39,6 +39,9 @@ func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 		}
 	}
 	if err == nil && command.RevokeDevice != nil {
+		if readRecord[Device](w.batch, prefixDevice+command.RevokeDevice.Id).GetIsRevoked() {
+			command.AuditEvent = nil // The first revocation has recorded it.
+		}
 		err = w.revokeDevice(command.RevokeDevice.User, command.RevokeDevice.Id)
 	}
 	if err == nil && command.CreateInvitation != nil {

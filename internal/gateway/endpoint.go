@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/control"
 )
 
 // access is the credential that an endpoint requires.
@@ -142,17 +141,4 @@ func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 	}
 	defer call.releaseBody()
 	return route.handle(g, ctx, call)
-}
-
-// recordAudit adds a completed action to the audit log. The action cannot be
-// undone, so a record that the control group does not accept goes to the node's log.
-func (g *Gateway) recordAudit(ctx context.Context, call *call, action, target, detail string) {
-	const auditTimeout = 5 * time.Second
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditTimeout)
-	defer cancel()
-	event := &control.AuditEvent{User: call.identity.User, DeviceId: call.identity.DeviceID, Action: action, Target: target, Detail: detail}
-	if err := g.control.AppendAudit(ctx, event); err != nil {
-		g.runtime.Logger.Error("audit record was not stored", "error", err,
-			"user", event.User, "device", event.DeviceId, "action", action, "target", target, "detail", detail)
-	}
 }

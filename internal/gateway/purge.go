@@ -34,6 +34,6 @@ func (g *Gateway) purgeFile(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	g.recordAudit(ctx, call, "file.purge", call.scope.Namespace.String()+":"+request.Path, "file ID "+result.FileID.String())
+	g.recordAuditOnce(ctx, call, "file.purge", call.scope.Namespace.String()+":"+request.Path, "file ID "+result.FileID.String())
 	return call.writeJSON(http.StatusOK, result)
 }
