@@ -213,3 +213,24 @@ func BenchmarkLongFile(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPurge reports the longest time for which the purge of one file delays the other commands of its shard.
+func BenchmarkPurge(b *testing.B) {
+	const revisionCount = 500_000
+	n := newBenchmarkNode(b, 1)
+	var longestDuration, totalDuration time.Duration
+	for b.Loop() {
+		var base uint64
+		for range revisionCount {
+			base = n.applyBatch(n.newCommit(0, n.newSave("autosave", api.Seq(base))))[0].Seq
+		}
+		command := &journalpb.Command{Action: &journalpb.Command_Purge{Purge: &journalpb.Purge{Path: "autosave"}}}
+		for hasMore := true; hasMore; command.Action = (&journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{}}) {
+			startTime := time.Now()
+			hasMore = n.applyBatch(command)[0].HasMore || command.GetPurge() != nil
+			longestDuration, totalDuration = max(longestDuration, time.Since(startTime)), totalDuration+time.Since(startTime)
+		}
+	}
+	b.ReportMetric(longestDuration.Seconds(), "longest-s")
+	b.ReportMetric(totalDuration.Seconds()/float64(b.N), "s/purge")
+}

@@ -32,6 +32,7 @@ const (
 	prefixBlockReference = 'R' // block hash, namespace                       BlockReference
 	prefixIdempotency    = 'S' // generation, idempotency ID                  IdempotencyRecord
 	prefixHistory        = 'T' //                                             History
+	prefixPendingPurge   = 'U' // namespace, file ID                          first revision that is not erased
 )
 
 const (

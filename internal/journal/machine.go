@@ -10,7 +10,7 @@
 //     read as of each of them.
 //  3. A node exists if it is not deleted and its parent exists with the recorded
 //     incarnation. Moving or deleting a directory therefore rewrites one node.
-//  4. A block has a reference record in a namespace if an unpurged revision or a
+//  4. A block has a reference record in a namespace if an unerased revision or a
 //     stored page of that namespace contains it.
 //  5. A command that adds references carries pins of at least the GC fence.
 //  6. A command that states a history ID takes effect only in that history.

@@ -133,6 +133,9 @@ func (t *transaction) deleteEntry(target *entry, op api.ChangeOp) {
 func (t *transaction) writeTombstone(target *entry, op api.ChangeOp) {
 	t.beginRevision(target)
 	t.replaceContent(target.node, &node{Size: target.Size})
+	if op == api.ChangePurge {
+		maskRevision(target.node)
+	}
 	target.IsDeleted, target.ConflictOf = true, 0
 	t.finishRevision(target, op)
 }

@@ -63,7 +63,6 @@ func (t *transaction) adjustPageReferences(pageHashes []byte, delta int) {
 		if header.ReferenceCount == 0 {
 			// A later operation of this commit may still name the page. The next expiry removes it.
 			t.markPageStaged(pageHash, 0)
-			t.releasedPageHashes = append(t.releasedPageHashes, pageHash)
 		}
 	}
 }

@@ -99,6 +99,9 @@ func applyRandomStep(f *fixture, random generator) {
 		path := random.pickEntry(random.pickSeq()).path
 		_, err := f.client.Purge(f.ctx, f.owner, "", path)
 		require.Equal(f, random.model.applyPurge(path), api.GetCode(err), "purge %q: %v", path, err)
+		if len(path)%2 == 0 { // The other purges stay pending, and must read the same.
+			require.NoError(f, f.client.FinishPurges(f.ctx, 0))
+		}
 		return
 	}
 	operations := make([]api.Operation, pickElement(random.Rand, 1, 1, 2, 3, 5))

@@ -153,7 +153,13 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 	}
 	lastSeq := min(query.Seq+uint64(getLimit(query, api.MaxListLimit)), v.head.Seq)
 	remainingBytes := int(min(cmp.Or(query.MaxBytes, maxJournalRangeBytes), maxJournalRangeBytes))
+	isPurged := v.listPendingPurges()
 	for _, encoded := range v.state.Scan(newKey(prefixEntry, v.namespace, query.Seq+1), newKey(prefixEntry, v.namespace, lastSeq+1)) {
+		if len(isPurged) > 0 {
+			journalEntry := decodeRecord[wire.JournalEntry](encoded)
+			maskChanges(journalEntry, isPurged)
+			encoded = encodeRecord(journalEntry)
+		}
 		answer.Entries = append(answer.Entries, bytes.Clone(encoded))
 		if remainingBytes -= len(encoded); remainingBytes <= 0 {
 			break

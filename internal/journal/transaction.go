@@ -33,8 +33,6 @@ type transaction struct {
 	sourceRefCount int
 	// missingPages holds the concatenated hashes of the absent pages that the commit names.
 	missingPages []byte
-	// releasedPageHashes holds the pages whose reference count reached zero.
-	releasedPageHashes [][]byte
 }
 
 func newTransaction(shard *journalpb.ShardState, buffer *writeBuffer, events *Events, command *journalpb.Command, leaderTime int64) transaction {
@@ -108,7 +106,7 @@ func (t *transaction) executeAction() *refusal {
 	case *journalpb.Command_RaiseFence:
 		t.shard.Fence = max(t.shard.Fence, action.RaiseFence.Epoch)
 	case *journalpb.Command_ExpirePages:
-		t.result.HasMore = t.expirePages(action.ExpirePages.BeforeUnixNano)
+		t.result.HasMore = t.erasePurgedRevisions() || t.expirePages(action.ExpirePages.BeforeUnixNano)
 	case *journalpb.Command_AdvanceAge:
 		if t.shard.Age == action.AdvanceAge.ExpectedAge {
 			t.shard.Age++

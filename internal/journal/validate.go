@@ -24,7 +24,7 @@ var (
 
 // EstimateCost returns the approximate number of keys that command writes.
 func EstimateCost(command *journalpb.Command) int {
-	if command.GetExpirePages() != nil || command.GetPurge() != nil {
+	if command.GetExpirePages() != nil {
 		return maxRemovedPagesPerCommand * block.PageLength
 	}
 	cost := len(command.GetStagePage().GetBlocks()) / block.PackedRefSize

@@ -104,6 +104,9 @@ func (v *view) getNode(fileID uint64) *node {
 	}
 	lower, upper := newKey(prefixOldNode, v.namespace, fileID), newKey(prefixOldNode, v.namespace, fileID, v.seq+1)
 	for _, old := range decodeRecords[node](v.state.ScanReverse(lower, upper)) {
+		if current.IsPurged {
+			maskRevision(old)
+		}
 		return old
 	}
 	return nil

@@ -91,8 +91,8 @@ func (c *Client) StagePage(ctx context.Context, scope Scope, blocks block.List, 
 	return block.Sum(page.Blocks), nil
 }
 
-// Purge erases every revision of the file that is, or last was, at path. It does
-// not require membership: the caller checks that scope.User is an administrator.
+// Purge makes every revision of the file that is, or last was, at path unreadable; see FinishPurges.
+// It does not require membership: the caller checks that scope.User is an administrator.
 func (c *Client) Purge(ctx context.Context, scope Scope, idempotencyKey, path string) (api.FileResult, error) {
 	command := scope.newCommand(idempotencyKey)
 	command.Action = &journalpb.Command_Purge{Purge: &journalpb.Purge{Path: path}}

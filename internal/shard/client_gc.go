@@ -28,7 +28,13 @@ func (c *Client) RaiseFence(ctx context.Context, shard int, epoch uint64) error 
 	return err
 }
 
-// ExpirePages removes the pages of shard that no revision uses and that were last staged at or before cutoff.
+// FinishPurges erases the revisions of the purged files of shard and releases their blocks, in commands of bounded cost.
+func (c *Client) FinishPurges(ctx context.Context, shard int) error {
+	return c.ExpirePages(ctx, shard, time.Unix(0, 0)) // The staging time of a released page.
+}
+
+// ExpirePages finishes the purges of shard, and removes the pages that no revision uses and that
+// were last staged at or before cutoff.
 func (c *Client) ExpirePages(ctx context.Context, shard int, cutoff time.Time) error {
 	action := &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{BeforeUnixNano: clampToUnixNano(cutoff)}}
 	for {
