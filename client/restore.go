@@ -95,8 +95,13 @@ func (p *restorePlan) compareEntries(ctx context.Context, past, current api.File
 		current = api.FileInfo{}
 	}
 	isUnchanged := current.ContentID == past.ContentID && current.IsExecutable == past.IsExecutable && current.Target == past.Target
-	if current.FileID == 0 || !isUnchanged {
-		p.restorations = append(p.restorations, api.Operation{Op: api.OpRestore, Path: past.Path, BaseRevision: current.Revision, SourceRevision: p.pastSeq})
+	if current.FileID == 0 || (!isUnchanged && past.Kind != api.KindDirectory) {
+		operation := api.Operation{Op: api.OpRestore, FileID: current.FileID, Path: past.Path, BaseRevision: current.Revision, SourceRevision: p.pastSeq}
+		if current.FileID != 0 && current.FileID != past.FileID {
+			// A restore would prefer the past state of current, which was at another path.
+			operation.Op, operation.Source = api.OpCopy, past.Path
+		}
+		p.restorations = append(p.restorations, operation)
 	}
 	if past.Kind != api.KindDirectory {
 		return nil

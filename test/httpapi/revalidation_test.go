@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/testcluster"
@@ -131,4 +132,22 @@ func TestGatewayWithoutControlGroupStopsTrustingCachedTokens(t *testing.T) {
 	require.Contains(t, problem["detail"], "gateway.max_account_age")
 	cluster.StartNodes(metadataNodes...)
 	waitForStatus(200)
+}
+
+func TestTreeRestoreAfterADirectorySwapReturnsThePastContent(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, localcluster.Options{}), t.Context()
+	namespace := cluster.CreateNamespace(cluster.Admin, "films")
+	owner, prefix := newAdministrator(t, cluster), "/v1/namespaces/"+namespace.String()
+	owner.commit(prefix,
+		newPut("final/poster", owner.uploadBlock(prefix, []byte("approved"))),
+		newPut("draft/poster", owner.uploadBlock(prefix, []byte("draft"))),
+	).requireStatus(200)
+	owner.commit(prefix,
+		object{"op": "move", "path": "final", "destination": "old", "base_revision": 1},
+		object{"op": "move", "path": "draft", "destination": "final", "base_revision": 1},
+	).requireStatus(200)
+
+	_, err := cluster.Admin.Restore(ctx, client.Location{Namespace: namespace, Path: "final", Seq: 1})
+	require.NoError(t, err)
+	owner.send("GET", prefix+"/files/final/poster", nil).requireContent(200, 3, []byte("approved"))
 }
