@@ -47,7 +47,8 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 	etag, conditions := formatETag(file.Revision), call.request.Header
 	ifMatch, ifNoneMatch := getETagLists(conditions)
 	if ifMatch != "" && !containsETag(ifMatch, etag) {
-		problem := api.NewProblem(api.CodeConflict, "%q has revision %d, but If-Match is %s", file.Path, file.Revision, ifMatch)
+		// The detail omits the directories, which the holder of a share link must not learn.
+		problem := api.NewProblem(api.CodeConflict, "%q has revision %d, but If-Match is %s", path.Base(file.Path), file.Revision, ifMatch)
 		problem.CurrentRevision = &file.Revision
 		return problem
 	}

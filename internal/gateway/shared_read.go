@@ -90,7 +90,6 @@ func (g *Gateway) getSharedFile(ctx context.Context, call *sharedCall) error {
 	if call.file.Kind != api.KindFile {
 		return api.NewProblem(api.CodeInvalidRequest, "%q is a %s, expected a file", name, call.file.Kind)
 	}
-	call.request.Header.Del("If-Match") // The problem for a mismatch has the full path.
 	call.writer.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
 	return g.serveFile(ctx, call.call, shard.Selector{FileID: call.file.FileID, Seq: call.seq}, call.file.FileID != call.link.FileID)
 }

@@ -67,6 +67,9 @@ func (f linkFixture) testScope(t *testing.T) {
 	_, err := f.Admin.WriteFile(t.Context(), f.namespace, "private/review/a.html", 1, []byte("edited"))
 	require.NoError(t, err)
 	require.Equal(t, "edited", f.visitor.sendRequest(http.MethodGet, url+"/content?path=a.html&revision=1", "").text)
+	resumed := f.visitor.sendRequest(http.MethodGet, url+"/content?path=a.html", "", `If-Match: "1"`, "Range: bytes=2-")
+	require.Equal(t, http.StatusPreconditionFailed, resumed.StatusCode)
+	require.NotContains(t, resumed.text, "private")
 	require.Equal(t, http.StatusMethodNotAllowed, f.visitor.sendRequest(http.MethodPut, url+"/content?path=a.html", "").StatusCode)
 	require.Equal(t, http.StatusUnauthorized, f.visitor.getStatus("/v1/me", "Authorization: Bearer "+link.Token))
 }
