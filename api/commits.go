@@ -54,6 +54,8 @@ type Operation struct {
 	DestinationParentID FileID `json:"destination_parent_id,omitzero"`
 	Destination         string `json:"destination,omitempty"`
 
+	// SourceFileID selects the source of a copy wherever it is; Source is then ignored.
+	SourceFileID   FileID `json:"source_file_id,omitzero"`
 	Source         string `json:"source,omitempty"`
 	SourceRevision Seq    `json:"source_revision,omitempty"`
 }

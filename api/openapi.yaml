@@ -1653,7 +1653,8 @@ components:
           description: >-
             The target's revision before this commit; 0 requires that it does not exist. For a directory it is
             any `seq` that the author has seen: a move conflicts if the directory itself changed later, and a
-            delete also if anything beneath it did.
+            delete also if anything beneath it did. Without `file_id`, a base that may have described another
+            entry at `path` conflicts, and `current_revision` is the `seq` of the directory move to state instead.
           allOf: [{$ref: "#/components/schemas/Seq"}]
         blocks:
           description: >-
@@ -1671,6 +1672,9 @@ components:
           description: "`destination` is relative to `destination_parent_id` or to the root."
           allOf: [{$ref: "#/components/schemas/FileID"}]
         destination: {type: string}
+        source_file_id:
+          description: "Selects the source of a copy wherever it is; `source` is then ignored."
+          allOf: [{$ref: "#/components/schemas/FileID"}]
         source: {type: string}
         source_revision: {$ref: "#/components/schemas/Seq"}
     CommitRequest:

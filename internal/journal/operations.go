@@ -26,12 +26,12 @@ func (t *transaction) copyFile(step *operation, target *entry) (*entry, *refusal
 			return nil, reason
 		}
 	}
-	source, reason := sourceView.selectEntry(0, step.Source)
+	source, reason := sourceView.selectEntry(step.SourceFileId, step.Source)
 	if reason != nil {
 		return nil, reason
 	}
 	if source.isDirectory() {
-		return nil, newRefusal(api.CodeInvalidRequest, "source %q is a directory; copy its files individually", step.Source)
+		return nil, newRefusal(api.CodeInvalidRequest, "source %q is a directory; copy its files individually", source.getPath())
 	}
 	if reason := t.addSource(source.node); reason != nil {
 		return nil, reason

@@ -138,3 +138,13 @@ func TestRandomMovesNeverLetAPathAndBaseMatchAnotherEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyBySourceFileIDIsNotAffectedByASwap(t *testing.T) {
+	f := newFixture(t)
+	sourceID := f.mustCommit(newPut("a/f", 0, newBlocks("source", 1)), newPut("b/f", 0, nil)).Files[0].FileID
+	f.mustCommit(f.newSwap("a", "b")...)
+	f.mustCommit(api.Operation{Op: api.OpCopy, Path: "copy", SourceFileID: sourceID, Source: "a/f"})
+	require.Equal(t, newBlocks("source", 1), f.readBlocks(shard.Selector{Path: "copy"}))
+	f.requireRefusal(api.CodeNotFound, api.Operation{Op: api.OpCopy, Path: "other", SourceFileID: 99})
+	f.requireRefusal(api.CodeInvalidRequest, api.Operation{Op: api.OpCopy, Path: "other", SourceFileID: api.RootID})
+}

@@ -115,7 +115,9 @@ func validateOperation(operation *journalpb.Operation) error {
 	case api.OpMove:
 		return api.ValidatePath(operation.Destination)
 	case api.OpCopy:
-		return api.ValidatePath(operation.Source)
+		if operation.SourceFileId == 0 {
+			return api.ValidatePath(operation.Source)
+		}
 	case api.OpRestore:
 		if operation.SourceRevision == 0 {
 			return api.NewProblem(api.CodeInvalidRequest, "op %q requires a source_revision", op)

@@ -508,6 +508,7 @@ type Operation struct {
 	Destination         string                 `protobuf:"bytes,11,opt,name=destination,proto3" json:"destination,omitempty"`
 	Source              string                 `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
 	SourceRevision      uint64                 `protobuf:"varint,13,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
+	SourceFileId        uint64                 `protobuf:"varint,14,opt,name=source_file_id,json=sourceFileId,proto3" json:"source_file_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -629,6 +630,13 @@ func (x *Operation) GetSource() string {
 func (x *Operation) GetSourceRevision() uint64 {
 	if x != nil {
 		return x.SourceRevision
+	}
+	return 0
+}
+
+func (x *Operation) GetSourceFileId() uint64 {
+	if x != nil {
+		return x.SourceFileId
 	}
 	return 0
 }
@@ -1332,7 +1340,7 @@ const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.tessera.journal.v1.OperationR\n" +
 	"operations\x12,\n" +
-	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"\xbb\x03\n" +
+	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"\xe1\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -1351,7 +1359,8 @@ const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	" \x01(\x04R\x13destinationParentId\x12 \n" +
 	"\vdestination\x18\v \x01(\tR\vdestination\x12\x16\n" +
 	"\x06source\x18\f \x01(\tR\x06source\x12'\n" +
-	"\x0fsource_revision\x18\r \x01(\x04R\x0esourceRevision\"Q\n" +
+	"\x0fsource_revision\x18\r \x01(\x04R\x0esourceRevision\x12$\n" +
+	"\x0esource_file_id\x18\x0e \x01(\x04R\fsourceFileId\"Q\n" +
 	"\tStagePage\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"%\n" +

@@ -521,6 +521,11 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceFileId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceFileId))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.SourceRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRevision))
 		i--
@@ -1515,6 +1520,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.SourceRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceRevision))
+	}
+	if m.SourceFileId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceFileId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3203,6 +3211,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceFileId", wireType)
+			}
+			m.SourceFileId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceFileId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6178,6 +6205,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceFileId", wireType)
+			}
+			m.SourceFileId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceFileId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -42,6 +42,7 @@ func NewOperation(operation *api.Operation) *Operation {
 		ConflictOf:          uint64(operation.ConflictOf),
 		DestinationParentId: uint64(operation.DestinationParentID),
 		Destination:         operation.Destination,
+		SourceFileId:        uint64(operation.SourceFileID),
 		Source:              operation.Source,
 		SourceRevision:      uint64(operation.SourceRevision),
 	}
