@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/status"
 )
@@ -43,6 +44,25 @@ var saveScenarios = map[string]scenario{
 	"save by rename is one revision":            newSaveScenario("write t", "mv t doc"),
 	"save by delete and write is one revision":  newSaveScenario("write t", "rm t doc", "write doc"),
 	"save with a backup rename is one revision": newSaveScenario("write t", "mv doc doc1", "mv t doc"),
+	"small save is one request, and is uploaded separately after a failure": func(t *testing.T, w *world) {
+		ana, _ := w.startWithFiles(snapshot{"doc": "r1"})
+		var requests []string
+		ana.intercept = func(operation, _ string) error {
+			if operation == "upload" || operation == "commit" {
+				if requests = append(requests, operation); len(requests) == 2 {
+					return api.NewProblem(api.CodeStorageFull, "no domain has space")
+				}
+			}
+			return nil
+		}
+		ana.writeFile("doc", "r2")
+		w.requireConvergence()
+		require.Equal(t, []string{"commit"}, requests)
+		ana.writeFile("doc", "r3")
+		w.requireConvergence()
+		require.Equal(t, []string{"commit", "commit", "upload", "commit"}, requests[1:])
+		require.Equal(t, []string{"r3", "r2", "r1"}, w.readHistory("doc"))
+	},
 	"revision that arrives between the steps of a save conflicts": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(snapshot{"doc": "r1"})
 		ben.removeEntry("doc")

@@ -100,7 +100,13 @@ func (c connection) Commit(ctx context.Context, _ api.NamespaceID, request clien
 	if err := c.checkHistory(request.HistoryID); err != nil {
 		return api.CommitResult{}, err
 	}
+	if _, err := c.UploadBlocks(ctx, namespaceID, request.Blocks); err != nil {
+		return api.CommitResult{}, err
+	}
 	isProven := map[block.Ref]bool{}
+	for _, attached := range request.Blocks {
+		isProven[attached.Ref] = true
+	}
 	for _, operation := range request.Operations {
 		for _, claim := range operation.Blocks {
 			isProven[claim.Ref] = isProven[claim.Ref] || claim.Token == uploadToken

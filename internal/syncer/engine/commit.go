@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/planner"
@@ -85,7 +86,8 @@ func (e *Engine) getBaseRevision(node *tree.Node) api.Seq {
 
 // uploadNode executes planner.Upload. A file needs two passes: its blocks are uploaded first.
 func (e *Engine) uploadNode(ctx context.Context, node *tree.Node) error {
-	operation := api.Operation{Op: api.OpMkdir}
+	operation, synced := api.Operation{Op: api.OpMkdir}, node.Local
+	var attachedBlocks []block.Block
 	switch node.Kind {
 	case localfs.KindSymlink:
 		operation.Op, operation.Target = api.OpSymlink, node.Local.Target
@@ -93,19 +95,24 @@ func (e *Engine) uploadNode(ctx context.Context, node *tree.Node) error {
 		if e.isSavedByStaleEditor(node) {
 			return e.makeConflictCopy(node)
 		}
-		content, isUploaded := e.jobs.findUpload(node)
+		uploaded, isUploaded := e.jobs.findUpload(node)
 		if !isUploaded {
 			return e.startJob(ctx, uploadJob, node)
 		}
-		operation.Op, operation.Blocks, operation.Pages = api.OpPut, content.Blocks, content.Pages
+		operation.Op, operation.Blocks, operation.Pages = api.OpPut, uploaded.content.Blocks, uploaded.content.Pages
+		attachedBlocks = uploaded.attachedBlocks
 		operation.ModifiedTime, operation.IsExecutable = time.Unix(0, node.Local.ModifiedTime).UTC(), node.Local.IsExecutable
 	}
 	if node.Remote == nil {
 		operation.ParentID, operation.Path = getRemoteAddress(node.Local.Location)
-		return e.batch.addOperation(planner.Upload, node, operation, node.Local)
+	} else {
+		operation.FileID, operation.BaseRevision, synced = node.FileID, node.Revision, node.Synced.WithContent(node.Local.Content)
 	}
-	operation.FileID, operation.BaseRevision = node.FileID, node.Revision
-	return e.batch.addOperation(planner.Upload, node, operation, node.Synced.WithContent(node.Local.Content))
+	if err := e.batch.addOperation(planner.Upload, node, operation, synced); err != nil {
+		return err
+	}
+	e.batch.commit.AttachedBlocks = append(e.batch.commit.AttachedBlocks, attachedBlocks...)
+	return nil
 }
 
 func (e *Engine) newMoveOperation(node *tree.Node, destination tree.Location) api.Operation {
@@ -146,8 +153,7 @@ func (e *Engine) sendPendingCommit(ctx context.Context) error {
 	if commit == nil {
 		return nil
 	}
-	request := client.Commit{Operations: commit.Operations, HistoryID: e.state.HistoryID, IdempotencyKey: commit.IdempotencyKey}
-	result, err := e.config.Server.Commit(ctx, e.config.Namespace, request)
+	result, err := e.sendCommit(ctx, commit)
 	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && isRefusalOfOperations(problem) {
 		e.handleRefusal(commit, problem)
 	} else if err != nil {
@@ -160,6 +166,21 @@ func (e *Engine) sendPendingCommit(ctx context.Context) error {
 	}
 	e.state.Commit, e.queue.hasProgress = nil, true
 	return nil
+}
+
+// sendCommit attaches blocks to the first attempt only. Unless that was applied, the next one gives
+// api.CodeMissingBlocks and a job uploads them, so that unavailable storage does not block the engine.
+func (e *Engine) sendCommit(ctx context.Context, commit *statedb.PendingCommit) (api.CommitResult, error) {
+	request := client.Commit{Operations: commit.Operations, HistoryID: e.state.HistoryID, IdempotencyKey: commit.IdempotencyKey}
+	request.Blocks, commit.AttachedBlocks = commit.AttachedBlocks, nil
+	for _, attached := range request.Blocks {
+		e.transfers.UploadedBytes.Add(int64(attached.Size))
+	}
+	result, err := e.config.Server.Commit(ctx, e.config.Namespace, request)
+	if code := api.GetCode(err); len(request.Blocks) > 0 && (code == api.CodeStorageFull || code == api.CodeInvalidBlock) {
+		return e.sendCommit(ctx, commit)
+	}
+	return result, err
 }
 
 // isRefusalOfOperations is false for refusals that say nothing about an earlier attempt.

@@ -30,6 +30,8 @@ const (
 	// A larger file has its own job, in a lane by kind and size, so that it never waits for a much larger one.
 	maxJobsPerLane = 2
 	laneSizeFactor = 16
+	// maxUploadsWithBlocks bounds the files whose blocks wait in memory for a commit, apart from running jobs.
+	maxUploadsWithBlocks = 16
 )
 
 type lane struct {
@@ -48,8 +50,9 @@ type job struct {
 }
 
 type upload struct {
-	contentID block.Hash
-	content   client.Content
+	contentID      block.Hash
+	content        client.Content
+	attachedBlocks []block.Block
 }
 
 // observation is the first time that a file was found unsettled or open with a fingerprint.
@@ -82,8 +85,8 @@ func newJobState() jobState {
 func (s *jobState) hasCapacity() bool         { return s.laneCounts[batchLane] < maxBatchJobCount }
 func (s *jobState) hasPriorityCapacity() bool { return s.laneCounts[batchLane] < 2*maxBatchJobCount }
 
-func (s *jobState) findUpload(node *tree.Node) (content client.Content, isFound bool) {
-	return s.uploads[node].content, s.uploads[node].contentID == node.Local.ID
+func (s *jobState) findUpload(node *tree.Node) (uploaded upload, isFound bool) {
+	return s.uploads[node], s.uploads[node].contentID == node.Local.ID
 }
 
 // findStagedPath returns the complete download of the remote content of node, or "".
@@ -148,6 +151,7 @@ func (e *Engine) describeFile(kind jobKind, node *tree.Node) *transfer.File {
 	}
 	file := &transfer.File{NodeID: node.ID, Path: node.GetPath(tree.Local), Fingerprint: node.Fingerprint, Content: node.Local.Content}
 	file.ForcedHashes = e.jobs.missingBlocks[node]
+	file.MayAttachBlocks = len(file.ForcedHashes) == 0 && len(e.jobs.uploads) < maxUploadsWithBlocks
 	if earlier, isObserved := e.jobs.observations[node]; isObserved && earlier.fingerprint == node.Fingerprint {
 		file.IsSettled = !e.config.Now().Before(earlier.settleTime)
 		file.MayBeOpen = e.config.Now().Sub(earlier.time) >= e.config.OpenFileTimeout
@@ -203,7 +207,7 @@ func (e *Engine) completeJob(selected lane, completed *job) {
 		case completed.kind == hashJob:
 			e.completeHash(node, file)
 		case file.Err == nil:
-			e.jobs.uploads[node] = upload{file.Content.ID, file.Uploaded}
+			e.jobs.uploads[node] = upload{file.Content.ID, file.Uploaded, file.AttachedBlocks}
 		case errors.Is(file.Err, transfer.ErrNeedsHash):
 			file.Content.ID = block.Hash{}
 			e.trees.SetLocal(node, node.Local.WithContent(file.Content))

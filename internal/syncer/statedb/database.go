@@ -33,6 +33,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/status"
 	"github.com/tessera-drive/tessera/internal/syncer/tree"
@@ -77,6 +78,8 @@ type PendingCommit struct {
 	Operations     []api.Operation
 	// Effects has one element for each operation.
 	Effects []Effect
+	// AttachedBlocks travel with the first attempt only, and are not stored.
+	AttachedBlocks []block.Block
 }
 
 // Effect is the synced entry that a node has once its operation is acknowledged.

@@ -60,10 +60,13 @@ type File struct {
 	ForcedHashes []block.Hash
 	// IsSettled and MayBeOpen waive the two checks of HashFiles.
 	IsSettled, MayBeOpen bool
+	// MayAttachBlocks lets UploadFiles leave the blocks of a single small file to its commit.
+	MayAttachBlocks bool
 
-	// Uploaded is the result of UploadFiles.
-	Uploaded client.Content
-	Err      error
+	// Uploaded is the result of UploadFiles. Its commit must carry AttachedBlocks.
+	Uploaded       client.Content
+	AttachedBlocks []block.Block
+	Err            error
 
 	blocks block.List
 }

@@ -17,6 +17,9 @@ import (
 // Sending up to maxUnqueriedSize costs less than the round trip that asks whether the server has it.
 const maxUnqueriedSize = 64 << 10
 
+// maxAttachedBlocksPerFile keeps a commit within api.MaxBlocksPerRequest.
+const maxAttachedBlocksPerFile = 64
+
 // ErrNeedsHash means that the stored block list of a file is absent or wrong.
 var ErrNeedsHash = errors.New("content must be hashed again")
 
@@ -32,6 +35,8 @@ func (m *Manager) UploadFiles(ctx context.Context, files []*File) {
 			file.Err = ErrNeedsHash
 		case file.Content.Size > maxSmallFileSize || len(file.blocks) > block.PageLength:
 			file.Err = m.uploadLargeFile(ctx, file)
+		case len(files) == 1 && file.MayAttachBlocks && file.Content.Size <= maxUnqueriedSize && len(file.blocks) <= maxAttachedBlocksPerFile:
+			file.Err = m.attachBlocks(file)
 		default:
 			batch, size, blockCount = append(batch, file), size+file.Content.Size, blockCount+len(file.blocks)
 		}
@@ -47,6 +52,23 @@ func (m *Manager) UploadFiles(ctx context.Context, files []*File) {
 			file.Err = ErrNeedsHash
 		}
 	}
+}
+
+// attachBlocks reads file into its AttachedBlocks, so that saving it is one request.
+func (m *Manager) attachBlocks(file *File) error {
+	data := make([]byte, file.Content.Size)
+	if err := m.readContent(file, data); err != nil {
+		return err
+	}
+	for _, ref := range file.blocks {
+		file.AttachedBlocks, data = append(file.AttachedBlocks, block.Block{Ref: ref, Data: data[:ref.Size]}), data[ref.Size:]
+		file.Uploaded.Blocks = append(file.Uploaded.Blocks, api.BlockClaim{Ref: ref})
+	}
+	return nil
+}
+
+func (m *Manager) readContent(file *File, data []byte) error {
+	return m.readUnchanged(file, func(source localfs.File, _ localfs.Info) error { return readFullAt(source, data, 0) })
 }
 
 func (m *Manager) uploadLargeFile(ctx context.Context, file *File) error {
@@ -76,7 +98,7 @@ func (m *Manager) uploadSmallFiles(ctx context.Context, files []*File, totalSize
 	for _, file := range files {
 		data := unused[:file.Content.Size]
 		unused = unused[len(data):]
-		file.Err = m.readUnchanged(file, func(source localfs.File, _ localfs.Info) error { return readFullAt(source, data, 0) })
+		file.Err = m.readContent(file, data)
 		for _, ref := range file.blocks {
 			if _, isDuplicate := tokens[ref.Hash]; !isDuplicate && file.Err == nil {
 				tokens[ref.Hash], blocks = "", append(blocks, block.Block{Ref: ref, Data: data[:ref.Size]})
