@@ -49,6 +49,8 @@ const (
 	MediaTypeCommit = "application/vnd.tessera.commit.v1"
 	// MediaTypeWatch in an Accept header selects the compact watch stream described in package wire.
 	MediaTypeWatch = "application/vnd.tessera.watch.v1"
+	// MediaTypeListing in an Accept header selects a wire.Listing from the children and tree endpoints.
+	MediaTypeListing = "application/vnd.tessera.listing.v1"
 
 	// ProtocolHintWatch in a client's ALPN list gives the handshake of a watch stream
 	// priority at a busy gateway. A gateway never selects it.

@@ -447,9 +447,10 @@ paths:
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
-          description: OK
+          description: "JSON or, if `Accept` selects it, a Listing of wire/wire.proto"
           content:
             application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+            application/vnd.tessera.listing.v1: {schema: {type: string, format: binary}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -469,9 +470,10 @@ paths:
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
-          description: OK
+          description: "JSON or, if `Accept` selects it, a Listing of wire/wire.proto"
           content:
             application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+            application/vnd.tessera.listing.v1: {schema: {type: string, format: binary}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "404": {$ref: "#/components/responses/NotFound"}

@@ -1,16 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"io"
 	"iter"
 	"net/http"
 	"sync"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
 )
 
 const prefetchPageCount = 2
@@ -24,15 +23,11 @@ func (c *Client) List(ctx context.Context, namespace api.NamespaceID, kind Listi
 		defer goroutines.Wait()
 		fetchContext, cancel := context.WithCancel(ctx)
 		defer cancel()
-		pages := make(chan func() (api.Listing, error), prefetchPageCount)
+		pages := make(chan pageDecoder, prefetchPageCount)
 		var fetchError error
 		goroutines.Go(func() {
 			defer close(pages)
-			fetchError = c.fetchPages(fetchContext, namespace, kind, query, func(encoded []byte) {
-				decodePage := sync.OnceValues(func() (page api.Listing, err error) {
-					err = json.Unmarshal(encoded, &page)
-					return page, err
-				})
+			fetchError = c.fetchPages(fetchContext, namespace, kind, query, func(decodePage pageDecoder) {
 				goroutines.Go(func() { _, _ = decodePage() }) // The consumer receives the cached result.
 				select {
 				case pages <- decodePage:
@@ -58,37 +53,39 @@ func (c *Client) List(ctx context.Context, namespace api.NamespaceID, kind Listi
 	}
 }
 
-// fetchPages passes the JSON of each page to receive, in order.
-func (c *Client) fetchPages(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query, receive func(encoded []byte)) error {
+// pageDecoder decodes a fetched page at its first call. It is safe for concurrent use.
+type pageDecoder func() (api.Listing, error)
+
+// fetchPages passes each page to receive, in order.
+func (c *Client) fetchPages(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query, receive func(pageDecoder)) error {
 	for {
-		var encoded []byte
-		err := c.send(ctx, newListingRequest(namespace, kind, query), func(response *http.Response) (err error) {
-			encoded, err = io.ReadAll(response.Body)
-			return err
-		})
+		decodePage, nextPageToken, err := c.fetchPage(ctx, namespace, kind, query)
 		if err != nil {
 			return err
 		}
-		receive(encoded)
-		if query.PageToken, err = findNextPageToken(encoded); err != nil || query.PageToken == "" {
-			return err
+		if receive(decodePage); nextPageToken == "" {
+			return nil
 		}
-		query.Limit = cmp.Or(query.Limit, api.MaxListLimit)
+		query.PageToken, query.Limit = nextPageToken, cmp.Or(query.Limit, api.MaxListLimit)
 	}
 }
 
-// findNextPageToken reads an encoded api.Listing only as far as its next_page_token.
-func findNextPageToken(encoded []byte) (pageToken string, err error) {
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	for _, err = decoder.Token(); err == nil && decoder.More(); err = decoder.Decode(new(json.RawMessage)) {
-		key, err := decoder.Token()
-		if err != nil {
-			return "", err
-		}
-		if key == "next_page_token" {
-			err = decoder.Decode(&pageToken)
-			return pageToken, err
-		}
+// fetchPage uses the compact encoding for the kinds of listing that have one.
+func (c *Client) fetchPage(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query) (decodePage pageDecoder, nextPageToken string, err error) {
+	call := newNamespaceRequest(http.MethodGet, namespace, "/"+string(kind), query.encode("seq"))
+	if kind != Children && kind != Tree {
+		page, err := callJSON[api.Listing](ctx, c, call, nil)
+		return func() (api.Listing, error) { return page, nil }, page.NextPageToken, err
 	}
-	return "", err
+	call.accept = api.MediaTypeListing
+	var page *wire.Listing
+	err = c.send(ctx, call, func(response *http.Response) error {
+		encoded, err := io.ReadAll(response.Body)
+		if err != nil {
+			return err
+		}
+		page = &wire.Listing{}
+		return page.UnmarshalVTUnsafe(encoded)
+	})
+	return sync.OnceValues(page.ToAPI), page.GetNextPageToken(), err
 }

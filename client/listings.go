@@ -60,11 +60,11 @@ func (c *Client) Stat(ctx context.Context, namespace api.NamespaceID, query Quer
 
 // ListPage returns one page of a listing.
 func (c *Client) ListPage(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query) (api.Listing, error) {
-	return callJSON[api.Listing](ctx, c, newListingRequest(namespace, kind, query), nil)
-}
-
-func newListingRequest(namespace api.NamespaceID, kind ListingKind, query Query) request {
-	return newNamespaceRequest(http.MethodGet, namespace, "/"+string(kind), query.encode("seq"))
+	decodePage, _, err := c.fetchPage(ctx, namespace, kind, query)
+	if err != nil {
+		return api.Listing{}, err
+	}
+	return decodePage()
 }
 
 // ReadJournal returns up to limit entries after cursor. A zero limit is the server's default.

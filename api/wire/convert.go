@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -101,4 +103,33 @@ func DecodeEntry(encoded []byte) (entry api.JournalEntry, err error) {
 		}
 	}
 	return entry, nil
+}
+
+// DecodeFile decodes an element of Listing.Files. The result does not alias encoded.
+func DecodeFile(encoded []byte) (api.FileInfo, error) {
+	entry, err := DecodeEntry(encoded)
+	if err != nil {
+		return api.FileInfo{}, err
+	}
+	if len(entry.Changes) != 1 {
+		return api.FileInfo{}, fmt.Errorf("listed entry has %d changes, expected 1", len(entry.Changes))
+	}
+	return api.FileInfo{
+		FileState: entry.Changes[0].FileState, Op: entry.Changes[0].Op,
+		Revision: entry.Seq, User: entry.User, Device: entry.Device, Time: entry.Time,
+	}, nil
+}
+
+// ToAPI converts l to its public form, which does not alias l.
+func (l *Listing) ToAPI() (listing api.Listing, err error) {
+	listing = api.Listing{
+		Seq: api.Seq(l.Seq), HistoryID: strings.Clone(l.HistoryId), NextPageToken: strings.Clone(l.NextPageToken),
+		Files: make([]api.FileInfo, len(l.Files)),
+	}
+	for index, encoded := range l.Files {
+		if listing.Files[index], err = DecodeFile(encoded); err != nil {
+			return api.Listing{}, err
+		}
+	}
+	return listing, nil
 }

@@ -248,6 +248,76 @@ func (x *Change) GetOldPath() string {
 	return ""
 }
 
+// Listing is the compact form of api.Listing.
+type Listing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	HistoryId     string                 `protobuf:"bytes,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// Encoded JournalEntry messages with one change each, whose seq is the entry's revision.
+	Files         [][]byte `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listing) Reset() {
+	*x = Listing{}
+	mi := &file_api_wire_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listing) ProtoMessage() {}
+
+func (x *Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_api_wire_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listing.ProtoReflect.Descriptor instead.
+func (*Listing) Descriptor() ([]byte, []int) {
+	return file_api_wire_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Listing) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Listing) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
+}
+
+func (x *Listing) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *Listing) GetFiles() [][]byte {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 var File_api_wire_wire_proto protoreflect.FileDescriptor
 
 const file_api_wire_wire_proto_rawDesc = "" +
@@ -279,7 +349,13 @@ const file_api_wire_wire_proto_rawDesc = "" +
 	"executable\x18\f \x01(\bR\n" +
 	"executable\x12\x16\n" +
 	"\x06target\x18\r \x01(\tR\x06target\x12\x19\n" +
-	"\bold_path\x18\x0e \x01(\tR\aoldPathB+Z)github.com/tessera-drive/tessera/api/wireb\x06proto3"
+	"\bold_path\x18\x0e \x01(\tR\aoldPath\"x\n" +
+	"\aListing\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\tR\thistoryId\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x14\n" +
+	"\x05files\x18\x04 \x03(\fR\x05filesB+Z)github.com/tessera-drive/tessera/api/wireb\x06proto3"
 
 var (
 	file_api_wire_wire_proto_rawDescOnce sync.Once
@@ -293,10 +369,11 @@ func file_api_wire_wire_proto_rawDescGZIP() []byte {
 	return file_api_wire_wire_proto_rawDescData
 }
 
-var file_api_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_api_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_wire_wire_proto_goTypes = []any{
 	(*JournalEntry)(nil), // 0: tessera.wire.v1.JournalEntry
 	(*Change)(nil),       // 1: tessera.wire.v1.Change
+	(*Listing)(nil),      // 2: tessera.wire.v1.Listing
 }
 var file_api_wire_wire_proto_depIdxs = []int32{
 	1, // 0: tessera.wire.v1.JournalEntry.changes:type_name -> tessera.wire.v1.Change
@@ -318,7 +395,7 @@ func file_api_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_wire_wire_proto_rawDesc), len(file_api_wire_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

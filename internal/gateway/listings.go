@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -40,8 +42,30 @@ func registerRead(suffix string, read func(*Gateway, context.Context, readCall) 
 		if err != nil {
 			return err
 		}
-		return call.writeResult(read(g, ctx, parsed))
+		result, err := read(g, ctx, parsed)
+		compact, isCompact := result.(*wire.Listing)
+		if err != nil || !isCompact {
+			return call.writeResult(result, err)
+		}
+		return call.writeCompactListing(compact)
 	}})
+}
+
+func (c *call) acceptsCompactListing() bool {
+	return strings.Contains(c.request.Header.Get("Accept"), api.MediaTypeListing)
+}
+
+func (c *call) writeCompactListing(listing *wire.Listing) error {
+	encoded, err := listing.MarshalVT()
+	if err != nil {
+		return err
+	}
+	header := c.writer.Header()
+	header.Set("Content-Type", api.MediaTypeListing)
+	header.Set("Content-Length", strconv.Itoa(len(encoded)))
+	header["Cache-Control"] = cacheNoStore
+	_, _ = c.writer.Write(encoded) // A client that is gone needs no answer.
+	return nil
 }
 
 func parseReadCall(call *call) (readCall, error) {
@@ -68,10 +92,16 @@ func (g *Gateway) statFile(ctx context.Context, call readCall) (any, error) {
 }
 
 func (g *Gateway) listChildren(ctx context.Context, call readCall) (any, error) {
+	if call.acceptsCompactListing() {
+		return g.shards.ListCompact(ctx, call.scope, call.selector, false, call.pagination)
+	}
 	return g.shards.ListChildren(ctx, call.scope, call.selector, call.pagination)
 }
 
 func (g *Gateway) listTree(ctx context.Context, call readCall) (any, error) {
+	if call.acceptsCompactListing() {
+		return g.shards.ListCompact(ctx, call.scope, shard.Selector{Seq: call.selector.Seq}, true, call.pagination)
+	}
 	return g.shards.ListTree(ctx, call.scope, call.selector.Seq, call.pagination)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
 )
@@ -66,7 +67,7 @@ func (c *Client) StatFile(ctx context.Context, scope Scope, selector Selector) (
 	if err != nil {
 		return api.FileInfo{}, err
 	}
-	return getOnlyElement(decodeFiles(answer.Entries))
+	return decodeOnlyFile(answer)
 }
 
 // OpenFile is StatFile that also returns the content, which is empty for a directory or symlink.
@@ -75,7 +76,7 @@ func (c *Client) OpenFile(ctx context.Context, scope Scope, selector Selector) (
 	if err != nil {
 		return api.FileInfo{}, Content{}, err
 	}
-	file, err := getOnlyElement(decodeFiles(answer.Entries))
+	file, err := decodeOnlyFile(answer)
 	if err != nil {
 		return api.FileInfo{}, Content{}, err
 	}
@@ -151,14 +152,30 @@ func (c *Client) ListConflicts(ctx context.Context, scope Scope) ([]api.Conflict
 	return conflicts, err
 }
 
+// ListCompact is ListChildren, or with isRecursive a depth-first listing of directory, without decoding the entries.
+func (c *Client) ListCompact(ctx context.Context, scope Scope, directory Selector, isRecursive bool, pagination Pagination) (*wire.Listing, error) {
+	query := directory.newQuery(journalpb.Query_LIST_CHILDREN)
+	if isRecursive {
+		query.Type = journalpb.Query_LIST_TREE
+	}
+	return c.queryCompactListing(ctx, scope, query, pagination)
+}
+
 func (c *Client) queryListing(ctx context.Context, scope Scope, query *journalpb.Query, pagination Pagination) (api.Listing, error) {
-	query.PageToken, query.Limit = pagination.Token, clampToUint32(pagination.Limit)
-	answer, err := c.queryNamespace(ctx, scope, query)
+	compact, err := c.queryCompactListing(ctx, scope, query, pagination)
 	if err != nil {
 		return api.Listing{}, err
 	}
-	files, err := decodeFiles(answer.Entries)
-	return api.Listing{Seq: api.Seq(answer.Seq), HistoryID: query.HistoryId, Files: files, NextPageToken: answer.NextPageToken}, err
+	return compact.ToAPI()
+}
+
+func (c *Client) queryCompactListing(ctx context.Context, scope Scope, query *journalpb.Query, pagination Pagination) (*wire.Listing, error) {
+	query.PageToken, query.Limit = pagination.Token, clampToUint32(pagination.Limit)
+	answer, err := c.queryNamespace(ctx, scope, query)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Listing{Seq: answer.Seq, HistoryId: query.HistoryId, Files: answer.Entries, NextPageToken: answer.NextPageToken}, nil
 }
 
 func clampToUint32(value int) uint32 { return uint32(min(max(value, 0), math.MaxInt32)) }

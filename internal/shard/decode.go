@@ -29,20 +29,12 @@ func getOnlyElement[T any](elements []T, err error) (element T, _ error) {
 	return elements[0], nil
 }
 
-func decodeFiles(encodedEntries [][]byte) ([]api.FileInfo, error) {
-	files := make([]api.FileInfo, len(encodedEntries))
-	for index, encoded := range encodedEntries {
-		entry, err := wire.DecodeEntry(encoded)
-		change, err := getOnlyElement(entry.Changes, err)
-		if err != nil {
-			return nil, err
-		}
-		files[index] = api.FileInfo{
-			FileState: change.FileState, Op: change.Op,
-			Revision: entry.Seq, User: entry.User, Device: entry.Device, Time: entry.Time,
-		}
+func decodeOnlyFile(answer *journalpb.Answer) (api.FileInfo, error) {
+	encoded, err := getOnlyElement(answer.Entries, nil)
+	if err != nil {
+		return api.FileInfo{}, err
 	}
-	return files, nil
+	return wire.DecodeFile(encoded)
 }
 
 func decodeContents(compactContents []*journalpb.Content) ([]Content, error) {

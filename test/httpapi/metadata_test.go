@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testcluster"
 )
 
@@ -115,4 +118,23 @@ func testPurge(_ *testing.T, owner *device) {
 	owner.send("GET", prefix+"/files/secret?revision=1", nil).requireProblem(410, "purged")
 	owner.send("POST", prefix+"/blocks/fetch", object{"blocks": []object{newRef([]byte("text"))}}).requireProblem(404, "not_found")
 	owner.requireAuditRecord("file.purge", id+":secret")
+}
+
+func TestCompactListingsEqualTheirJSON(t *testing.T) {
+	owner := newAdministrator(t, testcluster.Start(t, localcluster.Options{}))
+	_, prefix := owner.createNamespace()
+	for _, path := range []string{"art/a", "art/b/c", "art/d"} {
+		owner.createFile(prefix, path, path)
+	}
+	for _, path := range []string{"/tree", "/tree?seq=2&limit=2", "/children?path=art&limit=2"} {
+		received := owner.send("GET", prefix+path, nil, "Accept", "application/vnd.tessera.listing.v1")
+		require.Equal(t, "application/vnd.tessera.listing.v1", received.Header.Get("Content-Type"))
+		var compact wire.Listing
+		require.NoError(t, compact.UnmarshalVT(received.body))
+		listing, err := compact.ToAPI()
+		require.NoError(t, err)
+		encoded, err := json.Marshal(listing)
+		require.NoError(t, err)
+		require.JSONEq(t, string(owner.send("GET", prefix+path, nil).body), string(encoded))
+	}
 }
