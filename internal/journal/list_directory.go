@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
@@ -81,6 +82,49 @@ func (v *view) listLinks(directory *node, afterName string, limit int) []namedLi
 	return links[:min(len(links), limit)]
 }
 
+// Entries that were created together have nearby file IDs, and a step of a scan costs a fraction of a lookup.
+const (
+	// nodeScanLength is the number of links whose nodes are read together.
+	nodeScanLength = 4096
+	// A run of at least minNodeRunLength file IDs, each within maxFileIDGap of the previous one, is scanned.
+	minNodeRunLength = 16
+	maxFileIDGap     = 4
+)
+
+// scanNodes returns the node of each link, or nil for a node that needs a lookup.
+func (v *view) scanNodes(links []namedLink) []*node {
+	nodes := make([]*node, len(links))
+	if len(links) < minNodeRunLength {
+		return nodes
+	}
+	indexes := make([]int, len(links))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(links[a].fileID, links[b].fileID) })
+	for len(indexes) > 0 {
+		runLength := 1
+		for runLength < len(indexes) && links[indexes[runLength]].fileID-links[indexes[runLength-1]].fileID <= maxFileIDGap {
+			runLength++
+		}
+		run := indexes[:runLength]
+		if indexes = indexes[runLength:]; runLength < minNodeRunLength {
+			continue
+		}
+		firstID, lastID := links[run[0]].fileID, links[run[runLength-1]].fileID
+		for key, value := range v.state.Scan(newKey(prefixNode, v.namespace, firstID), newKey(prefixNode, v.namespace, lastID+1)) {
+			if _, fileID := cutLastInteger(key); fileID != links[run[0]].fileID {
+				continue
+			}
+			if current := decodeRecord[node](bytes.Clone(value)); current.Revision <= v.seq {
+				nodes[run[0]] = current
+			}
+			run = run[1:]
+		}
+	}
+	return nodes
+}
+
 // treeWalk collects entries depth first.
 type treeWalk struct {
 	*view
@@ -100,8 +144,16 @@ func (w *treeWalk) visitDirectory(directory *entry, afterPath string) {
 	if len(w.entries) == w.limit {
 		return
 	}
-	for _, link := range w.listLinks(directory.node, api.FoldName(afterName), w.limit-len(w.entries)) {
-		child := w.getChild(directory, link.fileID)
+	links := w.listLinks(directory.node, api.FoldName(afterName), w.limit-len(w.entries))
+	var scannedNodes []*node
+	for index, link := range links {
+		if index%nodeScanLength == 0 {
+			scannedNodes = w.scanNodes(links[index:min(index+nodeScanLength, len(links))])
+		}
+		child := &entry{node: scannedNodes[index%nodeScanLength], parent: directory}
+		if child.node == nil {
+			child = w.getChild(directory, link.fileID)
+		}
 		if child == nil || len(w.entries) == w.limit {
 			return
 		}

@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,5 +78,28 @@ func TestInvalidReadsAreRefused(t *testing.T) {
 		f.requireProblem(err, code)
 		_, err = f.client.ListHistory(f.ctx, f.viewer, selector, shard.Pagination{})
 		f.requireProblem(err, code)
+	}
+}
+
+func TestListingOfALargeDirectoryEqualsLookups(t *testing.T) {
+	const fileCount = 200
+	f := newFixture(t)
+	var puts []api.Operation
+	for index := range fileCount {
+		// Names are not in the order of file IDs, which have small and large gaps.
+		puts = append(puts, newPut(fmt.Sprintf("large/%03d", index*7%fileCount), 0, nil), newPut(fmt.Sprintf("other/%d/a/b/c/%d", index/45, index), 0, nil))
+	}
+	f.mustCommit(puts...)
+	f.mustCommit(newPut("large/010", 1, newBlocks("edit", 1)), newDelete("large/020", 1), newPut("large/new", 0, nil))
+	for _, seq := range []api.Seq{1, 2} {
+		listing, err := f.client.ListChildren(f.ctx, f.viewer, shard.Selector{Path: "large", Seq: seq}, shard.Pagination{})
+		require.NoError(t, err)
+		require.Len(t, listing.Files, fileCount)
+		for _, file := range listing.Files {
+			expected, err := f.client.StatFile(f.ctx, f.viewer, shard.Selector{Path: file.Path, Seq: seq})
+			require.NoError(t, err)
+			require.Equal(t, expected, file)
+		}
+		require.IsIncreasing(t, summarizeFiles(listing.Files))
 	}
 }
