@@ -43,7 +43,8 @@ func (r *run) runRounds(ctx context.Context, scenarios []scenario, end time.Time
 			return err
 		}
 		recoveryStart := time.Now()
-		err := r.waitUntilReady(ctx)
+		// P7 does not depend on storage nodes, so their restart does not extend an outage.
+		err := r.waitUntilReady(ctx, slices.Concat(r.cluster.ListNodes(node.RoleMetadata), r.cluster.ListNodes(node.RoleGateway)))
 		if planned.outageStart > 0 {
 			r.generator.Outages.End(time.Now())
 		}
@@ -108,12 +109,12 @@ func (r *run) runGCCyclesAt(ctx context.Context, gateway *localcluster.Node, end
 	return nil
 }
 
-// waitUntilReady waits for every node. Like a service manager, it restarts one
+// waitUntilReady waits for each of nodes. Like a service manager, it restarts one
 // that exits after a disk error. Any other exit is an error.
-func (r *run) waitUntilReady(ctx context.Context) error {
+func (r *run) waitUntilReady(ctx context.Context, nodes []*localcluster.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, r.RecoveryTimeout)
 	defer cancel()
-	return localcluster.ForEachNode(r.cluster.Nodes, func(member *localcluster.Node) error {
+	return localcluster.ForEachNode(nodes, func(member *localcluster.Node) error {
 		for restartCount := 0; ; restartCount++ {
 			err := member.WaitUntilReady(ctx)
 			if err == nil || member.IsRunning() || restartCount == maxRestartCount || !slices.Contains(r.damagedNodes, member) {
@@ -132,7 +133,7 @@ func (r *run) waitUntilHealthy(ctx context.Context) error {
 	defer cancel()
 	var lastError error
 	for healthyCount := 0; healthyCount < healthyPollCount; healthyCount++ {
-		if err := r.waitUntilReady(ctx); err != nil {
+		if err := r.waitUntilReady(ctx, r.cluster.Nodes); err != nil {
 			return errors.Join(err, lastError)
 		}
 		if status, err := r.cluster.Administrator.GetCluster(ctx); err != nil {

@@ -22,7 +22,7 @@ const (
 	TotalOrder        Promise = "P5"
 	DurableCommit     Promise = "P6"
 	TimelyDelivery    Promise = "P7"
-	// Recovery is the requirement that the cluster becomes healthy after faults without an operator.
+	// Recovery is the requirement that the cluster becomes healthy, and every device catches up, without an operator.
 	Recovery Promise = "recovery"
 )
 
@@ -76,7 +76,8 @@ type Commit struct {
 	ConflictIndex int
 }
 
-// Read is a successful read of a file's current revision. Revision is 0 if the file did not exist.
+// Read is a successful read of a file's current revision. It must start after
+// the file's creation was committed. Revision is 0 if the file no longer existed.
 type Read struct {
 	FileID     api.FileID
 	Revision   api.Seq

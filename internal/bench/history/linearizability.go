@@ -35,7 +35,8 @@ type fileRevision struct {
 // reduceReads keeps, for each revision, the read that ended first and the one
 // that started last. A revision is current for one contiguous interval, so every
 // other read overlaps that interval if these two do. Without the reduction, n
-// concurrent reads after an outage cost porcupine 2^n states.
+// concurrent reads after an outage cost porcupine 2^n states. Revision 0 is current
+// twice, so this requires that each read starts after its file was created.
 func reduceReads(reads []Read) []Read {
 	var reduced []Read
 	indexes := map[fileRevision]int{}

@@ -117,8 +117,9 @@ func (d *device) receiveFrames(frames []wire.EntryFrame) error {
 	})
 	for _, received := range entries {
 		start := d.getDeliveryStart(received, now)
-		if now-start > history.MaxDeliveryDelay {
-			d.checkLateDelivery(received, start, now)
+		// A delivery to another device proves the commit, also if its acknowledgement is late or lost.
+		if dueSince := min(start, max(received.firstDeliveryAt, d.onlineSince)); now-dueSince > history.MaxDeliveryDelay {
+			d.checkLateDelivery(received, dueSince, now)
 		}
 		changeCount := len(received.decoded.Changes)
 		for ; d.downloadSkipCount < changeCount; d.downloadSkipCount += 1 + d.sampleDownloadSkipCount() {

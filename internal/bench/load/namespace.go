@@ -46,7 +46,9 @@ type entry struct {
 	encoded []byte
 	// acknowledgedAt is a readClock value, or 0 until the author has the acknowledgement.
 	acknowledgedAt atomic.Int64
-	decoded        api.JournalEntry
+	// firstDeliveryAt is the readClock value at which any device first received the entry.
+	firstDeliveryAt time.Duration
+	decoded         api.JournalEntry
 }
 
 // body is file content with its locally computed block list.
@@ -134,7 +136,7 @@ func (n *namespace) appendFrames(frames []wire.EntryFrame) error {
 		if int(decoded.Seq) != len(journal)+1 {
 			return fmt.Errorf("frame %d holds seq %d, expected %d", frame.Seq, decoded.Seq, len(journal)+1)
 		}
-		added := &entry{encoded: bytes.Clone(frame.Encoded), decoded: decoded}
+		added := &entry{encoded: bytes.Clone(frame.Encoded), firstDeliveryAt: readClock(), decoded: decoded}
 		added.acknowledgedAt.Store(int64(n.earlyAcknowledgements[frame.Seq]))
 		delete(n.earlyAcknowledgements, frame.Seq)
 		for index := range decoded.Changes {

@@ -64,7 +64,7 @@ func (n *namespace) verifyJournal(ctx context.Context) bool {
 	deadline := readClock() + catchUpTimeout
 	for _, member := range n.devices {
 		if !member.waitForCursor(ctx, api.Seq(len(stored)), deadline) {
-			n.recordViolation(history.TimelyDelivery, "device %s stopped at seq %d of %d", member.id, member.getCursor(), len(stored))
+			n.recordViolation(history.Recovery, "device %s stopped at seq %d of %d", member.id, member.getCursor(), len(stored))
 		}
 	}
 	journal := *n.journal.Load()

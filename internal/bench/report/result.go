@@ -78,6 +78,8 @@ type Parameters struct {
 	DurationSeconds float64 `json:"duration_s"`
 	SavesPerSecond  float64 `json:"configured_saves_per_s"`
 	WorkerCount     int     `json:"worker_count"`
+	// DeclaredOutageSeconds is the start and end of the interval that --outage exempts from P7.
+	DeclaredOutageSeconds [2]float64 `json:"declared_outage_s,omitzero"`
 }
 
 // Result is the output of one worker, or the sum of several. Its size depends

@@ -38,6 +38,9 @@ func (r *Report) FormatText() string {
 	fmt.Fprintf(text, "worst second: %d, save p99 %.1f; %.0f deliveries/s; %.1f MiB/s saved; generator scheduling delay: %v\n",
 		worst.Second, worst.Save.P99, float64(r.Visible.Count)/r.DurationSeconds, r.SavedMiBPerSecond, r.SchedulingDelay)
 	r.writeUsage(text)
+	if outage := r.DeclaredOutageSeconds; outage[0] < outage[1] {
+		fmt.Fprintf(text, "P7 was not checked from %g s to %g s\n", outage[0], outage[1])
+	}
 	if r.RepairSeconds != nil {
 		fmt.Fprintf(text, "repair: %.1f s\n", *r.RepairSeconds)
 	}

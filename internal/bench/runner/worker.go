@@ -83,7 +83,11 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 	if err := profiler.Wait(); err != nil {
 		return nil, err
 	}
-	return generator.Verify(ctx)
+	result, err := generator.Verify(ctx)
+	if err == nil && len(options.Outage) > 0 {
+		result.DeclaredOutageSeconds = [2]float64{options.Outage[0].Seconds(), options.Outage[1].Seconds()}
+	}
+	return result, err
 }
 
 func (o WorkerOptions) waitForStartTime() (time.Time, error) {
