@@ -47,13 +47,14 @@ type Config struct {
 
 // Client acts as one device. It is safe for concurrent use.
 type Client struct {
-	baseURLs       []*url.URL
-	failoverStride int
-	authorization  string
-	retryTimeout   time.Duration
-	tlsConfig      *tls.Config
-	dialContext    func(ctx context.Context, network, address string) (net.Conn, error)
+	baseURLs      []*url.URL
+	successors    []int // The index that follows each gateway in a failover.
+	authorization string
+	retryTimeout  time.Duration
+	tlsConfig     *tls.Config
+	dialContext   func(ctx context.Context, network, address string) (net.Conn, error)
 
+	session sessionCache
 	gateway atomic.Pointer[gateway]
 	// lastFailedGateway is the last one whose watch stream ended.
 	lastFailedGateway atomic.Pointer[gateway]
@@ -66,11 +67,11 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("no gateway URL is configured")
 	}
 	client := &Client{
-		authorization:  "Bearer " + strings.TrimSpace(config.Token),
-		failoverStride: chooseFailoverStride(len(config.Gateways)),
-		retryTimeout:   cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
-		tlsConfig:      config.TLS,
-		dialContext:    config.DialContext,
+		authorization: "Bearer " + strings.TrimSpace(config.Token),
+		successors:    chooseSuccessors(len(config.Gateways)),
+		retryTimeout:  cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
+		tlsConfig:     config.TLS,
+		dialContext:   config.DialContext,
 	}
 	if strings.ContainsFunc(client.authorization, unicode.IsControl) {
 		return nil, errors.New("token contains a control character")

@@ -74,10 +74,14 @@ func TestClientKeepsOneGatewayOnceAllHaveRefused(t *testing.T) {
 }
 
 func TestFailoverSkipsTheGatewayThatJustWentSilent(t *testing.T) {
-	answerRequest := func(http.ResponseWriter, *http.Request) {}
-	sdk := connectToHandlers(t, stallRequest, answerRequest, answerRequest)
-	silent := sdk.gateway.Load()
-	require.True(t, sdk.replaceGateway(t.Context(), silent))
+	sdk := connectToHandlers(t, newWatchHandler(t, 1), newWatchHandler(t, 1), newWatchHandler(t, 1))
+	silent, errReplaced := sdk.gateway.Load(), errors.New("replaced")
+	require.ErrorIs(t, sdk.Watch(t.Context(), []api.Cursor{{Namespace: 1}}, WatchHandler{OnFrames: func([]wire.EntryFrame) error {
+		if sdk.gateway.Load() != silent {
+			return errReplaced
+		}
+		return nil
+	}}), errReplaced)
 	silent.received.record()
 	for range 6 {
 		sdk.avoidGateway(sdk.gateway.Load(), io.EOF)

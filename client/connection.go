@@ -3,13 +3,11 @@ package client
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +18,6 @@ import (
 const (
 	tlsRecordSize     = 16 << 10
 	progressChunkSize = 256 << 10
-	// A deadline also passes while this process is stalled, so a timed-out read is repeated briefly.
-	readGracePeriod = 100 * time.Millisecond
 )
 
 var (
@@ -36,8 +32,8 @@ type connection struct {
 	socket  *netio.Conn
 	stream  net.Conn // socket itself, or TLS above it.
 	reader  *bufio.Reader
-	// isStream means that the gateway sends a heartbeat at least every second.
-	isStream bool
+	// watch is set while the connection carries a watch stream.
+	watch    *watch
 	progress activityClock
 }
 
@@ -46,38 +42,13 @@ func (c *connection) close() { c.socket.Close() }
 
 // Read records progress.
 func (c *connection) Read(buffer []byte) (count int, err error) {
-	if c.isStream {
-		count, err = c.readStream(buffer)
+	if c.watch != nil {
+		count, err = c.watch.readConnection(c, buffer)
 	} else {
 		count, err = c.stream.Read(buffer)
 	}
 	if count > 0 {
 		c.gateway.received.elapsed.Store(c.progress.record())
-	}
-	return count, err
-}
-
-// readStream abandons a silent stream only once another gateway has answered,
-// or after maxStreamSilence. When all gateways are merely slow, the stream survives.
-func (c *connection) readStream(buffer []byte) (int, error) {
-	for _, timeout := range [...]time.Duration{heartbeatTimeout - readGracePeriod, readGracePeriod} {
-		if count, err := c.readWithin(buffer, timeout); count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return count, err
-		}
-	}
-	var search sync.WaitGroup
-	ctx, cancel := context.WithCancel(context.Background())
-	search.Go(func() {
-		if c.gateway.client.replaceGateway(ctx, c.gateway) {
-			c.close()
-		}
-	})
-	count, err := c.readWithin(buffer, maxStreamSilence-heartbeatTimeout)
-	cancel()
-	search.Wait()
-	if err != nil {
-		c.gateway.isSilent.Store(true)
-		err = fmt.Errorf("%w: watch stream received no heartbeat for %s", errUnresponsive, heartbeatTimeout)
 	}
 	return count, err
 }

@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,18 +21,15 @@ const (
 	// The probe timeout doubles with each attempt, which adapts it to slow links.
 	initialProbeTimeout = 700 * time.Millisecond
 	maxTimeoutDoublings = 4
-	// connectionAttemptDelay is how long a probe may wait for its TCP connection before the next gateway is probed too.
-	connectionAttemptDelay = 200 * time.Millisecond
 	// progressTimeout abandons a connection that is stuck although its gateway answers others.
 	progressTimeout      = time.Minute
 	failedGatewayBackoff = 8 * time.Second
 	// When all gateways, or more than outageGatewayCount, fail in a row, the cause is behind them. The
 	// client then retries on one connection, because a TLS handshake per retry would delay the recovery.
 	outageGatewayCount = 4
-	outageHoldTime     = 3 * time.Second
+	outageHoldTime     = 2 * time.Second
+	outageRetryDelay   = 300 * time.Millisecond
 )
-
-var errUnreachable = errors.New("no TCP connection, although another gateway has answered")
 
 var processStart = time.Now()
 
@@ -51,7 +46,7 @@ func (a *activityClock) getIdleTime() time.Duration {
 	return time.Since(processStart) - time.Duration(a.elapsed.Load())
 }
 
-// avoidGateway moves new requests to another gateway. The random stride spreads the devices of a failed one.
+// avoidGateway moves new requests to another gateway. The random order spreads the devices of a failed one.
 // A gateway that still answers is kept until its holdUntil.
 func (c *Client) avoidGateway(failed *gateway, cause error) {
 	if c.gateway.Load() == failed && (api.GetCode(cause) == "" || !failed.isHeld()) {
@@ -62,18 +57,18 @@ func (c *Client) avoidGateway(failed *gateway, cause error) {
 func (g *gateway) isHeld() bool { return !g.hasServed.Load() && time.Now().Before(g.holdUntil) }
 
 func (c *Client) newSuccessor(previous *gateway) *gateway {
-	index := (previous.index + c.failoverStride) % len(c.baseURLs)
+	index := c.successors[previous.index]
 	// Returning to a gateway whose stream has just failed would cost another timeout, or a hold.
 	if failed := c.lastFailedGateway.Load(); failed != nil && failed.index == index &&
 		len(c.baseURLs) > 2 && failed.received.getIdleTime() < failedGatewayBackoff {
-		index = (index + c.failoverStride) % len(c.baseURLs)
+		index = c.successors[index]
 	}
 	successor := c.newGateway(index)
 	if successor.failedPredecessorCount = 1; !previous.hasServed.Load() {
 		successor.failedPredecessorCount += previous.failedPredecessorCount
 	}
 	if successor.failedPredecessorCount >= min(len(c.baseURLs)-1, outageGatewayCount) {
-		successor.holdUntil = time.Now().Add(outageHoldTime + rand.N(outageHoldTime))
+		successor.holdUntil = time.Now().Add(outageHoldTime + rand.N(outageHoldTime/2))
 	}
 	return successor
 }
@@ -87,51 +82,13 @@ func (c *Client) switchGateway(failed, replacement *gateway) {
 	}
 }
 
-// replaceGateway switches from silent to the first gateway that answers before ctx ends, and reports whether one did.
-// Unreachable candidates are probed concurrently, because a whole failure domain may have failed with silent.
-// Reachable ones are probed in turn, so that slow gateways receive no additional TLS handshakes.
-func (c *Client) replaceGateway(ctx context.Context, silent *gateway) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var probes sync.WaitGroup
-	var isReplaced atomic.Bool
-	previous := silent
-	for index := 0; index < len(c.baseURLs) && ctx.Err() == nil; index++ {
-		candidate := c.newSuccessor(previous)
-		probeContext, finishProbe := context.WithCancel(ctx)
-		probes.Go(func() {
-			defer finishProbe()
-			if candidate.sendProbe(probeContext, maxStreamSilence, true) != nil {
-				candidate.retire()
-				return
-			}
-			candidate.reserveWatchConnection()
-			c.lastFailedGateway.Store(silent)
-			c.switchGateway(silent, candidate)
-			isReplaced.Store(true)
-			cancel()
-		})
-		if sleep(probeContext, connectionAttemptDelay); candidate.hasConnected.Load() {
-			sleep(probeContext, heartbeatTimeout-connectionAttemptDelay) // The probe continues, so its handshake is not wasted.
-		}
-		previous = candidate
+// chooseSuccessors returns, for each of count gateways, the index that follows it in a random cycle.
+func chooseSuccessors(count int) []int {
+	order, successors := rand.Perm(count), make([]int, count)
+	for position, index := range order {
+		successors[index] = order[(position+1)%count]
 	}
-	probes.Wait()
-	return isReplaced.Load()
-}
-
-// chooseFailoverStride returns a random step that visits all of count gateways before it repeats one.
-func chooseFailoverStride(count int) int {
-	for {
-		stride := 1 + rand.N(count)
-		divisor, remainder := count, stride
-		for remainder != 0 {
-			divisor, remainder = remainder, divisor%remainder
-		}
-		if divisor == 1 {
-			return stride
-		}
-	}
+	return successors
 }
 
 // monitor cancels the attempt if its gateway or connection stops responding.
@@ -152,14 +109,14 @@ func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, p
 // probe reports whether the gateway sends anything within timeout.
 func (g *gateway) probe(timeout time.Duration) bool {
 	// Any response counts, so the result of the request is irrelevant.
-	_, _, _ = g.probes.Do("", func() (any, error) { return nil, g.sendProbe(context.Background(), timeout, false) })
+	_, _, _ = g.probes.Do("", func() (any, error) { return nil, g.sendProbe(timeout) })
 	return g.received.getIdleTime() < silenceTimeout
 }
 
-func (g *gateway) sendProbe(ctx context.Context, timeout time.Duration, isForWatch bool) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (g *gateway) sendProbe(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}, isForWatch: isForWatch}
+	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}
 	return probe.run(ctx, func(*http.Response) error { return nil })
 }
 

@@ -21,7 +21,7 @@ func TestWatchProbesUnreachableGatewaysConcurrently(t *testing.T) {
 			t.Parallel()
 			handlers := []http.HandlerFunc{newWatchHandler(t, 1), stallRequest, stallRequest, stallRequest, newWatchHandler(t, 1)}
 			sdk := connectToHandlers(t, handlers...)
-			sdk.failoverStride = 1
+			sdk.successors = []int{1, 2, 3, 4, 0}
 			var pendingDialCount, maxPendingDialCount atomic.Int32
 			sdk.dialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 				for _, unreachable := range sdk.baseURLs[firstUnreachableIndex:lastIndex] {

@@ -1,10 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"net"
 	"net/url"
 	"strconv"
 	"sync/atomic"
@@ -13,7 +10,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/netio"
 )
 
 const (
@@ -25,23 +21,21 @@ const (
 	dialDelay = 25 * time.Millisecond
 	// Nearly every watching device sometimes has two requests, so a latency spike must not make them all dial.
 	secondRequestDialDelay = 250 * time.Millisecond
-	// After a 429, further connections would only lengthen the gateway's queues.
+	// After a 429 or a queued handshake, further connections would only lengthen the gateway's queues.
 	overloadDialDelay = 10 * time.Second
 )
 
 // gateway is the state of the gateway in use. A failover replaces it.
 type gateway struct {
-	client          *Client
-	index           int
-	baseURL         *url.URL
-	tlsConfig       *tls.Config // Nil for plain HTTP.
-	idle            chan *connection
-	dialSlots       chan struct{}
-	watchConnection atomic.Pointer[connection] // Idle, and reserved for the next watch.
+	client    *Client
+	index     int
+	baseURL   *url.URL
+	idle      chan *connection
+	dialSlots chan struct{}
 
-	requestCount atomic.Int32 // In flight, including watches.
+	requestCount atomic.Int32 // In flight, excluding watches.
 	received     activityClock
-	overloaded   activityClock // The last 429.
+	overloaded   activityClock // The last 429 or queued handshake.
 	probes       singleflight.Group
 	// While a watch uses the gateway its timeouts replace probes, and set isSilent.
 	watchCount atomic.Int32
@@ -57,18 +51,10 @@ type gateway struct {
 }
 
 func (c *Client) newGateway(index int) *gateway {
-	target := &gateway{
+	return &gateway{
 		client: c, index: index, baseURL: c.baseURLs[index],
 		idle: make(chan *connection, maxIdleConnections), dialSlots: make(chan struct{}, maxConcurrentDials),
 	}
-	if target.baseURL.Scheme == "https" {
-		target.tlsConfig = cmp.Or(c.tlsConfig, &tls.Config{}).Clone()
-		target.tlsConfig.ServerName = cmp.Or(target.tlsConfig.ServerName, target.baseURL.Hostname())
-		target.tlsConfig.NextProtos = []string{"http/1.1"}
-		target.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
-		target.tlsConfig.DynamicRecordSizingDisabled = true
-	}
-	return target
 }
 
 // acquireConnection returns an idle connection. Without one it waits up to delay for a release, and then dials.
@@ -82,7 +68,7 @@ func (g *gateway) acquireConnection(ctx context.Context, delay time.Duration) (a
 			}
 		}
 		if acquired == nil {
-			acquired, err = g.dial(ctx, g.tlsConfig)
+			acquired, err = g.dial(ctx, requestProtocols)
 			<-g.dialSlots
 			return acquired, false, err
 		}
@@ -110,20 +96,8 @@ func (g *gateway) waitForConnection(ctx context.Context, delay time.Duration) (*
 	}
 }
 
-// reserveWatchConnection keeps retried requests from taking the connection of a watch's probe.
-func (g *gateway) reserveWatchConnection() {
-	select {
-	case probed := <-g.idle:
-		g.watchConnection.Store(probed)
-	default:
-	}
-}
-
 // acquireWatchConnection returns a connection without waiting behind other requests, here or at the gateway.
 func (g *gateway) acquireWatchConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
-	if reserved := g.watchConnection.Swap(nil); reserved != nil {
-		return reserved, true, nil
-	}
 	// Once the gateway serves requests, taking their connection would add a handshake to the next save.
 	if !g.hasServed.Load() {
 		select {
@@ -132,47 +106,22 @@ func (g *gateway) acquireWatchConnection(ctx context.Context) (acquired *connect
 		default:
 		}
 	}
-	config := g.tlsConfig.Clone()
-	if config != nil {
-		config.NextProtos = []string{"http/1.1", api.ProtocolHintWatch}
-	}
-	acquired, err = g.dial(ctx, config)
+	acquired, err = g.dial(ctx, watchProtocols)
 	return acquired, false, err
 }
 
 // getDialDelay returns how long a new request waits for the connection of another.
 func (g *gateway) getDialDelay() time.Duration {
 	switch {
-	case g.requestCount.Load()-g.watchCount.Load() <= 1:
+	case g.requestCount.Load() <= 1:
 		return 0
 	case g.overloaded.elapsed.Load() != 0 && g.overloaded.getIdleTime() < overloadDialDelay:
 		return overloadDialDelay - g.overloaded.getIdleTime()
-	case g.requestCount.Load()-g.watchCount.Load() == 2 && g.watchCount.Load() > 0:
+	case g.requestCount.Load() == 2 && g.watchCount.Load() > 0:
 		return secondRequestDialDelay
 	default:
 		return dialDelay
 	}
-}
-
-func (g *gateway) dial(ctx context.Context, config *tls.Config) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
-	defer cancel()
-	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), g.baseURL.Scheme)))
-	if err != nil {
-		return nil, err
-	}
-	g.hasConnected.Store(true)
-	socket := netio.NewConn(conn)
-	dialed := &connection{gateway: g, socket: socket, stream: socket}
-	if config != nil {
-		stream := tls.Client(socket, config)
-		if err := stream.HandshakeContext(ctx); err != nil {
-			dialed.close()
-			return nil, err
-		}
-		dialed.stream = stream
-	}
-	return dialed, nil
 }
 
 func (g *gateway) addIdleConnection(released *connection) {
@@ -193,9 +142,6 @@ func (g *gateway) retire() {
 }
 
 func (g *gateway) closeIdleConnections() {
-	if reserved := g.watchConnection.Swap(nil); reserved != nil {
-		reserved.close()
-	}
 	for {
 		select {
 		case unused := <-g.idle:

@@ -135,8 +135,8 @@ type attempt struct {
 	call       *request
 	connection atomic.Pointer[connection]
 	retryAfter time.Duration // From a refusal.
-	// isForWatch marks a watch, or the probe whose connection a watch will use.
-	isForWatch bool
+	// isWatch leaves the connection of a successful response to the caller.
+	isWatch bool
 }
 
 // runMonitored is run under the watchdog that detects an unresponsive gateway.
@@ -149,15 +149,17 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 }
 
 func (a *attempt) acquireConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
-	if a.isForWatch {
+	if a.isWatch {
 		return a.gateway.acquireWatchConnection(ctx)
 	}
 	return a.gateway.acquireConnection(ctx, a.gateway.getDialDelay())
 }
 
 func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
-	a.gateway.requestCount.Add(1)
-	defer a.gateway.requestCount.Add(-1)
+	if !a.isWatch {
+		a.gateway.requestCount.Add(1)
+		defer a.gateway.requestCount.Add(-1)
+	}
 	for ctx.Err() == nil {
 		active, isReused, err := a.acquireConnection(ctx)
 		hasResponse := false
@@ -192,6 +194,9 @@ func (a *attempt) exchange(ctx context.Context, active *connection, readResponse
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		err = a.readProblem(response)
+	} else if a.isWatch {
+		stopCancellation() // If it is too late, the first read fails.
+		return true, nil
 	}
 	active.release(response, stopCancellation)
 	return true, err

@@ -6,9 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -17,13 +18,10 @@ import (
 
 const (
 	// A gateway sends a heartbeat at least every second.
-	heartbeatTimeout           = 1500 * time.Millisecond
-	maxStreamSilence           = 4500 * time.Millisecond
-	maxConnectTimeoutDoublings = 3
-	stableStreamDuration       = 3 * time.Second
-	maxReconnectDelay          = 2 * time.Second
-	// After an outage all devices connect at once, and an abandoned handshake only adds to the queue.
-	outageConnectTimeout   = 6 * time.Second
+	heartbeatTimeout = 1500 * time.Millisecond
+	maxStreamSilence = 4500 * time.Millisecond
+	// A deadline also passes while this process is stalled, so a timed-out read is repeated briefly.
+	readGracePeriod        = 100 * time.Millisecond
 	initialWatchBufferSize = 1 << 10
 	// The buffer grows past this size only for a frame that needs it.
 	preferredWatchBufferSize = 128 << 10
@@ -31,6 +29,8 @@ const (
 
 // ErrOutOfOrder ends a watch whose stream skipped or repeated an entry.
 var ErrOutOfOrder = errors.New("watch stream is out of order")
+
+var errSilentStream = fmt.Errorf("%w: watch stream received no heartbeat for %s", errUnresponsive, heartbeatTimeout)
 
 // WatchHandler receives a watch stream on the goroutine that called Watch.
 // Every field is optional. An error from a function ends the watch.
@@ -47,43 +47,44 @@ type WatchHandler struct {
 // switching gateways as needed and retrying without a time limit. It returns
 // when ctx ends, the handler fails, or the server refuses a cursor or the token.
 func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchHandler) error {
-	state := &watch{handler: handler, cursors: make(map[api.NamespaceID]*api.Cursor, len(cursors))}
+	state := &watch{ctx: ctx, client: c, handler: handler, cursors: make(map[api.NamespaceID]*api.Cursor, len(cursors))}
 	for _, cursor := range cursors {
 		state.cursors[cursor.Namespace] = &cursor
 	}
-	for {
-		current := &attempt{gateway: c.gateway.Load(), call: state.newRequest(), isForWatch: true}
-		err := state.runStream(ctx, current)
+	defer func() {
+		if state.replacement != nil {
+			state.replacement.closeStream()
+		}
+	}()
+	for shortStreamCount := 0; ; shortStreamCount++ {
+		stream, err := state.openStream(ctx)
+		if err == nil {
+			err = state.consumeStream(ctx, stream)
+		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if !isRetryable(err) {
-			return err
+		if ctx.Err() != nil || !isRetryable(err) {
+			return cmp.Or(ctx.Err(), err)
 		}
 		state.reportConnection(err)
-		c.avoidGateway(current.gateway, err)
-		if errors.Is(err, errUnresponsive) {
-			// Repeated timeouts suggest overload, which further handshakes would prolong.
-			sleep(ctx, rand.N(1+min(time.Duration(state.timeoutCount)*time.Second/2, maxReconnectDelay)))
-			state.timeoutCount++
+		c.lastFailedGateway.Store(stream.gateway)
+		c.avoidGateway(stream.gateway, err)
+		if time.Since(stream.startTime) > heartbeatTimeout {
+			shortStreamCount = 0
 		}
-		if api.GetCode(err) != api.CodeOverloaded {
-			current.retryAfter = 0
-		}
-		sleep(ctx, computeRetryDelay(state.failureCount, current.retryAfter))
-		state.failureCount++
+		sleep(ctx, computeRetryDelay(shortStreamCount, 0))
 	}
 }
 
 // watch is the state of a Watch call across its streams.
 type watch struct {
-	handler      WatchHandler
-	cursors      map[api.NamespaceID]*api.Cursor
-	failureCount int // Since the last stream that started.
-	timeoutCount int // Since the last stream that lasted stableStreamDuration.
+	ctx     context.Context
+	client  *Client
+	handler WatchHandler
+	cursors map[api.NamespaceID]*api.Cursor
+	// replacement was opened at the current cursors while the previous stream was silent.
+	replacement *streamAttempt
 }
 
 func (w *watch) reportConnection(err error) {
@@ -100,45 +101,70 @@ func (w *watch) newRequest() *request {
 	return call
 }
 
-// runStream reads one stream until it fails.
-func (w *watch) runStream(ctx context.Context, current *attempt) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timeout := heartbeatTimeout << min(w.timeoutCount, maxConnectTimeoutDoublings)
-	if current.gateway.isHeld() {
-		timeout = max(timeout, outageConnectTimeout)
+func (w *watch) openStream(ctx context.Context) (stream *streamAttempt, err error) {
+	if stream, w.replacement = w.replacement, nil; stream != nil {
+		return stream, nil
 	}
-	current.gateway.watchCount.Add(1)
-	defer current.gateway.watchCount.Add(-1)
-	connectTimer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w: no watch stream within %s", errUnresponsive, timeout)) })
-	defer connectTimer.Stop()
-	search, stopSearch := context.WithCancel(ctx)
-	defer stopSearch()
-	defer time.AfterFunc(2*connectionAttemptDelay, func() {
-		if target := current.gateway; !target.hasConnected.Load() && target.client.replaceGateway(search, target) {
-			target.isSilent.Store(true)
-			cancel(errUnreachable)
-		}
-	}).Stop()
-	return current.run(ctx, func(response *http.Response) error {
-		connectTimer.Stop()
-		stopSearch()
-		// Adopting the history ID makes a reconnection detect a restore in between.
-		for _, cursor := range w.cursors {
-			cursor.HistoryID = cmp.Or(cursor.HistoryID, response.Header.Get(api.HeaderHistoryID))
-		}
-		current.connection.Load().isStream = true
-		current.gateway.hasServed.Store(true)
-		w.reportConnection(nil)
+	search := streamSearch{client: w.client, call: w.newRequest(), hedgeDelay: hedgeDelay, onFailure: w.reportConnection}
+	return search.findStream(ctx, nil)
+}
 
-		start := time.Now()
-		err := w.readStream(response.Body)
-		current.gateway.client.lastFailedGateway.Store(current.gateway)
-		if w.failureCount = 0; time.Since(start) > stableStreamDuration {
-			w.timeoutCount = 0
+// consumeStream delivers the entries of stream until it fails.
+func (w *watch) consumeStream(ctx context.Context, stream *streamAttempt) error {
+	defer stream.closeStream()
+	defer context.AfterFunc(ctx, stream.closeStream)()
+	stream.gateway.watchCount.Add(1)
+	defer stream.gateway.watchCount.Add(-1)
+	stream.gateway.hasServed.Store(true)
+	stream.connection.Load().watch = w
+	// Adopting the history ID makes a reconnection detect a restore in between.
+	for _, cursor := range w.cursors {
+		cursor.HistoryID = cmp.Or(cursor.HistoryID, stream.response.Header.Get(api.HeaderHistoryID))
+	}
+	w.reportConnection(nil)
+	return fmt.Errorf("gateway %s: %w", stream.gateway.baseURL, w.readStream(stream.response.Body))
+}
+
+// readConnection abandons a silent stream only once another has started. When all gateways are merely slow, the stream survives.
+func (w *watch) readConnection(active *connection, buffer []byte) (int, error) {
+	for _, timeout := range [...]time.Duration{heartbeatTimeout - readGracePeriod, readGracePeriod} {
+		if count, err := active.readWithin(buffer, timeout); count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
 		}
-		return err
+	}
+	return w.readDuringSearch(active, buffer)
+}
+
+// readDuringSearch races a read of the silent connection against the start of a replacement.
+func (w *watch) readDuringSearch(silent *connection, buffer []byte) (count int, err error) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		if count, _ = silent.readWithin(buffer, maxStreamSilence-heartbeatTimeout); count > 0 {
+			cancel()
+		} else {
+			silent.gateway.isSilent.Store(true)
+			w.client.avoidGateway(silent.gateway, errSilentStream)
+		}
 	})
+	hasReportedFailure := false
+	search := streamSearch{client: w.client, call: w.newRequest(), hedgeDelay: hedgeDelayAfterSilence, onFailure: func(err error) {
+		hasReportedFailure = true
+		w.reportConnection(err)
+	}}
+	w.replacement, err = search.findStream(ctx, silent.gateway)
+	isAbandoned := w.replacement != nil || ctx.Err() == nil
+	if isAbandoned {
+		silent.close()
+	}
+	if reader.Wait(); isAbandoned || count == 0 {
+		return 0, cmp.Or(err, errSilentStream)
+	}
+	if hasReportedFailure {
+		w.reportConnection(nil)
+	}
+	return count, nil
 }
 
 func (w *watch) readStream(body io.Reader) error {
@@ -146,6 +172,9 @@ func (w *watch) readStream(body io.Reader) error {
 	var frames []wire.EntryFrame
 	for {
 		count, readError := body.Read(buffer[length:])
+		if w.replacement != nil {
+			return errSilentStream // The replacement repeats whatever this read has returned.
+		}
 		length += count
 		parsed, consumed, err := wire.ParseFrames(frames[:0], buffer[:length])
 		if frames = parsed; err == nil && len(frames) > 0 {

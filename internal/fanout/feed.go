@@ -110,7 +110,7 @@ func (f *feed) subscribe(namespace api.NamespaceID, stream *Stream) *topic {
 	defer f.mu.Unlock()
 	subscribed := f.mu.topics[namespace]
 	if subscribed == nil {
-		subscribed = &topic{hub: f.hub, feed: f, namespace: namespace}
+		subscribed = &topic{hub: f.hub, feed: f, namespace: namespace, pageSlots: make(chan struct{}, maxPageReadsPerTopic)}
 		f.mu.topics[namespace] = subscribed
 	}
 	subscribed.addSubscriber(stream)

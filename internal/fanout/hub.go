@@ -28,10 +28,11 @@ const (
 	maxTotalRingBytes = 512 << 20
 	minRingBytes      = 64 << 10
 	// An entry stays in its ring for one to two expiry intervals.
-	expiryInterval    = 10 * time.Second
-	feedCheckInterval = 100 * time.Millisecond
-	maxPageReads      = 32
-	maxHeadReads      = 256
+	expiryInterval       = 10 * time.Second
+	feedCheckInterval    = 100 * time.Millisecond
+	maxPageReads         = 256
+	maxPageReadsPerTopic = 8
+	maxHeadReads         = 256
 	// Coefficients of getCoalescingInterval.
 	intervalPerSubscriber   = 400 * time.Microsecond
 	maxSubscriberInterval   = 200 * time.Millisecond

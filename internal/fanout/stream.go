@@ -204,6 +204,13 @@ func (s *Stream) readEntries(subscription *subscription) []*entry {
 }
 
 func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
+	topic.pageSlots <- struct{}{}
+	defer func() { <-topic.pageSlots }()
+	// Another stream's page may have extended the ring meanwhile.
+	if entries, _ := topic.readAfter(afterSeq); len(entries) > 0 {
+		s.setPage(topic, []*entry{entries[0]})
+		return nil
+	}
 	s.hub.pageSlots <- struct{}{}
 	defer func() { <-s.hub.pageSlots }()
 	if s.closeReason.Load() != nil {
@@ -233,7 +240,12 @@ func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
 			entries[index].getJSON() // keeps JSON encoding off the worker
 		}
 	}
+	topic.prependEntries(entries)
+	s.setPage(topic, entries)
+	return nil
+}
+
+func (s *Stream) setPage(topic *topic, entries []*entry) {
 	s.page.Store(&page{topic: topic, entries: entries})
 	s.Wake()
-	return nil
 }

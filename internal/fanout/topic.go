@@ -22,7 +22,8 @@ type topic struct {
 	namespace api.NamespaceID
 	feed      *feed
 	lastSeq   atomic.Uint64 // written under mu
-	isInBatch bool          // owned by Publish
+	pageSlots chan struct{}
+	isInBatch bool // owned by Publish
 
 	mu struct {
 		sync.RWMutex
@@ -47,10 +48,39 @@ func (t *topic) appendEntry(entry *entry) {
 	}
 	t.skipToLocked(entry.seq - 1)
 	t.mu.ring = append(t.mu.ring, entry)
-	t.mu.ringBytes += entry.getMemorySize()
-	t.hub.ringBytes.Add(int64(entry.getMemorySize()))
+	t.addRingBytesLocked(entry.getMemorySize())
 	t.lastSeq.Store(entry.seq)
+	t.trimRingLocked()
+}
 
+// prependEntries extends the ring backward with a page that reaches it, so that
+// devices that reconnect together share one journal read.
+func (t *topic) prependEntries(page []*entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	lastMissingSeq := t.lastSeq.Load() - uint64(len(t.mu.ring))
+	if lastMissingSeq < page[0].seq || lastMissingSeq > page[len(page)-1].seq {
+		return
+	}
+	missing := page[:lastMissingSeq-page[0].seq+1]
+	t.mu.ring = slices.Concat(missing, t.mu.ring)
+	t.addRingBytesLocked(sumMemorySizes(missing))
+	t.trimRingLocked()
+}
+
+func (t *topic) addRingBytesLocked(size int) {
+	t.mu.ringBytes += size
+	t.hub.ringBytes.Add(int64(size))
+}
+
+func sumMemorySizes(entries []*entry) (size int) {
+	for _, entry := range entries {
+		size += entry.getMemorySize()
+	}
+	return size
+}
+
+func (t *topic) trimRingLocked() {
 	limit := t.hub.config.RingBytes
 	if t.hub.ringBytes.Load() > maxTotalRingBytes {
 		limit = minRingBytes
@@ -61,13 +91,8 @@ func (t *topic) appendEntry(entry *entry) {
 }
 
 func (t *topic) dropOldestLocked(count int) {
-	size := 0
-	for _, entry := range t.mu.ring[:count] {
-		size += entry.getMemorySize()
-	}
+	t.addRingBytesLocked(-sumMemorySizes(t.mu.ring[:count]))
 	t.mu.ring = t.mu.ring[count:]
-	t.mu.ringBytes -= size
-	t.hub.ringBytes.Add(int64(-size))
 }
 
 // initialize records headSeq, which was read linearizably after the topic was

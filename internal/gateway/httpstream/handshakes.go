@@ -15,8 +15,8 @@ import (
 
 const (
 	handshakeQueueTimeout = 15 * time.Second
-	// maxOrderedWait is below the 1.5 s after which the SDK abandons a probe.
-	maxOrderedWait = time.Second
+	// maxOrderedWait is below the 10 s after which the SDK abandons a watch request.
+	maxOrderedWait = 5 * time.Second
 )
 
 var errHandshakeShed = errors.New("the TLS handshake was shed under load")
@@ -85,6 +85,28 @@ func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, errHandshakeShed
 	}
 	return nil, nil
+}
+
+// ShareSessions makes TLS 1.3 sessions resumable at every listener with the same ticketKey. Call it before
+// RunServer. A TLS 1.2 ticket holds the traffic secret, so it keeps the listener's own rotating keys.
+func (l *Listener) ShareSessions(ticketKey [32]byte) {
+	if l.tlsConfig == nil {
+		return
+	}
+	shared := new(tls.Config)
+	shared.SetSessionTicketKeys([][32]byte{ticketKey})
+	selectKeys := func(state tls.ConnectionState) *tls.Config {
+		if state.Version >= tls.VersionTLS13 {
+			return shared
+		}
+		return l.tlsConfig
+	}
+	l.tlsConfig.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		return selectKeys(state).EncryptTicket(state, session)
+	}
+	l.tlsConfig.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
+		return selectKeys(state).DecryptTicket(ticket, state)
+	}
 }
 
 func (c *connection) releaseHandshakeSlot() {
