@@ -96,6 +96,9 @@ func (c *Config) checkListenAddress(address, hostname string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if port == "" || port == "0" {
+		return "", fmt.Errorf("%q selects any free port, expected a fixed port that can be advertised", address)
+	}
 	if (c.IsPlaintext || c.IsHostSimulated) && !netio.IsLoopback(host) {
 		return "", fmt.Errorf("%q is not a loopback address, which --plaintext and --simulate-host require", address)
 	}
