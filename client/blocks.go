@@ -50,6 +50,7 @@ func (c *Client) StagePage(ctx context.Context, namespace api.NamespaceID, claim
 func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error {
 	for nextIndex := 0; nextIndex < len(refs); {
 		call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/fetch", nil)
+		call.responseSize = refs[nextIndex:].Size()
 		if err := call.setJSONBody(api.BlockQuery{Blocks: refs[nextIndex:]}); err != nil {
 			return err
 		}

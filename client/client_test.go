@@ -75,13 +75,13 @@ func TestClientKeepsOneGatewayOnceAllHaveRefused(t *testing.T) {
 
 func TestFailoverSkipsTheGatewayThatJustWentSilent(t *testing.T) {
 	sdk := connectToHandlers(t, newWatchHandler(t, 1), newWatchHandler(t, 1), newWatchHandler(t, 1))
-	silent, errReplaced := sdk.gateway.Load(), errors.New("replaced")
+	silent, errComplete := sdk.gateway.Load(), errors.New("replaced")
 	require.ErrorIs(t, sdk.Watch(t.Context(), []api.Cursor{{Namespace: 1}}, WatchHandler{OnFrames: func([]wire.EntryFrame) error {
 		if sdk.gateway.Load() != silent {
-			return errReplaced
+			return errComplete
 		}
 		return nil
-	}}), errReplaced)
+	}}), errComplete)
 	silent.received.record()
 	for range 6 {
 		sdk.avoidGateway(sdk.gateway.Load(), io.EOF)

@@ -75,10 +75,7 @@ func (c *connection) roundTrip(call *request) (*http.Response, error) {
 }
 
 func (c *connection) writeRequest(call *request) error {
-	contentLength := 0
-	for _, part := range call.body {
-		contentLength += len(part)
-	}
+	contentLength := call.getBodySize()
 	if contentLength > netio.SmallRecordSize {
 		c.socket.Cork()
 	}
@@ -96,14 +93,14 @@ func (c *connection) writeRequest(call *request) error {
 	return cmp.Or(writer.Flush(), c.socket.Uncork())
 }
 
-// release makes the connection available again if response has been read to its end, and otherwise closes it.
-func (c *connection) release(response *http.Response, stopCancellation func() bool) {
+// finishResponse reports whether the connection can carry another request, and otherwise closes it.
+func (c *connection) finishResponse(response *http.Response, stopCancellation func() bool) bool {
 	_, err := io.CopyN(io.Discard, response.Body, maxDrainBytes)
 	if !stopCancellation() || !errors.Is(err, io.EOF) || response.Close || c.reader.Buffered() > 0 {
 		c.close()
-		return
+		return false
 	}
 	readerPool.Put(c.reader)
 	c.reader = nil
-	c.gateway.addIdleConnection(c)
+	return true
 }

@@ -7,14 +7,10 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/netio"
 )
-
-// maxHandshakeWait is how much longer than a few round trips a handshake may take before its gateway counts as overloaded.
-const maxHandshakeWait = 100 * time.Millisecond
 
 var (
 	requestProtocols = []string{"http/1.1"}
@@ -86,13 +82,12 @@ func newResumptionConfig(full *tls.Config) *tls.Config {
 }
 
 func (g *gateway) openConnection(ctx context.Context, config *tls.Config) (*connection, error) {
-	dialTime := time.Now()
 	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), g.baseURL.Scheme)))
 	if err != nil {
 		return nil, err
 	}
 	g.hasConnected.Store(true)
-	socket, roundTripTime := netio.NewConn(conn), time.Since(dialTime)
+	socket := netio.NewConn(conn)
 	dialed := &connection{gateway: g, socket: socket, stream: socket}
 	if config == nil {
 		return dialed, nil
@@ -101,9 +96,6 @@ func (g *gateway) openConnection(ctx context.Context, config *tls.Config) (*conn
 	if err := stream.HandshakeContext(ctx); err != nil {
 		dialed.close()
 		return nil, err
-	}
-	if time.Since(dialTime) > 4*roundTripTime+maxHandshakeWait {
-		g.overloaded.record()
 	}
 	dialed.stream = stream
 	return dialed, nil

@@ -76,9 +76,9 @@ func (c *Client) newSuccessor(previous *gateway) *gateway {
 // switchGateway makes replacement the gateway in use, unless failed has already been replaced.
 func (c *Client) switchGateway(failed, replacement *gateway) {
 	if c.gateway.CompareAndSwap(failed, replacement) {
-		failed.retire()
+		failed.pool.retire()
 	} else {
-		replacement.retire()
+		replacement.pool.retire()
 	}
 }
 
@@ -93,7 +93,7 @@ func chooseSuccessors(count int) []int {
 
 // monitor cancels the attempt if its gateway or connection stops responding.
 func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, probeTimeout time.Duration) {
-	for ; ctx.Err() == nil; sleep(ctx, watchdogInterval) {
+	for ; ctx.Err() == nil; sleep(ctx, a.gateway.getWatchdogInterval()) {
 		switch active := a.connection.Load(); {
 		case active != nil && !a.call.isLongRunning && active.progress.getIdleTime() > progressTimeout:
 			cancel(fmt.Errorf("%w: no data transferred for %s", errUnresponsive, progressTimeout))
@@ -104,6 +104,12 @@ func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, p
 			cancel(fmt.Errorf("%w: no response to a probe within %s", errUnresponsive, probeTimeout))
 		}
 	}
+}
+
+// getWatchdogInterval is short only around the time at which a silent gateway is replaced.
+func (g *gateway) getWatchdogInterval() time.Duration {
+	idleTime := g.received.getIdleTime()
+	return min(max(silenceTimeout-idleTime, watchdogInterval, (idleTime-heartbeatTimeout)/4), silenceTimeout)
 }
 
 // probe reports whether the gateway sends anything within timeout.

@@ -25,6 +25,7 @@ const (
 	initialRetryDelay     = 20 * time.Millisecond
 	maxRetryDelay         = 500 * time.Millisecond
 	maxImmediateFailovers = 2
+	bulkRequestSize       = 1 << 20
 	maxDrainBytes         = 4 << 10
 )
 
@@ -43,6 +44,15 @@ type request struct {
 	idempotencyKey string
 	// isLongRunning disables progressTimeout, for operations such as a GC cycle.
 	isLongRunning bool
+	// responseSize is set where the response may be large.
+	responseSize int64
+}
+
+func (r *request) getBodySize() (size int) {
+	for _, part := range r.body {
+		size += len(part)
+	}
+	return size
 }
 
 // setJSONBody encodes input as the body, unless input is nil.
@@ -104,7 +114,7 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 			c.avoidGateway(current.gateway, err)
 		}
 		if api.GetCode(err) == api.CodeOverloaded {
-			current.gateway.overloaded.record()
+			current.gateway.pool.recordOverload()
 			current.retryAfter <<= min(overloadCount, maxOverloadDoublings)
 			overloadCount++
 		} else if index < maxImmediateFailovers {
@@ -148,18 +158,27 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 	return a.run(ctx, readResponse)
 }
 
+// acquireConnection returns a connection for which the caller must call connectionPool.release.
 func (a *attempt) acquireConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
+	pool, protocols := &a.gateway.pool, requestProtocols
 	if a.isWatch {
-		return a.gateway.acquireWatchConnection(ctx)
+		// Once the gateway serves requests, taking their connection would add a handshake to the next save.
+		acquired, protocols = pool.acquireForWatch(!a.gateway.hasServed.Load()), watchProtocols
+	} else {
+		acquired, err = pool.acquire(ctx, int64(a.call.getBodySize())+a.call.responseSize >= bulkRequestSize, a.gateway.watchCount.Load() > 0)
 	}
-	return a.gateway.acquireConnection(ctx, a.gateway.getDialDelay())
+	if acquired != nil || err != nil {
+		return acquired, err == nil, err
+	}
+	dialTime := time.Now()
+	acquired, err = a.gateway.dial(ctx, protocols)
+	if pool.endDial(time.Since(dialTime)); err != nil {
+		pool.release(nil)
+	}
+	return acquired, false, err
 }
 
 func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
-	if !a.isWatch {
-		a.gateway.requestCount.Add(1)
-		defer a.gateway.requestCount.Add(-1)
-	}
 	for ctx.Err() == nil {
 		active, isReused, err := a.acquireConnection(ctx)
 		hasResponse := false
@@ -180,6 +199,8 @@ func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) err
 
 // exchange sends the request on active, which it then releases or closes.
 func (a *attempt) exchange(ctx context.Context, active *connection, readResponse func(*http.Response) error) (hasResponse bool, err error) {
+	var reusable *connection
+	defer func() { a.gateway.pool.release(reusable) }()
 	active.progress.record()
 	a.connection.Store(active)
 	stopCancellation := context.AfterFunc(ctx, active.close)
@@ -198,7 +219,9 @@ func (a *attempt) exchange(ctx context.Context, active *connection, readResponse
 		stopCancellation() // If it is too late, the first read fails.
 		return true, nil
 	}
-	active.release(response, stopCancellation)
+	if active.finishResponse(response, stopCancellation) {
+		reusable = active
+	}
 	return true, err
 }
 

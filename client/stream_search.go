@@ -15,6 +15,7 @@ const (
 	// A connected attempt may take hedgeDelay. After a silent stream, less of the delivery deadline remains.
 	hedgeDelay             = 3 * time.Second
 	hedgeDelayAfterSilence = time.Second
+	maxTimerLag            = 20 * time.Millisecond
 	streamStartTimeout     = 10 * time.Second
 )
 
@@ -80,8 +81,8 @@ func (s *streamSearch) runAttempts(ctx context.Context, first *gateway) (*stream
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-timer.C:
-			timer.Reset(s.startDueAttempt(ctx))
+		case dueTime := <-timer.C:
+			timer.Reset(s.startDueAttempt(ctx, time.Since(dueTime)))
 		case ended := <-s.results:
 			delete(s.pending, ended.gateway.index)
 			if ended.err == nil {
@@ -114,11 +115,17 @@ func (a *streamAttempt) getRetryDelay(failureCount int) time.Duration {
 }
 
 // startDueAttempt starts an attempt if the latest one has failed or is overdue. It returns the delay until the next check.
-func (s *streamSearch) startDueAttempt(ctx context.Context) time.Duration {
+func (s *streamSearch) startDueAttempt(ctx context.Context, timerLag time.Duration) time.Duration {
 	previous := s.latest.gateway
 	isPending := s.pending[previous.index] != nil
-	if remaining := s.hedgeDelay - time.Since(s.latest.startTime); isPending && previous.hasConnected.Load() && remaining > 0 {
-		return remaining
+	if remaining := s.hedgeDelay - time.Since(s.latest.startTime); isPending && remaining > 0 {
+		if previous.hasConnected.Load() {
+			return remaining
+		}
+		// The attempt's goroutine has probably waited for a processor too.
+		if timerLag > maxTimerLag {
+			return min(remaining, connectionAttemptDelay+4*timerLag)
+		}
 	}
 	next := s.client.gateway.Load()
 	switch {
@@ -162,7 +169,7 @@ func (s *streamSearch) startAttempt(ctx context.Context, target *gateway) {
 // adoptGateway moves requests to winner, unless they have left it or found another working gateway meanwhile.
 func (s *streamSearch) adoptGateway(winner *gateway) {
 	current := s.client.gateway.Load()
-	if current != winner && !winner.isRetired.Load() && (current == s.inUse || !current.hasServed.Load()) {
+	if current != winner && !winner.pool.hasRetired() && (current == s.inUse || !current.hasServed.Load()) {
 		s.client.switchGateway(current, winner)
 	}
 }
@@ -171,6 +178,6 @@ func (s *streamSearch) retireIfUnused(candidate *gateway) (isRetired bool) {
 	if candidate == s.client.gateway.Load() {
 		return false
 	}
-	candidate.retire()
+	candidate.pool.retire()
 	return true
 }
