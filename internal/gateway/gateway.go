@@ -21,6 +21,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/blockcache"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
+	"github.com/tessera-drive/tessera/internal/multiraft"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/settings"
 	"github.com/tessera-drive/tessera/internal/shard"
@@ -106,7 +107,7 @@ func newGateway(runtime *node.Runtime) *Gateway {
 	g.cache = blockcache.New(g.blocks.Read, func() int64 { return CacheSize.Get(runtime.Settings) })
 	g.shards = shard.NewClient(runtime.NewPool(), g.control.Router(), func() shard.Cluster {
 		clusterMap := g.control.Map()
-		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID}
+		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID, BatchInterval: multiraft.BatchInterval.Get(runtime.Settings)}
 	})
 	g.metrics = g.registerMetrics()
 	g.control.AddStatsSource(newSaveLatencySource(g.metrics.saveDuration))
