@@ -46,3 +46,19 @@ func TestWatchProbesUnreachableGatewaysConcurrently(t *testing.T) {
 		})
 	}
 }
+
+func TestWatchKeepsASlowAttemptWhileItTriesTheNextGateway(t *testing.T) {
+	hedged, errComplete := make(chan struct{}), errors.New("complete")
+	var requestCount atomic.Int32
+	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		<-hedged
+		newWatchHandler(t, 1)(response, request)
+	}, func(response http.ResponseWriter, request *http.Request) {
+		close(hedged)
+		stallRequest(response, request)
+	})
+	err := sdk.Watch(t.Context(), []api.Cursor{{Namespace: 1}}, WatchHandler{OnFrames: func([]wire.EntryFrame) error { return errComplete }})
+	require.ErrorIs(t, err, errComplete)
+	require.EqualValues(t, 1, requestCount.Load())
+}

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -34,11 +32,6 @@ func (g *Gateway) serveDevices(ctx context.Context) error {
 		// net/http reports each failed handshake here. serveEndpoint logs panics.
 		ErrorLog: slog.NewLogLogger(g.runtime.Logger.Handler(), slog.LevelDebug),
 	}
-	ticketKey, err := hkdf.Expand(sha256.New, g.control.Map().UploadTokenKey, "tls-session-ticket", sha256.Size)
-	if err != nil {
-		return err
-	}
-	g.listener.ShareSessions([sha256.Size]byte(ticketKey))
 	g.runtime.Logger.Info("serving devices", "url", g.runtime.URL)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.listener.RunServer(server) })

@@ -67,11 +67,11 @@ func enroll(ctx context.Context, config *Config, logger *slog.Logger) (*pki.Cred
 	pool := rpc.NewPool(rpc.PoolOptions{ClusterID: token.ClusterID(), TLS: token.NewPeerTLSConfig()})
 	defer pool.Close()
 	for time.Now().Before(token.Certificate.NotAfter) {
-		var encoded rpc.Bytes
-		err := pool.Call(ctx, config.Seeds[rand.N(len(config.Seeds))], methodEnroll, request, &encoded)
+		var response nodepb.EnrollResponse
+		err := pool.Call(ctx, config.Seeds[rand.N(len(config.Seeds))], methodEnroll, request, &response)
 		if err == nil {
-			certificate, err := x509.ParseCertificate(encoded)
-			return &pki.Credentials{Authority: token.Authority, Certificate: certificate, Key: key}, err
+			certificate, err := x509.ParseCertificate(response.Certificate)
+			return &pki.Credentials{Authority: token.Authority, Certificate: certificate, Key: key, TicketKey: response.TicketKey}, err
 		}
 		if ctx.Err() != nil || rpc.GetCode(err) != rpc.Unavailable {
 			return nil, err
@@ -110,7 +110,7 @@ func registerHandlers(runtime *Runtime, authority *pki.Credentials) {
 	if authority == nil {
 		return
 	}
-	rpc.HandleUnary(runtime.Server, methodEnroll, func(_ context.Context, request *nodepb.EnrollRequest) (rpc.Bytes, error) {
+	rpc.HandleUnary(runtime.Server, methodEnroll, func(_ context.Context, request *nodepb.EnrollRequest) (*nodepb.EnrollResponse, error) {
 		publicKey, err := x509.ParsePKIXPublicKey(request.PublicKey)
 		if err != nil {
 			return nil, rpc.Errorf(rpc.InvalidArgument, "parse public_key: %v", err)
@@ -120,7 +120,7 @@ func registerHandlers(runtime *Runtime, authority *pki.Credentials) {
 			return nil, err
 		}
 		runtime.Logger.Info("issued a node certificate", "subject", request.NodeId, "hostnames", request.Hostnames)
-		return certificate.Raw, nil
+		return &nodepb.EnrollResponse{Certificate: certificate.Raw, TicketKey: authority.TicketKey}, nil
 	})
 }
 

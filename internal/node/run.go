@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessera-drive/tessera/internal/fault"
-	"github.com/tessera-drive/tessera/internal/pki"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
 )
@@ -100,20 +98,6 @@ func startServices(runtime *Runtime, sockets listeners, peerTLS *tls.Config) (st
 		monitoring.Close()
 		services.Wait()
 	}
-}
-
-func newDeviceTLSConfig(config *Config, credentials *pki.Credentials) (*tls.Config, error) {
-	if config.Role != RoleGateway || config.IsPlaintext {
-		return nil, nil
-	}
-	certificate := credentials.TLSCertificate()
-	if config.HTTPCertificateFile != "" {
-		var err error
-		if certificate, err = tls.LoadX509KeyPair(config.HTTPCertificateFile, config.HTTPKeyFile); err != nil {
-			return nil, fmt.Errorf("load --http-certificate and --http-key: %w", err)
-		}
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}, nil
 }
 
 // listeners are a node's sockets. Those without a configured address are nil.

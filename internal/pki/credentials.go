@@ -25,14 +25,16 @@ const (
 	joinTokenPrefix = "tessera-join-1."
 )
 
-// partTypes are the parts of encoded Credentials: Certificate, Authority and Key.
-var partTypes = [...]string{"CERTIFICATE", "CERTIFICATE", "EC PRIVATE KEY"}
+// partTypes are the parts of encoded Credentials: Certificate, Authority, Key and, except in a join token, TicketKey.
+var partTypes = [...]string{"CERTIFICATE", "CERTIFICATE", "EC PRIVATE KEY", "TESSERA TICKET KEY"}
 
 // Credentials are a private key, its certificate and the cluster's authority.
 type Credentials struct {
 	Authority   *x509.Certificate
 	Certificate *x509.Certificate
 	Key         *ecdsa.PrivateKey
+	// TicketKey encrypts the TLS session tickets of devices. All nodes of a cluster have the same one.
+	TicketKey []byte
 }
 
 // ClusterID returns the ID of the cluster that issued c.
@@ -58,11 +60,15 @@ func (c *Credentials) NewPeerTLSConfig() *tls.Config {
 
 func (c *Credentials) encodeParts() ([][]byte, error) {
 	key, err := x509.MarshalECPrivateKey(c.Key)
-	return [][]byte{c.Certificate.Raw, c.Authority.Raw, key}, err
+	parts := [][]byte{c.Certificate.Raw, c.Authority.Raw, key}
+	if len(c.TicketKey) > 0 {
+		parts = append(parts, c.TicketKey)
+	}
+	return parts, err
 }
 
 func decodeParts(parts [][]byte) (*Credentials, error) {
-	if len(parts) != len(partTypes) {
+	if len(parts) < len(partTypes)-1 || len(parts) > len(partTypes) {
 		return nil, fmt.Errorf("found %d parts, expected two certificates and a key", len(parts))
 	}
 	certificate, certificateError := x509.ParseCertificate(parts[0])
@@ -71,7 +77,7 @@ func decodeParts(parts [][]byte) (*Credentials, error) {
 	if err := errors.Join(certificateError, authorityError, keyError); err != nil {
 		return nil, err
 	}
-	return &Credentials{Authority: authority, Certificate: certificate, Key: key}, nil
+	return &Credentials{Authority: authority, Certificate: certificate, Key: key, TicketKey: slices.Concat(parts[3:]...)}, nil
 }
 
 // Save writes c to directory, which it creates if necessary.

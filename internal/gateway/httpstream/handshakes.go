@@ -87,28 +87,6 @@ func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	return nil, nil
 }
 
-// ShareSessions makes TLS 1.3 sessions resumable at every listener with the same ticketKey. Call it before
-// RunServer. A TLS 1.2 ticket holds the traffic secret, so it keeps the listener's own rotating keys.
-func (l *Listener) ShareSessions(ticketKey [32]byte) {
-	if l.tlsConfig == nil {
-		return
-	}
-	shared := new(tls.Config)
-	shared.SetSessionTicketKeys([][32]byte{ticketKey})
-	selectKeys := func(state tls.ConnectionState) *tls.Config {
-		if state.Version >= tls.VersionTLS13 {
-			return shared
-		}
-		return l.tlsConfig
-	}
-	l.tlsConfig.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
-		return selectKeys(state).EncryptTicket(state, session)
-	}
-	l.tlsConfig.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
-		return selectKeys(state).DecryptTicket(ticket, state)
-	}
-}
-
 func (c *connection) releaseHandshakeSlot() {
 	if c.hasHandshakeSlot {
 		c.hasHandshakeSlot = false

@@ -82,6 +82,59 @@ func (x *EnrollRequest) GetPublicKey() []byte {
 	return nil
 }
 
+// EnrollResponse completes a node's credentials.
+type EnrollResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"` // DER.
+	TicketKey     []byte                 `protobuf:"bytes,2,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnrollResponse) Reset() {
+	*x = EnrollResponse{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnrollResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnrollResponse) ProtoMessage() {}
+
+func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnrollResponse.ProtoReflect.Descriptor instead.
+func (*EnrollResponse) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EnrollResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *EnrollResponse) GetTicketKey() []byte {
+	if x != nil {
+		return x.TicketKey
+	}
+	return nil
+}
+
 // Description tells the bootstrap command where a node runs.
 type Description struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -96,7 +149,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +161,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +174,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Description) GetNodeId() string {
@@ -168,7 +221,11 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1c\n" +
 	"\thostnames\x18\x02 \x03(\tR\thostnames\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\"\x80\x01\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\"Q\n" +
+	"\x0eEnrollResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
+	"\n" +
+	"ticket_key\x18\x02 \x01(\fR\tticketKey\"\x80\x01\n" +
 	"\vDescription\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -188,10 +245,11 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
-	(*EnrollRequest)(nil), // 0: tessera.node.v1.EnrollRequest
-	(*Description)(nil),   // 1: tessera.node.v1.Description
+	(*EnrollRequest)(nil),  // 0: tessera.node.v1.EnrollRequest
+	(*EnrollResponse)(nil), // 1: tessera.node.v1.EnrollResponse
+	(*Description)(nil),    // 2: tessera.node.v1.Description
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -212,7 +270,7 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
