@@ -27,12 +27,13 @@ const (
 
 // Watcher watches the directories that the scanner lists. Its methods belong to one goroutine.
 type Watcher struct {
-	root        string
-	requestScan func(path string, isRecursive bool)
-	notifier    *fsnotify.Watcher
-	failure     error
-	barriers    chan struct{}
-	reader      sync.WaitGroup
+	root             string
+	requestScan      func(path string, isRecursive bool)
+	isOnSharedVolume func(absolutePath string) bool
+	notifier         *fsnotify.Watcher
+	failure          error
+	barriers         chan struct{}
+	reader           sync.WaitGroup
 
 	// fsnotify keeps reporting a moved directory under its old path, so watches are tracked by identity.
 	pathsByIdentity  map[uint64]string
@@ -42,7 +43,7 @@ type Watcher struct {
 // Start returns a watcher of root that calls requestScan on its own goroutine. A failure is reported by GetFailure.
 func Start(root string, requestScan func(path string, isRecursive bool)) *Watcher {
 	w := &Watcher{
-		root: root, requestScan: requestScan, barriers: make(chan struct{}, 1),
+		root: root, requestScan: requestScan, isOnSharedVolume: isOnSharedVolume, barriers: make(chan struct{}, 1),
 		pathsByIdentity: map[uint64]string{}, identitiesByPath: map[string]uint64{},
 	}
 	if w.notifier, w.failure = fsnotify.NewBufferedWatcher(1024); w.failure == nil {
@@ -67,6 +68,9 @@ func (w *Watcher) GetFailure() error { return w.failure }
 func (w *Watcher) WatchDirectory(path string, identity uint64) {
 	if w.notifier == nil {
 		return
+	}
+	if w.failure == nil && w.isOnSharedVolume(filepath.Join(w.root, path)) {
+		w.failure = fmt.Errorf("%q is on a network or FUSE volume, which does not report changes by other machines", path)
 	}
 	if oldPath, isWatched := w.pathsByIdentity[identity]; isWatched && oldPath != path {
 		w.removeWatch(oldPath)

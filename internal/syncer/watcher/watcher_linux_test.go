@@ -70,3 +70,15 @@ func TestWatchIsRenewedAfterItsPathResolvedToAnotherWatchedDirectory(t *testing.
 		require.Eventually(t, func() bool { _, isRequested := requested.Load(path); return isRequested }, time.Minute, time.Millisecond, path)
 	}
 }
+
+func TestSharedVolumeIsPolled(t *testing.T) {
+	watcher := Start(t.TempDir(), func(string, bool) {})
+	defer watcher.Close()
+	watcher.failure = nil // The state directory is absent.
+	watcher.isOnSharedVolume = func(path string) bool { return filepath.Base(path) == "nas" }
+	watcher.WatchDirectory(".", 1)
+	require.NoError(t, watcher.GetFailure())
+	watcher.WatchDirectory("nas", 2)
+	require.ErrorContains(t, watcher.GetFailure(), `"nas" is on a network`)
+	require.False(t, isOnSharedVolume("/proc"))
+}
