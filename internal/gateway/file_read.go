@@ -53,8 +53,8 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 		return problem
 	}
 	ifRange := conditions.Get("If-Range")
-	isCached, canResume := containsETag(strings.ReplaceAll(ifNoneMatch, "W/", ""), etag), ifRange == etag
-	if (isCached || canResume) && isSharedPath && g.isETagAmbiguous(ctx, call.scope, file) {
+	isCached, canResume := containsETag(strings.ReplaceAll(ifNoneMatch, "W/", ""), etag), ifRange == "" || ifRange == etag
+	if (isCached || ifRange == etag || ifMatch != "") && isSharedPath && g.isETagAmbiguous(ctx, call.scope, file) {
 		isCached, canResume = false, false
 	}
 	if isCached {
@@ -63,7 +63,7 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 		return nil
 	}
 	response := fileResponse{call: call, etag: etag, fileSize: file.Size, selected: byteRange{0, file.Size}}
-	if call.request.Method == http.MethodGet && (ifRange == "" || canResume) {
+	if call.request.Method == http.MethodGet && canResume {
 		if response.selected, response.isPartial, err = parseRange(conditions.Get("Range"), file.Size); err != nil {
 			call.writer.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size))
 			return err

@@ -103,6 +103,7 @@ func TestETagOfAnotherFileWithTheSameRevisionDoesNotMatch(t *testing.T) {
 		owner.send("GET", directory+"poster", nil, "Range", "bytes=3-", "If-Range", `"1"`).requireContent(200, revision, current)
 		owner.send("GET", directory+"unique", nil, "Range", "bytes=3-", "If-Range", `"1"`).requireContent(206, 1, current[3:])
 	}
+	owner.send("GET", directories[1]+"poster", nil, "Range", "bytes=3-", "If-Match", `"1"`).requireContent(200, 1, current)
 	pinned := owner.send("GET", directories[0]+"poster?revision=2", nil, "Range", "bytes=3-", "If-Range", `"1"`)
 	pinned.requireContent(206, 1, current[3:])
 	require.Equal(t, "no-store", pinned.Header.Get("Cache-Control"), "revisions repeat after a change of the history ID")
