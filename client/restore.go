@@ -66,7 +66,10 @@ func (c *Client) Restore(ctx context.Context, past Location) (result TreeResult,
 	if err != nil && api.GetCode(err) != api.CodeNotFound && api.GetCode(err) != api.CodePurged {
 		return result, err
 	}
-	plan := restorePlan{client: c, namespace: past.Namespace, pastSeq: past.Seq, currentSeq: namespace.Seq, isDirectory: map[string]bool{}}
+	plan := restorePlan{
+		client: c, namespace: past.Namespace, historyID: namespace.HistoryID,
+		pastSeq: past.Seq, currentSeq: namespace.Seq, isDirectory: map[string]bool{},
+	}
 	if err := plan.compareEntries(ctx, pastRoot, currentRoot); err != nil {
 		return result, err
 	}
@@ -83,6 +86,7 @@ func (c *Client) Restore(ctx context.Context, past Location) (result TreeResult,
 type restorePlan struct {
 	client                  *Client
 	namespace               api.NamespaceID
+	historyID               string
 	pastSeq, currentSeq     api.Seq
 	deletions, restorations []api.Operation
 	isDirectory             map[string]bool // By path at pastSeq.
@@ -131,7 +135,7 @@ func (p *restorePlan) compareEntries(ctx context.Context, past, current api.File
 // commitBatch commits batch. An entry that was moved out of the tree cannot be undeleted, so it is copied.
 func (p *restorePlan) commitBatch(ctx context.Context, batch []api.Operation) (api.Seq, error) {
 	for retryCount := 0; ; retryCount++ {
-		result, err := p.client.Apply(ctx, p.namespace, batch...)
+		result, err := p.client.Commit(ctx, p.namespace, Commit{Operations: batch, HistoryID: p.historyID})
 		problem, isProblem := errors.AsType[*api.Problem](err)
 		if !isProblem || problem.Code != api.CodeConflict || problem.OperationIndex == nil || !p.convertUndeleteToCopy(&batch[*problem.OperationIndex]) {
 			return result.Seq, err

@@ -43,7 +43,9 @@ type SaveRequest struct {
 	Path string
 	// BaseRevision is the revision that was edited, or 0 to create the file.
 	BaseRevision api.Seq
-	Attributes   api.Attributes
+	// HistoryID is the history to which BaseRevision belongs. It may be empty.
+	HistoryID  string
+	Attributes api.Attributes
 	// Source must hold Size bytes that do not change during the call.
 	Source io.ReaderAt
 	Size   int64
@@ -65,6 +67,7 @@ func (c *Client) Save(ctx context.Context, namespace api.NamespaceID, save SaveR
 	}
 	commit := Commit{
 		Operations:     []api.Operation{{Op: api.OpPut, Path: save.Path, BaseRevision: save.BaseRevision, Attributes: save.Attributes}},
+		HistoryID:      save.HistoryID,
 		IdempotencyKey: cmp.Or(save.IdempotencyKey, NewIdempotencyKey()),
 	}
 	saveFile := c.saveLargeFile

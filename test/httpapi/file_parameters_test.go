@@ -2,11 +2,13 @@ package httpapi
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testcluster"
 )
@@ -29,7 +31,7 @@ func TestFileWritesOfAnotherHistoryAreRefused(t *testing.T) {
 	cluster := testcluster.Start(t, localcluster.Options{})
 	owner := newAdministrator(t, cluster)
 	owner.transport.ExpectContinueTimeout = testcluster.Timeout
-	_, prefix := owner.createNamespace()
+	id, prefix := owner.createNamespace()
 	getHistoryID := func() string { return owner.send("GET", prefix, nil).requireJSON(200)["history_id"].(string) }
 	path, oldID := prefix+"/files/script", getHistoryID()
 	owner.send("PUT", path, "first", "If-None-Match", "*", "Tessera-History-Id", oldID).requireStatus(201)
@@ -51,6 +53,10 @@ func TestFileWritesOfAnotherHistoryAreRefused(t *testing.T) {
 	for _, method := range []string{"PUT", "DELETE"} {
 		require.Equal(t, "history_mismatch", owner.send(method, path, nil, "If-Match", `"1"`, "Tessera-History-Id", oldID).requireJSON(409)["code"])
 	}
+	namespace, err := api.ParseNamespaceID(id)
+	require.NoError(t, err)
+	_, err = cluster.Admin.Save(t.Context(), namespace, client.SaveRequest{Path: "script", BaseRevision: 1, HistoryID: oldID, Source: strings.NewReader("")})
+	require.Equal(t, api.CodeHistoryMismatch, api.GetCode(err))
 	owner.send("GET", path, nil).requireContent(200, 1, []byte("first"))
 	owner.send("DELETE", path, nil, "If-Match", `"1"`, "Tessera-History-Id", recovered.HistoryID).requireStatus(200)
 }
