@@ -113,7 +113,7 @@ func planResolution(conflict api.Conflict, keptVersion string, seq api.Seq) []ap
 		return []api.Operation{{Op: api.OpResolve, FileID: conflictCopy.FileID, BaseRevision: conflictCopy.Revision}}
 	case original.Kind == conflictCopy.Kind && original.Kind != api.KindDirectory:
 		// A new revision of the original keeps its history and lock.
-		replacement := api.Operation{Op: api.OpCopy, FileID: original.FileID, BaseRevision: original.Revision, Source: conflictCopy.Path}
+		replacement := api.Operation{Op: api.OpCopy, FileID: original.FileID, BaseRevision: original.Revision, SourceFileID: conflictCopy.FileID}
 		return []api.Operation{replacement, api.NewDeleteOperation(conflictCopy, seq)}
 	}
 	move := api.Operation{

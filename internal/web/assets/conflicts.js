@@ -7,7 +7,7 @@ import {describeRevision, formatSize, getBaseName} from './format.js';
 function planReplacement(original, copy) {
   if (original.kind === copy.kind && copy.kind !== 'directory') {
     // A new revision of the original keeps its history and lock.
-    return [createOperation('copy', original, {source: copy.path, source_revision: copy.seq}), createOperation('delete', copy)];
+    return [createOperation('copy', original, {source_file_id: copy.file_id}), createOperation('delete', copy)];
   }
   return [
     createOperation('resolve', copy),
