@@ -39,11 +39,11 @@ Not opened: fsnotify's kqueue and Windows backends; recovery in `multiraft/core`
 
 ## Specifications
 
-A third reviewer compared the code, and a running gateway, with the texts.
+The code, and a running gateway, were compared with the texts.
 
 | Text | Opened | Result |
 |---|---|---|
-| RFC 9110 (`rfc9110.xml` of httpwg/http-core) | 13.1.1 to 14.3, and 15.3.7 | **Mismatch with 13.1.1**: share links ignored `If-Match`, so a resumed download received 206 from a newer revision. Precedence, weak and strong comparison, ignored dates, overflow, suffix ranges, empty files and the fields of 206 agree |
+| RFC 9110 (`rfc9110.xml` of httpwg/http-core) | 13.1.1 to 14.3, and 15.3.7 | **Mismatch with 13.1.1, fixed** (`TestShareLinks`): share links ignored `If-Match`, so a resumed download received 206 from a newer revision. Precedence, weak and strong comparison, ignored dates, overflow, suffix ranges, empty files and the fields of 206 agree |
 | `fsync(2)` (man-pages, 2016 edition) | All | `atomicfile`, the Raft log, new segments and a new data directory each sync their parent directory. `fdatasync` covers a changed size |
 | `rename(2)` (man-pages, with `renameat2`) | All | `localfs` falls back on `EINVAL`, which means an unsupported flag. `atomicfile` renames within one directory |
 | WHATWG HTML, 9.2 | **Only the introduction.** The available copies of the standard's source were far shorter than the current one and were not read. The dispatch rule and the authoring notes were read as quotations elsewhere | Heartbeats have data, so they are dispatched. The browser closes its stream on both kinds of `error` event |
