@@ -3,65 +3,43 @@ package journal
 import (
 	"bytes"
 	"hash/maphash"
+	"math"
 
 	"github.com/tessera-drive/tessera/internal/multiraft/kv"
 )
 
 const (
-	// A shard's cache grows with its working set, from 16 KiB to 16 MiB.
-	minCacheSetCount  = 1 << 3
-	maxCacheSetCount  = 1 << 13
-	cacheGrowthFactor = 4
-	cacheWayCount     = 8
-	cacheSlotSize     = 256
+	// A shard's cache grows with its writes, up to 16 MiB and 65,536 records.
+	cachePageSize  = 32 << 10
+	cachePageCount = 512
+	cacheSetCount  = 1 << 13
+	cacheWayCount  = 8
+	// maxCacheAge is the distance from the end of the log up to which a record's page is retained.
+	maxCacheAge = (cachePageCount - 1) * cachePageSize
+	// A record is its key size (1), value size (1), key and value.
+	cacheHeaderSize = 2
 )
 
-// cacheSlot holds one key followed by its value.
-type cacheSlot struct {
-	keySize, valueSize uint8
-	data               [cacheSlotSize - 2]byte
-}
-
-func (s *cacheSlot) getKey() []byte { return s.data[:s.keySize] }
-
-func (s *cacheSlot) getValue() []byte { return s.data[s.keySize:][:s.valueSize] }
-
-// cacheSet indexes the slots that a key may occupy. It fills one CPU cache line.
+// cacheSet locates the records whose keys hash to it. It fills one CPU cache line.
 type cacheSet struct {
-	// tags holds hash bits of each slot's key, or 0 for an empty slot.
-	tags     [cacheWayCount]uint32
-	lastUses [cacheWayCount]uint32
+	// tags holds hash bits of each record's key, or 0 for an empty way.
+	tags    [cacheWayCount]uint32
+	offsets [cacheWayCount]uint32
 }
 
-// cachedState is a write-through cache of the current records that most commits
-// read. It is set-associative and has no pointers, so it adds no work for the
-// garbage collector. journal/namespace-apply-cost.md has the measurements.
+// cachedState is a write-through cache of the current records that most commits read.
+// It appends them to a log and drops the oldest page, so a write causes no CPU cache miss
+// and a value can be shared without a copy. journal/metadata-cpu.md has the measurements.
 type cachedState struct {
 	kv.ReadWriter
-	seed          maphash.Seed
-	useCount      uint32
-	evictionCount int
-	sets          []cacheSet
-	slots         [][cacheWayCount]cacheSlot
+	seed      maphash.Seed
+	sets      []cacheSet
+	pages     [cachePageCount]*[cachePageSize]byte
+	endOffset uint32
 }
 
 func newCachedState() *cachedState {
-	cache := &cachedState{seed: maphash.MakeSeed()}
-	cache.resizeCache(minCacheSetCount)
-	return cache
-}
-
-// resizeCache keeps the cached records. setCount is a power of two that is at least the current count.
-func (c *cachedState) resizeCache(setCount int) {
-	oldSets, oldSlots := c.sets, c.slots
-	c.sets, c.slots, c.evictionCount = make([]cacheSet, setCount), make([][cacheWayCount]cacheSlot, setCount), 0
-	for setIndex := range oldSets {
-		for way, tag := range oldSets[setIndex].tags {
-			if slot := &oldSlots[setIndex][way]; tag != 0 {
-				c.updateSlot(slot.getKey(), slot.getValue(), true)
-			}
-		}
-	}
+	return &cachedState{seed: maphash.MakeSeed(), sets: make([]cacheSet, cacheSetCount)}
 }
 
 // isCacheable excludes every key that DeleteRange is used on.
@@ -69,37 +47,44 @@ func isCacheable(key []byte) bool {
 	return key[0] == prefixHead || key[0] == prefixMember || key[0] == prefixNode || key[0] == prefixLink
 }
 
-// findWay returns the way whose tag matches key or, if isMatch is false, the least recently used one.
-func (c *cachedState) findWay(key []byte) (setIndex, way int, tag uint32, isMatch bool) {
+// findWay returns the way whose tag matches key, or else an empty or the oldest one.
+func (c *cachedState) findWay(key []byte) (set *cacheSet, way int, tag uint32) {
 	hash := maphash.Bytes(c.seed, key)
-	setIndex, tag = int(hash)&(len(c.sets)-1), uint32(hash>>32)|1
-	set := &c.sets[setIndex]
-	c.useCount++
+	set, tag = &c.sets[hash%cacheSetCount], uint32(hash>>32)|1
 	for candidate, candidateTag := range set.tags {
 		if candidateTag == tag {
-			set.lastUses[candidate] = c.useCount
-			return setIndex, candidate, tag, true
+			return set, candidate, tag
 		}
-		if set.tags[way] != 0 && (candidateTag == 0 || c.useCount-set.lastUses[candidate] > c.useCount-set.lastUses[way]) {
+		if set.offsets[candidate] < set.offsets[way] {
 			way = candidate
 		}
 	}
-	return setIndex, way, tag, false
+	return set, way, tag
 }
 
-// Get implements kv.Reader.
+func (c *cachedState) getBytes(offset uint32) []byte {
+	return c.pages[offset/cachePageSize%cachePageCount][offset%cachePageSize:]
+}
+
+// Get implements kv.Reader, except that the value is shared.
 func (c *cachedState) Get(key []byte) ([]byte, bool) {
 	if !isCacheable(key) {
 		return c.ReadWriter.Get(key)
 	}
-	if setIndex, way, _, isMatch := c.findWay(key); isMatch {
-		if slot := &c.slots[setIndex][way]; bytes.Equal(slot.getKey(), key) {
-			return bytes.Clone(slot.getValue()), true
+	set, way, tag := c.findWay(key)
+	if age := c.endOffset - set.offsets[way]; set.tags[way] == tag && age <= maxCacheAge {
+		record := c.getBytes(set.offsets[way])
+		keySize, valueSize, data := record[0], record[1], record[cacheHeaderSize:]
+		if value := data[keySize:][:valueSize:valueSize]; bytes.Equal(data[:keySize], key) {
+			if age > maxCacheAge/4 {
+				c.updateRecord(key, value, true)
+			}
+			return value, true
 		}
 	}
 	value, found := c.ReadWriter.Get(key)
 	if found {
-		c.updateSlot(key, value, true)
+		c.updateRecord(key, value, true)
 	}
 	return value, found
 }
@@ -107,32 +92,41 @@ func (c *cachedState) Get(key []byte) ([]byte, bool) {
 // Set implements kv.Writer.
 func (c *cachedState) Set(key, value []byte) {
 	c.ReadWriter.Set(key, value)
-	c.updateSlot(key, value, true)
+	c.updateRecord(key, value, true)
 }
 
 // Delete implements kv.Writer.
 func (c *cachedState) Delete(key []byte) {
 	c.ReadWriter.Delete(key)
-	c.updateSlot(key, nil, false)
+	c.updateRecord(key, nil, false)
 }
 
-func (c *cachedState) updateSlot(key, value []byte, isPresent bool) {
+func (c *cachedState) updateRecord(key, value []byte, isPresent bool) {
 	if !isCacheable(key) {
 		return
 	}
-	if len(c.sets) < maxCacheSetCount && c.evictionCount > len(c.sets)/2 {
-		c.resizeCache(cacheGrowthFactor * len(c.sets))
+	if c.endOffset > math.MaxUint32-2*cachePageSize {
+		clear(c.sets)
+		c.endOffset = 0
 	}
-	setIndex, way, tag, isMatch := c.findWay(key)
-	set, slot := &c.sets[setIndex], &c.slots[setIndex][way]
-	if isPresent && len(key)+len(value) <= len(slot.data) {
-		if !isMatch && set.tags[way] != 0 {
-			c.evictionCount++
-		}
-		set.tags[way], set.lastUses[way] = tag, c.useCount
-		slot.keySize = uint8(copy(slot.data[:], key))
-		slot.valueSize = uint8(copy(slot.data[len(key):], value))
-	} else if isMatch {
-		set.tags[way] = 0
+	set, way, tag := c.findWay(key)
+	if isPresent && max(len(key), len(value)) <= math.MaxUint8 {
+		set.tags[way], set.offsets[way] = tag, c.appendRecord(key, value)
+	} else if set.tags[way] == tag {
+		set.tags[way], set.offsets[way] = 0, 0
 	}
+}
+
+func (c *cachedState) appendRecord(key, value []byte) (offset uint32) {
+	size := uint32(cacheHeaderSize + len(key) + len(value))
+	if freeBytes := -c.endOffset % cachePageSize; freeBytes < size {
+		c.endOffset += freeBytes
+		c.pages[c.endOffset/cachePageSize%cachePageCount] = new([cachePageSize]byte)
+	}
+	record := c.getBytes(c.endOffset)
+	record[0], record[1] = byte(len(key)), byte(len(value))
+	copy(record[cacheHeaderSize:], key)
+	copy(record[cacheHeaderSize+len(key):], value)
+	c.endOffset += size
+	return c.endOffset - size
 }
