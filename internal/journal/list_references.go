@@ -14,7 +14,7 @@ import (
 // maxReferenceLimit bounds the items in one answer to GC or fsck.
 const maxReferenceLimit = 1 << 18
 
-func listReferences(state kv.Reader, query *journalpb.Query, answer *journalpb.Answer) *refusal {
+func listReferences(state *writeBuffer, query *journalpb.Query, answer *journalpb.Answer) *refusal {
 	if fence := getShardState(state).Fence; fence < query.MinFence {
 		return newRefusal(api.CodeInvalidState, "the shard's GC fence is %d, expected at least %d", fence, query.MinFence)
 	}
@@ -35,7 +35,7 @@ func listReferences(state kv.Reader, query *journalpb.Query, answer *journalpb.A
 	return nil
 }
 
-func findRevisions(state kv.Reader, hashes []block.Hash, limit int) (uses []*journalpb.BlockUse) {
+func findRevisions(state *writeBuffer, hashes []block.Hash, limit int) (uses []*journalpb.BlockUse) {
 	isRequested := map[block.Hash]bool{}
 	isAffected := map[uint64]bool{}
 	for _, hash := range hashes {

@@ -27,6 +27,9 @@ import (
 // FormatVersion is the version of the stored state and of Raft entries.
 const FormatVersion = 1
 
+// maxTypicalFrameBytes bounds the feed memory that is reserved for each command.
+const maxTypicalFrameBytes = 384
+
 // Removal reports that a user is no longer a member of a namespace.
 type Removal struct {
 	Namespace api.NamespaceID
@@ -54,16 +57,16 @@ type Machine struct {
 
 // NewMachine returns a machine for state, which is empty for a new shard.
 func NewMachine(state kv.Reader) (*Machine, error) {
-	shard := getShardState(state)
+	shard := getShardState(&writeBuffer{Reader: state})
 	if shard.FormatVersion != FormatVersion {
 		return nil, fmt.Errorf("shard state has format version %d, this release supports %d", shard.FormatVersion, FormatVersion)
 	}
 	cache := newCachedState()
-	history := getRecord[journalpb.History](state, newKey(prefixHistory))
+	history := getRecord[journalpb.History](&writeBuffer{Reader: state}, newKey(prefixHistory))
 	return &Machine{shard: shard, history: history, cache: cache, buffer: writeBuffer{Reader: cache}}, state.Err()
 }
 
-func getShardState(state kv.Reader) *journalpb.ShardState {
+func getShardState(state *writeBuffer) *journalpb.ShardState {
 	if shard := getRecord[journalpb.ShardState](state, newKey(prefixShardState)); shard != nil {
 		return shard
 	}
@@ -85,11 +88,13 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 		panic(fmt.Sprintf("batch has format version %d, this release supports %d", batch.FormatVersion, FormatVersion))
 	}
 	m.cache.ReadWriter = state
-	var events Events
+	// A journal entry is about as long as its command. The limit excludes the block lists of large commands.
+	events := Events{Frames: make([]byte, 0, min(len(encodedBatch)*3/2, len(batch.Commands)*maxTypicalFrameBytes))}
+	command, execution := &journalpb.Command{}, transaction{}
 	results := make([]*journalpb.Result, len(batch.Commands))
 	previousAge := m.shard.Age
 	for index, encodedCommand := range batch.Commands {
-		command := &journalpb.Command{}
+		*command = journalpb.Command{}
 		if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
 			results[index] = &journalpb.Result{Refusal: convertValidationError(err)}
 			continue
@@ -103,9 +108,15 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 			results[index] = &journalpb.Result{}
 			continue
 		}
-		execution := newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
+		execution = newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		results[index] = execution.executeCommand()
 		m.buffer.flushWrites(m.cache)
+		// The result of an accepted commit holds only integers. Other results may alias the arena.
+		if command.GetCommit() != nil && results[index].Refusal == nil {
+			m.buffer.reuseArena()
+		} else {
+			m.buffer.retainArena()
+		}
 	}
 	expireIdempotencyRecords(state, previousAge, m.shard.Age)
 	if !events.IsEmpty() {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
-	"github.com/tessera-drive/tessera/internal/multiraft/kv"
 )
 
 // MaxMembersPerNamespace bounds the member list, which is not paged.
@@ -112,7 +111,7 @@ func (v *view) listMembers() (members []*journalpb.Membership) {
 	return members
 }
 
-func listNamespaces(state kv.Reader, user string) (memberships []*journalpb.Membership) {
+func listNamespaces(state *writeBuffer, user string) (memberships []*journalpb.Membership) {
 	for key := range scanPrefix(state, newUserNamespacePrefix(user)) {
 		_, namespace := cutLastInteger(key)
 		if current := (view{state: state, namespace: namespace}); current.loadHead() == nil {

@@ -13,10 +13,10 @@ import (
 // maxJournalRangeBytes bounds a journal range, except for its last entry.
 const maxJournalRangeBytes = 4 << 20
 
-// AnswerQuery reads state, which must be a consistent snapshot. The answer is
-// valid only if state.Err is nil afterwards.
-func AnswerQuery(state kv.Reader, query *journalpb.Query) *journalpb.Answer {
-	answer := &journalpb.Answer{}
+// AnswerQuery reads snapshot, which must be consistent. The answer is
+// valid only if snapshot.Err is nil afterwards.
+func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
+	state, answer := &writeBuffer{Reader: snapshot}, &journalpb.Answer{}
 	var reason *refusal
 	switch query.GetType() {
 	case journalpb.Query_UNSPECIFIED:
@@ -170,11 +170,11 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 }
 
 // previewCommit executes command and discards its writes.
-func previewCommit(state kv.Reader, command *journalpb.Command, answer *journalpb.Answer) *refusal {
+func previewCommit(state *writeBuffer, command *journalpb.Command, answer *journalpb.Answer) *refusal {
 	if command.GetCommit() == nil {
 		return newRefusal(api.CodeInvalidRequest, "the previewed command is not a commit")
 	}
-	execution := newTransaction(getShardState(state), &writeBuffer{Reader: state}, &Events{}, command, 0)
+	execution := newTransaction(getShardState(state), state, &Events{}, command, 0)
 	if answer.RecordedResult = execution.findRecordedResult(); answer.RecordedResult != nil {
 		return answer.RecordedResult.Refusal
 	}

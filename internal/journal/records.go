@@ -14,7 +14,8 @@ type recordPointer[T any] interface {
 }
 
 type marshaler interface {
-	MarshalVT() ([]byte, error)
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
 // decodeRecord returns a record that aliases value. The storage engine verifies
@@ -28,8 +29,12 @@ func decodeRecord[T any, P recordPointer[T]](value []byte) P {
 }
 
 func encodeRecord(record marshaler) []byte {
-	value, err := record.MarshalVT()
-	if err != nil {
+	return encodeRecordInto(make([]byte, record.SizeVT()), record)
+}
+
+// encodeRecordInto fills and returns value, whose length is the size of record.
+func encodeRecordInto(value []byte, record marshaler) []byte {
+	if _, err := record.MarshalToSizedBufferVT(value); err != nil {
 		panic(fmt.Sprintf("%T does not encode: %v", record, err))
 	}
 	return value
@@ -37,7 +42,7 @@ func encodeRecord(record marshaler) []byte {
 
 // getRecord returns nil if key is absent. The caller owns the record's struct,
 // but must not modify the bytes that its fields refer to.
-func getRecord[T any, P recordPointer[T]](state kv.Reader, key []byte) P {
+func getRecord[T any, P recordPointer[T]](state *writeBuffer, key []byte) P {
 	value, found := state.Get(key)
 	if !found {
 		return nil

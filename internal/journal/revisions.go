@@ -97,5 +97,5 @@ func (t *transaction) getPreviousRevision(target *entry) uint64 {
 // getCommittedView returns the view without the writes of this transaction.
 // Reads of history must use it, because scans do not observe buffered writes.
 func (t *transaction) getCommittedView() *view {
-	return &view{state: t.buffer.Reader, namespace: t.namespace, head: t.head, seq: t.head.Seq}
+	return &view{state: &writeBuffer{Reader: t.buffer.Reader}, namespace: t.namespace, head: t.head, seq: t.head.Seq}
 }

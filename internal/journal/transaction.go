@@ -144,7 +144,7 @@ func (t *transaction) appendEntry() {
 	for _, directory := range t.changedDirectories {
 		t.buffer.setValue(newSubtreeSeqKey(t.namespace, directory), appendInteger(nil, seq))
 	}
-	encoded := encodeRecord(&wire.JournalEntry{
+	encoded := t.buffer.encodeInArena(&wire.JournalEntry{
 		Seq: seq, User: t.command.User, Device: t.command.Device, TimeUnixNano: t.head.TimeUnixNano, Changes: t.changes,
 	})
 	t.buffer.setValue(newKey(prefixEntry, t.namespace, seq), encoded)

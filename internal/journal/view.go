@@ -75,7 +75,7 @@ func (e *entry) newStateChange(op api.ChangeOp) *wire.Change {
 
 // view reads the tree of one namespace as of seq.
 type view struct {
-	state     kv.Reader
+	state     *writeBuffer
 	namespace uint64
 	head      *journalpb.Head
 	seq       uint64

@@ -9,19 +9,40 @@ import (
 // maxUnindexedWrites is the number of writes up to which a linear search is faster than a map.
 const maxUnindexedWrites = 32
 
+// arenaSize holds the keys and records of a commit with a few operations.
+const arenaSize = 8 << 10
+
 type bufferedWrite struct {
 	key, value []byte
 	isPresent  bool
 }
 
 // writeBuffer holds the writes of one command until it is accepted. Get observes
-// them; scans do not. It retains the keys and values passed to it.
+// them; scans do not. It retains the values passed to it. It copies the keys, so
+// that callers can build them on the stack.
 type writeBuffer struct {
 	kv.Reader
 	writes []bufferedWrite
 	// indexByKey covers the writes after the first maxUnindexedWrites.
 	indexByKey map[string]int
+	// arena holds the buffered keys and records. lookupKey is the last argument of Reader.Get.
+	arena, lookupKey []byte
 }
+
+func (b *writeBuffer) allocateBytes(size int) []byte {
+	if cap(b.arena)-len(b.arena) < size {
+		b.arena = make([]byte, 0, max(size, min(arenaSize, 2*cap(b.arena)+1024)))
+	}
+	start := len(b.arena)
+	b.arena = b.arena[:start+size]
+	return b.arena[start : start+size : start+size]
+}
+
+// retainArena keeps everything that was read from b valid.
+func (b *writeBuffer) retainArena() { b.arena = b.arena[len(b.arena):] }
+
+// reuseArena invalidates what was read from b since retainArena. It requires that b holds no writes.
+func (b *writeBuffer) reuseArena() { b.arena = b.arena[:0] }
 
 func (b *writeBuffer) findWrite(key []byte) (int, bool) {
 	for index := range min(len(b.writes), maxUnindexedWrites) {
@@ -38,22 +59,27 @@ func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
 	if index, found := b.findWrite(key); found {
 		return b.writes[index].value, b.writes[index].isPresent
 	}
-	return b.Reader.Get(key)
+	b.lookupKey = append(b.lookupKey[:0], key...)
+	return b.Reader.Get(b.lookupKey)
 }
 
-func (b *writeBuffer) setValue(key, value []byte) {
-	b.addWrite(bufferedWrite{key: key, value: value, isPresent: true})
+func (b *writeBuffer) setValue(key, value []byte) { b.addWrite(key, value, true) }
+
+func (b *writeBuffer) setRecord(key []byte, record marshaler) { b.setValue(key, b.encodeInArena(record)) }
+
+func (b *writeBuffer) encodeInArena(record marshaler) []byte {
+	return encodeRecordInto(b.allocateBytes(record.SizeVT()), record)
 }
 
-func (b *writeBuffer) setRecord(key []byte, record marshaler) { b.setValue(key, encodeRecord(record)) }
+func (b *writeBuffer) deleteKey(key []byte) { b.addWrite(key, nil, false) }
 
-func (b *writeBuffer) deleteKey(key []byte) { b.addWrite(bufferedWrite{key: key}) }
-
-func (b *writeBuffer) addWrite(write bufferedWrite) {
-	if index, found := b.findWrite(write.key); found {
-		b.writes[index] = write
+func (b *writeBuffer) addWrite(key, value []byte, isPresent bool) {
+	if index, found := b.findWrite(key); found {
+		b.writes[index].value, b.writes[index].isPresent = value, isPresent
 		return
 	}
+	write := bufferedWrite{key: b.allocateBytes(len(key)), value: value, isPresent: isPresent}
+	copy(write.key, key)
 	if len(b.writes) == maxUnindexedWrites {
 		b.indexByKey = map[string]int{}
 	}
