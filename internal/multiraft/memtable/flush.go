@@ -30,21 +30,42 @@ func (t *Table) WriteSorted(output SortedWriter) error {
 	return nil
 }
 
-// groupLastRecords selects the last record of each key with two sequential
-// passes over the log, which is faster than one hash lookup for each key.
+// groupLastRecords selects the last record of each key with a sequential
+// pass over the log, which is faster than one hash lookup for each key.
 func (s *Snapshot) groupLastRecords() (buckets bucketList) {
-	isSuperseded := make([]bool, s.log.size/headerSize+1)
+	supersededBits := make([]byte, s.log.size/headerSize/8+1)
+	prefetchedCount := uint32(0)
 	for write := range s.log.scanRecords(0) {
-		if write.previousOffset != write.offset {
-			isSuperseded[write.previousOffset/headerSize] = true
+		if page := write.offset / pageSize; page >= prefetchedCount {
+			prefetchedCount = page + 1
+			prefetchBytes(s.log.pages[page][:min(pageSize, s.log.size-page*pageSize)])
 		}
-	}
-	for write := range s.log.scanRecords(0) {
-		if write.kind != kindDeleteRange && !isSuperseded[write.offset/headerSize] && !s.isRangeDeleted(write.key, write.offset) {
+		if bit := write.previousOffset / headerSize; write.previousOffset != write.offset {
+			supersededBits[bit/8] |= 1 << (bit % 8)
+		}
+		if write.kind != kindDeleteRange && !s.isRangeDeleted(write.key, write.offset) {
 			buckets.addKey(write.key, write.offset)
 		}
 	}
+	for _, group := range buckets {
+		group.unsorted = slices.DeleteFunc(group.unsorted, func(offset uint32) bool {
+			bit := offset / headerSize
+			return supersededBits[bit/8]&(1<<(bit%8)) != 0
+		})
+	}
 	return buckets
+}
+
+// prefetchBytes loads data into the CPU cache with overlapping misses. Its result
+// and the directive keep the compiler from removing the loads.
+//
+//go:noinline
+func prefetchBytes(data []byte) (sum byte) {
+	const cacheLineSize = 64
+	for offset := 0; offset < len(data); offset += cacheLineSize {
+		sum += data[offset]
+	}
+	return sum
 }
 
 func (s *Snapshot) writeRecords(output SortedWriter, offsets []uint32) (err error) {
@@ -53,6 +74,9 @@ func (s *Snapshot) writeRecords(output SortedWriter, offsets []uint32) (err erro
 	for chunk := range slices.Chunk(offsets, len(records)) {
 		for index, offset := range chunk {
 			records[index] = s.log.getRecord(offset)
+		}
+		for index := range chunk {
+			prefetchBytes(records[index].value)
 		}
 		for _, write := range records[:len(chunk)] {
 			if write.kind == kindDelete {

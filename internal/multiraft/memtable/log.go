@@ -3,12 +3,15 @@ package memtable
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 )
 
 const (
 	headerSize = 13
 	kindOffset = 12
 	pageSize   = 64 << 10
+	// maxReusedPageCount bounds the pages that reset keeps.
+	maxReusedPageCount = 16
 )
 
 type recordKind byte
@@ -37,6 +40,26 @@ type recordLog struct {
 	size  uint32
 }
 
+// reset empties l. Its first pages stay beyond the length of l.pages, where addPages finds them.
+func (l *recordLog) reset() {
+	isLarge := func(page []byte) bool { return len(page) > pageSize }
+	if len(l.pages) > maxReusedPageCount || slices.ContainsFunc(l.pages, isLarge) {
+		l.pages = nil
+	}
+	l.pages, l.size = l.pages[:0], 0
+}
+
+// addPages appends contiguous pages for a record of recordSize bytes.
+func (l *recordLog) addPages(recordSize int) {
+	if spare := l.pages[len(l.pages):cap(l.pages)]; len(spare) > 0 && len(spare[0]) >= recordSize {
+		l.pages = l.pages[:len(l.pages)+1]
+		return
+	}
+	for pages := make([]byte, (recordSize+pageSize-1)/pageSize*pageSize); len(pages) > 0; pages = pages[pageSize:] {
+		l.pages = append(l.pages, pages)
+	}
+}
+
 func (l *recordLog) getBytes(offset uint32) []byte { return l.pages[offset/pageSize][offset%pageSize:] }
 
 func (l *recordLog) getKey(offset uint32) []byte {
@@ -62,9 +85,7 @@ func (l *recordLog) reserveRecord(key, value []byte) uint32 {
 			l.getBytes(l.size)[kindOffset] = byte(kindPadding)
 		}
 		l.size += uint32(freeBytes)
-		for pages := make([]byte, (recordSize+pageSize-1)/pageSize*pageSize); len(pages) > 0; pages = pages[pageSize:] {
-			l.pages = append(l.pages, pages)
-		}
+		l.addPages(recordSize)
 	}
 	l.size += uint32(recordSize)
 	return l.size - uint32(recordSize)

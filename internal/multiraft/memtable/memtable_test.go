@@ -108,7 +108,7 @@ func TestSnapshotsMatchOrderedMap(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			older, expected, batch := kv.NewMemory(), kv.NewMemory(), memtable.New()
+			older, expected, batch := kv.NewMemory(), kv.NewMemory(), memtable.NewBatch()
 			tables := []*memtable.Table{memtable.New()}
 			var states []savedState
 			for range 200 {
@@ -151,7 +151,7 @@ func TestConcurrentSnapshotsObserveWholeBatches(t *testing.T) {
 		})
 	}
 	for index := range uint32(batchCount) {
-		batch := memtable.New()
+		batch := memtable.NewBatch()
 		batch.Set(fmt.Append(nil, "item", index), nil)
 		batch.Set([]byte("count"), binary.BigEndian.AppendUint32(nil, index+1))
 		table.AppendTable(batch)

@@ -24,8 +24,10 @@ type Snapshot struct {
 
 // NewSnapshot returns the current content of t.
 func (t *Table) NewSnapshot() Snapshot {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	if !t.isBatch {
+		t.mutex.RLock()
+		defer t.mutex.RUnlock()
+	}
 	return Snapshot{table: t, log: t.log, rangeDeletions: t.rangeDeletions}
 }
 
@@ -33,9 +35,11 @@ func (s *Snapshot) findRecord(key []byte, hash uint32) (record, bool) {
 	if s.log.size == 0 {
 		return record{}, false
 	}
-	s.table.mutex.RLock()
-	newest, log := *s.table.findSlotLocked(key, hash), s.table.log
-	s.table.mutex.RUnlock()
+	if !s.table.isBatch {
+		s.table.mutex.RLock()
+		defer s.table.mutex.RUnlock()
+	}
+	newest, log := *s.table.findSlotLocked(key, hash), &s.table.log
 	if newest.hash == 0 {
 		return record{}, false
 	}

@@ -32,8 +32,13 @@ func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) | 
 // slot locates the newest record of a key.
 type slot struct{ hash, offset uint32 }
 
-// Table holds less than 4 GiB of writes. It is safe for concurrent use.
+// Table holds less than 4 GiB of writes.
 type Table struct {
+	// isBatch marks a table that has one user, and therefore skips mutex.
+	isBatch bool
+	// keyHashes holds the hash of each key if isBatch is set.
+	keyHashes []uint32
+
 	mutex sync.RWMutex
 	log   recordLog
 	// slots is a hash table with linear probing that is at most half full.
@@ -46,8 +51,11 @@ type Table struct {
 	order orderIndex
 }
 
-// New returns an empty table.
+// New returns an empty table that is safe for concurrent use.
 func New() *Table { return &Table{slots: make([]slot, minSlotCount)} }
+
+// NewBatch returns an empty table that is not safe for concurrent use.
+func NewBatch() *Table { return &Table{isBatch: true, slots: make([]slot, minSlotCount)} }
 
 // NewSuccessor returns an empty table whose hash index holds as many keys as t without growing.
 func (t *Table) NewSuccessor() *Table {
@@ -60,18 +68,22 @@ func (t *Table) NewSuccessor() *Table {
 	return &Table{slots: make([]slot, slotCount)}
 }
 
-// Reset empties t and invalidates its snapshots. It must not run concurrently with other methods.
+// Reset empties a table from NewBatch and invalidates its snapshots.
 func (t *Table) Reset() {
 	if len(t.slots) > maxReusedSlotCount {
-		t.slots = make([]slot, minSlotCount)
+		t.slots, t.keyHashes = make([]slot, minSlotCount), nil
 	}
-	clear(t.slots)
-	if len(t.log.pages) > 1 {
-		t.log.pages = nil
+	// Clearing only the occupied runs keeps the cost proportional to the last batch.
+	for _, index := range t.keyHashes {
+		for ; t.getSlot(index).hash != 0; index++ {
+			*t.getSlot(index) = slot{}
+		}
 	}
-	t.log.size, t.keyCount, t.rangeDeletions = 0, 0, nil
-	t.order = orderIndex{}
+	t.log.reset()
+	t.keyCount, t.keyHashes, t.rangeDeletions, t.order = 0, t.keyHashes[:0], nil, orderIndex{}
 }
+
+func (t *Table) getSlot(index uint32) *slot { return &t.slots[index&uint32(len(t.slots)-1)] }
 
 // Size returns the length of the log in bytes.
 func (t *Table) Size() int { return int(t.NewSnapshot().log.size) }
@@ -89,22 +101,31 @@ func (t *Table) DeleteRange(lower, upper []byte) {
 	}
 }
 
-// AppendTable atomically applies the writes of source, which must not change during the call, to t.
+// AppendTable atomically applies the writes of source, which is from NewBatch, to t.
 func (t *Table) AppendTable(source *Table) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// These independent loads overlap the CPU cache misses that the insertions would take one at a time.
-	for _, pending := range source.slots {
-		t.prefetchSum += t.slots[pending.hash&uint32(len(t.slots)-1)].hash
+	var sum uint32
+	for _, hash := range source.keyHashes {
+		sum += t.getSlot(hash).hash
 	}
+	for _, hash := range source.keyHashes {
+		if existing := t.getSlot(hash); existing.hash == hash {
+			sum += uint32(t.log.getBytes(existing.offset)[kindOffset])
+		}
+	}
+	t.prefetchSum = sum
 	for write := range source.log.scanRecords(0) {
 		t.appendRecordLocked(write.kind, write.key, write.value)
 	}
 }
 
 func (t *Table) appendRecord(kind recordKind, key, value []byte) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	if !t.isBatch {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+	}
 	t.appendRecordLocked(kind, key, value)
 }
 
@@ -130,6 +151,9 @@ func (t *Table) updateSlotLocked(key []byte, offset uint32) (previousOffset uint
 	if previousOffset = target.offset; target.hash == 0 {
 		t.keyCount++
 		previousOffset = offset
+		if t.isBatch {
+			t.keyHashes = append(t.keyHashes, hash)
+		}
 	}
 	*target = slot{hash: hash, offset: offset}
 	return previousOffset
@@ -138,7 +162,7 @@ func (t *Table) updateSlotLocked(key []byte, offset uint32) (previousOffset uint
 // findSlotLocked returns the slot of key, or the empty slot that it would take.
 func (t *Table) findSlotLocked(key []byte, hash uint32) *slot {
 	for index := hash; ; index++ {
-		candidate := &t.slots[index&uint32(len(t.slots)-1)]
+		candidate := t.getSlot(index)
 		if candidate.hash == 0 || (candidate.hash == hash && bytes.Equal(t.log.getKey(candidate.offset), key)) {
 			return candidate
 		}

@@ -142,7 +142,7 @@ func (v *view) Close() {
 	v.engine.users.Done()
 }
 
-var writeTables = sync.Pool{New: func() any { return memtable.New() }}
+var writeTables = sync.Pool{New: func() any { return memtable.NewBatch() }}
 
 // batch implements state.Batch. It reads its own writes over the state at its creation.
 type batch struct {
