@@ -34,6 +34,10 @@ const (
 	fileHeaderSize        = 20
 	frameHeaderSize       = 8
 	maxRetainedBufferSize = 4 << 20
+	// A file of at least minPaddedSize grows by paddingSize zeros at a time, so that
+	// most writes allocate no blocks (journal/metadata-cpu.md).
+	minPaddedSize = 256 << 10
+	paddingSize   = 512 << 10
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -41,6 +45,7 @@ var crcTable = crc32.MakeTable(crc32.Castagnoli)
 // Log is an open write-ahead log. It is not safe for concurrent use.
 type Log struct {
 	files      [2]vfs.File
+	fileSizes  [2]int64
 	generation uint64
 	offset     int64 // zero until the first checkpoint
 	checksum   uint32
@@ -72,6 +77,7 @@ func (l *Log) load(filesystem vfs.FS, directory string) ([]*replicapb.LogRecord,
 		if err != nil {
 			return nil, err
 		}
+		l.fileSizes[index] = int64(len(content))
 		generation, records, err := decodeFile(content)
 		if err != nil {
 			return nil, err
@@ -168,15 +174,18 @@ func (l *Log) writeFrame(frame *replicapb.LogFrame, isCheckpoint bool) error {
 	binary.BigEndian.PutUint32(encoded, uint32(size))
 	l.checksum = computeFrameChecksum(l.checksum, encoded)
 	binary.BigEndian.PutUint32(encoded[4:], l.checksum)
+	file, fileSize := l.files[l.generation%2], &l.fileSizes[l.generation%2]
+	endOffset := l.offset + int64(len(buffer))
+	if endOffset > max(*fileSize, minPaddedSize) && len(buffer) < paddingSize/2 {
+		buffer, *fileSize = append(buffer, make([]byte, paddingSize)...), endOffset+paddingSize
+	}
 	if cap(buffer) <= maxRetainedBufferSize {
 		l.buffer = buffer
 	}
-
-	file := l.files[l.generation%2]
 	if _, err := file.WriteAt(buffer, l.offset); err != nil {
 		return err
 	}
-	l.offset += int64(len(buffer))
+	l.offset = endOffset
 	return file.SyncData()
 }
 
