@@ -65,7 +65,9 @@ func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
 
 func (b *writeBuffer) setValue(key, value []byte) { b.addWrite(key, value, true) }
 
-func (b *writeBuffer) setRecord(key []byte, record marshaler) { b.setValue(key, b.encodeInArena(record)) }
+func (b *writeBuffer) setRecord(key []byte, record marshaler) {
+	b.setValue(key, b.encodeInArena(record))
+}
 
 func (b *writeBuffer) encodeInArena(record marshaler) []byte {
 	return encodeRecordInto(b.allocateBytes(record.SizeVT()), record)

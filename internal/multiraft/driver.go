@@ -71,13 +71,15 @@ func (h *Host) runDriver(ctx context.Context) error {
 }
 
 func (h *Host) buildCoreOptions(io core.Effects) core.Options {
+	// Nodes with the same groups then truncate their logs, and flush, at different times.
+	logSizeFactor := 1 - rand.Float64()/4
 	return core.Options{
 		Self:    Peer{NodeID: h.runtime.NodeID, Address: h.runtime.Address},
 		Effects: io,
 		Random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:  h.runtime.Logger,
 		GetCheckpointBytes: func() int {
-			return int(min(max(LogSize.Get(h.runtime.Settings), 4<<10), 512<<20))
+			return int(logSizeFactor * float64(min(max(LogSize.Get(h.runtime.Settings), 4<<10), 512<<20)))
 		},
 		GetHashIntervalTicks: func() int {
 			return int((HashInterval.Get(h.runtime.Settings) + core.TickInterval - 1) / core.TickInterval)

@@ -181,9 +181,9 @@ func (l *shardLoad) reportPercentile(latencies []time.Duration, percentile int, 
 // then while every device reconnects. It must run with -benchtime 1x.
 func BenchmarkShardLoad(b *testing.B) {
 	load := startShardLoad(b)
-	load.offerSaves(3 * time.Second)
+	load.offerSaves(6 * time.Second)
 	serverTime, clientTime := load.readCPUTime(load.serverPIDs...), load.readCPUTime(os.Getpid())
-	latencies := load.offerSaves(8 * time.Second)
+	latencies := load.offerSaves(12 * time.Second)
 	b.ReportMetric(float64((load.readCPUTime(load.serverPIDs...)-serverTime).Microseconds())/float64(len(latencies)), "server-µs/save")
 	b.ReportMetric(float64((load.readCPUTime(os.Getpid())-clientTime).Microseconds())/float64(len(latencies)), "client-µs/save")
 	load.reportPercentile(latencies, 50, "")
@@ -192,7 +192,7 @@ func BenchmarkShardLoad(b *testing.B) {
 	var saves sync.WaitGroup
 	saves.Go(func() { latencies = load.offerSaves(time.Second) })
 	startTime := time.Now()
-	load.runConcurrently(loadDeviceCount, loadDeviceCount, func(index int) error {
+	load.runConcurrently(loadDeviceCount, 5000, func(index int) error {
 		client, scope := load.chooseClient(), newLoadScope(index%loadNamespaceCount)
 		namespace, err := client.GetNamespace(b.Context(), scope)
 		if err == nil && namespace.Seq > 0 && rand.IntN(4) == 0 {

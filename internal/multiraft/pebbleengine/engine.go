@@ -39,8 +39,10 @@ type Engine struct {
 
 	mutex sync.Mutex
 	// memtables is ordered from the newest, which alone accepts writes. The slice is replaced, never modified.
-	memtables  []*memtable.Table
-	flushEnded *sync.Cond
+	memtables []*memtable.Table
+	// memtableSize is the size at which the newest memtable is full.
+	memtableSize int
+	flushEnded   *sync.Cond
 
 	closeMutex sync.RWMutex // orders users.Add before users.Wait
 	users      sync.WaitGroup
@@ -49,7 +51,7 @@ type Engine struct {
 // Open opens or creates the database in directory. onFailure receives the
 // first storage error, from any goroutine.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error)) (*Engine, error) {
-	engine := &Engine{directory: directory, onFailure: onFailure, memtables: []*memtable.Table{memtable.New()}}
+	engine := &Engine{directory: directory, onFailure: onFailure, memtables: []*memtable.Table{memtable.New()}, memtableSize: chooseMemtableSize()}
 	engine.flushEnded = sync.NewCond(&engine.mutex)
 	options := &pebble.Options{
 		FS:                         &failStopFS{FS: filesystem, engine: engine},

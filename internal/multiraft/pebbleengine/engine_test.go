@@ -123,7 +123,7 @@ func TestAnyFailedWriteStopsTheEngineAndKeepsFlushedData(t *testing.T) {
 }
 
 func TestCrashKeepsPrefixOfCommitsAcrossFullMemtables(t *testing.T) {
-	const writerCount, batchCount, valueSize = 4, 80, memtableSize / 64
+	const writerCount, batchCount, valueSize = 4, 80, maxMemtableSize / 64
 	disk := vfs.NewCrashableMem()
 	engine, err := openEngine(disk)
 	require.NoError(t, err)

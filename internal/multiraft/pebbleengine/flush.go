@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -15,18 +16,23 @@ import (
 )
 
 const (
-	memtableSize = 64 << 20
+	// The size of each memtable is random, because the replicas of a group apply the
+	// same writes and would otherwise all flush at once, which delays its quorum.
+	minMemtableSize = 40 << 20
+	maxMemtableSize = 88 << 20
 	// Commits wait while this many memtables exist and the newest is full.
 	maxMemtableCount = 4
 	// flushFileName holds a table until Pebble links it under a name of its own.
 	flushFileName = "flush.tmp"
 )
 
+func chooseMemtableSize() int { return minMemtableSize + rand.IntN(maxMemtableSize-minMemtableSize) }
+
 // commitWrites atomically adds writes to the newest memtable.
 func (e *Engine) commitWrites(writes *memtable.Table) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for e.memtables[0].Size() >= memtableSize && e.getFailure() == nil {
+	for e.memtables[0].Size() >= e.memtableSize && e.getFailure() == nil {
 		if len(e.memtables) < maxMemtableCount {
 			e.rotateMemtableLocked()
 		} else {
@@ -57,6 +63,7 @@ func (e *Engine) Flush() error {
 
 // rotateMemtableLocked requires that its caller has acquired the engine.
 func (e *Engine) rotateMemtableLocked() {
+	e.memtableSize = chooseMemtableSize()
 	e.memtables = append([]*memtable.Table{e.memtables[0].NewSuccessor()}, e.memtables...)
 	if len(e.memtables) == 2 {
 		oldest := e.memtables[1]
