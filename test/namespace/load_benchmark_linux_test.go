@@ -43,6 +43,7 @@ const (
 // shardLoad sends the metadata requests of workloads/peak.json, without blocks or devices.
 type shardLoad struct {
 	*testing.B
+	cluster    *testcluster.Cluster
 	clients    []*shard.Client
 	serverPIDs []int
 	namespaces [loadNamespaceCount]loadNamespace
@@ -60,7 +61,7 @@ func newLoadScope(namespace int) shard.Scope {
 
 func startShardLoad(b *testing.B) *shardLoad {
 	cluster := testcluster.Start(b, localcluster.Options{Executable: *executable, MetadataNodeCount: 5, ShardCount: loadShardCount})
-	load := &shardLoad{B: b}
+	load := &shardLoad{B: b, cluster: cluster}
 	var addresses []string
 	for _, server := range cluster.ListNodes(node.RoleMetadata) {
 		addresses, load.serverPIDs = append(addresses, server.Address), append(load.serverPIDs, server.PID)
@@ -177,8 +178,8 @@ func (l *shardLoad) reportPercentile(latencies []time.Duration, percentile int, 
 	l.ReportMetric(latencies[len(latencies)*percentile/100].Seconds()*1000, fmt.Sprintf("%sp%d-ms", prefix, percentile))
 }
 
-// BenchmarkShardLoad measures five metadata nodes, first under steady load and
-// then while every device reconnects. It must run with -benchtime 1x.
+// BenchmarkShardLoad measures five metadata nodes under steady load, while every
+// device reconnects, and after all of them are killed. It must run with -benchtime 1x.
 func BenchmarkShardLoad(b *testing.B) {
 	load := startShardLoad(b)
 	load.offerSaves(6 * time.Second)
@@ -203,4 +204,24 @@ func BenchmarkShardLoad(b *testing.B) {
 	b.ReportMetric(time.Since(startTime).Seconds(), "reconnect-s")
 	saves.Wait()
 	load.reportPercentile(latencies, 99, "reconnect-")
+	b.ReportMetric(load.measureRestart().Seconds(), "restart-s")
+}
+
+// measureRestart returns the time from starting the killed metadata nodes until every shard has accepted a commit.
+func (l *shardLoad) measureRestart() time.Duration {
+	servers := l.cluster.ListNodes(node.RoleMetadata)
+	for _, server := range servers {
+		require.NoError(l, server.Kill())
+	}
+	startTime := time.Now()
+	for _, server := range servers {
+		require.NoError(l, server.Start())
+	}
+	l.runConcurrently(loadShardCount, loadShardCount, func(index int) error {
+		return l.saveFile(l.Context(), index, block.New([]byte("restart")).Ref)
+	})
+	for _, server := range servers {
+		l.Log(server.ReadLogTail(12))
+	}
+	return time.Since(startTime)
 }
