@@ -159,6 +159,14 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 		sent := entryID{encoded.Term, encoded.Index + uint64(len(encoded.Entries))}
 		canWait = len(encoded.Entries) == 0 && sent == to.lastSent && !r.log.hasChangeBetween(r.applied.index, encoded.Commit)
 		to.lastSent = sent
+		if to.replaceAnnouncement(encoded) {
+			to.outbox.isUrgent = to.outbox.isUrgent || !canWait
+			return
+		}
+		if canWait {
+			to.announcementIndex = len(to.outbox.messages)
+			to.announcement = encoded
+		}
 	case raftpb.MsgAppResp:
 		if !encoded.Reject {
 			acknowledged := entryID{encoded.Term, encoded.Index}
@@ -183,6 +191,18 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	} else {
 		r.sendMessage(to, encoded)
 	}
+}
+
+// replaceAnnouncement stores an append in place of the unsent empty one that it makes redundant, if any.
+func (r *remote) replaceAnnouncement(message *replicapb.Message) bool {
+	queued, messages := r.announcement, r.outbox.messages
+	r.announcement = nil
+	isUnsent := queued != nil && r.announcementIndex < len(messages) && messages[r.announcementIndex] == queued
+	if !isUnsent || queued.Term != message.Term || queued.Index != message.Index {
+		return false
+	}
+	queued.Commit, queued.Entries = message.Commit, message.Entries
+	return true
 }
 
 // decodeRaftMessage points into message instead of allocating each optional field.

@@ -63,6 +63,9 @@ type remote struct {
 	// isLost is set when the replica's node reports that it no longer has it.
 	isLost                     bool
 	lastSent, lastAcknowledged entryID
+	// announcement is the last deferred empty append, which was queued at announcementIndex of outbox.
+	announcement      *replicapb.Message
+	announcementIndex int
 	// The last PreVote that the replica granted to this one.
 	preVoteTerm, preVoteIncarnation uint64
 	// The leader maintains the remaining fields in recordProgress.
