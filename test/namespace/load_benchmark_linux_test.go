@@ -90,11 +90,15 @@ func startShardLoad(b *testing.B) *shardLoad {
 
 func (l *shardLoad) chooseClient() *shard.Client { return l.clients[rand.IntN(loadClientCount)] }
 
-func (l *shardLoad) runConcurrently(callCount, limit int, call func(index int) error) {
+func (l *shardLoad) runConcurrently(callCount, workerCount int, call func(index int) error) {
 	var calls errgroup.Group
-	calls.SetLimit(limit)
-	for index := range callCount {
-		calls.Go(func() error { return call(index) })
+	for worker := range workerCount {
+		calls.Go(func() (err error) {
+			for index := worker; index < callCount && err == nil; index += workerCount {
+				err = call(index)
+			}
+			return err
+		})
 	}
 	assert.NoError(l, calls.Wait())
 }
@@ -190,21 +194,29 @@ func BenchmarkShardLoad(b *testing.B) {
 	load.reportPercentile(latencies, 50, "")
 	load.reportPercentile(latencies, 99, "")
 
+	serverTime = load.readCPUTime(load.serverPIDs...)
+	load.reconnectDevices()
+	b.ReportMetric(float64((load.readCPUTime(load.serverPIDs...)-serverTime).Microseconds())/loadDeviceCount, "server-µs/reconnect")
 	var saves sync.WaitGroup
 	saves.Go(func() { latencies = load.offerSaves(time.Second) })
-	startTime := time.Now()
-	load.runConcurrently(loadDeviceCount, 5000, func(index int) error {
-		client, scope := load.chooseClient(), newLoadScope(index%loadNamespaceCount)
-		namespace, err := client.GetNamespace(b.Context(), scope)
-		if err == nil && namespace.Seq > 0 && rand.IntN(4) == 0 {
-			_, err = client.ReadJournal(b.Context(), scope, namespace.Seq-1, 0, 0)
-		}
-		return err
-	})
-	b.ReportMetric(time.Since(startTime).Seconds(), "reconnect-s")
+	b.ReportMetric(load.reconnectDevices().Seconds(), "reconnect-s")
 	saves.Wait()
 	load.reportPercentile(latencies, 99, "reconnect-")
 	b.ReportMetric(load.measureRestart().Seconds(), "restart-s")
+}
+
+// reconnectDevices sends the reads of a new watch for each device, of which a quarter must catch up.
+func (l *shardLoad) reconnectDevices() time.Duration {
+	startTime := time.Now()
+	l.runConcurrently(loadDeviceCount, 2000, func(index int) error {
+		client, scope := l.chooseClient(), newLoadScope(index%loadNamespaceCount)
+		namespace, err := client.GetNamespace(l.Context(), scope)
+		if err == nil && namespace.Seq > 0 && rand.IntN(4) == 0 {
+			_, err = client.ReadJournal(l.Context(), scope, namespace.Seq-1, 0, 0)
+		}
+		return err
+	})
+	return time.Since(startTime)
 }
 
 // measureRestart returns the time from starting the killed metadata nodes until every shard has accepted a commit.
