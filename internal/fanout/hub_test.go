@@ -223,3 +223,19 @@ func runRandomSchedule(t *testing.T, h *harness, random *rand.Rand) {
 		}
 	}
 }
+
+func TestReconnectingDevicesShareJournalReads(t *testing.T) {
+	runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
+		h.commit(1, 5)
+		var sinks []*recordingSink
+		for range 100 {
+			sinks = append(sinks, h.watch("ana", CompactFrames, api.Cursor{Namespace: 1, Seq: 2}))
+		}
+		h.publish(1, 3)
+		h.advanceTime(time.Second)
+		for _, sink := range sinks {
+			sink.requireRange(t, 1, 2, 8)
+		}
+		require.LessOrEqual(t, h.hub.GetStats().PageReadCount, int64(maxPageReadsPerTopic))
+	})
+}

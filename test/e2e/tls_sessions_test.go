@@ -13,7 +13,7 @@ import (
 )
 
 func TestGatewaysShareOnlyTLS13Sessions(t *testing.T) {
-	cluster := testcluster.Start(t, localcluster.Options{})
+	cluster := testcluster.Start(t, localcluster.Options{GatewayCount: 2})
 	for version, isShared := range map[uint16]bool{tls.VersionTLS13: true, tls.VersionTLS12: false} {
 		config, err := client.LoadTLSConfig(cluster.CAFile)
 		require.NoError(t, err)
