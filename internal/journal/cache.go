@@ -9,15 +9,17 @@ import (
 )
 
 const (
-	// A shard's cache grows with its writes, up to 16 MiB and 65,536 records.
+	// A shard's cache grows with its keys, up to 16 MiB and 65,536 records.
 	cachePageSize  = 32 << 10
 	cachePageCount = 512
 	cacheSetCount  = 1 << 13
 	cacheWayCount  = 8
 	// maxCacheAge is the distance from the end of the log up to which a record's page is retained.
 	maxCacheAge = (cachePageCount - 1) * cachePageSize
-	// A record is its key size (1), value size (1), key and value.
-	cacheHeaderSize = 2
+	// A record is its key size (1), value size (1), value capacity (1), key and value.
+	cacheHeaderSize = 3
+	// cacheSpareBytes lets a value grow a little without moving.
+	cacheSpareBytes = 8
 )
 
 // cacheSet locates the records whose keys hash to it. It fills one CPU cache line.
@@ -28,8 +30,8 @@ type cacheSet struct {
 }
 
 // cachedState is a write-through cache of the current records that most commits read.
-// It appends them to a log and drops the oldest page, so a write causes no CPU cache miss
-// and a value can be shared without a copy. journal/metadata-cpu.md has the measurements.
+// It appends new records to a circular log, so it grows one page at a time and
+// never rehashes. journal/metadata-cpu.md has the measurements.
 type cachedState struct {
 	kv.ReadWriter
 	seed      maphash.Seed
@@ -66,21 +68,31 @@ func (c *cachedState) getBytes(offset uint32) []byte {
 	return c.pages[offset/cachePageSize%cachePageCount][offset%cachePageSize:]
 }
 
-// Get implements kv.Reader, except that the value is shared.
+// findRecord returns the header and the value's capacity, or nil if the way does not hold key.
+func (c *cachedState) findRecord(set *cacheSet, way int, tag uint32, key []byte) (header, capacity []byte) {
+	if set.tags[way] != tag || c.endOffset-set.offsets[way] > maxCacheAge {
+		return nil, nil
+	}
+	record := c.getBytes(set.offsets[way])
+	if keySize, data := record[0], record[cacheHeaderSize:]; bytes.Equal(data[:keySize], key) {
+		return record[:cacheHeaderSize], data[keySize:][:record[2]]
+	}
+	return nil, nil
+}
+
+// Get implements kv.Reader, except that the value is valid only until the next call of any method.
 func (c *cachedState) Get(key []byte) ([]byte, bool) {
 	if !isCacheable(key) {
 		return c.ReadWriter.Get(key)
 	}
 	set, way, tag := c.findWay(key)
-	if age := c.endOffset - set.offsets[way]; set.tags[way] == tag && age <= maxCacheAge {
-		record := c.getBytes(set.offsets[way])
-		keySize, valueSize, data := record[0], record[1], record[cacheHeaderSize:]
-		if value := data[keySize:][:valueSize:valueSize]; bytes.Equal(data[:keySize], key) {
-			if age > maxCacheAge/4 {
-				c.updateRecord(key, value, true)
-			}
-			return value, true
+	if header, capacity := c.findRecord(set, way, tag, key); header != nil {
+		value := capacity[:header[1]]
+		if c.endOffset-set.offsets[way] > maxCacheAge/2 {
+			value, set.tags[way], set.offsets[way] = bytes.Clone(value), 0, 0
+			c.updateRecord(key, value, true)
 		}
+		return value, true
 	}
 	value, found := c.ReadWriter.Get(key)
 	if found {
@@ -110,7 +122,9 @@ func (c *cachedState) updateRecord(key, value []byte, isPresent bool) {
 		c.endOffset = 0
 	}
 	set, way, tag := c.findWay(key)
-	if isPresent && max(len(key), len(value)) <= math.MaxUint8 {
+	if header, capacity := c.findRecord(set, way, tag, key); isPresent && header != nil && len(value) <= len(capacity) {
+		header[1] = byte(copy(capacity, value))
+	} else if isPresent && max(len(key), len(value)) <= math.MaxUint8 {
 		set.tags[way], set.offsets[way] = tag, c.appendRecord(key, value)
 	} else if set.tags[way] == tag {
 		set.tags[way], set.offsets[way] = 0, 0
@@ -118,13 +132,16 @@ func (c *cachedState) updateRecord(key, value []byte, isPresent bool) {
 }
 
 func (c *cachedState) appendRecord(key, value []byte) (offset uint32) {
-	size := uint32(cacheHeaderSize + len(key) + len(value))
+	capacity := min(len(value)+cacheSpareBytes, math.MaxUint8)
+	size := uint32(cacheHeaderSize + len(key) + capacity)
 	if freeBytes := -c.endOffset % cachePageSize; freeBytes < size {
 		c.endOffset += freeBytes
-		c.pages[c.endOffset/cachePageSize%cachePageCount] = new([cachePageSize]byte)
+		if page := &c.pages[c.endOffset/cachePageSize%cachePageCount]; *page == nil {
+			*page = new([cachePageSize]byte)
+		}
 	}
 	record := c.getBytes(c.endOffset)
-	record[0], record[1] = byte(len(key)), byte(len(value))
+	record[0], record[1], record[2] = byte(len(key)), byte(len(value)), byte(capacity)
 	copy(record[cacheHeaderSize:], key)
 	copy(record[cacheHeaderSize+len(key):], value)
 	c.endOffset += size

@@ -24,7 +24,7 @@ func TestCacheMatchesStateAcrossEvictionAndOffsetOverflow(t *testing.T) {
 		}
 		value := make([]byte, random.IntN(300))
 		_, _ = source.Read(value)
-		switch random.IntN(8) {
+		switch random.IntN(4) {
 		case 0:
 			cache.Delete(key)
 		case 1:

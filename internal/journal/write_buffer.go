@@ -60,7 +60,11 @@ func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
 		return b.writes[index].value, b.writes[index].isPresent
 	}
 	b.lookupKey = append(b.lookupKey[:0], key...)
-	return b.Reader.Get(b.lookupKey)
+	value, found := b.Reader.Get(b.lookupKey)
+	if found && isCacheable(key) {
+		value = append(b.allocateBytes(len(value))[:0], value...) // cachedState overwrites its values.
+	}
+	return value, found
 }
 
 func (b *writeBuffer) setValue(key, value []byte) { b.addWrite(key, value, true) }

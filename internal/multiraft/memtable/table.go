@@ -14,14 +14,15 @@ package memtable
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 	"sync"
 )
 
 const (
 	// minSlotCount is a power of two, as every slot count is.
 	minSlotCount = 256
-	// maxReusedSlotCount bounds the hash index that Reset clears instead of replacing.
-	maxReusedSlotCount = 1 << 13
+	// maxReusedSlotBits bounds the hash indexes that a batch keeps for its next use.
+	maxReusedSlotBits = 15
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -38,6 +39,8 @@ type Table struct {
 	isBatch bool
 	// keyHashes holds the hash of each key if isBatch is set.
 	keyHashes []uint32
+	// reusedSlots holds a batch's hash indexes by the logarithm of their size.
+	reusedSlots [maxReusedSlotBits + 1][]slot
 
 	mutex sync.RWMutex
 	log   recordLog
@@ -70,17 +73,18 @@ func (t *Table) NewSuccessor() *Table {
 
 // Reset empties a table from NewBatch and invalidates its snapshots.
 func (t *Table) Reset() {
-	if len(t.slots) > maxReusedSlotCount {
-		t.slots, t.keyHashes = make([]slot, minSlotCount), nil
-	}
-	// Clearing only the occupied runs keeps the cost proportional to the last batch.
-	for _, index := range t.keyHashes {
-		for ; t.getSlot(index).hash != 0; index++ {
-			*t.getSlot(index) = slot{}
-		}
-	}
+	t.slots = t.allocateSlots(minSlotCount)
 	t.log.reset()
 	t.keyCount, t.keyHashes, t.rangeDeletions, t.order = 0, t.keyHashes[:0], nil, orderIndex{}
+}
+
+func (t *Table) allocateSlots(count int) []slot {
+	bitCount := bits.TrailingZeros(uint(count))
+	if !t.isBatch || bitCount > maxReusedSlotBits {
+		return make([]slot, count)
+	}
+	t.reusedSlots[bitCount] = append(t.reusedSlots[bitCount][:0], make([]slot, count)...)
+	return t.reusedSlots[bitCount]
 }
 
 func (t *Table) getSlot(index uint32) *slot { return &t.slots[index&uint32(len(t.slots)-1)] }
@@ -170,7 +174,7 @@ func (t *Table) findSlotLocked(key []byte, hash uint32) *slot {
 }
 
 func (t *Table) doubleSlotsLocked() {
-	slots := make([]slot, 2*len(t.slots))
+	slots := t.allocateSlots(2 * len(t.slots))
 	mask := uint32(len(slots) - 1)
 	for _, moved := range t.slots {
 		if moved.hash == 0 {
