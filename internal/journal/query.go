@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"cmp"
+	"iter"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
@@ -154,7 +155,7 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 	lastSeq := min(query.Seq+uint64(getLimit(query, api.MaxListLimit)), v.head.Seq)
 	remainingBytes := int(min(cmp.Or(query.MaxBytes, maxJournalRangeBytes), maxJournalRangeBytes))
 	isPurged := v.listPendingPurges()
-	for _, encoded := range v.state.Scan(newKey(prefixEntry, v.namespace, query.Seq+1), newKey(prefixEntry, v.namespace, lastSeq+1)) {
+	for _, encoded := range v.scanEntries(query.Seq+1, lastSeq) {
 		if len(isPurged) > 0 {
 			journalEntry := decodeRecord[wire.JournalEntry](encoded)
 			maskChanges(journalEntry, isPurged)
@@ -167,6 +168,23 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 	}
 	answer.HasMore = query.Seq+uint64(len(answer.Entries)) < v.head.Seq
 	return nil
+}
+
+// scanEntries yields a range of the journal. A scan seeks in every level of the
+// storage engine, so the few recent entries that a watcher has missed are looked up instead.
+func (v *view) scanEntries(firstSeq, lastSeq uint64) iter.Seq2[[]byte, []byte] {
+	const maxLookupCount = 16
+	if lastSeq-firstSeq >= maxLookupCount {
+		return v.state.Scan(newKey(prefixEntry, v.namespace, firstSeq), newKey(prefixEntry, v.namespace, lastSeq+1))
+	}
+	return func(yield func(key, value []byte) bool) {
+		for seq := firstSeq; seq <= lastSeq; seq++ {
+			key := newKey(prefixEntry, v.namespace, seq)
+			if encoded, found := v.state.Get(key); !found || !yield(key, encoded) {
+				return
+			}
+		}
+	}
 }
 
 // previewCommit executes command and discards its writes.
