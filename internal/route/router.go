@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/route/routepb"
@@ -45,6 +46,9 @@ type Router struct {
 	probes  map[string]probeState
 }
 
+// Attempt sends one request to the presumed leader at address.
+type Attempt func(ctx context.Context, address string) error
+
 // target is the presumed leader of a group.
 type target struct {
 	address string
@@ -77,15 +81,21 @@ func (r *Router) Call(ctx context.Context, group uint32, method rpc.Method, requ
 // Poll is Call for a long poll that the leader holds for up to holdTime, during which no probe is sent.
 func (r *Router) Poll(ctx context.Context, group uint32, holdTime time.Duration,
 	method rpc.Method, request rpc.Marshaler, response rpc.Unmarshaler) error {
-	return r.runAttempts(ctx, group, holdTime, func(ctx context.Context, address string) error {
+	return r.runAttempts(ctx, group, holdTime, mergeContext(ctx, func(ctx context.Context, address string) error {
 		return r.pool.Call(ctx, address, method, request, response)
-	})
+	}))
 }
 
 // Do calls attempt with the address of the leader of group. It repeats the call after the codes
 // NotLeader and Unavailable until ctx ends, so attempt must be idempotent. The context of an
 // attempt is cancelled when a newer leader is discovered.
-func (r *Router) Do(ctx context.Context, group uint32, attempt func(ctx context.Context, address string) error) error {
+func (r *Router) Do(ctx context.Context, group uint32, attempt Attempt) error {
+	return r.runAttempts(ctx, group, 0, mergeContext(ctx, attempt))
+}
+
+// DoWithLeaderContext is Do without the cost of deriving a context. That of an attempt ends
+// only when a newer leader is discovered, so attempt must also return when ctx ends.
+func (r *Router) DoWithLeaderContext(ctx context.Context, group uint32, attempt Attempt) error {
 	return r.runAttempts(ctx, group, 0, attempt)
 }
 
@@ -109,11 +119,10 @@ func (r *Router) WaitForLeader(ctx context.Context, group uint32, afterTerm uint
 	return "", 0, ctx.Err()
 }
 
-func (r *Router) runAttempts(ctx context.Context, group uint32, holdTime time.Duration,
-	attempt func(ctx context.Context, address string) error) error {
+func (r *Router) runAttempts(ctx context.Context, group uint32, holdTime time.Duration, attempt Attempt) error {
 	for attemptCount := 1; ; attemptCount++ {
 		leader := r.getTarget(group)
-		err := r.runAttempt(ctx, group, leader, holdTime, attempt)
+		err := r.runAttempt(group, leader, holdTime, attempt)
 		if code := rpc.GetCode(err); code != rpc.NotLeader && code != rpc.Unavailable {
 			return err
 		}
@@ -138,22 +147,30 @@ func (r *Router) runAttempts(ctx context.Context, group uint32, holdTime time.Du
 	}
 }
 
-func (r *Router) runAttempt(ctx context.Context, group uint32, leader *target, holdTime time.Duration,
-	attempt func(ctx context.Context, address string) error) error {
+func (r *Router) runAttempt(group uint32, leader *target, holdTime time.Duration, attempt Attempt) error {
 	if leader.address == "" {
 		return rpc.Errorf(rpc.Unavailable, "no replica address is known")
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(leader.lifetime, cancel)()
-	defer time.AfterFunc(holdTime+slowAttemptInterval, func() { r.probePeriodically(ctx, group) }).Stop()
-	return attempt(ctx, leader.address)
+	var isFinished atomic.Bool
+	defer isFinished.Store(true)
+	defer time.AfterFunc(holdTime+slowAttemptInterval, func() { r.probePeriodically(group, &isFinished) }).Stop()
+	return attempt(leader.lifetime, leader.address)
 }
 
-func (r *Router) probePeriodically(ctx context.Context, group uint32) {
-	if ctx.Err() == nil {
+func (r *Router) probePeriodically(group uint32, isFinished *atomic.Bool) {
+	if !isFinished.Load() {
 		r.startProbes(group)
-		time.AfterFunc(slowAttemptInterval, func() { r.probePeriodically(ctx, group) })
+		time.AfterFunc(slowAttemptInterval, func() { r.probePeriodically(group, isFinished) })
+	}
+}
+
+// mergeContext returns attempt with a context that also ends with ctx.
+func mergeContext(ctx context.Context, attempt Attempt) Attempt {
+	return func(leaderContext context.Context, address string) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(leaderContext, cancel)()
+		return attempt(ctx, address)
 	}
 }
 

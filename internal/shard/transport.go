@@ -45,34 +45,47 @@ type rpcTransport struct {
 	requests          burstQueue
 }
 
-// callBeforeRound is Pool.Call, except that a busy client holds request until shortly before the next
-// round, for which it would wait on the leader anyway. Clock skew adds at most one round of latency.
-func (t *rpcTransport) callBeforeRound(ctx context.Context, address string, method rpc.Method, request rpc.Bytes, response rpc.Unmarshaler) error {
-	defer t.callCount.Add(-1)
-	interval := min(t.getCluster().BatchInterval, multiraft.MaxBatchInterval)
-	if t.callCount.Add(1) < minPacedCallCount || interval <= 0 {
-		return t.pool.Call(ctx, address, method, request, response)
-	}
-	type outcome struct {
+// callLeader is Pool.Call that also ends with leaderContext.
+func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, address string,
+	method rpc.Method, request rpc.Bytes, response rpc.Unmarshaler) error {
+	var reply struct {
 		body []byte
 		err  error
 	}
-	outcomes := make(chan outcome, 1)
-	leadTime := min(maxRoundLeadTime, interval/2)
-	t.requests.addSend(multiraft.GetDelayUntilMultiple(time.Now().Add(leadTime), interval), func() {
-		if ctx.Err() == nil {
-			t.pool.Start(address, method, request, func(body []byte, err error) { outcomes <- outcome{body, err} })
+	finished := make(chan struct{})
+	t.callCount.Add(1)
+	defer t.callCount.Add(-1)
+	t.sendBeforeRound(func() {
+		if ctx.Err() == nil && leaderContext.Err() == nil {
+			t.pool.Start(address, method, request, func(body []byte, err error) {
+				reply.body, reply.err = body, err
+				close(finished)
+			})
 		}
 	})
 	select {
-	case reply := <-outcomes:
+	case <-finished:
 		if reply.err != nil {
 			return reply.err
 		}
 		return response.UnmarshalVTUnsafe(reply.body)
+	case <-leaderContext.Done():
+		return leaderContext.Err()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// sendBeforeRound lets a busy client hold a request until shortly before the next round, for
+// which it would wait on the leader anyway. Clock skew adds at most one round of latency.
+func (t *rpcTransport) sendBeforeRound(send func()) {
+	interval := min(t.getCluster().BatchInterval, multiraft.MaxBatchInterval)
+	if t.callCount.Load() < minPacedCallCount || interval <= 0 {
+		send()
+		return
+	}
+	leadTime := min(maxRoundLeadTime, interval/2)
+	t.requests.addSend(multiraft.GetDelayUntilMultiple(time.Now().Add(leadTime), interval), send)
 }
 
 func getGroup(shard int) uint32 { return uint32(shard) + 1 }
@@ -90,8 +103,8 @@ func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalp
 	}
 	result := &journalpb.Result{}
 	isOutcomeKnown := true
-	err = t.router.Do(ctx, group, func(ctx context.Context, address string) error {
-		err := t.callBeforeRound(ctx, address, methodExecute, request, result)
+	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
+		err := t.callLeader(ctx, leaderContext, address, methodExecute, request, result)
 		isOutcomeKnown = isOutcomeKnown && rpc.GetCode(err) != rpc.Unavailable
 		return err
 	})
@@ -115,8 +128,8 @@ func (t *rpcTransport) Query(ctx context.Context, shard int, query *journalpb.Qu
 		return nil, err
 	}
 	answer := &journalpb.Answer{}
-	err = t.router.Do(ctx, group, func(ctx context.Context, address string) error {
-		return t.callBeforeRound(ctx, address, methodQuery, request, answer)
+	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
+		return t.callLeader(ctx, leaderContext, address, methodQuery, request, answer)
 	})
 	return answer, convertOverload(err)
 }

@@ -232,8 +232,5 @@ func (l *shardLoad) measureRestart() time.Duration {
 	l.runConcurrently(loadShardCount, loadShardCount, func(index int) error {
 		return l.saveFile(l.Context(), index, block.New([]byte("restart")).Ref)
 	})
-	for _, server := range servers {
-		l.Log(server.ReadLogTail(12))
-	}
 	return time.Since(startTime)
 }
