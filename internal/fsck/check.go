@@ -142,6 +142,7 @@ func (c *Check) locateCopies(ctx context.Context, partition placement.PartitionI
 }
 
 func (c *Check) inspectNode(ctx context.Context, holder *control.Node, blocks []blockCopies) error {
+	isHolder := func(other *control.Node) bool { return other.ID == holder.ID }
 	for len(blocks) > 0 {
 		request := &fsckpb.InspectRequest{IndexOnly: c.IndexOnly}
 		requested := blocks[:min(len(blocks), requestLength)]
@@ -159,7 +160,7 @@ func (c *Check) inspectNode(ctx context.Context, holder *control.Node, blocks []
 			copies := &blocks[index]
 			if state == fsckpb.CopyState_COPY_STATE_VALID {
 				copies.valid = append(copies.valid, holder)
-			} else if state == fsckpb.CopyState_COPY_STATE_CORRUPT && !slices.Contains(copies.corrupt, holder) {
+			} else if state == fsckpb.CopyState_COPY_STATE_CORRUPT && !slices.ContainsFunc(copies.corrupt, isHolder) {
 				copies.corrupt = append(copies.corrupt, holder)
 			}
 		}
