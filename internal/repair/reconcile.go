@@ -10,8 +10,6 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/placement"
 	"github.com/tessera-drive/tessera/internal/repair/repairpb"
-	"github.com/tessera-drive/tessera/internal/segment"
-	"github.com/tessera-drive/tessera/internal/throttle"
 )
 
 const (
@@ -64,8 +62,9 @@ func (r *Replica) reconcile(ctx context.Context, partition placement.PartitionID
 	if err != nil {
 		return err
 	}
+	r.setBacklog(partition, union.backlog)
 	for _, group := range groups {
-		if err := union.copyGroup(ctx, group); err != nil {
+		if err := r.copyGroup(ctx, partition, group); err != nil {
 			return err
 		}
 	}
@@ -179,65 +178,4 @@ func addSource(groups []copyGroup, source string, held block.List) []copyGroup {
 	exclusive := slices.DeleteFunc(held, func(ref block.Ref) bool { return !unassigned[ref.Hash] })
 	result = append(result, copyGroup{sources: []string{source}, refs: exclusive})
 	return slices.DeleteFunc(result, func(group copyGroup) bool { return len(group.refs) == 0 })
-}
-
-// copyGroup copies the blocks of group, rotating batches over its sources. A block that no source
-// returns was swept or is damaged everywhere; fsck reports the latter.
-func (u *reconciliation) copyGroup(ctx context.Context, group copyGroup) error {
-	class := throttle.Repair
-	if len(group.sources) == 1 {
-		class = throttle.LastCopy
-	}
-	for rotation := int(u.entry.ID); len(group.refs) > 0; rotation++ {
-		var batch block.List
-		batch, group.refs = u.CutBatch(group.refs)
-		if class == throttle.Repair && u.config.AdmitBlocks != nil {
-			if err := u.config.AdmitBlocks(ctx, len(batch)); err != nil {
-				return err
-			}
-		}
-		missing := batch
-		for attempt := 0; attempt < len(group.sources) && len(missing) > 0; attempt++ {
-			var err error
-			source := group.sources[(rotation+attempt)%len(group.sources)]
-			if missing, err = u.copyBlocks(ctx, source, missing, class); err != nil {
-				return err
-			}
-		}
-		u.backlog.BlockCount -= uint64(len(batch))
-		u.backlog.ByteCount -= uint64(batch.Size())
-		u.setBacklog(u.entry.ID, u.backlog)
-	}
-	return nil
-}
-
-// copyBlocks durably stores the blocks of refs that source returns intact, and returns the rest.
-func (r *Replica) copyBlocks(ctx context.Context, source string, refs block.List, class throttle.Class) (missing block.List, err error) {
-	response, err := r.config.GetPeer(source).Fetch(ctx, &repairpb.FetchRequest{Refs: refs.Pack(), Class: uint32(class)})
-	if err != nil {
-		return nil, fmt.Errorf("fetch from %s: %w", source, err)
-	}
-	if len(response.Blocks) != len(refs) {
-		return nil, fmt.Errorf("%s returned %d blocks, expected %d", source, len(response.Blocks), len(refs))
-	}
-	verified := make([]segment.Block, 0, len(refs))
-	for index, ref := range refs {
-		if fetched := segment.NewBlock(response.Blocks[index]); fetched.Hash == ref.Hash {
-			verified = append(verified, fetched)
-		} else {
-			missing = append(missing, ref)
-		}
-	}
-	byteCount := int(refs.Size() - missing.Size())
-	if err := r.config.Throttle.Acquire(ctx, class, byteCount); err != nil {
-		return nil, err
-	}
-	// A copy is not a pin: the minimum stamp of the partition protects it. With fresh stamps, the
-	// members would sweep a garbage block in different cycles and keep restoring it to each other.
-	if err := r.config.Store.Put(verified, 0); err != nil {
-		return nil, fmt.Errorf("store %d repaired blocks: %w", len(verified), err)
-	}
-	r.copiedBlocks.Add(uint64(len(verified)))
-	r.copiedBytes.Add(uint64(byteCount))
-	return missing, nil
 }

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/placement"
@@ -57,6 +59,8 @@ type Config struct {
 	GetPeer  func(nodeID string) Peer
 	// AdmitBlocks, if set, waits until blockCount blocks that have at least two copies may be copied.
 	AdmitBlocks func(ctx context.Context, blockCount int) error
+	// CopyWorkerCount is the number of goroutines that copy batches in addition to those of the tasks.
+	CopyWorkerCount int
 	// WaitForVersion returns once Cluster.Map has at least that version of the partition, and every
 	// write or pin that can be acknowledged under an older version is visible in Store.
 	WaitForVersion func(ctx context.Context, partition placement.PartitionID, version uint64) error
@@ -71,10 +75,11 @@ type Backlog struct {
 	ByteCount  uint64
 }
 
-// Replica performs repair tasks on one storage node and answers its peers. It starts no goroutine,
-// reads no clock and is safe for concurrent use.
+// Replica performs repair tasks on one storage node and answers its peers. It starts no goroutine
+// other than copy workers, reads no clock and is safe for concurrent use.
 type Replica struct {
-	config Config
+	config      Config
+	copyWorkers *semaphore.Weighted
 
 	copiedBlocks, copiedBytes, droppedBlocks, scrubbedBytes, damagedBlocks atomic.Uint64
 
@@ -93,6 +98,7 @@ type Replica struct {
 func NewReplica(config Config) *Replica {
 	return &Replica{
 		config:          config,
+		copyWorkers:     semaphore.NewWeighted(int64(config.CopyWorkerCount)),
 		dropGenerations: map[placement.PartitionID]uint64{},
 		backlogs:        map[placement.PartitionID]Backlog{},
 		damaged:         map[placement.PartitionID]struct{}{},
@@ -153,6 +159,15 @@ func (r *Replica) setBacklog(partition placement.PartitionID, backlog Backlog) {
 	} else {
 		r.backlogs[partition] = backlog
 	}
+}
+
+func (r *Replica) reduceBacklog(partition placement.PartitionID, copied block.List) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	backlog := r.backlogs[partition]
+	backlog.BlockCount -= min(backlog.BlockCount, uint64(len(copied)))
+	backlog.ByteCount -= min(backlog.ByteCount, uint64(copied.Size()))
+	r.backlogs[partition] = backlog
 }
 
 func makeScope(entry *placement.Partition) *repairpb.Scope {

@@ -13,8 +13,13 @@ import (
 	"github.com/tessera-drive/tessera/internal/node"
 )
 
-// planInterval is the longest time between two planner updates.
-const planInterval = 500 * time.Millisecond
+const (
+	// planInterval is the longest time between two planner updates.
+	planInterval = 500 * time.Millisecond
+	// copyWorkerCount batches cover the round trip and the fsync of one. In a large cluster a node
+	// often repairs a single partition, whose batches would otherwise run one at a time.
+	copyWorkerCount = 12
+)
 
 type taskResult struct {
 	task    Task
@@ -36,7 +41,7 @@ type Service struct {
 func NewService(runtime *node.Runtime, controlClient *control.Client, config Config) *Service {
 	pool := runtime.NewPool()
 	config.NodeID, config.Cluster = runtime.NodeID, controlClient
-	config.AdmitBlocks = newBlockLimiter(runtime.Settings)
+	config.AdmitBlocks, config.CopyWorkerCount = newBlockLimiter(runtime.Settings), copyWorkerCount
 	config.GetPeer = func(nodeID string) Peer {
 		return remotePeer{Endpoint{Pool: pool, GetMap: controlClient.Map, NodeID: nodeID}}
 	}
