@@ -14,6 +14,7 @@ const (
 	methodListDifference
 	methodFetch
 	methodAdopt
+	methodPing
 )
 
 // CallTimeout bounds a request that reads or writes one batch.

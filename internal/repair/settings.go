@@ -17,7 +17,9 @@ var (
 		"Bytes per second that each disk is guaranteed while it repairs blocks with one copy.")
 	maxRate = settings.Bytes("repair.max_rate", 1<<30,
 		"Upper limit of background bytes per second on each disk. Equal to repair.min_rate, it fixes the rate.")
-	maxBlockRate = settings.Int("repair.max_block_rate", 5000,
+	maxQueueDelay = settings.Duration("repair.max_queue_delay", 10*time.Millisecond,
+		"Queueing delay in a machine's network link and CPUs above which background I/O slows down; 0 disables it.")
+	maxBlockRate = settings.Int("repair.max_block_rate", 8000,
 		"Upper limit of blocks per second that each node copies in, except last copies; 0 disables it.")
 	reconcileInterval = settings.Duration("repair.interval", 10*time.Minute,
 		"Period at which each member compares digests with the other holders; 0 disables it.")
@@ -31,6 +33,7 @@ func NewScheduler(store *settings.Store) *throttle.Scheduler {
 		return throttle.Limits{
 			Floor:         float64(minRate.Get(store)),
 			LastCopyFloor: float64(lastCopyRate.Get(store)),
+			MaxQueueDelay: maxQueueDelay.Get(store),
 			Ceiling:       float64(maxRate.Get(store)),
 		}
 	})

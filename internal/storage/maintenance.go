@@ -52,6 +52,7 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	service := repair.NewService(m.runtime, m.control, repair.Config{
 		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion, ListBlocks: sweeper.ListBlocks,
 	})
+	probe := repair.NewDelayProbe(m.runtime, m.control.Map)
 	fsck.Inspector{Store: store, Replica: service.Replica}.Register(m.runtime.Server)
 	m.onDamage.Store(new(func(hash block.Hash) {
 		sweeper.ReportDamage(hash)
@@ -60,6 +61,7 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { reclaimer.Run(ctx) })
+	tasks.Go(func() { probe.Run(ctx, m.scheduler) })
 	service.Run(ctx)
 	tasks.Wait()
 }

@@ -1,8 +1,8 @@
 // Package throttle schedules the background I/O of one disk: repair, handoff, compaction and scrub.
 //
 // One token bucket limits the total. Its rate falls while foreground writes are slower than their
-// baseline, rises while they are not, and never falls below a floor. Classes share the rate by
-// self-clocked weighted fair queueing, so no class starves.
+// baseline or the machine's link or CPUs are queueing, rises otherwise, and never falls below a floor.
+// Classes share the rate by self-clocked weighted fair queueing, so no class starves.
 package throttle
 
 import (
@@ -40,6 +40,8 @@ const (
 	MaxBatchBytes = 1 << 20
 	// lastCopyHold keeps the higher floor between consecutive LastCopy requests.
 	lastCopyHold = 100 * time.Millisecond
+	// busyHold is how long the scheduler counts as busy after it has limited a request.
+	busyHold = time.Second
 	// minRate guarantees progress when a floor is configured as zero.
 	minRate = 64 << 10
 )
@@ -52,7 +54,8 @@ type waiter struct {
 
 // Scheduler admits background I/O. It is safe for concurrent use and runs no timer while idle.
 type Scheduler struct {
-	getLimits func() Limits
+	getLimits      func() Limits
+	transferSignal chan struct{}
 
 	mu            sync.Mutex
 	limits        Limits
@@ -62,6 +65,7 @@ type Scheduler struct {
 	tokens        float64 // negative after a request larger than the balance
 	refillTime    time.Time
 	lastCopyUntil time.Time
+	busyUntil     time.Time
 	virtualTime   float64
 	finishTags    [classCount]float64
 	queues        [classCount][]*waiter // bounded by the number of calling goroutines
@@ -72,8 +76,8 @@ type Scheduler struct {
 func NewScheduler(getLimits func() Limits) *Scheduler {
 	now, limits := time.Now(), getLimits()
 	return &Scheduler{
-		getLimits: getLimits, limits: limits, controller: controller{rate: limits.Floor},
-		windowStart: now, refillTime: now,
+		getLimits: getLimits, limits: limits, controller: controller{rate: limits.Floor, gain: maxGain},
+		windowStart: now, refillTime: now, transferSignal: make(chan struct{}, 1),
 	}
 }
 
@@ -84,6 +88,40 @@ func (s *Scheduler) ObserveForeground(latency time.Duration) {
 	s.window.latencySum += latency.Seconds()
 	s.window.latencySquareSum += latency.Seconds() * latency.Seconds()
 	s.advanceLocked(time.Now())
+}
+
+// ObserveQueueDelay records one measurement of the queueing delay outside the disk.
+func (s *Scheduler) ObserveQueueDelay(delay time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.window.queueDelaySum += delay
+	s.window.queueDelayCount++
+	s.advanceLocked(time.Now())
+}
+
+// WaitForTransfer blocks until background I/O runs at half the floor or more, or until ctx ends.
+// It supports one waiter.
+func (s *Scheduler) WaitForTransfer(ctx context.Context) error {
+	for {
+		s.mu.Lock()
+		isTransferring := s.isTransferringLocked(time.Now())
+		s.mu.Unlock()
+		if isTransferring || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		select {
+		case <-s.transferSignal:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Scheduler) isTransferringLocked(now time.Time) bool {
+	return now.Before(s.busyUntil) && s.controller.throughput >= s.limits.Floor/2
+}
+
+func (s *Scheduler) recordLimitLocked(now time.Time) {
+	s.window.wasLimited, s.busyUntil = true, now.Add(busyHold)
 }
 
 // Acquire blocks until class may read or write byteCount bytes, or until ctx ends.
@@ -105,6 +143,10 @@ func (s *Scheduler) Acquire(ctx context.Context, class Class, byteCount int) err
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.queues[class] = slices.DeleteFunc(s.queues[class], func(queued *waiter) bool { return queued == request })
+		// The class is not charged for cancelled requests at the end of its queue.
+		if s.finishTags[class] = 0; len(s.queues[class]) > 0 {
+			s.finishTags[class] = s.queues[class][len(s.queues[class])-1].finishTag
+		}
 		return ctx.Err()
 	}
 }
@@ -143,8 +185,11 @@ func (s *Scheduler) advanceLocked(now time.Time) {
 	s.refillTime = now
 	if elapsed := now.Sub(s.windowStart); elapsed >= controlInterval {
 		s.limits = s.getLimits()
-		s.controller.adjust(s.window, elapsed, s.limits)
+		s.controller.adjust(s.window, elapsed, s.limits, now.Before(s.busyUntil))
 		s.window, s.windowStart = window{}, now
+		if s.isTransferringLocked(now) && len(s.transferSignal) == 0 {
+			s.transferSignal <- struct{}{}
+		}
 	}
 }
 
@@ -154,7 +199,7 @@ func (s *Scheduler) dispatchLocked() {
 	s.advanceLocked(now)
 	for class := s.selectClassLocked(); class != classCount; class = s.selectClassLocked() {
 		if s.tokens < 0 {
-			s.window.wasLimited = true
+			s.recordLimitLocked(now)
 			delay := time.Duration(-s.tokens / s.getRateLocked(now) * float64(time.Second))
 			s.armTimerLocked(min(delay+time.Microsecond, controlInterval))
 			return
@@ -165,7 +210,7 @@ func (s *Scheduler) dispatchLocked() {
 		s.tokens -= request.byteCount
 		s.window.backgroundBytes += request.byteCount
 		if 2*request.byteCount >= s.getBatchBytesLocked(now) {
-			s.window.wasLimited = true
+			s.recordLimitLocked(now)
 		}
 		if class == LastCopy {
 			s.lastCopyUntil = now.Add(lastCopyHold)
