@@ -53,8 +53,8 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 	service.smallPool.SetEventLoop(loop)
 	runtime.Server.Handle(methodWrite, service.handleWrite)
 	runtime.Server.Handle(methodPin, service.handlePin)
-	runtime.Server.Handle(methodRead, func(request *rpc.Request) { service.handleRef(request, service.serveRead) })
-	runtime.Server.Handle(methodVerify, func(request *rpc.Request) { service.handleRef(request, service.verifyHash) })
+	runtime.Server.Handle(methodRead, newRefHandler(service.handleRead))
+	runtime.Server.Handle(methodVerify, newRefHandler(service.handleVerify))
 	return service
 }
 
@@ -152,14 +152,26 @@ func (s *Service) pinBlocks(message *chainpb.PinRequest, refs block.List) *chain
 	return response
 }
 
-// handleRef runs serve for a request that consists of one packed reference.
-func (s *Service) handleRef(request *rpc.Request, serve func(*rpc.Request, block.Ref)) {
-	refs, err := block.UnpackList(request.Body)
-	if err != nil || len(refs) != 1 {
-		request.Reply(nil, rpc.Errorf(rpc.InvalidArgument, "request of %d bytes is not one valid block reference", len(request.Body)))
-		return
+// newRefHandler returns the handler of a request that consists of one packed reference.
+func newRefHandler(handle func(*rpc.Request, block.Ref)) func(*rpc.Request) {
+	return func(request *rpc.Request) {
+		refs, err := block.UnpackList(request.Body)
+		if err != nil || len(refs) != 1 {
+			request.Reply(nil, rpc.Errorf(rpc.InvalidArgument, "request of %d bytes is not one valid block reference", len(request.Body)))
+			return
+		}
+		handle(request, refs[0])
 	}
-	s.runInBackground(request, int(refs[0].Size), func() { serve(request, refs[0]) })
+}
+
+func (s *Service) handleRead(request *rpc.Request, ref block.Ref) {
+	if !s.store.TryViewCached(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) }) {
+		s.runInBackground(request, int(ref.Size), func() { s.serveRead(request, ref) })
+	}
+}
+
+func (s *Service) handleVerify(request *rpc.Request, ref block.Ref) {
+	s.runInBackground(request, int(ref.Size), func() { s.verifyHash(ref) })
 }
 
 // serveRead ignores roles and versions: any copy whose hash verifies is right.
@@ -175,7 +187,7 @@ func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
 }
 
 // verifyHash quarantines a copy that passes its checksum but not its SHA-256.
-func (s *Service) verifyHash(_ *rpc.Request, ref block.Ref) {
+func (s *Service) verifyHash(ref block.Ref) {
 	// View itself quarantines a copy that it cannot return.
 	_ = s.store.View(ref.Hash, func(stored Block) {
 		if block.Sum(stored.Data) != ref.Hash {

@@ -43,6 +43,8 @@ type segmentFile struct {
 	referenced total
 	// isActive is set while the writer may add records.
 	isActive atomic.Bool
+	// hasDirectWrites is set before the first write that may bypass the page cache.
+	hasDirectWrites atomic.Bool
 	// isPartiallyIndexed is set during Open if the scan skipped unreadable sectors. They may hold the
 	// last copy of a block and become readable, so the segment gets no summary and is not compacted.
 	isPartiallyIndexed bool
@@ -116,6 +118,29 @@ func (s *fileSet) remove(file *segmentFile) error {
 	s.mutex.Unlock()
 	s.releaseReader(file)
 	return nil
+}
+
+// readCached reports whether it filled buffer from position without opening a file or waiting for the disk.
+func (s *fileSet) readCached(buffer []byte, position location) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file := s.openFiles[position.segmentID]
+	return file != nil && readCachedAt(file.reader, buffer, position.offset)
+}
+
+// evictStalePages drops the cached pages of a segment that has had direct writes, and reports whether
+// it did. Linux does not guarantee that a page cached during such a write is invalidated.
+func (s *fileSet) evictStalePages(id uint32) bool {
+	if written := s.get(id); written == nil || !written.hasDirectWrites.Load() {
+		return false
+	}
+	file, err := s.filesystem.Open(s.getPath(id, segmentSuffix))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	evictPageCache(file)
+	return true
 }
 
 // readAt fills buffer from position.

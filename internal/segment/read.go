@@ -12,6 +12,11 @@ import (
 // errRecordMoved means that a read failed, but the index no longer refers to that record.
 var errRecordMoved = errors.New("record was moved or removed during the read")
 
+var errChecksumMismatch = errors.New("checksum mismatch")
+
+// maxCachedViewSize bounds the time that TryViewCached takes.
+const maxCachedViewSize = 128 << 10
+
 // Read returns the bytes of a live or trashed block after verifying their checksum. A copy that
 // fails the checksum or cannot be read is quarantined, and the error is ErrCorrupt.
 func (s *Store) Read(hash block.Hash) ([]byte, error) {
@@ -27,6 +32,30 @@ func (s *Store) View(hash block.Hash, visit func(Block)) error {
 		bufferpool.Put(buffer)
 	}
 	return err
+}
+
+// TryViewCached is View for a caller that must not block. It reports false, without calling visit,
+// unless the block is small, live, intact and in the page cache.
+func (s *Store) TryViewCached(hash block.Hash, visit func(Block)) bool {
+	var stored record
+	s.visitEntry(hash, func(_ *partitionIndex, found *entry) {
+		if !found.hasAnyFlag(flagTrashed | flagUnreadable) {
+			stored = found.getRecord()
+		}
+	})
+	if stored.Size == 0 || stored.Size > maxCachedViewSize {
+		return false
+	}
+	buffer := bufferpool.Get(int(stored.getDiskSize()))
+	defer bufferpool.Put(buffer)
+	if !s.files.readCached(buffer, stored.location) {
+		return false
+	}
+	result, err := verifyRecord(stored, buffer)
+	if err == nil {
+		visit(result)
+	}
+	return err == nil
 }
 
 // PinVerified is Pin on the further condition that the stored copy passes its checksum.
@@ -61,15 +90,14 @@ func (s *Store) readBlock(hash block.Hash, allocate func(size int) []byte) (Bloc
 // readRecord reads stored into buffer and verifies it. It returns errRecordMoved, or ErrCorrupt
 // after it has quarantined the record.
 func (s *Store) readRecord(stored record, buffer []byte) (Block, error) {
-	err := s.files.readAt(buffer, stored.location)
-	isCertainlyCorrupt := err == nil || errors.Is(err, io.EOF)
-	if err == nil {
-		header, isValid := decodeHeader(buffer, stored.offset)
-		if data := buffer[headerSize:]; isValid && header.Ref == stored.Ref && ComputeChecksum(data) == header.checksum {
-			return Block{Hash: stored.Hash, Data: data, Checksum: header.checksum}, nil
-		}
-		err = errors.New("checksum mismatch")
+	result, err := s.readAndVerify(stored, buffer)
+	if errors.Is(err, errChecksumMismatch) && s.files.evictStalePages(stored.segmentID) {
+		result, err = s.readAndVerify(stored, buffer)
 	}
+	if err == nil {
+		return result, nil
+	}
+	isCertainlyCorrupt := errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)
 	isCurrent := s.visitRecord(stored, func(partition *partitionIndex, found *entry) {
 		if isCertainlyCorrupt {
 			s.removeEntryLocked(partition, found)
@@ -82,4 +110,20 @@ func (s *Store) readRecord(stored record, buffer []byte) (Block, error) {
 	}
 	s.reportDamage(stored, err)
 	return Block{}, fmt.Errorf("%w: block %s in segment %d at offset %d: %w", ErrCorrupt, stored.Hash, stored.segmentID, stored.offset, err)
+}
+
+func (s *Store) readAndVerify(stored record, buffer []byte) (Block, error) {
+	if err := s.files.readAt(buffer, stored.location); err != nil {
+		return Block{}, err
+	}
+	return verifyRecord(stored, buffer)
+}
+
+// verifyRecord returns the block in buffer if that is an intact copy of stored.
+func verifyRecord(stored record, buffer []byte) (Block, error) {
+	header, isValid := decodeHeader(buffer, stored.offset)
+	if data := buffer[headerSize:]; isValid && header.Ref == stored.Ref && ComputeChecksum(data) == header.checksum {
+		return Block{Hash: stored.Hash, Data: data, Checksum: header.checksum}, nil
+	}
+	return Block{}, errChecksumMismatch
 }

@@ -47,6 +47,8 @@ type Options struct {
 	// GetSyncInterval, if set, returns the shortest time between the starts of two batches while
 	// writes are concurrent. An fsync costs more CPU than the small writes that it covers.
 	GetSyncInterval func() time.Duration
+	// AllowsDirectWrites, if set, reports whether a sustained flow of large blocks may bypass the page cache.
+	AllowsDirectWrites func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnDamage, if set, is called for each quarantined block. It must not block.

@@ -38,6 +38,7 @@ type writer struct {
 	lastSegmentID uint32
 	active        *segmentFile // Nil until the next write creates a segment.
 	appender      appender
+	directPolicy  directPolicy
 	entries       summary
 }
 
@@ -182,6 +183,12 @@ func (w *writer) writeBatch(batch []*writeRequest) error {
 			return err
 		}
 	}
+	allowsDirect := w.store.options.AllowsDirectWrites
+	isDirect := w.directPolicy.observeBatch(batch) && allowsDirect != nil && allowsDirect()
+	if isDirect {
+		w.active.hasDirectWrites.Store(true)
+	}
+	w.appender.setAligned(isDirect)
 	for _, request := range batch {
 		for _, appended := range request.blocks {
 			if err := w.appender.appendRecord(appended); err != nil {

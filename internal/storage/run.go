@@ -25,6 +25,10 @@ const startupRetryDelay = 500 * time.Millisecond
 var SyncInterval = settings.Duration("storage.sync_interval", 8*time.Millisecond,
 	"Shortest time between two fsyncs of a busy storage node. Writes wait for their fsync at any value.")
 
+// DirectWrites trades the latency of a new large block's first read for CPU time. See journal/block-path-cpu.md.
+var DirectWrites = settings.Bool("storage.direct_writes", true,
+	"Whether a sustained flow of large blocks bypasses the page cache. Writes wait for their fsync either way.")
+
 // Run serves blocks until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
 	controlClient := control.NewClient(runtime)
@@ -49,11 +53,12 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 	}
 	background := newMaintenance(runtime, controlClient)
 	store, err := openStore(ctx, status, segment.Options{
-		FS:              runtime.FS,
-		Directory:       runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
-		PartitionCount:  len(controlClient.Map().Table),
-		GetSyncInterval: func() time.Duration { return SyncInterval.Get(runtime.Settings) },
-		Logger:          runtime.Logger,
+		FS:                 runtime.FS,
+		Directory:          runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
+		PartitionCount:     len(controlClient.Map().Table),
+		GetSyncInterval:    func() time.Duration { return SyncInterval.Get(runtime.Settings) },
+		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },
+		Logger:             runtime.Logger,
 		OnDamage: func(hash block.Hash) {
 			status.damageCount.Inc()
 			background.reportDamage(hash)
