@@ -5,6 +5,7 @@ package bufferpool
 import (
 	"math/bits"
 	"sync"
+	"unsafe"
 )
 
 const (
@@ -14,6 +15,7 @@ const (
 	stepBits = 2
 )
 
+// pools hold the first byte of each buffer, because storing a slice would allocate.
 var pools [32 << stepBits]sync.Pool
 
 // findClass returns the index and capacity of the smallest class that holds size bytes.
@@ -29,8 +31,8 @@ func Get(size int) []byte {
 		return make([]byte, size)
 	}
 	index, capacity := findClass(size)
-	if buffer, ok := pools[index].Get().(*[]byte); ok {
-		return (*buffer)[:size]
+	if start, ok := pools[index].Get().(*byte); ok {
+		return unsafe.Slice(start, capacity)[:size]
 	}
 	return make([]byte, size, capacity)
 }
@@ -41,6 +43,6 @@ func Put(buffer []byte) {
 		return
 	}
 	if index, capacity := findClass(cap(buffer)); capacity == cap(buffer) {
-		pools[index].Put(new(buffer))
+		pools[index].Put(unsafe.SliceData(buffer))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/chain/chainpb"
+	"github.com/tessera-drive/tessera/internal/placement"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/segment"
 )
@@ -18,6 +19,8 @@ type incomingWrite struct {
 	// message and blocks alias request.Body.
 	message chainpb.WriteRequest
 	blocks  [1]Block
+	// chain backs message.Chain.
+	chain [placement.MemberCount]string
 
 	mutex            sync.Mutex
 	pendingStepCount int
@@ -27,10 +30,10 @@ type incomingWrite struct {
 
 func (s *Service) handleWrite(request *rpc.Request) {
 	write := &incomingWrite{service: s, request: request, pendingStepCount: 1}
-	write.response.GcEpoch = NoEpoch
+	write.response.GcEpoch, write.message.Chain = NoEpoch, write.chain[:0]
 	err := decodeWriteRequest(request.Body, &write.message)
 	if err == nil {
-		err = s.checkReceiver(write.message.Chain[0])
+		err = s.checkReceiver(write.message.Chain[write.message.ReceiverIndex])
 	}
 	if err == nil && !s.writeBudget.tryAcquire(len(request.Body)) {
 		err = rpc.Errorf(rpc.Overloaded, "node %s has reached its limit of %d bytes of writes in progress", s.guard.nodeID, maxPendingWriteBytes)
@@ -58,8 +61,9 @@ func decodeWriteRequest(body []byte, message *chainpb.WriteRequest) error {
 	if err := message.UnmarshalVTUnsafe(body); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "decode write request: %v", err)
 	}
-	if len(message.Hash) != block.HashSize || len(message.Chain) == 0 {
-		return rpc.Errorf(rpc.InvalidArgument, "write request has a hash of %d bytes and a chain of %d nodes", len(message.Hash), len(message.Chain))
+	if len(message.Hash) != block.HashSize || int64(message.ReceiverIndex) >= int64(len(message.Chain)) {
+		return rpc.Errorf(rpc.InvalidArgument, "write request has a hash of %d bytes and receiver_index %d in a chain of %d nodes",
+			len(message.Hash), message.ReceiverIndex, len(message.Chain))
 	}
 	if len(message.Data) > 0 && (len(message.Data) != int(message.Size) || segment.ComputeChecksum(message.Data) != message.Checksum) {
 		return rpc.Errorf(rpc.InvalidArgument, "data of block %x does not match its size %d and checksum %08x", message.Hash, message.Size, message.Checksum)
@@ -97,7 +101,7 @@ func (w *incomingWrite) start() {
 		w.finishStep(0, err)
 		return
 	}
-	if len(w.message.Chain) > 1 {
+	if int(w.message.ReceiverIndex)+1 < len(w.message.Chain) {
 		w.pendingStepCount++
 		w.forward()
 	}
@@ -105,17 +109,17 @@ func (w *incomingWrite) start() {
 }
 
 func (w *incomingWrite) forward() {
-	w.message.Chain = w.message.Chain[1:]
-	successor := w.service.guard.cluster.Map().Nodes[w.message.Chain[0]]
+	successorIndex := w.message.ReceiverIndex + 1
+	successor := w.service.guard.cluster.Map().Nodes[w.message.Chain[successorIndex]]
 	if successor == nil {
-		w.finishStep(0, rpc.Errorf(rpc.InvalidArgument, "chain names the unknown node %s", w.message.Chain[0]))
+		w.finishStep(0, rpc.Errorf(rpc.InvalidArgument, "chain names the unknown node %s", w.message.Chain[successorIndex]))
 		return
 	}
 	pool := w.service.smallPool
 	if w.message.IsBulk {
 		pool = w.service.bulkPool
 	}
-	pool.Start(successor.Address, methodWrite, &w.message, func(body []byte, err error) {
+	pool.Forward(successor.Address, methodWrite, w.request, &chainpb.WriteRequest{ReceiverIndex: successorIndex}, func(body []byte, err error) {
 		epoch, err := decodeWriteResponse(body, err)
 		if err != nil {
 			err = attributeError(err, successor.ID)

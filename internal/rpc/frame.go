@@ -94,15 +94,19 @@ type header struct {
 
 // encodeFrame fills buffer, whose length is headerSize plus the size of message.
 func encodeFrame(buffer []byte, frame header, message Marshaler) error {
-	binary.BigEndian.PutUint32(buffer, uint32(len(buffer)-headerSize))
-	buffer[4], buffer[5] = protocolVersion, byte(frame.kind)
-	binary.BigEndian.PutUint16(buffer[6:], uint16(frame.method))
-	binary.BigEndian.PutUint64(buffer[8:], frame.callID)
+	encodeHeader(buffer, frame, len(buffer)-headerSize)
 	if len(buffer) == headerSize {
 		return nil
 	}
 	_, err := message.MarshalToSizedBufferVT(buffer[headerSize:])
 	return err
+}
+
+func encodeHeader(buffer []byte, frame header, bodySize int) {
+	binary.BigEndian.PutUint32(buffer, uint32(bodySize))
+	buffer[4], buffer[5] = protocolVersion, byte(frame.kind)
+	binary.BigEndian.PutUint16(buffer[6:], uint16(frame.method))
+	binary.BigEndian.PutUint64(buffer[8:], frame.callID)
 }
 
 // readHeader returns the next header and the size of its body, using buffer as scratch space.

@@ -111,6 +111,12 @@ func (p *Pool) Start(address string, method Method, request Marshaler, callback 
 	}
 }
 
+// Forward is Start for the body of received followed by suffix, whose fields take precedence in
+// protobuf. It does not copy a large body. The caller may release received at once, but must not modify it.
+func (p *Pool) Forward(address string, method Method, received *Request, suffix Marshaler, callback func(body []byte, err error)) {
+	p.Start(address, method, &forwardedMessage{request: received, suffix: suffix}, callback)
+}
+
 // Send queues a one-way message. A nil result does not imply delivery.
 func (p *Pool) Send(address string, method Method, message Marshaler) error {
 	return p.getConnection(address).send(header{kind: kindRequest, method: method}, message)

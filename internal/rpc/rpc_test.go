@@ -171,7 +171,7 @@ func FuzzServerSurvivesMalformedFrames(f *testing.F) {
 	require.NoError(f, queue.enqueue(header{kind: kindHello}, nil))
 	require.NoError(f, queue.enqueue(header{kind: kindRequest, method: methodEcho, callID: 1}, Bytes("a")))
 	require.NoError(f, queue.enqueue(header{kind: kindCancel, callID: 1}, nil))
-	f.Add(queue.chunks[0])
+	f.Add(queue.chunks.buffers[0])
 	f.Fuzz(func(t *testing.T, input []byte) {
 		runSimulated(t, func(t *testing.T, network *simnet.Network, _ *Server, pool *Pool) {
 			conn, err := network.NewDialer("malformed")(t.Context(), "server")
@@ -181,5 +181,24 @@ func FuzzServerSurvivesMalformedFrames(f *testing.F) {
 			require.NoError(t, conn.Close())
 			require.NoError(t, pool.Call(t.Context(), "server", methodEcho, nil, nil))
 		})
+	})
+}
+
+func TestForwardedBodyOutlivesItsRelease(t *testing.T) {
+	runSimulated(t, func(t *testing.T, _ *simnet.Network, server *Server, pool *Pool) {
+		server.Handle(methodUnderTest, func(request *Request) {
+			pool.Forward("server", methodEcho, request, Bytes("suffix"), func(body []byte, err error) { request.Reply(Bytes(body), err) })
+			request.Release()
+		})
+		var callers sync.WaitGroup
+		for index := range 60 {
+			callers.Go(func() {
+				request := bytes.Repeat([]byte{byte(index)}, []int{0, 1000, 100_000}[index%3])
+				var response Bytes
+				assert.NoError(t, pool.Call(t.Context(), "server", methodUnderTest, Bytes(request), &response))
+				assert.True(t, bytes.Equal(append(request, "suffix"...), response))
+			})
+		}
+		callers.Wait()
 	})
 }

@@ -29,11 +29,11 @@ type sendQueue struct {
 
 	// writeMutex is held by whichever of runWriter and the event loop is writing. It is taken before mutex.
 	writeMutex    sync.Mutex
-	writtenChunks [][]byte
+	writtenChunks chunkList
 	writeError    error
 
 	mutex     sync.Mutex
-	chunks    [][]byte
+	chunks    chunkList
 	byteCount int
 }
 
@@ -54,9 +54,16 @@ func (q *sendQueue) enqueue(frame header, message Marshaler) error {
 		return newTooLargeError(int64(size - headerSize))
 	}
 	var ownChunk []byte
+	forwarded, isForwarded := message.(*forwardedMessage)
 	if size > maxSharedFrameSize {
-		ownChunk = bufferpool.Get(size)
-		if err := encodeFrame(ownChunk, frame, message); err != nil {
+		var err error
+		if isForwarded {
+			ownChunk, err = forwarded.encodeWithoutBody(frame)
+		} else {
+			ownChunk = bufferpool.Get(size)
+			err = encodeFrame(ownChunk, frame, message)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -67,10 +74,12 @@ func (q *sendQueue) enqueue(frame header, message Marshaler) error {
 	switch {
 	case previousCount >= queueByteLimit && (frame.kind == kindRequest || previousCount >= queueByteLimit+2*MaxMessageSize):
 		err = Errorf(Overloaded, "send queue holds %d bytes, the limit is %d", previousCount, queueByteLimit)
-	case ownChunk != nil:
-		q.chunks = append(q.chunks, ownChunk)
+	case ownChunk == nil:
+		err = q.chunks.appendSmallFrame(frame, message, size)
+	case isForwarded:
+		q.chunks.appendForwarded(ownChunk, forwarded.request)
 	default:
-		err = q.appendToSharedChunkLocked(frame, message, size)
+		q.chunks.appendChunk(ownChunk, nil)
 	}
 	if err == nil {
 		q.byteCount += size
@@ -81,21 +90,6 @@ func (q *sendQueue) enqueue(frame header, message Marshaler) error {
 		q.scheduleWrite()
 	}
 	return err
-}
-
-func (q *sendQueue) appendToSharedChunkLocked(frame header, message Marshaler, size int) error {
-	last := len(q.chunks) - 1
-	if last < 0 || len(q.chunks[last])+size > cap(q.chunks[last]) {
-		q.chunks = append(q.chunks, bufferpool.Get(chunkSize)[:0])
-		last++
-	}
-	offset := len(q.chunks[last])
-	extended := q.chunks[last][:offset+size]
-	if err := encodeFrame(extended[offset:], frame, message); err != nil {
-		return err
-	}
-	q.chunks[last] = extended
-	return nil
 }
 
 // scheduleWrite arranges for the queued frames to be written, by the event loop if that is awake.
@@ -110,7 +104,7 @@ func (q *sendQueue) writeWithoutBlocking() {
 	connection, isFinished := q.transport.Load(), false
 	if fault.IsReachable(connection.peerAddress) && q.writeMutex.TryLock() {
 		if q.writeError == nil && !connection.loopSocket.HasBacklog() && q.takeChunksLocked(maxNonBlockingWriteSize) {
-			q.writeError = connection.writeChunks(q.writtenChunks)
+			q.writeError = connection.writeChunks(&q.writtenChunks)
 			isFinished = q.writeError == nil && !connection.loopSocket.HasBacklog()
 		}
 		q.writeMutex.Unlock()
@@ -127,7 +121,7 @@ func (q *sendQueue) takeChunksLocked(maxByteCount int) bool {
 	if q.byteCount > maxByteCount {
 		return false
 	}
-	q.writtenChunks, q.chunks, q.byteCount = q.chunks, q.writtenChunks[:0], 0
+	q.writtenChunks, q.chunks, q.byteCount = q.chunks, q.writtenChunks, 0
 	return true
 }
 
@@ -156,7 +150,7 @@ func (q *sendQueue) writeAndWait(connection *transport) error {
 	defer q.writeMutex.Unlock()
 	if q.writeError == nil {
 		q.takeChunksLocked(math.MaxInt)
-		q.writeError = connection.writeChunksAndWait(q.writtenChunks)
+		q.writeError = connection.writeChunksAndWait(&q.writtenChunks)
 	}
 	return q.writeError
 }

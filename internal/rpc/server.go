@@ -112,6 +112,8 @@ type Request struct {
 
 	connection *serverConnection
 	callID     uint64
+	// borrowerCount is the number of send queues that refer to Body. It is -1 once they and the handler have released it.
+	borrowerCount atomic.Int32
 }
 
 // Reply ends the call with err, or with response if err is nil. It never
@@ -120,8 +122,10 @@ func (r *Request) Reply(response Marshaler, err error) { r.connection.reply(r.ca
 
 // Release recycles Body, which nothing may reference afterwards. Calling it is optional.
 func (r *Request) Release() {
-	bufferpool.Put(r.Body)
-	r.Body = nil
+	if r.borrowerCount.Add(-1) == -1 {
+		bufferpool.Put(r.Body)
+		r.Body = nil
+	}
 }
 
 // PeerAddress returns the advertised address of the sender.

@@ -100,7 +100,7 @@ func (c *serverConnection) handshake(established *transport) error {
 	if clusterID != c.server.options.ClusterID {
 		refusal := Errorf(PermissionDenied, "client is in cluster %q but server is in cluster %q", clusterID, c.server.options.ClusterID)
 		err := c.queue.enqueue(header{kind: kindError}, encodeError(refusal))
-		return errors.Join(refusal, err, established.writeChunks(c.queue.chunks))
+		return errors.Join(refusal, err, established.writeChunks(&c.queue.chunks))
 	}
 	c.peerAddress, established.peerAddress = peerAddress, peerAddress
 	return nil

@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 
-	"github.com/tessera-drive/tessera/internal/bufferpool"
 	"github.com/tessera-drive/tessera/internal/eventloop"
 	"github.com/tessera-drive/tessera/internal/netio"
 )
@@ -63,20 +62,20 @@ func (t *transport) serve(queue *sendQueue, startWriter func(), readFrames func(
 }
 
 // writeChunks writes and recycles chunks. On an event loop it does not block, and may leave a backlog in loopSocket.
-func (t *transport) writeChunks(chunks [][]byte) error {
-	defer recycleChunks(chunks)
-	return t.writeBuffers(chunks)
+func (t *transport) writeChunks(chunks *chunkList) error {
+	defer chunks.recycle()
+	return t.writeBuffers(chunks.buffers)
 }
 
 // writeChunksAndWait is writeChunks, but returns only when the kernel has accepted every byte.
-func (t *transport) writeChunksAndWait(chunks [][]byte) error {
+func (t *transport) writeChunksAndWait(chunks *chunkList) error {
 	if t.loopSocket == nil {
 		return t.writeChunks(chunks)
 	}
-	defer recycleChunks(chunks)
+	defer chunks.recycle()
 	var group [][]byte
 	groupSize := 0
-	for _, chunk := range chunks {
+	for _, chunk := range chunks.buffers {
 		for part := range slices.Chunk(chunk, maxNonBlockingWriteSize) {
 			if group, groupSize = append(group, part), groupSize+len(part); groupSize >= maxNonBlockingWriteSize {
 				if err := t.writeBuffersAndDrain(group); err != nil {
@@ -111,11 +110,4 @@ func (t *transport) writeBuffers(buffers [][]byte) error {
 		}
 	}
 	return t.socket.Uncork()
-}
-
-func recycleChunks(chunks [][]byte) {
-	for _, chunk := range chunks {
-		bufferpool.Put(chunk)
-	}
-	clear(chunks)
 }

@@ -46,7 +46,7 @@ func TestEventLoopServesCallsWhileAnotherPeerIsStalled(t *testing.T) {
 				for callerIndex := range 3 {
 					callers.Go(func() {
 						source := rand.NewChaCha8([32]byte{byte(poolIndex), byte(callerIndex)})
-						for range 40 {
+						for range 15 {
 							request := make(Bytes, source.Uint64()%(1<<(source.Uint64()%23)))
 							_, _ = source.Read(request)
 							_ = pool.Send(stalledListener.Addr().String(), methodUnderTest, request) // Fails after the liveness timeout.

@@ -30,13 +30,15 @@ type WriteRequest struct {
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC32C of data.
 	Checksum uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// Node IDs, starting with the receiver.
+	// Node IDs, from the head to the tail.
 	Chain            []string `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
 	PartitionVersion uint64   `protobuf:"varint,6,opt,name=partition_version,json=partitionVersion,proto3" json:"partition_version,omitempty"`
 	// The sender's GC epoch. A receiver that is behind refreshes its map first.
 	GcEpoch uint64 `protobuf:"varint,7,opt,name=gc_epoch,json=gcEpoch,proto3" json:"gc_epoch,omitempty"`
 	// Selects the connections for large transfers.
-	IsBulk        bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	IsBulk bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// The index of the receiver in chain. A node forwards the bytes that it received and appends a higher value.
+	ReceiverIndex uint32 `protobuf:"varint,9,opt,name=receiver_index,json=receiverIndex,proto3" json:"receiver_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *WriteRequest) GetIsBulk() bool {
 		return x.IsBulk
 	}
 	return false
+}
+
+func (x *WriteRequest) GetReceiverIndex() uint32 {
+	if x != nil {
+		return x.ReceiverIndex
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -309,7 +318,7 @@ var File_internal_chain_chainpb_chain_proto protoreflect.FileDescriptor
 
 const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/chain/chainpb/chain.proto\x12\rtessera.chain\"\xdd\x01\n" +
+	"\"internal/chain/chainpb/chain.proto\x12\rtessera.chain\"\x84\x02\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
@@ -318,7 +327,8 @@ const file_internal_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x05chain\x18\x05 \x03(\tR\x05chain\x12+\n" +
 	"\x11partition_version\x18\x06 \x01(\x04R\x10partitionVersion\x12\x19\n" +
 	"\bgc_epoch\x18\a \x01(\x04R\agcEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"*\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\x12%\n" +
+	"\x0ereceiver_index\x18\t \x01(\rR\rreceiverIndex\"*\n" +
 	"\rWriteResponse\x12\x19\n" +
 	"\bgc_epoch\x18\x01 \x01(\x04R\agcEpoch\"\xa8\x01\n" +
 	"\n" +

@@ -50,6 +50,11 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceiverIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiverIndex))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsBulk {
 		i--
 		if m.IsBulk {
@@ -306,6 +311,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	}
 	if m.IsBulk {
 		n += 2
+	}
+	if m.ReceiverIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiverIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -588,6 +596,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBulk = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverIndex", wireType)
+			}
+			m.ReceiverIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1230,6 +1257,25 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBulk = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverIndex", wireType)
+			}
+			m.ReceiverIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
