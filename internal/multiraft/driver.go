@@ -41,7 +41,7 @@ type driver struct {
 func (h *Host) runDriver(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	runtime := h.runtime
+	runtime, startTime := h.runtime, time.Now()
 	engine, err := pebbleengine.Open(runtime.FS, runtime.FS.PathJoin(runtime.DataDirectory, StateDirectory), runtime.Logger, stop)
 	if err != nil {
 		return err
@@ -62,6 +62,7 @@ func (h *Host) runDriver(ctx context.Context) error {
 	current.pacer.timer = time.NewTimer(0)
 	io := newEffects(current, log)
 	current.protocol = core.NewNode(h.buildCoreOptions(io), states, records)
+	runtime.Logger.Info("metadata storage opened", "duration", time.Since(startTime), "group_count", len(states), "log_record_count", len(records))
 	h.attachDriver(current)
 	current.runEventLoop()
 	h.detachDriver(context.Cause(ctx))
