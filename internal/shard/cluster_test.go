@@ -28,6 +28,8 @@ import (
 
 const testGroup = 1
 
+var batchInterval = multiraft.BatchInterval.Get(&settings.Store{})
+
 var owner = shard.Scope{Namespace: 7, User: "olga", Device: "laptop"}
 
 // testCluster is one shard with five real replicas, on a simulated network, disk and clock.
@@ -101,7 +103,9 @@ func (c *testCluster) newClient(address string) *shard.Client {
 func (c *testCluster) newClientInHistory(address, historyID string) *shard.Client {
 	pool := c.newPool(address)
 	router := route.New(pool, func(uint32) []string { return c.addresses })
-	return shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: 1, HistoryID: historyID} })
+	return shard.NewClient(pool, router, func() shard.Cluster {
+		return shard.Cluster{ShardCount: 1, HistoryID: historyID, BatchInterval: batchInterval}
+	})
 }
 
 // waitUntil polls for at most timeout of simulated time.

@@ -65,6 +65,24 @@ func TestReusedFileHidesFramesOfEarlierGenerations(t *testing.T) {
 	}
 }
 
+func TestPaddedFileReplaysExactlyItsFrames(t *testing.T) {
+	disk := vfs.NewMem()
+	log, _, err := Open(disk, "/")
+	require.NoError(t, err)
+	var expected []uint64
+	fileSizes := map[int64]bool{}
+	for term := range uint64(24) {
+		record := &replicapb.LogRecord{Term: term, Entries: []*replicapb.Entry{{Data: make([]byte, paddingSize/8)}}}
+		require.NoError(t, log.Write([]*replicapb.LogRecord{record}, term == 0))
+		expected = append(expected, term)
+		require.Equal(t, expected, replayTerms(t, disk, "/"))
+		info, err := disk.Stat(firstFileName)
+		require.NoError(t, err)
+		fileSizes[info.Size()] = true
+	}
+	require.Less(t, len(fileSizes), len(expected)/3)
+}
+
 func TestPowerLossAfterAnyFailedOperationKeepsCompletedWrites(t *testing.T) {
 	for failureIndex := 1; ; failureIndex++ {
 		disk, operationCount := vfs.NewCrashableMem(), 0
