@@ -2,6 +2,11 @@
 
 package localcluster
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
 
 func newChildAttributes() *syscall.SysProcAttr { return nil }
+
+func startServerProcess(command *exec.Cmd) error { return command.Start() }

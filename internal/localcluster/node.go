@@ -60,7 +60,7 @@ func (n *Node) Start() error {
 	command := NewChildCommand(context.Background(), n.Command[0], n.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = slices.Concat(os.Environ(), []string{fault.FileVariable + "=" + n.GetFaultFile()}, n.Environment)
-	if err := command.Start(); err != nil {
+	if err := startServerProcess(command); err != nil {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
 	}
 	exited := make(chan struct{})
