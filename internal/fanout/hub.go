@@ -37,7 +37,7 @@ const (
 	intervalPerSubscriber   = 400 * time.Microsecond
 	maxSubscriberInterval   = 200 * time.Millisecond
 	intervalPerStream       = 100 * time.Microsecond
-	intervalPerDeliveryRate = 50 * time.Microsecond
+	intervalPerDeliveryRate = 7 * time.Microsecond
 )
 
 // Journal reads namespaces on behalf of a user. Its methods return a 4xx

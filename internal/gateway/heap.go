@@ -8,22 +8,21 @@ import (
 	"time"
 )
 
-// The heap grows by minGCPercent or minHeapHeadroom between collections, whichever
-// is more. The first bounds the memory per device, and the second the collection
-// rate of a gateway with few devices; see journal/gateway-connections.md.
+// Between collections the heap grows by minGCPercent or to minHeapGoal, whichever is more. The first
+// bounds the memory per device, and the second the collection rate of a gateway with few devices.
 const (
-	minGCPercent    = 50
-	minHeapHeadroom = 160 << 20
-	// Marking every connection delays saves, so a busy gateway trades memory
-	// for fewer collections; see journal/peak-tuning.md.
-	headroomPerSaveRate = 1 << 20 // Bytes for each save per second.
-	maxBusyGCPercent    = 300
+	minGCPercent = 30
+	minHeapGoal  = 256 << 20
+	// Marking every connection delays saves, and more so the busier the processors are.
+	// So the headroom grows with the square of the save rate; see journal/peak-tuning.md.
+	headroomPerSquaredRate = 80 // Bytes.
+	maxBusyGCPercent       = 300
 )
 
 func computeGCPercent(liveBytes, savesPerSecond uint64) int {
-	liveBytes = max(liveBytes, minHeapHeadroom/4)
-	busyPercent := min(maxBusyGCPercent, 100*savesPerSecond*headroomPerSaveRate/liveBytes)
-	return int(max(minGCPercent, 100*minHeapHeadroom/liveBytes, busyPercent))
+	liveBytes = max(liveBytes, minHeapGoal/4)
+	busyPercent := min(maxBusyGCPercent, 100*savesPerSecond*savesPerSecond*headroomPerSquaredRate/liveBytes)
+	return max(minGCPercent, int(100*minHeapGoal/liveBytes)-100, int(busyPercent))
 }
 
 // adjustGCPercent runs until ctx ends. The GOGC environment variable disables it.

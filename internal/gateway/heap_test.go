@@ -7,8 +7,9 @@ import (
 )
 
 func TestHeapHeadroomGrowsWithTheSaveRateUpToALimit(t *testing.T) {
-	const liveBytes = 400 << 20
+	const liveBytes = 320_000_000
+	require.Equal(t, 100, computeGCPercent(minHeapGoal/2, 0))
 	require.Equal(t, minGCPercent, computeGCPercent(liveBytes, 0))
-	require.Equal(t, 200, computeGCPercent(liveBytes, 800))
-	require.Equal(t, maxBusyGCPercent, computeGCPercent(liveBytes, 100000))
+	require.Equal(t, 100, computeGCPercent(liveBytes, 2000))
+	require.Equal(t, maxBusyGCPercent, computeGCPercent(liveBytes, 100_000))
 }

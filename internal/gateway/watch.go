@@ -18,9 +18,8 @@ import (
 )
 
 // MaxCoalescingInterval trades the delay of entries in busy namespaces against writes.
-// At peak, 600 ms saves under 4% of CPU and triples conflicts, so raise it only on
-// gateways that are short of CPU; see journal/watch-delivery.md.
-var MaxCoalescingInterval = settings.Duration("watch.max_coalescing_interval", 350*time.Millisecond,
+// Only a gateway with 7,000 streams and 100,000 deliveries per second reaches the default; see journal/peak-tuning.md.
+var MaxCoalescingInterval = settings.Duration("watch.max_coalescing_interval", 700*time.Millisecond,
 	"Longest time that an entry of a busy namespace waits to share a write with later entries.")
 
 const (

@@ -155,13 +155,14 @@ func (c *Cluster) deriveManifest() {
 // computeCPUCount divides the machine among the nodes of a role. With a
 // scheduler thread per core in every process, idle threads spin against each other.
 func (c *Cluster) computeCPUCount(role node.Role) int {
-	const minSingleThreadNodeCount = 100
-	nodeCount := len(c.ListNodes(role))
-	if nodeCount >= minSingleThreadNodeCount {
-		return 1
+	const gatewayCPUCount = 4
+	share := runtime.NumCPU() / len(c.ListNodes(role))
+	switch role {
+	case node.RoleGateway: // With fewer threads, a collection or a burst of fan-out delays saves.
+		return max(2, share, min(gatewayCPUCount, runtime.NumCPU()/2))
+	case node.RoleMetadata:
+		return max(2, share/2)
+	default:
+		return max(1, share/2)
 	}
-	if role == node.RoleGateway {
-		nodeCount = max(2, nodeCount/2) // Fan-out comes in bursts.
-	}
-	return max(2, runtime.NumCPU()/nodeCount)
 }

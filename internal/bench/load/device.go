@@ -40,6 +40,7 @@ type device struct {
 
 	// The watch goroutine owns these.
 	onlineSince         time.Duration
+	maxDeliveryDelay    time.Duration
 	downloadSkipCount   int
 	lastConnectionError error
 }
@@ -118,8 +119,8 @@ func (d *device) receiveFrames(frames []wire.EntryFrame) error {
 	for _, received := range entries {
 		start := d.getDeliveryStart(received, now)
 		// A delivery to another device proves the commit, also if its acknowledgement is late or lost.
-		if dueSince := min(start, max(received.firstDeliveryAt, d.onlineSince)); now-dueSince > history.MaxDeliveryDelay {
-			d.checkLateDelivery(received, dueSince, now)
+		if dueSince := min(start, max(received.firstDeliveryAt, d.onlineSince)); now-dueSince > min(d.maxDeliveryDelay, history.MaxDeliveryDelay) {
+			d.checkDeliveryDelay(received, dueSince, now)
 		}
 		changeCount := len(received.decoded.Changes)
 		for ; d.downloadSkipCount < changeCount; d.downloadSkipCount += 1 + d.sampleDownloadSkipCount() {
@@ -139,8 +140,10 @@ func (d *device) getDeliveryStart(received *entry, now time.Duration) time.Durat
 	return now
 }
 
-func (d *device) checkLateDelivery(received *entry, start, now time.Duration) {
+func (d *device) checkDeliveryDelay(received *entry, start, now time.Duration) {
 	uptime := d.namespace.generator.Outages.MeasureLongestUptime(clockOrigin.Add(start), clockOrigin.Add(now))
+	d.maxDeliveryDelay = max(d.maxDeliveryDelay, uptime)
+	d.namespace.generator.recorder.updateResult(func(result *report.Result) { result.MaxDeliveryDelay = max(result.MaxDeliveryDelay, uptime) })
 	if uptime > history.MaxDeliveryDelay {
 		d.namespace.recordViolation(history.TimelyDelivery,
 			"device %s received seq %d after %v, %v of it without an outage; last stream error: %v",

@@ -80,17 +80,18 @@ type Report struct {
 	RepairSeconds *float64 `json:"repair_s"`
 	// ClockErrorMilliseconds is the clock error of every latency. It is 0, because
 	// both ends of each interval are read from the monotonic clock of one worker.
-	ClockErrorMilliseconds    float64      `json:"clock_error_ms"`
-	MaxStartDelayMilliseconds float64      `json:"max_start_delay_ms"`
-	SchedulingDelay           Percentiles  `json:"scheduling_delay_ms"`
-	ReadBackCount             int64        `json:"read_back_count"`
-	AuditedBlockCount         int          `json:"audited_block_count"`
-	PurgeCount                int64        `json:"purge_count,omitempty"`
-	GCCycleCount              int          `json:"gc_cycle_count,omitempty"`
-	Violations                Tallies      `json:"violations"`
-	Errors                    Tallies      `json:"errors"`
-	Faults                    []FaultEvent `json:"faults,omitempty"`
-	Timeline                  []Second     `json:"timeline"`
+	ClockErrorMilliseconds       float64      `json:"clock_error_ms"`
+	MaxDeliveryDelayMilliseconds float64      `json:"max_delivery_delay_ms"`
+	MaxStartDelayMilliseconds    float64      `json:"max_start_delay_ms"`
+	SchedulingDelay              Percentiles  `json:"scheduling_delay_ms"`
+	ReadBackCount                int64        `json:"read_back_count"`
+	AuditedBlockCount            int          `json:"audited_block_count"`
+	PurgeCount                   int64        `json:"purge_count,omitempty"`
+	GCCycleCount                 int          `json:"gc_cycle_count,omitempty"`
+	Violations                   Tallies      `json:"violations"`
+	Errors                       Tallies      `json:"errors"`
+	Faults                       []FaultEvent `json:"faults,omitempty"`
+	Timeline                     []Second     `json:"timeline"`
 }
 
 func (c *Counts) summarize(seconds float64) Summary {
@@ -114,15 +115,16 @@ func (c *Counts) summarize(seconds float64) Summary {
 // New builds the report of a merged result.
 func New(result *Result) *Report {
 	report := &Report{
-		Parameters:                result.Parameters,
-		Groups:                    map[string]Summary{},
-		DeviceCount:               result.DeviceCount,
-		MaxStartDelayMilliseconds: result.MaxStartDelay.Seconds() * 1000,
-		SchedulingDelay:           result.SchedulingDelay.ComputePercentiles(),
-		ReadBackCount:             result.ReadBackCount,
-		PurgeCount:                result.PurgeCount,
-		Violations:                result.Violations,
-		Errors:                    result.Errors,
+		Parameters:                   result.Parameters,
+		Groups:                       map[string]Summary{},
+		DeviceCount:                  result.DeviceCount,
+		MaxDeliveryDelayMilliseconds: result.MaxDeliveryDelay.Seconds() * 1000,
+		MaxStartDelayMilliseconds:    result.MaxStartDelay.Seconds() * 1000,
+		SchedulingDelay:              result.SchedulingDelay.ComputePercentiles(),
+		ReadBackCount:                result.ReadBackCount,
+		PurgeCount:                   result.PurgeCount,
+		Violations:                   result.Violations,
+		Errors:                       result.Errors,
 	}
 	var total Counts
 	for name, counts := range result.Groups {

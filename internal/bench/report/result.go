@@ -88,6 +88,8 @@ type Result struct {
 	Parameters
 	WorkerIndexes []int `json:"worker_indexes"`
 	DeviceCount   int   `json:"device_count"`
+	// MaxDeliveryDelay is the largest value that was compared with the deadline of P7.
+	MaxDeliveryDelay time.Duration `json:"max_delivery_delay_ns"`
 	// MaxStartDelay is how long after the agreed start time the last worker started.
 	MaxStartDelay time.Duration      `json:"max_start_delay_ns"`
 	Groups        map[string]*Counts `json:"groups"`
@@ -158,6 +160,7 @@ func Merge(results []*Result) (*Result, error) {
 func (r *Result) Add(other *Result) {
 	r.WorkerIndexes = append(r.WorkerIndexes, other.WorkerIndexes...)
 	r.DeviceCount += other.DeviceCount
+	r.MaxDeliveryDelay = max(r.MaxDeliveryDelay, other.MaxDeliveryDelay)
 	r.MaxStartDelay = max(r.MaxStartDelay, other.MaxStartDelay)
 	for name, counts := range other.Groups {
 		r.GetGroup(name).merge(counts)

@@ -41,6 +41,7 @@ func (r *Report) FormatText() string {
 	if outage := r.DeclaredOutageSeconds; outage[0] < outage[1] {
 		fmt.Fprintf(text, "P7 was not checked from %g s to %g s\n", outage[0], outage[1])
 	}
+	fmt.Fprintf(text, "slowest delivery outside outages: %.0f ms\n", r.MaxDeliveryDelayMilliseconds)
 	if r.RepairSeconds != nil {
 		fmt.Fprintf(text, "repair: %.1f s\n", *r.RepairSeconds)
 	}

@@ -23,7 +23,7 @@ import (
 
 // A device holds two connections, and more during a stall. These sizes fit a limit of 20,000 descriptors per process.
 const (
-	devicesPerGateway       = 6000
+	devicesPerGateway       = 7500
 	devicesPerWorker        = 5000
 	savesPerSecondPerWorker = 5000
 	startDelay              = 100 * time.Millisecond
