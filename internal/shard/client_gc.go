@@ -1,12 +1,22 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/wait"
+)
+
+const (
+	// Commands for a whole shard use these namespace IDs to select their admission queue, so that purges cannot fill that of GC.
+	gcQueue    = 0
+	purgeQueue = 1
+
+	expiryRetryDelay = 50 * time.Millisecond
 )
 
 // BlockUse is a revision that contains a block.
@@ -30,17 +40,25 @@ func (c *Client) RaiseFence(ctx context.Context, shard int, epoch uint64) error 
 
 // FinishPurges erases the revisions of the purged files of shard and releases their blocks, in commands of bounded cost.
 func (c *Client) FinishPurges(ctx context.Context, shard int) error {
-	return c.ExpirePages(ctx, shard, time.Unix(0, 0)) // The staging time of a released page.
+	return c.expirePagesInQueue(ctx, shard, purgeQueue, time.Unix(0, 0)) // The staging time of a released page.
 }
 
 // ExpirePages finishes the purges of shard, and removes the pages that no revision uses and that
 // were last staged at or before cutoff.
 func (c *Client) ExpirePages(ctx context.Context, shard int, cutoff time.Time) error {
+	return c.expirePagesInQueue(ctx, shard, gcQueue, cutoff)
+}
+
+// expirePagesInQueue waits while the admission queue is full.
+func (c *Client) expirePagesInQueue(ctx context.Context, shard int, queue uint64, cutoff time.Time) error {
 	action := &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{BeforeUnixNano: clampToUnixNano(cutoff)}}
 	for {
-		result, err := c.executeInShard(ctx, shard, &journalpb.Command{Action: action})
+		result, err := c.executeInShard(ctx, shard, &journalpb.Command{Namespace: queue, Action: action})
+		if api.GetCode(err) == api.CodeOverloaded && wait.Sleep(ctx, expiryRetryDelay) == nil {
+			continue
+		}
 		if err != nil || !result.HasMore {
-			return err
+			return cmp.Or(ctx.Err(), err)
 		}
 	}
 }
