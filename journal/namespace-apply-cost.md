@@ -59,3 +59,36 @@ No part dominates any more. The next steps would be time-ordered idempotency key
 | Back up the cluster (75 MiB) | 2.8 s |
 
 The listing is the worst. Its pages are sequential, so the shard's reads, JSON encoding and JSON decoding never overlap.
+
+## Faster listings
+
+The same benchmark on an idle 8-core VM, three alternating runs:
+
+| Version | Listing 1 million files, s |
+|---|---|
+| JSON | 8.74, 7.76, 8.07 |
+| The gateway passes the shard's protobuf entries to the SDK | 5.73, 5.40, 5.49 |
+| plus one scan for each run of nearby file IDs | 4.74, 4.94, 4.18 |
+
+Point lookups of nodes were 64% of the shard's time for a page. A directory whose files were created far apart still uses them.
+Pages remain sequential, because each token comes from the previous page.
+
+## Purge
+
+One command rewrote every revision and journal entry of the file, and the shard applied nothing else meanwhile. Splitting only the work
+would expose a half-purged history. So the first command marks the file's current node, which every read of an old revision loads anyway,
+and journal reads mask the files with pending purges. Page expiry then erases about 2,048 keys per command. The gateway drives it,
+and GC finishes it after a crash.
+
+`go test ./internal/journal -run '^$' -bench Purge -benchtime 1x`: 500,000 revisions, without Raft, three alternating runs.
+
+| Version | Longest command, s | Total, s |
+|---|---|---|
+| One command | 28.6, 22.6, 23.0 | 39.2, 32.9, 31.3 |
+| Bounded commands | 0.18, 0.14, 0.11 | 16.1, 14.8, 14.8 |
+
+The totals include the final page expiry. The first version shared GC's admission queue, which holds four such commands, and the chaos
+test's 15 purges per second failed with 503. Purges now have their own queue and wait for it.
+
+The path, history and purge changes together left the CPU time of a commit within the noise: 32.3, 29.6, 29.3 µs before and
+29.2, 30.0, 30.7 µs after for an overwrite, and 33.9, 36.0, 34.4 against 35.5, 32.8, 36.2 µs for a rename.

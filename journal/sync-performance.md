@@ -51,3 +51,18 @@ On a 100 Mbit/s link the insert would take about 86 s with fixed blocks (calcula
 The live heap is about 260 bytes per file: 96 for the entry, 80 for the node, and the name and indexes. A soft memory limit of 384 MiB, or 1.3 times the live heap,
 keeps the collector from doubling it. Not measured: deleting a million files at once, which a receiving device records in one batch,
 and files of hundreds of GiB, whose block lists (36 bytes per block) are in memory during their transfer.
+
+## A small save in one request
+
+A save uploaded its blocks and then committed. A job with one file of at most 64 KiB now leaves the blocks to the commit.
+`benchmark-sync tessera small` on an idle 8-core VM, three alternating runs, including the settle delay of 100 ms:
+
+| Version | p50, ms | p99, ms |
+|---|---|---|
+| Two requests | 116, 120, 113 | 145, 149, 144 |
+| One request | 111, 112, 114 | 133, 125, 127 |
+
+Only the first attempt carries the blocks. Storing them with the pending commit would add them to its fsync, and unavailable storage
+would then block the engine, downloads included. A later attempt gets the recorded result or `missing_blocks`, and uploads separately.
+That refusal is not recorded, so a first attempt that is still in flight can be applied after it, and then looks like another device's
+change. If the file was edited again meanwhile, that can cause a needless conflict copy. Larger files still ask for the missing blocks first.
