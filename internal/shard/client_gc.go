@@ -1,13 +1,13 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/wait"
 )
 
@@ -39,8 +39,16 @@ func (c *Client) RaiseFence(ctx context.Context, shard int, epoch uint64) error 
 }
 
 // FinishPurges erases the revisions of the purged files of shard and releases their blocks, in commands of bounded cost.
+// It waits while its admission queue is full.
 func (c *Client) FinishPurges(ctx context.Context, shard int) error {
-	return c.expirePagesInQueue(ctx, shard, purgeQueue, time.Unix(0, 0)) // The staging time of a released page.
+	for {
+		err := c.expirePagesInQueue(ctx, shard, purgeQueue, time.Unix(0, 0)) // The staging time of a released page.
+		// A full queue gives rpc.Unavailable if the outcome of an earlier attempt is unknown.
+		isRetryable := api.GetCode(err) == api.CodeOverloaded || rpc.GetCode(err) == rpc.Unavailable
+		if !isRetryable || wait.Sleep(ctx, expiryRetryDelay) != nil {
+			return err
+		}
+	}
 }
 
 // ExpirePages finishes the purges of shard, and removes the pages that no revision uses and that
@@ -49,16 +57,12 @@ func (c *Client) ExpirePages(ctx context.Context, shard int, cutoff time.Time) e
 	return c.expirePagesInQueue(ctx, shard, gcQueue, cutoff)
 }
 
-// expirePagesInQueue waits while the admission queue is full.
 func (c *Client) expirePagesInQueue(ctx context.Context, shard int, queue uint64, cutoff time.Time) error {
 	action := &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{BeforeUnixNano: clampToUnixNano(cutoff)}}
 	for {
 		result, err := c.executeInShard(ctx, shard, &journalpb.Command{Namespace: queue, Action: action})
-		if api.GetCode(err) == api.CodeOverloaded && wait.Sleep(ctx, expiryRetryDelay) == nil {
-			continue
-		}
 		if err != nil || !result.HasMore {
-			return cmp.Or(ctx.Err(), err)
+			return err
 		}
 	}
 }
