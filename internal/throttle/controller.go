@@ -6,25 +6,27 @@ const (
 	// controlInterval is the minimum length of one latency window.
 	controlInterval = 100 * time.Millisecond
 	// The target of a window's mean foreground latency is baseline*latencyTolerance + latencySlack.
-	latencyTolerance = 1.5
+	// SelectWrites lengthens only the short batches, so the p99 grows far less than this mean.
+	latencyTolerance = 2.1
 	latencySlack     = time.Millisecond
 	// The baseline is a moving average over baselineWindowCount windows. While background work waits
 	// at the floor it follows backloggedBaselineDivisor times more slowly: on a shared machine, a node
 	// would otherwise adopt the latency that its neighbors' transfers cause.
-	baselineWindowCount       = 20
-	backloggedBaselineDivisor = 20
+	baselineWindowCount       = 50
+	backloggedBaselineDivisor = 10
 	// A new node stays at the floor for learningPeriod after its first foreground write.
 	learningPeriod = time.Second
 	// The gain is the relative change of the rate at a headroom of 1. It falls in each window that
 	// misses the target and otherwise recovers, so the rate moves quickly only while it is far from the limit.
-	minGain, maxGain = 0.08, 0.6
+	minGain, maxGain = 0.04, 0.6
 	gainDecrease     = 0.6
-	gainIncrease     = 1.15
-	// minFactor bounds the decrease of the rate in one window.
-	minFactor = 0.6
-	// After a missed target the rate is at most maxUnusedFactor times the throughput, which is
-	// averaged over throughputPeriod. A rate far above it would take seconds to have any effect.
-	maxUnusedFactor  = 2
+	gainIncrease     = 1.06
+	// minFactor and minHeadroom bound the decrease of the rate in one window.
+	minFactor, minHeadroom = 0.6, -5
+	// Below lowHeadroom the rate is at most maxUnusedFactor times the throughput, which is averaged
+	// over throughputPeriod. A rate far above it inflates the batches and takes seconds to have any effect.
+	lowHeadroom      = 0.5
+	maxUnusedFactor  = 1.5
 	throughputPeriod = 500 * time.Millisecond
 )
 
@@ -75,6 +77,9 @@ func (c *controller) adjust(observed window, elapsed time.Duration, limits Limit
 	if observed.queueDelayCount > 0 && limits.MaxQueueDelay > 0 {
 		headroom = min(headroom, 1-observed.queueDelaySum.Seconds()/float64(observed.queueDelayCount)/limits.MaxQueueDelay.Seconds())
 	}
+	if headroom < lowHeadroom {
+		c.rate = min(c.rate, maxUnusedFactor*c.throughput)
+	}
 	switch {
 	case c.baseline > 0 && c.baselineAge < learningPeriod:
 		c.rate, c.baselineAge = limits.Floor, c.baselineAge+min(elapsed, learningPeriod/4)
@@ -82,7 +87,7 @@ func (c *controller) adjust(observed window, elapsed time.Duration, limits Limit
 		// The rate is untested under the present load, so it decays, and the next transfer starts with the full gain.
 		c.rate, c.gain = c.rate*minFactor/max(elapsed.Seconds(), 1), maxGain
 	case headroom < 0:
-		c.rate = min(c.rate, maxUnusedFactor*c.throughput) * max(1+c.gain*headroom, minFactor)
+		c.rate *= max(1+c.gain*max(headroom, minHeadroom), minFactor)
 		c.gain = max(c.gain*gainDecrease, minGain)
 	case observed.wasLimited:
 		c.rate *= 1 + c.gain*headroom

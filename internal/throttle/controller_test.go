@@ -63,7 +63,7 @@ func simulateRebalance(t *testing.T, blockSize int, maxQueueDelay time.Duration)
 		cancel()
 		transfers.Wait()
 		slices.Sort(delays)
-		p99Delay, utilization = delays[sampleCount*99/100], link.busyTime.Seconds() / duration.Seconds()
+		p99Delay, utilization = delays[sampleCount*99/100], link.busyTime.Seconds()/duration.Seconds()
 		t.Logf("%d bytes, MaxQueueDelay %v: p99 delay %v, utilization %.2f", blockSize, maxQueueDelay, p99Delay, utilization)
 	})
 	return p99Delay, utilization
@@ -94,7 +94,7 @@ func TestRateRisesQuicklyAndDecaysWhenIdle(t *testing.T) {
 func TestUnusedRateIsDiscardedAtTheFirstMissedTarget(t *testing.T) {
 	const throughput = 10 * mebibyte
 	limiter := controller{rate: testLimits.Ceiling, gain: minGain, throughput: throughput, baseline: 0.01, baselineAge: learningPeriod}
-	observed := window{wasLimited: true, backgroundBytes: throughput / 10, latencySum: 0.02, latencySquareSum: 0.02 * 0.02}
+	observed := window{wasLimited: true, backgroundBytes: throughput / 10, latencySum: 0.03, latencySquareSum: 0.03 * 0.03}
 	limiter.adjust(observed, controlInterval, testLimits, true)
 	require.Less(t, limiter.rate, float64(maxUnusedFactor*throughput))
 }

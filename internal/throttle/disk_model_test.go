@@ -19,7 +19,8 @@ const (
 	modelNodeCount       = 11
 	modelWritesPerSecond = 3800
 	modelBlockSize       = 64 << 10
-	modelTransferCount   = 6
+	modelTransferCount   = 18
+	modelSyncTime        = 1200 * time.Microsecond
 	modelPhaseDuration   = 15 * time.Second
 )
 
@@ -41,7 +42,7 @@ func (d modelDisk) submitWrite(size int, isForeground bool, pending *sync.WaitGr
 	d.queue <- diskWrite{size, isForeground, time.Now(), pending}
 }
 
-func (d modelDisk) serveWrites(bandwidth float64, random *rand.Rand) {
+func (d modelDisk) serveWrites(bandwidth float64, syncTime time.Duration, random *rand.Rand) {
 	var queued []diskWrite
 	for {
 		for len(queued) == 0 || len(d.queue) > 0 {
@@ -59,7 +60,7 @@ func (d modelDisk) serveWrites(bandwidth float64, random *rand.Rand) {
 		for _, write := range batch {
 			size += write.size
 		}
-		syncSeconds := 0.0007 + 0.0005*random.ExpFloat64()
+		syncSeconds := syncTime.Seconds() * (7 + 5*random.ExpFloat64()) / 12
 		time.Sleep(time.Duration((float64(size)/bandwidth + syncSeconds) * float64(time.Second)))
 		if index := slices.IndexFunc(batch, func(write diskWrite) bool { return write.isForeground }); index >= 0 {
 			d.ObserveForeground(time.Since(batch[index].queueTime))
@@ -101,12 +102,12 @@ func runSaves(disks []modelDisk, random *rand.Rand) (p99 time.Duration, byteCoun
 
 // simulateRepair returns the p99 of saves during repair over the p99 before it, and the share of
 // the spare write bandwidth that repair used. It runs on a fake clock.
-func simulateRepair(t *testing.T, bandwidth float64, limits Limits) (latencyRatio, spareShare float64) {
+func simulateRepair(t *testing.T, bandwidth float64, syncTime time.Duration, limits Limits) (latencyRatio, spareShare float64) {
 	synctest.Test(t, func(t *testing.T) {
 		disks := make([]modelDisk, modelNodeCount)
 		for index := range disks {
 			disks[index] = modelDisk{NewScheduler(func() Limits { return limits }), make(chan diskWrite, 1<<14)}
-			go disks[index].serveWrites(bandwidth, rand.New(rand.NewPCG(1, uint64(index))))
+			go disks[index].serveWrites(bandwidth, syncTime, rand.New(rand.NewPCG(1, uint64(index))))
 			defer close(disks[index].queue)
 		}
 		before, _ := runSaves(disks, rand.New(rand.NewPCG(2, 0)))
@@ -118,7 +119,7 @@ func simulateRepair(t *testing.T, bandwidth float64, limits Limits) (latencyRati
 			transfers.Go(func() {
 				destination := disks[index%len(disks)]
 				for rotation := 0; ; rotation++ {
-					size, source := destination.BatchBytes(), disks[(index+1+index/len(disks)+rotation%2)%len(disks)]
+					size, source := destination.BatchBytes(), disks[(index+1+(index/len(disks)+rotation%2)%(len(disks)-1))%len(disks)]
 					if source.Acquire(ctx, Repair, size) != nil || destination.Acquire(ctx, Repair, size) != nil {
 						return
 					}
@@ -141,12 +142,14 @@ func simulateRepair(t *testing.T, bandwidth float64, limits Limits) (latencyRati
 }
 
 func TestAdaptiveRateUsesSpareBandwidthWithinTheLatencyBound(t *testing.T) {
-	latencyRatio, spareShare := simulateRepair(t, 32*mebibyte, Limits{Floor: 4 * mebibyte, Ceiling: 1024 * mebibyte})
-	require.Less(t, latencyRatio, 1.5)
-	require.Greater(t, spareShare, 0.5)
+	for _, syncTime := range []time.Duration{modelSyncTime, 5 * modelSyncTime} {
+		latencyRatio, spareShare := simulateRepair(t, 32*mebibyte, syncTime, Limits{Floor: 4 * mebibyte, Ceiling: 1024 * mebibyte})
+		require.Less(t, latencyRatio, 1.5)
+		require.Greater(t, spareShare, 0.5)
+	}
 }
 
 func TestUnthrottledRepairExceedsTheLatencyBound(t *testing.T) {
-	latencyRatio, _ := simulateRepair(t, 32*mebibyte, Limits{Floor: 1024 * mebibyte, Ceiling: 1024 * mebibyte})
+	latencyRatio, _ := simulateRepair(t, 32*mebibyte, modelSyncTime, Limits{Floor: 1024 * mebibyte, Ceiling: 1024 * mebibyte})
 	require.Greater(t, latencyRatio, 1.5)
 }
