@@ -4,6 +4,8 @@ package api
 type GCRequest struct {
 	// GracePeriod is a Go duration that replaces the gc.grace_period setting for this cycle.
 	GracePeriod string `json:"grace_period,omitempty"`
+	// Quick rewrites only the segments that are at least 25% dead, so purged content may stay on the disks.
+	Quick bool `json:"quick,omitempty"`
 }
 
 // GCReport describes one completed garbage collection cycle.

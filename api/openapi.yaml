@@ -1862,6 +1862,9 @@ components:
         grace_period:
           description: A Go duration that replaces the gc.grace_period setting for this cycle.
           type: string
+        quick:
+          description: Rewrites only the segments that are at least 25% dead, so purged content may stay on the disks.
+          type: boolean
     GCReport:
       description: Describes one completed garbage collection cycle.
       type: object

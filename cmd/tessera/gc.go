@@ -31,6 +31,7 @@ func init() {
 		}),
 	}
 	run.Flags().StringVar(&options.GracePeriod, "grace-period", "", "`duration` that replaces the gc.grace_period setting for this cycle")
+	run.Flags().BoolVar(&options.Quick, "quick", false, "rewrite only segments that are at least 25% dead; purged content may stay on the disks")
 	resume := &cobra.Command{
 		Use: "resume", Short: "Resume garbage collection after a restore or a forced recovery", Args: cobra.NoArgs,
 		RunE: withClient(func(command *cobra.Command, sdk *client.Client, _ []string) error {

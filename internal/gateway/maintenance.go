@@ -52,7 +52,7 @@ func (g *Gateway) runGC(ctx context.Context, call *call) error {
 				return api.NewProblem(api.CodeInvalidRequest, "grace_period %q is not a non-negative duration such as 10m", options.GracePeriod)
 			}
 		}
-		report, err := gc.Collector{Control: g.control, Shards: g.shards, Pool: g.maintenance.pool}.CollectAndCompact(ctx, gracePeriod)
+		report, err := gc.Collector{Control: g.control, Shards: g.shards, Pool: g.maintenance.pool}.CollectAndCompact(ctx, gracePeriod, options.Quick)
 		if errors.Is(err, gc.ErrSuspended) {
 			return api.NewProblem(api.CodeInvalidState, "%v", err)
 		}

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// workerCount is the number of partitions marked and swept at once.
-	workerCount = 8
+	// One partition per storage node is marked and swept at once, within these bounds. Each worker
+	// holds one page per shard and one window.
+	minWorkerCount, maxWorkerCount = 8, 32
 	// maxGraceWait is the longest grace period that a cycle waits for.
 	maxGraceWait = time.Minute
 	// controlTimeout bounds the requests to the control group that start a cycle.
@@ -36,7 +37,10 @@ type Collector struct {
 
 // CollectAndCompact runs one cycle, then has every storage node empty its expired trash and rewrite
 // every segment with dead bytes. It returns ErrSuspended after a restore.
-func (c Collector) CollectAndCompact(ctx context.Context, gracePeriod time.Duration) (api.GCReport, error) {
+//
+// isQuick applies the threshold of periodic compaction instead, which suits routine use. It is off by
+// default because it can leave purged content on the disks. See journal/garbage-collection.md.
+func (c Collector) CollectAndCompact(ctx context.Context, gracePeriod time.Duration, isQuick bool) (api.GCReport, error) {
 	startTime := time.Now()
 	report, err := c.runCycle(ctx, gracePeriod)
 	if err != nil {
@@ -46,7 +50,7 @@ func (c Collector) CollectAndCompact(ctx context.Context, gracePeriod time.Durat
 	var mu sync.Mutex
 	for _, storageNode := range c.Control.Map().ListNodes(control.RoleStorage) {
 		requests.Go(func() {
-			response, err := c.getHolder(storageNode.ID).reclaimSpace(ctx)
+			response, err := c.getHolder(storageNode.ID).reclaimSpace(ctx, isQuick)
 			mu.Lock()
 			defer mu.Unlock()
 			report.ReclaimedBytes += response.GetReclaimedBytes()
@@ -90,6 +94,7 @@ func (c Collector) runCycle(ctx context.Context, gracePeriod time.Duration) (api
 	if err != nil {
 		return api.GCReport{}, err
 	}
+	workerCount := min(max(len(c.Control.Map().ListNodes(control.RoleStorage)), minWorkerCount), maxWorkerCount)
 	cycle := &Cycle{
 		HistoryID: historyID, Epoch: epoch, ExpirePagesBefore: time.Now().Add(-gracePeriod),
 		GetMap: c.Control.Map, Shards: c.Shards, GetHolder: func(nodeID string) Holder { return c.getHolder(nodeID) },

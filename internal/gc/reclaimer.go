@@ -39,8 +39,8 @@ func NewReclaimer(runtime *node.Runtime, sweeper *Sweeper, scheduler *throttle.S
 	}
 	rpc.HandleUnary(runtime.Server, methodMark, sweeper.Mark)
 	rpc.HandleUnary(runtime.Server, methodSweep, sweeper.Sweep)
-	rpc.HandleUnary(runtime.Server, methodReclaim, func(ctx context.Context, _ *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
-		reclaimedBytes, err := reclaimer.reclaimSpace(ctx, 0)
+	rpc.HandleUnary(runtime.Server, methodReclaim, func(ctx context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+		reclaimedBytes, err := reclaimer.reclaimSpace(ctx, request.IsQuick)
 		return &gcpb.ReclaimResponse{ReclaimedBytes: reclaimedBytes}, err
 	})
 	return reclaimer
@@ -49,18 +49,17 @@ func NewReclaimer(runtime *node.Runtime, sweeper *Sweeper, scheduler *throttle.S
 // Run reclaims space periodically until ctx ends.
 func (r *Reclaimer) Run(ctx context.Context) {
 	for wait.Sleep(ctx, reclaimInterval) == nil {
-		minDeadFraction := backgroundDeadFraction
-		if r.sweeper.store.Stats().IsFull {
-			minDeadFraction = 0
-		}
-		if _, err := r.reclaimSpace(ctx, minDeadFraction); err != nil && ctx.Err() == nil {
+		if _, err := r.reclaimSpace(ctx, true); err != nil && ctx.Err() == nil {
 			r.runtime.Logger.Error("compaction failed", "error", err)
 		}
 	}
 }
 
-func (r *Reclaimer) reclaimSpace(ctx context.Context, minDeadFraction float64) (uint64, error) {
-	store := r.sweeper.store
+func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, error) {
+	store, minDeadFraction := r.sweeper.store, 0.0
+	if isQuick && !store.Stats().IsFull {
+		minDeadFraction = backgroundDeadFraction
+	}
 	// Restored metadata can reference trashed blocks, so suspension also preserves the trash.
 	if !r.sweeper.getMap().GCSuspended {
 		store.EmptyTrash(time.Now().Add(-trashPeriod.Get(r.runtime.Settings)))

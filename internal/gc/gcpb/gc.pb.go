@@ -233,7 +233,9 @@ func (x *SweepResponse) GetTrashedCopies() uint64 {
 }
 
 type ReclaimRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Apply the threshold of periodic compaction instead of rewriting every segment with dead bytes.
+	IsQuick       bool `protobuf:"varint,1,opt,name=is_quick,json=isQuick,proto3" json:"is_quick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReclaimRequest.ProtoReflect.Descriptor instead.
 func (*ReclaimRequest) Descriptor() ([]byte, []int) {
 	return file_internal_gc_gcpb_gc_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReclaimRequest) GetIsQuick() bool {
+	if x != nil {
+		return x.IsQuick
+	}
+	return false
 }
 
 type ReclaimResponse struct {
@@ -330,8 +339,9 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\x04refs\x18\x04 \x01(\fR\x04refs\"\x0e\n" +
 	"\fMarkResponse\"6\n" +
 	"\rSweepResponse\x12%\n" +
-	"\x0etrashed_copies\x18\x01 \x01(\x04R\rtrashedCopies\"\x10\n" +
-	"\x0eReclaimRequest\":\n" +
+	"\x0etrashed_copies\x18\x01 \x01(\x04R\rtrashedCopies\"+\n" +
+	"\x0eReclaimRequest\x12\x19\n" +
+	"\bis_quick\x18\x01 \x01(\bR\aisQuick\":\n" +
 	"\x0fReclaimResponse\x12'\n" +
 	"\x0freclaimed_bytes\x18\x01 \x01(\x04R\x0ereclaimedBytesB3Z1github.com/tessera-drive/tessera/internal/gc/gcpbb\x06proto3"
 
