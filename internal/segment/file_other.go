@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func evictPageCache(vfs.File) {}
+func evictPageCache(vfs.File, int64, int64) {}
 
 func releasePreallocation(vfs.File, int64) {}
 

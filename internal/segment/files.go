@@ -131,15 +131,18 @@ func (s *fileSet) readCached(buffer []byte, position location) bool {
 // evictStalePages drops the cached pages of a segment that has had direct writes, and reports whether
 // it did. Linux does not guarantee that a page cached during such a write is invalidated.
 func (s *fileSet) evictStalePages(id uint32) bool {
-	if written := s.get(id); written == nil || !written.hasDirectWrites.Load() {
-		return false
-	}
+	written := s.get(id)
+	return written != nil && written.hasDirectWrites.Load() && s.evictPages(id, 0, 0)
+}
+
+// evictPages calls evictPageCache on a segment, and reports whether it could be opened.
+func (s *fileSet) evictPages(id uint32, offset, length int64) bool {
 	file, err := s.filesystem.Open(s.getPath(id, segmentSuffix))
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	evictPageCache(file)
+	evictPageCache(file, offset, length)
 	return true
 }
 

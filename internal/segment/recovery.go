@@ -108,7 +108,7 @@ func (s *Store) rebuildSummary(scanned *segmentFile) (summary, error) {
 	if err := syncSegment(file); err != nil {
 		return nil, err
 	}
-	evictPageCache(file)
+	evictPageCache(file, 0, 0)
 	releasePreallocation(file, fileSize)
 	reader := &sectorReader{file: file, fileSize: fileSize, isUnreadable: map[int64]bool{}}
 	entries, err := scanRecords(reader, fileSize)

@@ -49,6 +49,8 @@ type Options struct {
 	GetSyncInterval func() time.Duration
 	// AllowsDirectWrites, if set, reports whether a sustained flow of large blocks may bypass the page cache.
 	AllowsDirectWrites func() bool
+	// GetWriteCacheSize, if set, returns how many of the newest written bytes stay in the page cache. 0 means no limit.
+	GetWriteCacheSize func() int64
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnDamage, if set, is called for each quarantined block. It must not block.

@@ -39,11 +39,15 @@ type writer struct {
 	active        *segmentFile // Nil until the next write creates a segment.
 	appender      appender
 	directPolicy  directPolicy
+	trimmer       *cacheTrimmer
 	entries       summary
 }
 
 func startWriter(store *Store, lastSegmentID uint32) *writer {
 	w := &writer{store: store, lastSegmentID: lastSegmentID, signal: make(chan struct{}, 1), stopped: make(chan struct{})}
+	w.trimmer = startCacheTrimmer(store.options.GetWriteCacheSize, func(evicted writtenRange) {
+		store.files.evictPages(evicted.segmentID, evicted.startOffset, evicted.getSize())
+	})
 	go w.run()
 	return w
 }
@@ -88,6 +92,7 @@ func (w *writer) stop() {
 
 func (w *writer) run() {
 	defer close(w.stopped)
+	defer w.trimmer.stop()
 	defer w.sealSegment()
 	var requests, deferred, batch []*writeRequest
 	var batchTime time.Time
@@ -205,6 +210,7 @@ func (w *writer) indexBatch(batch []*writeRequest) {
 		for index, written := range request.blocks {
 			stored := record{Ref: written.Ref(), location: location{segmentID: w.active.id, offset: uint32(offset)}}
 			offset += stored.getDiskSize()
+			w.trimmer.addRecord(stored)
 			if request.sources == nil {
 				w.store.insertRecord(w.active, stored, request.epoch)
 			} else if !w.store.moveRecord(request.sources[index], w.active, stored.location) {

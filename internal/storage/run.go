@@ -29,6 +29,10 @@ var SyncInterval = settings.Duration("storage.sync_interval", 8*time.Millisecond
 var DirectWrites = settings.Bool("storage.direct_writes", true,
 	"Whether a sustained flow of large blocks bypasses the page cache. Writes wait for their fsync either way.")
 
+// WriteCacheSize trades disk reads of older blocks for cheaper writes. See journal/block-path-cpu.md.
+var WriteCacheSize = settings.Bytes("storage.write_cache_size", 256<<20,
+	"How much of a storage node's newest data stays in the page cache without being read. 0 leaves eviction to the kernel.")
+
 // Run serves blocks until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
 	controlClient := control.NewClient(runtime)
@@ -58,6 +62,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 		PartitionCount:     len(controlClient.Map().Table),
 		GetSyncInterval:    func() time.Duration { return SyncInterval.Get(runtime.Settings) },
 		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },
+		GetWriteCacheSize:  func() int64 { return WriteCacheSize.Get(runtime.Settings) },
 		Logger:             runtime.Logger,
 		OnDamage: func(hash block.Hash) {
 			status.damageCount.Inc()
