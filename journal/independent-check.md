@@ -87,7 +87,7 @@ other file, upload, commit with the same key (200). The regression test is `chec
 | Members and locks ignored the key; reuse for users and devices gave no 422; a demoted user's retry gave 403 | Fixed in f693b3c |
 | Saves got 507 for under 2 s when two of five domains filled at once | Fixed in 6f6360a |
 | The runbook said that `gc run` frees abandoned uploads, which it does not within the default periods, and that any dead rack raises `mass_failure` | Corrected |
-| In a partial partition (two domains cut from two others, the fifth reaching all), two gateways failed 87% of their write attempts for as long as it lasted | Open. P6 allows it |
+| In a partial partition (two domains cut from two others, the fifth reaching all), two gateways failed 87% of their write attempts for as long as it lasted | Fixed; see [concurrent-failures.md](concurrent-failures.md#partial-partition) |
 | After a forced recovery and then a restore, sync turned a file's newer content into a conflict copy | Fixed in fd4fa2d |
 
 A wrong guess: three sync clients appended unique lines to nine files, with renames and 83 SIGKILLs, and 83 of 1,587 lines were in no file afterwards.

@@ -17,7 +17,7 @@ var (
 		"Bytes per second that each disk is guaranteed while it repairs blocks with one copy.")
 	maxRate = settings.Bytes("repair.max_rate", 1<<30,
 		"Upper limit of background bytes per second on each disk. Equal to repair.min_rate, it fixes the rate.")
-	maxQueueDelay = settings.Duration("repair.max_queue_delay", 5*time.Millisecond,
+	maxQueueDelay = settings.Duration("repair.max_queue_delay", 10*time.Millisecond,
 		"Queueing delay in a machine's network link and CPUs above which background I/O slows down; 0 disables it.")
 	maxBlockRate = settings.Int("repair.max_block_rate", 8000,
 		"Upper limit of blocks per second that each node copies in, except last copies; 0 disables it.")
