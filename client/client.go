@@ -94,7 +94,7 @@ func New(config Config) (*Client, error) {
 }
 
 // Close closes idle connections. Calls in flight end with their contexts.
-func (c *Client) Close() { c.gateway.Load().pool.closeIdleConnections() }
+func (c *Client) Close() { c.gateway.Load().pool.closeUnused() }
 
 // LoadTLSConfig returns a configuration that trusts the certificates in caFile,
 // or the system's roots if caFile is empty.

@@ -32,6 +32,7 @@ type connection struct {
 	socket  *netio.Conn
 	stream  net.Conn // socket itself, or TLS above it.
 	reader  *bufio.Reader
+	wasUsed bool
 	// watch is set while the connection carries a watch stream.
 	watch    *watch
 	progress activityClock

@@ -89,6 +89,7 @@ func (g *gateway) openConnection(ctx context.Context, config *tls.Config) (*conn
 	g.hasConnected.Store(true)
 	socket := netio.NewConn(conn)
 	dialed := &connection{gateway: g, socket: socket, stream: socket}
+	defer dialed.progress.record()
 	if config == nil {
 		return dialed, nil
 	}

@@ -33,7 +33,9 @@ type gateway struct {
 }
 
 func (c *Client) newGateway(index int) *gateway {
-	return &gateway{client: c, index: index, baseURL: c.baseURLs[index]}
+	target := &gateway{client: c, index: index, baseURL: c.baseURLs[index]}
+	target.pool.dial = target.dial
+	return target
 }
 
 // appendRequestHeader appends the request line and header fields of call, whose values must be validated.

@@ -27,7 +27,10 @@ const (
 var errReplaced = errors.New("the client has moved to another gateway")
 
 // connectionPool holds the request connections to one gateway and decides when to add one.
+// Dials run in the background, so a request takes whichever connection is ready first.
 type connectionPool struct {
+	dial func(ctx context.Context, protocols []string) (*connection, error)
+
 	mutex     sync.Mutex
 	idle      []*connection // Longest idle first.
 	waiters   []*poolWaiter
@@ -35,6 +38,9 @@ type connectionPool struct {
 	busyCount int         // Requests between acquire and release.
 	dialCount int         // Including that of a watch, which goes first because entries have a deadline.
 	isRetired bool
+	// dialContext is created for the first background dial.
+	dialContext context.Context
+	cancelDials context.CancelFunc
 	// Until these times, small requests and all requests add no connection.
 	spacingEnd, overloadEnd time.Time
 }
@@ -42,58 +48,87 @@ type connectionPool struct {
 type poolWaiter struct {
 	arrivalTime        time.Time
 	isBulk, isWatching bool
-	grant              chan *connection // nil permits a dial. It is closed if the pool is retired.
+	done               chan struct{} // Closed once connection or err is set.
+	connection         *connection
+	err                error
 }
 
-// acquire returns an idle connection, or nil if the caller must dial and call endDial.
-// Unless it fails, the caller must call release.
+// acquire returns a connection for which the caller must call release.
 func (p *connectionPool) acquire(ctx context.Context, isBulk, isWatching bool) (*connection, error) {
 	p.mutex.Lock()
 	if acquired := p.takeIdleLocked(); acquired != nil {
-		p.busyCount++
 		p.mutex.Unlock()
 		return acquired, nil
 	}
-	waiter := &poolWaiter{arrivalTime: time.Now(), isBulk: isBulk, isWatching: isWatching, grant: make(chan *connection, 1)}
+	waiter := &poolWaiter{arrivalTime: time.Now(), isBulk: isBulk, isWatching: isWatching, done: make(chan struct{})}
 	p.waiters = append(p.waiters, waiter)
 	p.dispatchAndUnlock()
-	defer context.AfterFunc(ctx, func() {
+	select {
+	case <-waiter.done:
+	case <-ctx.Done():
 		p.mutex.Lock()
-		defer p.dispatchAndUnlock()
 		if index := slices.Index(p.waiters, waiter); index >= 0 {
-			p.waiters = slices.Delete(p.waiters, index, index+1)
-			close(waiter.grant)
+			p.waiters, waiter.err = slices.Delete(p.waiters, index, index+1), ctx.Err()
 		}
-	})()
-	if acquired, isGranted := <-waiter.grant; isGranted {
-		return acquired, nil
+		p.dispatchAndUnlock()
 	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return nil, errReplaced
+	return waiter.connection, waiter.err
 }
 
-// acquireForWatch is acquire without waiting. It takes an idle connection only if mayReuse is set.
-func (p *connectionPool) acquireForWatch(mayReuse bool) (acquired *connection) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.busyCount++; mayReuse {
-		acquired = p.takeIdleLocked()
-	}
-	if acquired == nil {
-		p.dialCount++
-	}
-	return acquired
-}
-
-func (p *connectionPool) endDial(duration time.Duration) {
+// acquireForWatch is acquire without waiting behind requests. It takes an idle connection only if mayReuse is set.
+func (p *connectionPool) acquireForWatch(ctx context.Context, mayReuse bool) (*connection, error) {
 	p.mutex.Lock()
 	defer p.dispatchAndUnlock()
+	if mayReuse {
+		if acquired := p.takeIdleLocked(); acquired != nil {
+			return acquired, nil
+		}
+	}
+	p.dialCount++
+	p.mutex.Unlock()
+	dialed, err := p.dialAndLock(ctx, watchProtocols)
+	if err == nil {
+		p.busyCount++
+	}
+	return dialed, err
+}
+
+// dialAndLock makes a dial that dialCount already includes.
+func (p *connectionPool) dialAndLock(ctx context.Context, protocols []string) (*connection, error) {
+	startTime := time.Now()
+	dialed, err := p.dial(ctx, protocols)
+	p.mutex.Lock()
 	p.dialCount--
-	if end := time.Now().Add(min(dialSpacingFactor*duration, overloadDialDelay)); end.After(p.spacingEnd) {
+	if end := time.Now().Add(min(dialSpacingFactor*time.Since(startTime), overloadDialDelay)); end.After(p.spacingEnd) {
 		p.spacingEnd = end
 	}
+	return dialed, err
+}
+
+func (p *connectionPool) startDialLocked() {
+	if p.dialCount++; p.dialContext == nil {
+		p.dialContext, p.cancelDials = context.WithCancel(context.Background())
+	}
+	go func(ctx context.Context) {
+		dialed, err := p.dialAndLock(ctx, requestProtocols)
+		defer p.dispatchAndUnlock()
+		switch {
+		case err == nil && ctx.Err() != nil:
+			dialed.close()
+		case err == nil:
+			p.idle = append(p.idle, dialed)
+		case ctx.Err() == nil:
+			p.failWaitersLocked(err)
+		}
+	}(p.dialContext)
+}
+
+func (p *connectionPool) failWaitersLocked(err error) {
+	for _, waiter := range p.waiters {
+		waiter.err = err
+		close(waiter.done)
+	}
+	p.waiters = nil
 }
 
 // release ends a request. reusable is nil if its connection is closed or has become a stream.
@@ -117,7 +152,7 @@ func (p *connectionPool) retire() {
 	p.mutex.Lock()
 	defer p.dispatchAndUnlock()
 	p.isRetired = true
-	p.pruneIdleLocked()
+	p.closeUnusedLocked()
 }
 
 func (p *connectionPool) hasRetired() bool {
@@ -126,9 +161,18 @@ func (p *connectionPool) hasRetired() bool {
 	return p.isRetired
 }
 
-func (p *connectionPool) closeIdleConnections() {
+// closeUnused closes idle connections and ends dials.
+func (p *connectionPool) closeUnused() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.closeUnusedLocked()
+}
+
+func (p *connectionPool) closeUnusedLocked() {
+	if p.dialContext != nil {
+		p.cancelDials()
+		p.dialContext = nil
+	}
 	for _, unused := range p.idle {
 		unused.close()
 	}
@@ -144,6 +188,7 @@ func (p *connectionPool) pruneIdleLocked() {
 
 func (p *connectionPool) takeIdleLocked() (taken *connection) {
 	if p.pruneIdleLocked(); len(p.idle) > 0 {
+		p.busyCount++
 		taken = p.idle[len(p.idle)-1]
 		p.idle = slices.Delete(p.idle, len(p.idle)-1, len(p.idle))
 	}
@@ -153,24 +198,21 @@ func (p *connectionPool) takeIdleLocked() (taken *connection) {
 // dispatchAndUnlock serves the waiters in order, as far as it can.
 func (p *connectionPool) dispatchAndUnlock() {
 	defer p.mutex.Unlock()
+	if p.isRetired {
+		p.failWaitersLocked(errReplaced)
+	}
 	for ; len(p.waiters) > 0; p.waiters = p.waiters[1:] {
-		if p.isRetired {
-			close(p.waiters[0].grant)
-			continue
+		if p.waiters[0].connection = p.takeIdleLocked(); p.waiters[0].connection == nil {
+			break
 		}
-		granted := p.takeIdleLocked()
-		if granted == nil {
-			if !p.permitDialLocked(p.waiters[0]) {
-				return
-			}
-			p.dialCount++
-		}
-		p.busyCount++
-		p.waiters[0].grant <- granted
+		close(p.waiters[0].done)
+	}
+	for p.dialCount < len(p.waiters) && p.permitDialLocked(p.waiters[p.dialCount]) {
+		p.startDialLocked()
 	}
 }
 
-// permitDialLocked reports whether waiter may dial now. Otherwise endDial or the timer repeats the decision.
+// permitDialLocked reports whether waiter may dial now. Otherwise the end of a dial or the timer repeats the decision.
 func (p *connectionPool) permitDialLocked(waiter *poolWaiter) bool {
 	if p.dialCount >= maxBulkDials || p.dialCount > 0 && !waiter.isBulk {
 		return false
@@ -183,7 +225,7 @@ func (p *connectionPool) permitDialLocked(waiter *poolWaiter) bool {
 	if !waiter.isBulk {
 		delay = max(delay, time.Until(p.spacingEnd))
 	}
-	if p.busyCount == 0 || delay <= 0 {
+	if p.busyCount+p.dialCount == 0 || delay <= 0 {
 		return true
 	}
 	if p.timer == nil {

@@ -2,46 +2,70 @@ package client
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/netio"
 )
 
-func TestQueuedRequestsDialInProportionToHandshakeSpeed(t *testing.T) {
-	for isBulk, expectedDialCounts := range map[bool][2]int32{false: {1, 2}, true: {3, 3}} {
+// newSlowPool returns a pool whose dials take one second.
+func newSlowPool(t *testing.T) (pool *connectionPool, dialCount *atomic.Int32) {
+	dialCount = new(atomic.Int32)
+	pool = &connectionPool{dial: func(ctx context.Context, _ []string) (*connection, error) {
+		dialCount.Add(1)
+		sleep(ctx, time.Second)
+		socket, _ := net.Pipe()
+		dialed := &connection{socket: netio.NewConn(socket)}
+		dialed.progress.record()
+		return dialed, nil
+	}}
+	t.Cleanup(pool.retire)
+	return pool, dialCount
+}
+
+func TestSmallRequestsDialRarelyWhileHandshakesAreSlow(t *testing.T) {
+	for isBulk, expectedDialCount := range map[bool]int32{false: 2, true: 10} {
 		synctest.Test(t, func(t *testing.T) {
-			var pool connectionPool
-			var dialCount atomic.Int32
+			pool, dialCount := newSlowPool(t)
 			for range 10 {
-				go func() {
-					if _, err := pool.acquire(t.Context(), isBulk, true); err == nil {
-						dialCount.Add(1)
-					}
-				}()
+				go func() { _, _ = pool.acquire(t.Context(), isBulk, true) }()
 			}
-			time.Sleep(time.Second)
-			pool.endDial(time.Second)
-			time.Sleep(time.Second)
-			require.Equal(t, expectedDialCounts[0], dialCount.Load())
-			time.Sleep(dialSpacingFactor * time.Second)
-			require.Equal(t, expectedDialCounts[1], dialCount.Load())
+			time.Sleep((dialSpacingFactor + 3) * time.Second)
+			require.Equal(t, expectedDialCount, dialCount.Load())
 		})
 	}
 }
 
+func TestRequestTakesAReleasedConnectionDuringItsDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, dialCount := newSlowPool(t)
+		first, err := pool.acquire(t.Context(), true, true)
+		require.NoError(t, err)
+		time.AfterFunc(time.Second/2, func() { pool.release(first) })
+		second, err := pool.acquire(t.Context(), true, true)
+		require.NoError(t, err)
+		require.Same(t, first, second)
+		require.EqualValues(t, 2, dialCount.Load())
+	})
+}
+
 func TestRequestWaitsForTheDialOfAWatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var pool connectionPool
-		require.Nil(t, pool.acquireForWatch(true))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		pool, dialCount := newSlowPool(t)
+		go func() { _, _ = pool.acquireForWatch(t.Context(), true) }()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/3)
 		defer cancel()
 		_, err := pool.acquire(ctx, false, true)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		time.AfterFunc(time.Second, pool.retire)
+		time.AfterFunc(time.Second/3, pool.retire)
 		_, err = pool.acquire(t.Context(), false, true)
 		require.ErrorIs(t, err, errReplaced)
+		require.EqualValues(t, 1, dialCount.Load())
 	})
 }

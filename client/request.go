@@ -159,30 +159,21 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 }
 
 // acquireConnection returns a connection for which the caller must call connectionPool.release.
-func (a *attempt) acquireConnection(ctx context.Context) (acquired *connection, isReused bool, err error) {
-	pool, protocols := &a.gateway.pool, requestProtocols
+func (a *attempt) acquireConnection(ctx context.Context) (*connection, error) {
 	if a.isWatch {
 		// Once the gateway serves requests, taking their connection would add a handshake to the next save.
-		acquired, protocols = pool.acquireForWatch(!a.gateway.hasServed.Load()), watchProtocols
-	} else {
-		acquired, err = pool.acquire(ctx, int64(a.call.getBodySize())+a.call.responseSize >= bulkRequestSize, a.gateway.watchCount.Load() > 0)
+		return a.gateway.pool.acquireForWatch(ctx, !a.gateway.hasServed.Load())
 	}
-	if acquired != nil || err != nil {
-		return acquired, err == nil, err
-	}
-	dialTime := time.Now()
-	acquired, err = a.gateway.dial(ctx, protocols)
-	if pool.endDial(time.Since(dialTime)); err != nil {
-		pool.release(nil)
-	}
-	return acquired, false, err
+	isBulk := int64(a.call.getBodySize())+a.call.responseSize >= bulkRequestSize
+	return a.gateway.pool.acquire(ctx, isBulk, a.gateway.watchCount.Load() > 0)
 }
 
 func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
 	for ctx.Err() == nil {
-		active, isReused, err := a.acquireConnection(ctx)
-		hasResponse := false
+		active, err := a.acquireConnection(ctx)
+		isReused, hasResponse := false, false
 		if err == nil {
+			isReused, active.wasUsed = active.wasUsed || active.progress.getIdleTime() > dialDelay, true
 			hasResponse, err = a.exchange(ctx, active, readResponse)
 		}
 		switch {
