@@ -41,8 +41,7 @@ var (
 
 // Gateway holds what the endpoints share.
 type Gateway struct {
-	// recentSaveCount is reset every second by adjustGCPercent.
-	recentSaveCount atomic.Uint64
+	saveCount atomic.Uint64
 
 	runtime  *node.Runtime
 	control  *control.Client

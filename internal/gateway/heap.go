@@ -17,6 +17,10 @@ const (
 	// So the headroom grows with the square of the save rate; see journal/peak-tuning.md.
 	headroomPerSquaredRate = 80 // Bytes.
 	maxBusyGCPercent       = 300
+	// A TLS handshake allocates about 60 KiB, so a gateway that accepts more than
+	// stormConnectionsPerSecond uses maxBusyGCPercent, and returns the memory afterwards.
+	stormConnectionsPerSecond = 1000
+	heapSamplesPerSecond      = 4
 )
 
 func computeGCPercent(liveBytes, savesPerSecond uint64) int {
@@ -25,22 +29,36 @@ func computeGCPercent(liveBytes, savesPerSecond uint64) int {
 	return max(minGCPercent, int(100*minHeapGoal/liveBytes)-100, int(busyPercent))
 }
 
+// peakRate is the recent maximum of a counter's rate per second.
+type peakRate struct{ count, rate uint64 }
+
+func (r *peakRate) addSample(count uint64, decayFactor float64) uint64 {
+	r.count, r.rate = count, max((count-r.count)*heapSamplesPerSecond, uint64(float64(r.rate)*decayFactor))
+	return r.rate
+}
+
 // adjustGCPercent runs until ctx ends. The GOGC environment variable disables it.
 func (g *Gateway) adjustGCPercent(ctx context.Context) error {
 	liveHeap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	var savesPerSecond uint64
-	for appliedPercent := 0; os.Getenv("GOGC") == "" && ctx.Err() == nil; {
-		// The rate decays slowly, so that a stall does not trigger a collection.
-		savesPerSecond = max(g.recentSaveCount.Swap(0), savesPerSecond*15/16)
+	var saves, connections peakRate
+	for appliedPercent, wasStorm := 0, false; os.Getenv("GOGC") == "" && ctx.Err() == nil; {
 		runtimemetrics.Read(liveHeap)
-		percent := computeGCPercent(liveHeap[0].Value.Uint64(), savesPerSecond)
+		// The save rate decays slowly, so that a stall does not trigger a collection.
+		percent := computeGCPercent(liveHeap[0].Value.Uint64(), saves.addSample(g.saveCount.Load(), 0.985))
+		isStorm := connections.addSample(g.listener.GetAcceptedCount(), 0.85) > stormConnectionsPerSecond
+		if isStorm {
+			percent = maxBusyGCPercent
+		}
 		if percent != appliedPercent { // SetGCPercent stops the world.
 			debug.SetGCPercent(percent)
-			appliedPercent = percent
 		}
+		if wasStorm && !isStorm {
+			debug.FreeOSMemory()
+		}
+		appliedPercent, wasStorm = percent, isStorm
 		select {
 		case <-ctx.Done():
-		case <-time.After(time.Second):
+		case <-time.After(time.Second / heapSamplesPerSecond):
 		}
 	}
 	return nil

@@ -55,7 +55,7 @@ func (g *Gateway) newSave(call *call, operations []api.Operation, attached []cha
 // run returns once the commit is durable or has failed.
 func (s *save) run(ctx context.Context) (result api.CommitResult, err error) {
 	startTime := time.Now()
-	s.gateway.recentSaveCount.Add(1)
+	s.gateway.saveCount.Add(1)
 	err = s.gateway.retryStalePins(ctx, func() (err error) {
 		result, err = s.runAttempt(ctx)
 		return err

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -81,6 +82,8 @@ func (g *handshakeGate) release() {
 func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	accepted := hello.Conn.(*connection)
 	accepted.hasHandshakeSlot = accepted.listener.handshakes.acquire(slices.Contains(hello.SupportedProtos, api.ProtocolHintWatch))
+	// A woken goroutine runs next, so a chain of handshakes would starve those that the network has woken.
+	runtime.Gosched()
 	if !accepted.hasHandshakeSlot || accepted.hasPeerClosed() {
 		return nil, errHandshakeShed
 	}

@@ -43,6 +43,7 @@ type Listener struct {
 	acceptErrors     chan error
 	connectionLimit  int64
 	connectionCount  atomic.Int64
+	acceptedCount    atomic.Uint64
 	directCount      atomic.Int64 // direct requests in progress
 
 	mu              sync.Mutex
@@ -91,6 +92,9 @@ func (l *Listener) Drain(ctx context.Context) {
 // GetConnectionCount returns the number of open connections.
 func (l *Listener) GetConnectionCount() int64 { return l.connectionCount.Load() }
 
+// GetAcceptedCount returns the number of connections since the start.
+func (l *Listener) GetAcceptedCount() uint64 { return l.acceptedCount.Load() }
+
 // Accept returns a new connection after its handshake, or a parked one with a new request.
 func (l *Listener) Accept() (net.Conn, error) {
 	select {
@@ -130,6 +134,7 @@ func (l *Listener) admitSocket(socket *net.TCPConn) {
 		return
 	}
 	l.connectionCount.Add(1)
+	l.acceptedCount.Add(1)
 	accepted := &connection{Conn: netio.NewConn(socket), socket: socket, raw: raw, listener: l}
 	if l.tlsConfig == nil {
 		go l.serveParked(&http1Connection{Conn: accepted, accepted: accepted})
