@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/eventloop"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/segment"
 	"github.com/tessera-drive/tessera/internal/settings"
@@ -69,11 +70,15 @@ var (
 	MinHedgeDelay = settings.Duration("storage.min_hedge_delay", 30*time.Millisecond,
 		"Lower bound of the adaptive delay after which a gateway bypasses a slow storage node.")
 	PollInterval = settings.Duration("storage.poll_interval", time.Millisecond,
-		"How often a busy storage node polls its connections. 0s wakes it for each message, which lowers latency and costs CPU time.")
+		"How often a busy storage node or gateway polls its block connections. 0s wakes it for each message, which lowers latency and costs CPU time.")
 	WriteTopology = settings.Enum("storage.write_topology",
 		"Whether storage nodes forward blocks (chain) or the gateway sends all three copies (parallel).",
 		TopologyChain, TopologyParallel)
 )
+
+func newEventLoop(store *settings.Store) *eventloop.Loop {
+	return eventloop.New(func() time.Duration { return PollInterval.Get(store) })
+}
 
 // Block is a block's bytes with their hash and CRC32C.
 type Block = segment.Block

@@ -57,6 +57,7 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 	metrics := promauto.With(runtime.Metrics)
 	// Reads fill a connection toward the client and bulk writes away from it, but either would delay the other's small frames.
 	latencyPool := runtime.NewPool()
+	latencyPool.SetEventLoop(newEventLoop(runtime.Settings))
 	return &Client{
 		cluster: cluster, settings: runtime.Settings,
 		smallWrites: lane{pool: latencyPool}, pins: lane{pool: latencyPool},

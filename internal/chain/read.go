@@ -12,6 +12,9 @@ import (
 	"github.com/tessera-drive/tessera/internal/rpc"
 )
 
+// Reads of up to maxSmallReadSize share the connections, and so the system calls, of small writes and pins.
+const maxSmallReadSize = 16 << 10
+
 // Read returns the bytes of a block from the first holder whose copy has the right SHA-256. The
 // caller owns the result.
 func (c *Client) Read(ctx context.Context, ref block.Ref) ([]byte, error) {
@@ -72,12 +75,16 @@ func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []h
 	delay := c.getHedgeDelay(&c.reads) + estimateDiskTime(int64(ref.Size))
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
+	pool := c.reads.pool
+	if ref.Size <= maxSmallReadSize {
+		pool = c.smallWrites.pool
+	}
 	var failure error
 	for unansweredCount := len(holders); unansweredCount > 0; {
 		if len(holders) > 0 {
 			source, startTime := holders[0], time.Now()
 			holders = holders[1:]
-			c.reads.pool.Start(source.Address, methodRead, request, func(body []byte, err error) {
+			pool.Start(source.Address, methodRead, request, func(body []byte, err error) {
 				replies <- readReply{source, body, err, time.Since(startTime)}
 			})
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/chain/chainpb"
-	"github.com/tessera-drive/tessera/internal/eventloop"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/segment"
@@ -48,7 +47,7 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 		writeBudget: byteBudget{limit: maxPendingWriteBytes}, readBudget: byteBudget{limit: maxPendingReadBytes},
 		pendingWrites: map[block.Hash][]*incomingWrite{},
 	}
-	loop := eventloop.New(func() time.Duration { return PollInterval.Get(runtime.Settings) })
+	loop := newEventLoop(runtime.Settings)
 	runtime.Server.SetEventLoop(loop)
 	service.smallPool.SetEventLoop(loop)
 	runtime.Server.Handle(methodWrite, service.handleWrite)
