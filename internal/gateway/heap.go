@@ -29,11 +29,15 @@ func computeGCPercent(liveBytes, savesPerSecond uint64) int {
 	return max(minGCPercent, int(100*minHeapGoal/liveBytes)-100, int(busyPercent))
 }
 
-// peakRate is the recent maximum of a counter's rate per second.
-type peakRate struct{ count, rate uint64 }
+// peakRate is the decaying maximum of a counter's increase in one second.
+type peakRate struct {
+	counts [heapSamplesPerSecond]uint64 // Oldest first.
+	rate   uint64
+}
 
 func (r *peakRate) addSample(count uint64, decayFactor float64) uint64 {
-	r.count, r.rate = count, max((count-r.count)*heapSamplesPerSecond, uint64(float64(r.rate)*decayFactor))
+	r.rate = max(count-r.counts[0], uint64(float64(r.rate)*decayFactor))
+	r.counts[copy(r.counts[:], r.counts[1:])] = count
 	return r.rate
 }
 
@@ -45,7 +49,7 @@ func (g *Gateway) adjustGCPercent(ctx context.Context) error {
 		runtimemetrics.Read(liveHeap)
 		// The save rate decays slowly, so that a stall does not trigger a collection.
 		percent := computeGCPercent(liveHeap[0].Value.Uint64(), saves.addSample(g.saveCount.Load(), 0.985))
-		isStorm := connections.addSample(g.listener.GetAcceptedCount(), 0.85) > stormConnectionsPerSecond
+		isStorm := connections.addSample(g.listener.GetAcceptedCount(), 0.7) > stormConnectionsPerSecond
 		if isStorm {
 			percent = maxBusyGCPercent
 		}

@@ -13,3 +13,12 @@ func TestHeapHeadroomGrowsWithTheSaveRateUpToALimit(t *testing.T) {
 	require.Equal(t, 100, computeGCPercent(liveBytes, 2000))
 	require.Equal(t, maxBusyGCPercent, computeGCPercent(liveBytes, 100_000))
 }
+
+func TestPeakRateSpansOneSecondAndThenDecays(t *testing.T) {
+	var peak peakRate
+	var rates []uint64
+	for _, count := range []uint64{100, 400, 400, 400, 400, 400, 400} {
+		rates = append(rates, peak.addSample(count, 0.5))
+	}
+	require.Equal(t, []uint64{100, 400, 400, 400, 300, 150, 75}, rates)
+}

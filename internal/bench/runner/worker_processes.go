@@ -58,7 +58,7 @@ func startWorkers(ctx context.Context, options Options, manifestPath, directory 
 // computeWorkerCPUCount limits GOMAXPROCS, because idle scheduler threads spin.
 // Worker 0 has the most expensive namespace, which cannot be divided.
 func computeWorkerCPUCount(index, workerCount int) int {
-	cpuCount := max(2, runtime.NumCPU()/2/workerCount)
+	cpuCount := max(2, runtime.NumCPU()/2/workerCount, runtime.NumCPU()/10) // With two threads, a collection delays a worker's saves.
 	if index == 0 {
 		return max(cpuCount, runtime.NumCPU()/4)
 	}
