@@ -17,7 +17,7 @@ type candidate struct {
 	weight          float64
 	assignmentCount int
 	// tieBreaker is redrawn after each assignment, so that nodes of equal load are combined in a
-	// different order each time and each node gets many repair peers.
+	// different order each time and each node gets many repair peers, unless hasFixedOrder is set.
 	tieBreaker uint64
 	// heapIndex is the position in the heap of the domain, or -1 if the node is not eligible.
 	heapIndex int
@@ -68,6 +68,8 @@ type balancer struct {
 	byID       map[string]*candidate
 	domains    []domainHeap
 	random     *rand.Rand
+	// hasFixedOrder combines nodes of equal load in the same order each time, so each node gets few peers.
+	hasFixedOrder bool
 }
 
 // newBalancer returns a balancer that counts the assignments in sets.
@@ -102,7 +104,9 @@ func newBalancer(nodes []Node, sets [][]string, seed uint64) *balancer {
 
 func (b *balancer) addAssignments(node *candidate, count int) {
 	node.assignmentCount += count
-	node.tieBreaker = b.random.Uint64()
+	if !b.hasFixedOrder {
+		node.tieBreaker = b.random.Uint64()
+	}
 	if node.heapIndex >= 0 {
 		heap.Fix(&b.domains[node.domainIndex], node.heapIndex)
 	}

@@ -17,13 +17,21 @@ func (g Group) Equal(other Group) bool {
 	return g.PreferredLeader == other.PreferredLeader && slices.Equal(g.Voters, other.Voters)
 }
 
+// newVoterBalancer returns a balancer that gives groups the same voters where it can. A node sends
+// one message per peer and round for all its groups, so its cost then does not grow with the cluster.
+func newVoterBalancer(nodes []Node, sets [][]string) *balancer {
+	voters := newBalancer(nodes, sets, 0)
+	voters.hasFixedOrder = true
+	return voters
+}
+
 // NewGroups assigns groupCount groups of voterCount voters in distinct domains to nodes.
 // The result depends only on the arguments.
 func NewGroups(groupCount, voterCount int, nodes []Node) ([]Group, error) {
 	if err := CheckTopology(nodes); err != nil {
 		return nil, err
 	}
-	voters := newBalancer(nodes, nil, 0)
+	voters := newVoterBalancer(nodes, nil)
 	groups := make([]Group, groupCount)
 	for index := range groups {
 		if groups[index].Voters = voters.createSet(voterCount); groups[index].Voters == nil {
@@ -42,7 +50,7 @@ func PlanGroups(groups []Group, nodes []Node) []Group {
 		sets[index] = slices.Clone(groups[index].Voters)
 		next[index].Voters = sets[index]
 	}
-	voters := newBalancer(nodes, sets, 0)
+	voters := newVoterBalancer(nodes, sets)
 	voters.replaceLeavingNodes(sets, nil)
 	voters.rebalance(sets)
 	assignLeaders(next, voters.byID)

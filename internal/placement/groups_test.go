@@ -52,3 +52,28 @@ func TestNewGroupsRefusesTooFewDomains(t *testing.T) {
 	_, err := NewGroups(1, 5, makeNodes(8, 4))
 	require.ErrorIs(t, err, ErrTooFewDomains)
 }
+
+// countMaxPeers returns the largest number of other nodes with which one node shares a group.
+func countMaxPeers(groups []Group) (maxPeerCount int) {
+	peers := make(map[string]map[string]bool)
+	for _, group := range groups {
+		for _, nodeID := range group.Voters {
+			if peers[nodeID] == nil {
+				peers[nodeID] = make(map[string]bool)
+			}
+			for _, peerID := range group.Voters {
+				peers[nodeID][peerID] = true
+			}
+			maxPeerCount = max(maxPeerCount, len(peers[nodeID])-1)
+		}
+	}
+	return maxPeerCount
+}
+
+func TestVoterPeerCountDoesNotGrowWithTheCluster(t *testing.T) {
+	for _, test := range []struct{ nodeCount, domainCount, maxPeerCount int }{{20, 5, 4}, {200, 20, 8}, {21, 7, 8}} {
+		groups, err := NewGroups(3*test.nodeCount+5, 5, makeNodes(test.nodeCount, test.domainCount))
+		require.NoError(t, err)
+		require.LessOrEqual(t, countMaxPeers(groups), test.maxPeerCount, "%d nodes", test.nodeCount)
+	}
+}
