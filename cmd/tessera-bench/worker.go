@@ -27,12 +27,17 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&options.ManifestPath, "cluster", "", "cluster.json with gateways, ca_file and admin_token")
 	startAt := flags.Int64("start-at", 0, "Unix time at which the warm-up starts (default: read Unix nanoseconds from standard input)")
 	flags.DurationSliceVar(&options.Outage, "outage", nil, "`START,END` of a planned loss of quorum, counted from the end of the warm-up; P7 is exempt between them")
+	flags.DurationVar(&options.MaxClockOffset, "split-watchers", 0,
+		"divide the watchers of large namespaces among all workers, given the largest clock `OFFSET` between a worker and a metadata node")
 	resultPath := flags.String("result", "", "write this worker's result to this `file`")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	cobra.CheckErr(command.MarkFlagRequired("result"))
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if outage := options.Outage; len(outage) > 0 && (len(outage) != 2 || outage[0] >= outage[1]) {
 			return fmt.Errorf("--outage is %v, expected START,END with START less than END", outage)
+		}
+		if command.Flags().Changed("split-watchers") && (options.MaxClockOffset <= 0 || *startAt == 0) {
+			return fmt.Errorf("--split-watchers is %v and --start-at is %d, expected both to be positive", options.MaxClockOffset, *startAt)
 		}
 		if options.Index >= options.Count {
 			return fmt.Errorf("--index is %d, expected less than --count %d", options.Index, options.Count)

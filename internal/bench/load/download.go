@@ -24,7 +24,11 @@ func (d *device) startDownload(received *entry, changeIndex int, start time.Dura
 	}
 	err := generator.tasks.startTask(func() {
 		err := d.runRequest(context.Background(), change.Size, func(ctx context.Context) error {
-			return d.verifyFiles(ctx, []api.FileInfo{{FileState: change.FileState, Revision: received.decoded.Seq}})
+			info := api.FileInfo{FileState: change.FileState, Revision: received.decoded.Seq}
+			if d.namespace.IsRemote {
+				return d.verifyRemoteFile(ctx, info)
+			}
+			return d.verifyFiles(ctx, []api.FileInfo{info})
 		})
 		if err != nil && d.namespace.isPurged(change.FileID) {
 			return
@@ -57,6 +61,10 @@ func (n *namespace) recordDownload(start time.Duration, err error) {
 	})
 }
 
+func (g *Generator) getFetchBatchLength() int {
+	return min(max(fetchBatchBytes/g.identity.Chunking.BlockSize, 1), api.MaxBlocksPerRequest)
+}
+
 // verifyFiles downloads files in shared requests and compares every byte with what their authors wrote.
 func (d *device) verifyFiles(ctx context.Context, files []api.FileInfo) error {
 	var refs block.List
@@ -74,8 +82,7 @@ func (d *device) verifyFiles(ctx context.Context, files []api.FileInfo) error {
 		verifiers[fileIndex].Expected = expected.content
 		refs, fileIndexes = append(refs, list...), append(fileIndexes, slices.Repeat([]int{fileIndex}, len(list))...)
 	}
-	batchLength := min(max(fetchBatchBytes/d.namespace.generator.identity.Chunking.BlockSize, 1), api.MaxBlocksPerRequest)
-	for batch := range slices.Chunk(refs, batchLength) {
+	for batch := range slices.Chunk(refs, d.namespace.generator.getFetchBatchLength()) {
 		err := d.client.FetchBlocks(ctx, d.namespace.id, batch, func(index int, data []byte) error {
 			_, err := verifiers[fileIndexes[index]].Write(data)
 			return err

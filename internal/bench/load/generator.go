@@ -31,6 +31,8 @@ const (
 type Options struct {
 	Workload                 workload.Workload
 	WorkerIndex, WorkerCount int
+	// Split, if set, divides the watchers of large namespaces among the workers.
+	Split *Split
 
 	Gateways           []string
 	CAFile             string
@@ -86,7 +88,11 @@ func New(options Options) (*Generator, error) {
 		return nil, err
 	}
 	deliveryRate := 0.0
-	for _, assignment := range options.Workload.AssignNamespaces(options.WorkerCount)[options.WorkerIndex] {
+	assignNamespaces := options.Workload.AssignNamespaces
+	if options.Split != nil {
+		assignNamespaces = options.Workload.SplitNamespaces
+	}
+	for _, assignment := range assignNamespaces(options.WorkerCount)[options.WorkerIndex] {
 		space := newNamespace(g, assignment)
 		g.namespaces, g.devices = append(g.namespaces, space), append(g.devices, space.devices...)
 		deliveryRate += space.group.SavesPerSecond * assignment.Share * float64(len(space.devices))

@@ -84,7 +84,7 @@ func newNamespace(generator *Generator, assignment workload.Namespace) *namespac
 		earlyAcknowledgements: map[api.Seq]time.Duration{},
 	}
 	n.journal.Store(new([]*entry))
-	for index := range n.group.CountNamespaceDevices() {
+	for index := range n.DeviceCount {
 		n.devices = append(n.devices, newDevice(n, len(generator.devices)+index))
 	}
 	return n
@@ -139,6 +139,9 @@ func (n *namespace) appendFrames(frames []wire.EntryFrame) error {
 		added := &entry{encoded: bytes.Clone(frame.Encoded), firstDeliveryAt: readClock(), decoded: decoded}
 		added.acknowledgedAt.Store(int64(n.earlyAcknowledgements[frame.Seq]))
 		delete(n.earlyAcknowledgements, frame.Seq)
+		if n.IsRemote {
+			added.acknowledgedAt.Store(int64(n.generator.options.Split.getEarliestAcknowledgement(added)))
+		}
 		for index := range decoded.Changes {
 			n.applyChangeLocked(decoded.Seq, &decoded.Changes[index])
 		}

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -60,6 +61,9 @@ func (g *Generator) Generate(ctx context.Context, warmupStart time.Time) {
 // scheduleSaves is the open loop of one group: arrivals never wait for responses.
 func (g *Generator) scheduleSaves(ctx context.Context, random *rand.Rand, namespaces []*namespace, origin time.Duration) {
 	group, totalShare := namespaces[0].group, 0.0
+	if namespaces = slices.DeleteFunc(slices.Clone(namespaces), func(space *namespace) bool { return space.IsRemote }); len(namespaces) == 0 {
+		return
+	}
 	cumulativeShares := make([]float64, len(namespaces))
 	for index, space := range namespaces {
 		totalShare += space.Share

@@ -42,6 +42,7 @@ func (g *Generator) SetUp(ctx context.Context) error {
 		{"create namespaces", func() error { return runInParallel(ctx, g.namespaces, g.createNamespace) }},
 		{"add members", func() error { return runInParallel(ctx, g.listMemberBatches(), addMembers) }},
 		{"create initial files", func() error { return runInParallel(ctx, g.listInitialCommits(), createInitialFiles) }},
+		{"join remote namespaces", func() error { return runInParallel(ctx, g.namespaces, g.joinIfRemote) }},
 		{"connect owners", func() error { return runInParallel(ctx, g.namespaces, connectOwner) }},
 		{"connect devices", func() error { return runInParallel(ctx, g.devices, connectDevice) }},
 	} {
@@ -68,6 +69,12 @@ func (g *Generator) assignUsers() []string {
 	for index, member := range g.devices {
 		member.user = users[index%userCount]
 	}
+	for _, space := range g.namespaces {
+		if !space.IsRemote && space.DeviceCount < space.group.CountNamespaceDevices() {
+			space.devices[0].user = g.options.Split.formatOwnerName(space)
+			users = append(users, space.devices[0].user)
+		}
+	}
 	return users
 }
 
@@ -86,9 +93,14 @@ func (g *Generator) createDevice(ctx context.Context, member *device) error {
 	return err
 }
 
+func (n *namespace) formatName() string { return fmt.Sprintf("%s-%d", n.group.Name, n.Rank) }
+
 func (g *Generator) createNamespace(ctx context.Context, space *namespace) error {
+	if space.IsRemote {
+		return nil
+	}
 	owner := space.devices[0].client
-	created, err := owner.CreateNamespace(ctx, fmt.Sprintf("%s-%d", space.group.Name, space.Rank))
+	created, err := owner.CreateNamespace(ctx, space.formatName())
 	space.id, space.historyID = created.ID, created.HistoryID
 	if err != nil || g.options.PurgesPerSecond == 0 {
 		return err
@@ -100,7 +112,9 @@ func (g *Generator) createNamespace(ctx context.Context, space *namespace) error
 func (g *Generator) listMemberBatches() [][]*device {
 	var batches [][]*device
 	for _, space := range g.namespaces {
-		batches = slices.AppendSeq(batches, slices.Chunk(space.devices[1:], maxDeviceRequests))
+		if !space.IsRemote {
+			batches = slices.AppendSeq(batches, slices.Chunk(space.devices[1:], maxDeviceRequests))
+		}
 	}
 	return batches
 }
@@ -125,7 +139,7 @@ func (g *Generator) listInitialCommits() []initialCommit {
 	var commits []initialCommit
 	random := rand.New(rand.NewPCG(^g.options.Workload.Seed, uint64(g.options.WorkerIndex)))
 	for _, space := range g.namespaces {
-		for remaining := space.group.InitialFilesPerNamespace; remaining > 0; remaining -= initialFilesPerCommit {
+		for remaining := space.group.InitialFilesPerNamespace; remaining > 0 && !space.IsRemote; remaining -= initialFilesPerCommit {
 			commits = append(commits, initialCommit{space.devices[0], min(remaining, initialFilesPerCommit), random.Uint64()})
 		}
 	}

@@ -87,8 +87,10 @@ func (n *namespace) verifyJournal(ctx context.Context) bool {
 				history.DescribeEntry(delivered), history.DescribeEntry(&stored[index]))
 		}
 	}
-	for _, violation := range n.history.Check() {
-		n.recordViolation(violation.Promise, "%s", violation.Detail)
+	if !n.IsRemote {
+		for _, violation := range n.history.Check() {
+			n.recordViolation(violation.Promise, "%s", violation.Detail)
+		}
 	}
 	return readClock() < deadline
 }

@@ -77,10 +77,7 @@ type Report struct {
 	// UnrelatedCores is the CPU use of this machine outside the servers and workers.
 	UnrelatedCores float64 `json:"unrelated_cores"`
 	// RepairSeconds is nil if no storage node was lost or the repair did not finish.
-	RepairSeconds *float64 `json:"repair_s"`
-	// ClockErrorMilliseconds is the clock error of every latency. It is 0, because
-	// both ends of each interval are read from the monotonic clock of one worker.
-	ClockErrorMilliseconds       float64      `json:"clock_error_ms"`
+	RepairSeconds                *float64     `json:"repair_s"`
 	MaxDeliveryDelayMilliseconds float64      `json:"max_delivery_delay_ms"`
 	MaxStartDelayMilliseconds    float64      `json:"max_start_delay_ms"`
 	SchedulingDelay              Percentiles  `json:"scheduling_delay_ms"`

@@ -80,6 +80,9 @@ type Parameters struct {
 	WorkerCount     int     `json:"worker_count"`
 	// DeclaredOutageSeconds is the start and end of the interval that --outage exempts from P7.
 	DeclaredOutageSeconds [2]float64 `json:"declared_outage_s,omitzero"`
+	// ClockErrorMilliseconds is the value of --split-watchers. Without that flag, both
+	// ends of each interval are read from the monotonic clock of one worker.
+	ClockErrorMilliseconds float64 `json:"clock_error_ms"`
 }
 
 // Result is the output of one worker, or the sum of several. Its size depends

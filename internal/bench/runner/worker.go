@@ -36,6 +36,8 @@ type WorkerOptions struct {
 	ProfileDirectory string
 	// Outage is empty, or the start and end of a planned loss of quorum relative to the end of the warm-up.
 	Outage []time.Duration
+	// MaxClockOffset, if positive, divides the watchers of large namespaces among the workers; see load.Split. It requires StartTime.
+	MaxClockOffset time.Duration
 	// StartTime is the start of the warm-up. If it is zero, the worker writes
 	// "ready" to Output after setup and reads Unix nanoseconds from Input.
 	StartTime time.Time
@@ -53,8 +55,12 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 	if err != nil {
 		return nil, err
 	}
+	var split *load.Split
+	if options.MaxClockOffset > 0 {
+		split = &load.Split{RunID: options.StartTime.Unix(), MaxClockOffset: options.MaxClockOffset}
+	}
 	generator, err := load.New(load.Options{
-		Workload: options.Workload, WorkerIndex: options.Index, WorkerCount: options.Count,
+		Workload: options.Workload, WorkerIndex: options.Index, WorkerCount: options.Count, Split: split,
 		Gateways: manifest.Gateways, CAFile: manifest.CAFile, AdministratorToken: manifest.AdminToken,
 		ReadBackFraction: options.ReadBackFraction, SampledBlockLimit: auditedBlockCount / options.Count,
 	})
@@ -84,10 +90,14 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 		return nil, err
 	}
 	result, err := generator.Verify(ctx)
-	if err == nil && len(options.Outage) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	result.ClockErrorMilliseconds = options.MaxClockOffset.Seconds() * 1000
+	if len(options.Outage) > 0 {
 		result.DeclaredOutageSeconds = [2]float64{options.Outage[0].Seconds(), options.Outage[1].Seconds()}
 	}
-	return result, err
+	return result, nil
 }
 
 func (o WorkerOptions) waitForStartTime() (time.Time, error) {

@@ -1,0 +1,97 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/bench/content"
+)
+
+const (
+	// joinTimeout bounds the wait for the worker that creates a remote namespace.
+	joinTimeout      = 5 * time.Minute
+	joinPollInterval = 200 * time.Millisecond
+)
+
+// Split configures remote watchers: devices whose namespace's writers run on another worker. That
+// worker checks the stored journal against the commits, and this one its deliveries against the stored journal.
+//
+// It lets a namespace receive more entries than one load machine can. It is off by default because
+// it needs synchronized clocks and overstates delays by a commit's duration; see journal/scaling.md.
+type Split struct {
+	// RunID is equal on all workers of a run, and differs between runs on one cluster.
+	RunID int64
+	// MaxClockOffset bounds the difference between the clocks of any worker and any metadata node.
+	MaxClockOffset time.Duration
+}
+
+func (s *Split) formatOwnerName(space *namespace) string {
+	return fmt.Sprintf("bench-%x-%d-%d", s.RunID, space.GroupIndex, space.Rank)
+}
+
+// getEarliestAcknowledgement returns a readClock value that precedes the acknowledgement
+// of received, because a leader assigns an entry's time before it replicates the entry.
+func (s *Split) getEarliestAcknowledgement(received *entry) time.Duration {
+	return min(received.decoded.Time.Sub(clockOrigin)-s.MaxClockOffset, received.firstDeliveryAt)
+}
+
+// joinIfRemote waits until another worker has created a remote namespace, and adds this worker's devices to it.
+func (g *Generator) joinIfRemote(ctx context.Context, space *namespace) error {
+	if !space.IsRemote {
+		return nil
+	}
+	ownerDevice, err := retryUntilCreated(ctx, func() (api.Device, error) {
+		return g.administrator.CreateDevice(ctx, g.options.Split.formatOwnerName(space), fmt.Sprintf("worker-%d", g.options.WorkerIndex))
+	})
+	if err != nil {
+		return err
+	}
+	owner, err := g.newClient(ownerDevice.Token, 0)
+	if err != nil {
+		return err
+	}
+	defer owner.Close()
+	created, err := retryUntilCreated(ctx, func() (api.Namespace, error) { return owner.ResolveNamespace(ctx, space.formatName()) })
+	if err != nil {
+		return err
+	}
+	space.id, space.historyID = created.ID, created.HistoryID
+	return runInParallel(ctx, space.devices, func(ctx context.Context, member *device) error {
+		return owner.SetMember(ctx, space.id, member.user, api.RoleEditor)
+	})
+}
+
+func retryUntilCreated[T any](ctx context.Context, request func() (T, error)) (T, error) {
+	for deadline := readClock() + joinTimeout; ; {
+		result, err := request()
+		if err == nil || readClock() > deadline || !sleepUntil(ctx, readClock()+joinPollInterval) {
+			return result, err
+		}
+	}
+}
+
+// verifyRemoteFile downloads a file and checks that its bytes hash to the content ID of its entry.
+func (d *device) verifyRemoteFile(ctx context.Context, info api.FileInfo) error {
+	refs, err := d.client.GetBlockList(ctx, d.namespace.id, info)
+	if err != nil {
+		return err
+	}
+	var downloaded block.List
+	for batch := range slices.Chunk(refs, d.namespace.generator.getFetchBatchLength()) {
+		err := d.client.FetchBlocks(ctx, d.namespace.id, batch, func(_ int, data []byte) error {
+			downloaded = append(downloaded, block.New(data).Ref)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if contentID := downloaded.ContentID(); contentID != info.ContentID {
+		return fmt.Errorf("%w: the bytes have content ID %s, expected %s", content.ErrMismatch, contentID, info.ContentID)
+	}
+	return nil
+}
