@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,21 @@ func TestWatchProbesUnreachableGatewaysConcurrently(t *testing.T) {
 			require.Greater(t, maxPendingDialCount.Load(), int32(1))
 		})
 	}
+}
+
+func TestWatchStartsNoAttemptAfterAnEarlierOneHasConnected(t *testing.T) {
+	sdk := connectToHandlers(t, stallRequest, stallRequest, stallRequest)
+	search := streamSearch{
+		client: sdk, hedgeDelay: time.Hour, inUse: sdk.gateway.Load(),
+		call: &request{method: http.MethodGet}, pending: map[int]*streamAttempt{}, results: make(chan *streamAttempt, 1),
+	}
+	for index := range 2 {
+		search.latest = &streamAttempt{attempt: attempt{gateway: sdk.newGateway(index)}, startTime: time.Now()}
+		search.pending[index] = search.latest
+	}
+	search.pending[0].gateway.hasConnected.Store(true)
+	search.startDueAttempt(t.Context(), 0)
+	require.Len(t, search.pending, 2)
 }
 
 func TestWatchKeepsASlowAttemptWhileItTriesTheNextGateway(t *testing.T) {

@@ -93,6 +93,9 @@ func (s *streamSearch) runAttempts(ctx context.Context, first *gateway) (*stream
 				failureCount++
 			} else {
 				s.retireIfUnused(ended.gateway)
+				if time.Since(ended.startTime) < s.hedgeDelay { // The timer may be waiting for this attempt.
+					timer.Reset(connectionAttemptDelay)
+				}
 			}
 			if ctx.Err() != nil || !isRetryable(ended.err) {
 				return nil, ended.err
@@ -114,18 +117,19 @@ func (a *streamAttempt) getRetryDelay(failureCount int) time.Duration {
 	return computeRetryDelay(failureCount, 0)
 }
 
-// startDueAttempt starts an attempt if the latest one has failed or is overdue. It returns the delay until the next check.
+// startDueAttempt starts an attempt unless a pending one may still succeed in time. It returns the delay until the next check.
 func (s *streamSearch) startDueAttempt(ctx context.Context, timerLag time.Duration) time.Duration {
 	previous := s.latest.gateway
 	isPending := s.pending[previous.index] != nil
-	if remaining := s.hedgeDelay - time.Since(s.latest.startTime); isPending && remaining > 0 {
-		if previous.hasConnected.Load() {
+	// An earlier attempt counts too: on a congested network, the latest one never connects in time.
+	for _, pending := range s.pending {
+		if remaining := s.hedgeDelay - time.Since(pending.startTime); remaining > 0 && pending.gateway.hasConnected.Load() {
 			return remaining
 		}
-		// The attempt's goroutine has probably waited for a processor too.
-		if timerLag > maxTimerLag {
-			return min(remaining, connectionAttemptDelay+4*timerLag)
-		}
+	}
+	// The attempt's goroutine has probably waited for a processor too.
+	if remaining := s.hedgeDelay - time.Since(s.latest.startTime); isPending && remaining > 0 && timerLag > maxTimerLag {
+		return min(remaining, connectionAttemptDelay+4*timerLag)
 	}
 	next := s.client.gateway.Load()
 	switch {
