@@ -78,13 +78,12 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
 	group.Go(func() error {
 		defer stopBackends()
-		if err := g.control.WaitReady(ctx); err != nil {
-			return err
-		}
-		if err := g.startFeeds(ctx, backendContext, group); err != nil {
-			return err
-		}
-		return g.serveDevices(ctx)
+		return g.serveDevices(ctx, func(ctx context.Context) error {
+			if err := g.control.WaitReady(ctx); err != nil {
+				return err
+			}
+			return g.startFeeds(ctx, backendContext, group)
+		})
 	})
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err

@@ -21,26 +21,52 @@ const (
 	http2ReceiveWindow = 4<<20 - 1
 )
 
-var errShuttingDown = api.NewProblem(api.CodeUnavailable, "this gateway is shutting down; reconnect to another gateway")
+var (
+	errStarting     = api.NewProblem(api.CodeUnavailable, "this gateway is starting, and waits for a metadata quorum and a partition table")
+	errShuttingDown = api.NewProblem(api.CodeUnavailable, "this gateway is shutting down; reconnect to another gateway")
+)
 
-// serveDevices runs the HTTP server until ctx ends and requests have drained.
-func (g *Gateway) serveDevices(ctx context.Context) error {
+// serveDevices runs the HTTP server until ctx ends and requests have drained. It accepts
+// connections while waitForBackends runs, which fails only when its context ends. Otherwise
+// the devices of a restarted cluster would overflow the listen backlog; see journal/scaling.md.
+func (g *Gateway) serveDevices(ctx context.Context, waitForBackends func(context.Context) error) error {
+	started := make(chan struct{})
 	server := &http.Server{
-		Handler:        g,
+		Handler:        delayUntilStarted(started, g),
 		MaxHeaderBytes: maxHeaderBytes,
 		HTTP2:          &http.HTTP2Config{MaxReceiveBufferPerConnection: http2ReceiveWindow, MaxReceiveBufferPerStream: http2ReceiveWindow},
 		// net/http reports each failed handshake here. serveEndpoint logs panics.
 		ErrorLog: slog.NewLogLogger(g.runtime.Logger.Handler(), slog.LevelDebug),
 	}
-	g.runtime.Logger.Info("serving devices", "url", g.runtime.URL)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.listener.RunServer(server) })
-	g.reportReadiness(ctx)
+	if waitForBackends(ctx) == nil {
+		close(started)
+		g.runtime.Logger.Info("serving devices", "url", g.runtime.URL)
+		g.reportReadiness(ctx)
+	}
 	g.drainConnections(server)
 	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("accept devices at %s: %w", g.runtime.URL, err)
 	}
 	return nil
+}
+
+// delayUntilStarted returns a handler that calls next once started is closed, or answers 503 after isolationTimeout.
+func delayUntilStarted(started <-chan struct{}, next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-started: // Avoids the timer.
+		default:
+			select {
+			case <-started:
+			case <-time.After(isolationTimeout):
+				writeProblem(writer, errStarting)
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	}
 }
 
 // reportReadiness reports ready until ctx ends, except while an operator drains the node.
