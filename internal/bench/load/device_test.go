@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
@@ -19,7 +20,7 @@ func TestUnacknowledgedEntryIsTimedFromItsFirstDelivery(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			options := Options{Workload: workload.Workload{Groups: []workload.Group{{WritersPerNamespace: 1}}}}
 			generator := &Generator{options: options, recorder: newRecorder(options, 0)}
-			space := newNamespace(generator, workload.Namespace{})
+			space := newNamespace(generator, workload.Namespace{DeviceCount: 1})
 			space.journal.Store(&[]*entry{{firstDeliveryAt: readClock() - time.Hour}})
 			receiver := space.devices[0]
 			receiver.onlineSince = readClock() - testCase.onlineDuration
@@ -28,4 +29,16 @@ func TestUnacknowledgedEntryIsTimedFromItsFirstDelivery(t *testing.T) {
 			require.Equal(t, testCase.expectedViolationCount, generator.recorder.sumShards().Violations[string(history.TimelyDelivery)].Count)
 		})
 	}
+}
+
+func TestRemoteWatcherIsTimedFromTheEntryTimeLessTheClockOffset(t *testing.T) {
+	options := Options{Workload: workload.Workload{Groups: []workload.Group{{}}}, Split: &Split{MaxClockOffset: 3 * time.Second}}
+	generator := &Generator{options: options, recorder: newRecorder(options, 0)}
+	receiver := newNamespace(generator, workload.Namespace{DeviceCount: 1, IsRemote: true}).devices[0]
+	receiver.onlineSince = readClock() - time.Hour
+	encoded, err := wire.EncodeEntry(&api.JournalEntry{Seq: 1, Time: time.Now().Add(-3 * time.Second)})
+	require.NoError(t, err)
+
+	require.NoError(t, receiver.receiveFrames([]wire.EntryFrame{{Seq: 1, Encoded: encoded}}))
+	require.EqualValues(t, 1, generator.recorder.sumShards().Violations[string(history.TimelyDelivery)].Count)
 }

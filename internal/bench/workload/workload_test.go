@@ -74,6 +74,21 @@ func TestEachNamespaceHasExactlyOneWorker(t *testing.T) {
 	require.InDelta(t, 9000, rate, 1e-6)
 }
 
+func TestSplitKeepsEveryDeviceAndOneOwner(t *testing.T) {
+	const workerCount = 7
+	peak, err := Load("../../../workloads/peak.json")
+	require.NoError(t, err)
+	deviceCount, partCounts := 0, map[bool]int{}
+	for _, namespaces := range peak.SplitNamespaces(workerCount) {
+		for _, namespace := range namespaces {
+			deviceCount += namespace.DeviceCount
+			partCounts[namespace.IsRemote]++
+		}
+	}
+	require.Equal(t, 60_000, deviceCount)
+	require.Equal(t, map[bool]int{false: 19001, true: workerCount - 1}, partCounts)
+}
+
 func TestZipfMatchesItsProbabilityMass(t *testing.T) {
 	const count, drawCount = 6, 100_000
 	for _, exponent := range []float64{0, 0.5, 1, 2.5} {
