@@ -19,6 +19,9 @@ var (
 	errNotResumed = errors.New("gateway did not resume the TLS session")
 )
 
+// beforeHandshakeKey is the context key of a func() that a dial calls between its TCP and TLS handshakes.
+type beforeHandshakeKey struct{}
+
 // sessionCache holds a client's latest TLS session. The gateways of a cluster
 // share their ticket key, so it serves all of them.
 type sessionCache struct {
@@ -92,6 +95,9 @@ func (g *gateway) openConnection(ctx context.Context, config *tls.Config) (*conn
 	defer dialed.progress.record()
 	if config == nil {
 		return dialed, nil
+	}
+	if waitForTurn, isSet := ctx.Value(beforeHandshakeKey{}).(func()); isSet {
+		waitForTurn()
 	}
 	stream := tls.Client(socket, config)
 	if err := stream.HandshakeContext(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -61,6 +62,20 @@ func TestWatchStartsNoAttemptAfterAnEarlierOneHasConnected(t *testing.T) {
 	search.pending[0].gateway.hasConnected.Store(true)
 	search.startDueAttempt(t.Context(), 0)
 	require.Len(t, search.pending, 2)
+}
+
+func TestHandshakeWaitsUntilTheEarlierAttemptEndsOrIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		search, start := streamSearch{handshakeSlot: make(chan struct{}, 1)}, time.Now()
+		failing, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		search.holdHandshakeSlot(failing, start.Add(time.Hour))
+		require.Zero(t, time.Since(start))
+		search.holdHandshakeSlot(t.Context(), start.Add(time.Minute))
+		require.Equal(t, time.Second, time.Since(start))
+		search.holdHandshakeSlot(t.Context(), start.Add(time.Hour))
+		require.Equal(t, time.Minute, time.Since(start))
+	})
 }
 
 func TestWatchKeepsASlowAttemptWhileItTriesTheNextGateway(t *testing.T) {

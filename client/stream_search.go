@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -44,12 +45,15 @@ type streamSearch struct {
 	latest  *streamAttempt
 	pending map[int]*streamAttempt // By gateway index.
 	results chan *streamAttempt
+	// handshakeSlot is a semaphore. Of attempts that connect together, only the first costs a TLS handshake.
+	handshakeSlot chan struct{}
 }
 
 // findStream returns the first stream that starts, and moves the client to its gateway. It fails
 // when ctx ends or a refusal is final. The search skips silent, which may be nil, at first.
 func (s *streamSearch) findStream(ctx context.Context, silent *gateway) (*streamAttempt, error) {
 	s.inUse, s.pending, s.results = s.client.gateway.Load(), map[int]*streamAttempt{}, make(chan *streamAttempt)
+	s.handshakeSlot = make(chan struct{}, 1)
 	first := s.inUse
 	if first == silent {
 		first = s.client.newSuccessor(silent)
@@ -162,12 +166,27 @@ func (s *streamSearch) startAttempt(ctx context.Context, target *gateway) {
 		defer cancel()
 		target.watchCount.Add(1)
 		defer target.watchCount.Add(-1)
-		started.err = started.run(ctx, func(response *http.Response) error {
+		waitForTurn := sync.OnceFunc(func() { s.holdHandshakeSlot(ctx, started.startTime.Add(s.hedgeDelay)) })
+		started.err = started.run(context.WithValue(ctx, beforeHandshakeKey{}, waitForTurn), func(response *http.Response) error {
 			started.response = response
 			return nil
 		})
 		s.results <- started
 	}()
+}
+
+// holdHandshakeSlot waits for the slot and then keeps it, both until ctx ends or until deadline.
+func (s *streamSearch) holdHandshakeSlot(ctx context.Context, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	select {
+	case s.handshakeSlot <- struct{}{}:
+		context.AfterFunc(ctx, func() {
+			cancel()
+			<-s.handshakeSlot
+		})
+	case <-ctx.Done():
+		cancel()
+	}
 }
 
 // adoptGateway moves requests to winner, unless they have left it or found another working gateway meanwhile.
