@@ -15,6 +15,8 @@ import (
 
 const (
 	drainTimeout = 3 * time.Second
+	// startWaitTimeout is below the second of silence after which the SDK sends probes.
+	startWaitTimeout = 800 * time.Millisecond
 	// maxHeaderBytes holds a request line with api.MaxCursorsPerWatch cursors.
 	maxHeaderBytes = 128 << 10
 	// http2ReceiveWindow lets a browser upload 100 MB/s at a round trip of 40 ms.
@@ -52,7 +54,7 @@ func (g *Gateway) serveDevices(ctx context.Context, waitForBackends func(context
 	return nil
 }
 
-// delayUntilStarted returns a handler that calls next once started is closed, or answers 503 after isolationTimeout.
+// delayUntilStarted returns a handler that calls next once started is closed, or answers 503 after startWaitTimeout.
 func delayUntilStarted(started <-chan struct{}, next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		select {
@@ -60,7 +62,7 @@ func delayUntilStarted(started <-chan struct{}, next http.Handler) http.HandlerF
 		default:
 			select {
 			case <-started:
-			case <-time.After(isolationTimeout):
+			case <-time.After(startWaitTimeout):
 				writeProblem(writer, errStarting)
 				return
 			}

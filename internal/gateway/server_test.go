@@ -13,7 +13,7 @@ import (
 func TestRequestWaitsForTheStartUntilItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		started := make(chan struct{})
-		time.AfterFunc(isolationTimeout*3/2, func() { close(started) })
+		time.AfterFunc(startWaitTimeout*3/2, func() { close(started) })
 		handler := delayUntilStarted(started, http.NotFoundHandler())
 		for _, expectedStatus := range []int{http.StatusServiceUnavailable, http.StatusNotFound} {
 			response := httptest.NewRecorder()
