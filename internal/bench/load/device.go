@@ -46,9 +46,16 @@ type device struct {
 }
 
 func newDevice(space *namespace, index int) *device {
-	d := &device{namespace: space, index: index, semaphore: make(chan struct{}, maxDeviceRequests), editedFiles: map[api.FileID]api.Seq{}}
+	d := &device{namespace: space, index: index, semaphore: make(chan struct{}, space.computeRequestLimit()), editedFiles: map[api.FileID]api.Seq{}}
 	d.downloadSkipCount = d.sampleDownloadSkipCount()
 	return d
+}
+
+// computeRequestLimit exceeds maxDeviceRequests where that would throttle a writer whose saves meet the SLO.
+func (n *namespace) computeRequestLimit() int {
+	const sloSeconds = 0.25
+	savesPerWriter := n.group.SavesPerSecond * n.Share / float64(max(n.group.WritersPerNamespace, 1))
+	return max(maxDeviceRequests, int(savesPerWriter*sloSeconds))
 }
 
 func (d *device) getCursor() api.Seq { return api.Seq(d.cursor.Load()) }
