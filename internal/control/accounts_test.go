@@ -134,7 +134,9 @@ func TestDevicesAreLimitedAndLoadedInPages(t *testing.T) {
 			_, _, err = h.gateway.CreateDevice(t.Context(), administrator, AdministratorName, "render-node", "")
 		}
 		requireCode(t, rpc.FailedPrecondition, err)
-		devices, err := h.startSecondGateway().ListDevices(t.Context(), AdministratorName)
+		started := h.startSecondGateway()
+		require.Len(t, started.accounts.listDevices(func(*Device) bool { return true }), api.MaxDevicesPerUser)
+		devices, err := started.ListDevices(t.Context(), AdministratorName)
 		require.NoError(t, err)
 		require.Len(t, devices, api.MaxDevicesPerUser)
 	})

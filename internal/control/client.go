@@ -36,6 +36,8 @@ type Client struct {
 	current     observable[*Map]
 	// accounts is nil except on gateways.
 	accounts *accountCache
+	// hasLoadedAccounts is set once accounts has been complete. Heartbeats update it only from then on.
+	hasLoadedAccounts observable[bool]
 
 	// applyMutex serializes applyChanges and guards the callbacks.
 	applyMutex          sync.Mutex
@@ -71,6 +73,7 @@ func NewClient(runtime *node.Runtime) *Client {
 	}
 	c.router = route.New(c.pool, c.ListGroupAddresses)
 	c.current.store(&Map{})
+	c.hasLoadedAccounts.store(runtime.Role != node.RoleGateway)
 	c.contactTime.Store(new(time.Now()))
 	c.nextRefresh.Store(&refreshRound{done: make(chan struct{})})
 	if runtime.Role == node.RoleGateway {
@@ -87,6 +90,7 @@ func (c *Client) Run(ctx context.Context) error {
 	tasks.Go(func() error { return runOnSignal(ctx, c.reportAdded, c.sendReports) })
 	tasks.Go(func() error { return runOnSignal(ctx, c.refreshRequested, c.runRefresh) })
 	if c.accounts != nil {
+		tasks.Go(func() error { return c.loadAccounts(ctx) })
 		tasks.Go(func() error { return c.revokeExpiredSessions(ctx) })
 	}
 	return tasks.Wait()
@@ -101,12 +105,15 @@ func (c *Client) GetCacheAge() time.Duration { return time.Since(*c.contactTime.
 // Router returns the router that the client uses.
 func (c *Client) Router() *route.Router { return c.router }
 
-// WaitReady blocks until this process is registered and the partition table exists.
+// WaitReady blocks until this process is registered, the partition table exists, and a gateway has every account.
 func (c *Client) WaitReady(ctx context.Context) error {
 	_, err := c.current.waitUntil(ctx, func(current *Map) bool {
 		self := current.Nodes[c.runtime.NodeID]
 		return self != nil && self.Incarnation == c.incarnation && len(current.Table) > 0
 	})
+	if err == nil {
+		_, err = c.hasLoadedAccounts.waitUntil(ctx, func(hasLoaded bool) bool { return hasLoaded })
+	}
 	return err
 }
 

@@ -129,6 +129,9 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
 		},
 		Position: c.getPosition(), Stats: stats,
 	}
+	if !c.hasLoadedAccounts.load() {
+		heartbeat.Position.AccountVersion = nil
+	}
 	var changes controlpb.Changes
 	if err := c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodHeartbeat, heartbeat, changesReply{&changes}); err != nil {
 		return err
