@@ -18,8 +18,10 @@ const (
 	// Nearly every watching device sometimes has two requests, so a latency spike must not make them all dial.
 	secondRequestDialDelay = 250 * time.Millisecond
 	// After a dial, small requests add no connection for this multiple of its duration.
-	// So the slower a gateway's handshakes are, the fewer it receives.
+	// So the slower a gateway's handshakes are, the fewer it receives. A queue longer than
+	// shortQueueLength shortens that time in proportion, because a busy writer would never catch up.
 	dialSpacingFactor = 4
+	shortQueueLength  = 2
 	// After a 429, further connections would only lengthen the gateway's queues.
 	overloadDialDelay = 10 * time.Second
 )
@@ -41,8 +43,9 @@ type connectionPool struct {
 	// dialContext is created for the first background dial.
 	dialContext context.Context
 	cancelDials context.CancelFunc
-	// Until these times, small requests and all requests add no connection.
-	spacingEnd, overloadEnd time.Time
+	// spacing is the time from lastDialEnd for which small requests add no connection.
+	spacing                  time.Duration
+	lastDialEnd, overloadEnd time.Time
 }
 
 type poolWaiter struct {
@@ -99,9 +102,7 @@ func (p *connectionPool) dialAndLock(ctx context.Context, protocols []string) (*
 	dialed, err := p.dial(ctx, protocols)
 	p.mutex.Lock()
 	p.dialCount--
-	if end := time.Now().Add(min(dialSpacingFactor*time.Since(startTime), overloadDialDelay)); end.After(p.spacingEnd) {
-		p.spacingEnd = end
-	}
+	p.lastDialEnd, p.spacing = time.Now(), min(dialSpacingFactor*time.Since(startTime), overloadDialDelay)
 	return dialed, err
 }
 
@@ -223,7 +224,7 @@ func (p *connectionPool) permitDialLocked(waiter *poolWaiter) bool {
 	}
 	delay = max(delay-time.Since(waiter.arrivalTime), time.Until(p.overloadEnd))
 	if !waiter.isBulk {
-		delay = max(delay, time.Until(p.spacingEnd))
+		delay = max(delay, p.spacing*shortQueueLength/time.Duration(max(len(p.waiters), shortQueueLength))-time.Since(p.lastDialEnd))
 	}
 	if p.busyCount+p.dialCount == 0 || delay <= 0 {
 		return true

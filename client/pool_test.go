@@ -29,14 +29,17 @@ func newSlowPool(t *testing.T) (pool *connectionPool, dialCount *atomic.Int32) {
 }
 
 func TestSmallRequestsDialRarelyWhileHandshakesAreSlow(t *testing.T) {
-	for isBulk, expectedDialCount := range map[bool]int32{false: 2, true: 10} {
+	for _, test := range []struct {
+		isBulk                          bool
+		requestCount, expectedDialCount int32
+	}{{false, 3, 1}, {true, 3, 3}, {false, 30, 4}} {
 		synctest.Test(t, func(t *testing.T) {
 			pool, dialCount := newSlowPool(t)
-			for range 10 {
-				go func() { _, _ = pool.acquire(t.Context(), isBulk, true) }()
+			for range test.requestCount {
+				go func() { _, _ = pool.acquire(t.Context(), test.isBulk, true) }()
 			}
-			time.Sleep((dialSpacingFactor + 3) * time.Second)
-			require.Equal(t, expectedDialCount, dialCount.Load())
+			time.Sleep(dialSpacingFactor*time.Second + time.Second/2)
+			require.Equal(t, test.expectedDialCount, dialCount.Load())
 		})
 	}
 }

@@ -18,8 +18,9 @@ const (
 	headroomPerSquaredRate = 80 // Bytes.
 	maxBusyGCPercent       = 300
 	// A TLS handshake allocates about 60 KiB, so a gateway that accepts more than
-	// stormConnectionsPerSecond uses maxBusyGCPercent, and returns the memory afterwards.
+	// stormConnectionsPerSecond uses stormGCPercent, and returns the memory afterwards.
 	stormConnectionsPerSecond = 1000
+	stormGCPercent            = 100
 	heapSamplesPerSecond      = 4
 )
 
@@ -51,7 +52,7 @@ func (g *Gateway) adjustGCPercent(ctx context.Context) error {
 		percent := computeGCPercent(liveHeap[0].Value.Uint64(), saves.addSample(g.saveCount.Load(), 0.985))
 		isStorm := connections.addSample(g.listener.GetAcceptedCount(), 0.7) > stormConnectionsPerSecond
 		if isStorm {
-			percent = maxBusyGCPercent
+			percent = max(percent, stormGCPercent)
 		}
 		if percent != appliedPercent { // SetGCPercent stops the world.
 			debug.SetGCPercent(percent)

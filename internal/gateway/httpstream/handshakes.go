@@ -16,6 +16,8 @@ import (
 
 const (
 	handshakeQueueTimeout = 15 * time.Second
+	// After urgentWatchWait, the delivery deadline outweighs the latency of established connections.
+	urgentWatchWait = 1200 * time.Millisecond
 	// maxOrderedWait is below the 10 s after which the SDK abandons a watch request.
 	maxOrderedWait = 5 * time.Second
 )
@@ -81,9 +83,12 @@ func (g *handshakeGate) release() {
 // until the connection's next write, so a slot never waits for a client.
 func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	accepted := hello.Conn.(*connection)
-	accepted.hasHandshakeSlot = accepted.listener.handshakes.acquire(slices.Contains(hello.SupportedProtos, api.ProtocolHintWatch))
+	isWatch, arrivalTime := slices.Contains(hello.SupportedProtos, api.ProtocolHintWatch), time.Now()
+	accepted.hasHandshakeSlot = accepted.listener.handshakes.acquire(isWatch)
 	// A woken goroutine runs next, so a chain of handshakes would starve those that the network has woken.
-	runtime.Gosched()
+	if !isWatch || time.Since(arrivalTime) < urgentWatchWait {
+		runtime.Gosched()
+	}
 	if !accepted.hasHandshakeSlot || accepted.hasPeerClosed() {
 		return nil, errHandshakeShed
 	}
