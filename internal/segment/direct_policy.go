@@ -18,10 +18,7 @@ type directPolicy struct {
 func (p *directPolicy) observeBatch(batch []*writeRequest) bool {
 	byteCount, recordCount := int64(0), 0
 	for _, request := range batch {
-		// Compaction moves cold blocks, which need no caching at any size.
-		if byteCount += request.getDiskSize(); request.sources == nil {
-			recordCount += len(request.blocks)
-		}
+		byteCount, recordCount = byteCount+request.getDiskSize(), recordCount+len(request.blocks)
 	}
 	p.meanByteCount += (float64(byteCount) - p.meanByteCount) / directPolicyWindow
 	p.meanRecordCount += (float64(recordCount) - p.meanRecordCount) / directPolicyWindow
