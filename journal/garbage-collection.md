@@ -51,3 +51,21 @@ Each guard was removed in turn, with 1,500 seeds.
 
 Random schedules rarely reach the handoff races, which need four events in order. The scripted tests suspend one operation at every
 message in turn and run the other there.
+
+## The time of `gc run`
+
+With one million blocks of 2 KiB on an 8-core VM, a run without dead bytes took 0.6 to 1.2 s. With 8 to 180 KB of dead bytes it took 4.0 to 5.5 s,
+because one dead record causes the rewrite of its segment. In a profile of a run after a purge, `pwrite` was 58% of a storage node's CPU time and the mark 5%.
+
+| Option | Result | Kept |
+|---|---|---|
+| No rate limit | 4.9, 5.5, 6.9 s against 6.1, 6.1, 7.5 s, on 7% less data | No |
+| Direct writes for compaction (51878dd) | After a first purge 4.0, 4.6, 4.4 s against 4.2, 5.5, 4.7 s. After a second 11.6, 9.0, 10.6 s against 6.1, 6.1, 7.5 s. That build also had the newer rate controller | No |
+| `--quick`: only segments that are 25% dead | With 2.2 million blocks on a contended 32-core VM, 1.4, 1.1, 1.4 s against 28, 17, 30 s. It reclaimed nothing, and the full run 400 to 570 MB | As a flag |
+
+`--quick` is not the default, because a full run is the only way to remove purged content from the disks. A node cannot tell purged records from other dead ones.
+Punching holes would avoid the rewrite, but needs new summaries and a scan that expects holes. It was not built.
+The mark now has up to 32 workers instead of 8; that was not measured at 400 nodes.
+
+On a starved core with forced standby copies, `TestFullClusterRefusesSavesButRestartsReadsAndCollects` fails, also at 5a8c0aa. Purged copies survive the cycle in multiples of three,
+which fits a handoff that pins them during the cycle, as I6 requires. The injected fault leaves no reserve for copying them out of their segments.

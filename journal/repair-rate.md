@@ -85,3 +85,53 @@ rejected unbuilt: it would lower the floor too, and the adaptive rate would rise
 The limit spreads the same work, so the median second improves and the worst second does not: that is the second of `out`, when all
 nodes start with a full token bucket. The cost is five times as long with two copies. Last copies are exempt. On the shared machine
 the same run took 11.2 s with a ratio of 1.2.
+
+## Machines that share a link
+
+At 400 nodes a rebalance saturated the new machines. Reading the controller gave three causes. It saw only disk latency. The rate rose to the ceiling whatever
+the throughput, so a decrease took seconds to have an effect. A node at the floor adopted the latency that its neighbors caused as its baseline.
+
+A node now also pings three peers during a transfer, and targets a queueing delay. That needs no baseline, which a new node lacks.
+Ten new nodes on one VM with four cores and 1 Gbit/s joined 15 nodes on three VMs, with 1.5 GiB in 4 MiB blocks and 540 saves/s. The p99 before was 35 to 51 ms.
+
+| Controller | Median per-second p99, ms | Worst second | Rebalance, s |
+|---|---|---|---|
+| Disk latency only | 141, 258, 234 | 254, 485, 541 | 15, 15, 15 |
+| `repair.max_queue_delay=10ms` (chosen) | 72, 73 | 135, 144 | 27, 32 |
+| 5 ms | 64, 65 | 95, 140 | over 36 |
+| 2 ms | 55 | 130 | over 36 |
+
+Two changes address repair in large clusters, where a node copies about one partition. The rate can now rise from 4 to 256 MiB/s in 1 s instead of 3 s,
+and up to 13 batches of one partition overlap. Only tests on a fake clock measure either alone.
+
+## Slow fsyncs on capped disks
+
+The real p99 before the failure was 48 ms and the model's 22 ms. With fsyncs of 6 ms instead of 1.2 ms the model gave 42 ms, and reproduced the miss.
+Most background writes reached the deferral limit and then doubled the largest foreground batches.
+
+| Model with 6 ms fsyncs; selection of background writes | Tolerance | p99 ratio | Share |
+|---|---|--:|--:|
+| Gaps, then anything after 50 ms | Fixed 22 MiB/s | 1.92 | 53% |
+| Fill batches to a size that grows linearly with age | Fixed 22 MiB/s | 1.30 | 53% |
+| Gaps, then anything after 50 ms (7e8e0fe) | 1.5 | 1.57 | 32% |
+| Size grows exponentially | 2.0 | 1.73 to 2.04 | 51% |
+| Size grows linearly | 2.0 | 1.61 | 54% |
+| The same, and the rate bounded by 1.5 times the throughput | 2.0 | 1.37 | 53% |
+| The same (chosen) | 2.1 | 1.40 to 1.47 | 56% |
+
+Real processes on a 32-core VM. The last column is the mean number of cores that its host withheld. No run had a failed save or a violation.
+
+| Workload | Commit | Repair, s | Share | p99 before | p99 during | Cores withheld |
+|---|---|--:|--:|--:|--:|--:|
+| Capped | 026c896, the old controller | 19.3 | 42% | 87 | 125 | 0.9 |
+| Capped | 7e8e0fe | 21.3 | 38% | 50 | 108 | 0.1 |
+| Capped, unthrottled | 7e8e0fe | 12.3 | 66% | 50 | about 1,000 | 0.1 |
+| Capped | e275c6c | 17.9 | 46% | 54 | 87 | 1.9 |
+| Capped | e275c6c | 23.5 | 35% | 91 | 126 | 4.7 |
+| Capped, overloaded before the fault | e275c6c | 26.1 | 31% | 5,767 | 1,262 | 10 |
+| Two nodes, `repair.max_block_rate=8000` | e275c6c | 18.2 | | 44 | 69 | 1.8 |
+| The same | e275c6c | 22.3 | | 65 | 86 | 3.6 |
+| The same | e275c6c | 34.3 | | 66 | 125 | 4.7 |
+
+These runs do not confirm the model. Even the least contended ones miss the ratio of 1.5, and the capped one misses half of the spare bandwidth.
+The injected cap does not overlap with the real fsync, so the disk's limit is 66% of the nominal spare bandwidth.
