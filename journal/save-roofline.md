@@ -2,7 +2,7 @@
 
 ## Problem
 
-A new 64 KiB file should cost the servers half of Ceph's 1.6 ms of CPU. It costs 1.7 ms at 9,000 saves/s and 1.35 ms in overload.
+A new 64 KiB file should cost the servers half of Ceph's 1.6 ms of CPU. At first it cost 1.7 ms at 9,000 saves/s and 1.35 ms in overload.
 This entry compares that with what the hardware requires. All figures are for `block-write --plaintext` with five voters.
 
 ## The floor
@@ -26,7 +26,7 @@ same survey; about 0.3 ms was measured.
 Each save writes 192 KiB. At the surveyed 1,700 to 2,700 MiB/s the disk allows 9,000 to 14,000 saves/s, and one fsync per copy would allow
 3,400 to 4,200. CPU would allow about 30,000. So the disk is the limit, and Ceph stops at the same 8,800 writes/s.
 
-## Measured
+## Measured at first
 
 Two runs at 9,000 saves/s on the shared machine, whose disk was saturated, so batches were larger than on a quiet one. One was
 profiled (021f2d6). The other sampled `/proc/PID/io` for 3 s (073fe41); it divides by the offered rate, so its counts are about 10% low.
@@ -44,18 +44,25 @@ profiled (021f2d6). The other sampled `/proc/PID/io` for 3 s (073fe41); it divid
 | fsyncs | 0 | 0.024 | 0.036 |
 | Bytes written to disk | 0 | 181,500 | 850 |
 
-## Remaining headroom
+## Headroom
 
-| Candidate | Upper bound of the gain, µs | State |
+| Candidate | Estimated upper bound, µs | Outcome ([block-path-cpu.md](block-path-cpu.md)) |
 |---|--:|---|
-| `pwritev` from the request buffer, without the segment's staging buffer | 37 | Not built: the filesystem interface that injects faults has no vectored write |
-| No read-ahead or cork copy on plaintext connections | 38 | Not built: production uses TLS, which needs both |
-| Forward the received frame without marshalling it again | 21 | Not built |
-| Parallel writes instead of the chain | 200 | A setting; see [block-replication.md](block-replication.md) |
-| One scheduler thread per storage node | 180 | `--cpus 1`; the default for 100 or more local nodes |
+| `pwritev` from the request buffer, without the segment's staging buffer | 37 | Not built: direct writes need the aligned buffer, and gained 35 |
+| No read-ahead or cork copy on plaintext connections | 38 | Part of the event loop |
+| One scheduler thread per storage node | 180 | Replaced by the event loop, which gained 240 with the row above |
+| Forward the received frame without marshalling it again | 21 | Built |
+| Timer slack | Not foreseen | Gained 75 in storage nodes |
+| Parallel writes instead of the chain | 200 | A setting, not measured again; see [block-replication.md](block-replication.md) |
 
-The first three together are 7% of the cost. All five would leave about 1.2 ms at 9,000 saves/s, so local changes do not reach
-0.8 ms. That would take direct writes, fewer hops and fewer voters.
+I predicted that these would leave 1.2 ms. With them, the chain, and separate work on the other roles, a save costs 1.06 ms (cef0075):
+
+| µs per save | Gateway | Three storage nodes | Five metadata nodes |
+|---|--:|--:|--:|
+| Measured, median of three | 456 | 367 | 242 |
+| Floor, with 20 for each direct write | 174 | 202 | 105 |
+
+The gateway is now furthest from its floor. A quarter of its time was scheduling and a tenth SHA-256.
 
 ## Small saves
 

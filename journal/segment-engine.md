@@ -38,6 +38,8 @@ version wrote the partial pages at both ends through the cache; padding every ba
 tried. Preallocated buffered writes are kept (897b80c). The measured version reserved 32 MiB at a time;
 the final one reserves an eighth of the file's size, so that 400 nearly empty nodes reserve nothing.
 
+Large blocks were later moved to direct writes of whole pages; see [block-path-cpu.md](block-path-cpu.md).
+
 ## Pacing fsyncs
 
 In the table, a batch of one block costs over 300 µs of CPU and each further block about 100. A writer
