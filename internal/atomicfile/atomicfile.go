@@ -33,12 +33,38 @@ func Write(path string, mode os.FileMode, fill func(*os.File) error) error {
 }
 
 // SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(path string) error {
-	directory, err := vfs.Default.OpenDir(path)
+func SyncDirectory(path string) error { return syncDirectory(vfs.Default, path) }
+
+func syncDirectory(filesystem vfs.FS, path string) error {
+	directory, err := filesystem.OpenDir(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory is os.MkdirAll that also makes each directory that it creates durable.
+func CreateDirectory(path string, mode os.FileMode) error {
+	return createDirectory(vfs.Default, path, mode)
+}
+
+func createDirectory(filesystem vfs.FS, path string, mode os.FileMode) error {
+	var changedParents []string
+	for current := filepath.Clean(path); current != filesystem.PathDir(current); current = filesystem.PathDir(current) {
+		if _, err := filesystem.Stat(current); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+		changedParents = append(changedParents, filesystem.PathDir(current))
+	}
+	if err := filesystem.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	for _, parent := range changedParents {
+		if err := syncDirectory(filesystem, parent); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // WriteBytes durably replaces path with data.

@@ -28,7 +28,7 @@ type identity struct {
 
 // LockDirectory creates directory if necessary and excludes other processes until the result is closed.
 func LockDirectory(directory string) (io.Closer, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(directory, 0o700); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(directory, lockFileName))

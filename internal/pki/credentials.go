@@ -83,7 +83,7 @@ func decodeParts(parts [][]byte) (*Credentials, error) {
 // Save writes c to directory, which it creates if necessary.
 func (c *Credentials) Save(directory string) error {
 	parts, err := c.encodeParts()
-	if err := errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
+	if err := errors.Join(err, atomicfile.CreateDirectory(directory, 0o700)); err != nil {
 		return err
 	}
 	for index, part := range parts {
