@@ -59,7 +59,7 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure fu
 		DisableWAL:                 true,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		CacheSize:                  cacheSize,
-		L0CompactionThreshold:      4,
+		L0CompactionThreshold:      8, // A compaction after four flushes; see journal/metadata-cpu.md.
 		L0StopWritesThreshold:      64,
 		LBaseMaxBytes:              256 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
