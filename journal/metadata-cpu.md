@@ -48,7 +48,18 @@ The first log appended every revision, which evicted files that were still in us
 45.4, 39.8, 38.1 against 41.5, 34.6, 35.7 when it ran second, and 37.5, 40.5, 37.2 against 41.9, 40.1, 41.0 when it ran first. Together with point lookups for short journal reads (9aa4d80)
 and calls without a derived context (026c896), the model went from 461, 453, 408 µs to 395, 380, 400, and the client's cost did not change. Merging commit announcements (554ef24) was not measured alone.
 
-COMPACTION
+## Fewer compactions
+
+At 54,000 renames/s compaction was 22% of the time. The microbenchmark has 1.5 million renames, with the three versions running together on a busy VM.
+The cluster figures omit one run each for which the host withheld CPU time.
+
+| `L0CompactionThreshold` | Microbenchmark µs | Three voters at 54,000/s: µs per rename | p99 ms |
+|---|---|---|---|
+| 4 | 52.7, 51.8, 53.2 | 156, 155 | 2,441 (also disturbed), 118 |
+| **8** | 49.6, 48.0, 47.3 | 144, 144 | 133, 79 |
+| 16 | 44.1, 46.1, 44.0 | 137, 132 | 89, 90 |
+
+16 is cheaper still, but every scan seeks in each file of level 0, and I did not measure that cost.
 
 ## What gained nothing
 
@@ -84,6 +95,9 @@ On an idle machine the old version also meets the SLO at 54,000 renames/s, **wit
 While the host withheld CPU time, the first seven runs of that series missed the SLO by seconds in every variant, as did a run beside 9 cores of other load.
 
 The profile is now flat: a third is applying, a fifth flushes, compactions and Pebble lookups, and a third the fixed cost of 100 rounds a second, which does not grow with the save rate.
+
+The replication logic of 2daa8ef passed simulation seeds 100,001 to 200,000. A sweep from seed 1 was stopped after 95,000 without a failure.
+With `GOMAXPROCS=1 GOGC=400` and a process for each core, a seed takes 30 ms instead of 100.
 
 ## Restart
 
