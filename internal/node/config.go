@@ -96,11 +96,11 @@ func (c *Config) checkListenAddress(address, hostname string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if port == "" || port == "0" {
-		return "", fmt.Errorf("%q selects any free port, expected a fixed port that can be advertised", address)
-	}
 	if (c.IsPlaintext || c.IsHostSimulated) && !netio.IsLoopback(host) {
 		return "", fmt.Errorf("%q is not a loopback address, which --plaintext and --simulate-host require", address)
+	}
+	if port == "" || port == "0" {
+		return "", fmt.Errorf("%q selects any free port, expected a fixed port that can be advertised", address)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = hostname
