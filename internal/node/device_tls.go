@@ -3,7 +3,9 @@ package node
 import (
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"slices"
 
 	"github.com/tessera-drive/tessera/internal/pki"
 )
@@ -12,16 +14,22 @@ func newDeviceTLSConfig(config *Config, credentials *pki.Credentials) (*tls.Conf
 	if config.Role != RoleGateway || config.IsPlaintext {
 		return nil, nil
 	}
-	certificate := credentials.TLSCertificate()
+	certificate, ticketKey := credentials.TLSCertificate(), credentials.TicketKey
 	if config.HTTPCertificateFile != "" {
 		var err error
 		if certificate, err = tls.LoadX509KeyPair(config.HTTPCertificateFile, config.HTTPKeyFile); err != nil {
 			return nil, fmt.Errorf("load --http-certificate and --http-key: %w", err)
 		}
+		// Every node has TicketKey, but only a holder of --http-key may resume the sessions of its certificate.
+		privateKey, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+		if err != nil {
+			return nil, fmt.Errorf("encode --http-key: %w", err)
+		}
+		ticketKey = slices.Concat(ticketKey, privateKey)
 	}
 	server := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}
 	if len(credentials.TicketKey) > 0 {
-		shareSessions(server, credentials.TicketKey)
+		shareSessions(server, ticketKey)
 	}
 	return server, nil
 }
