@@ -120,6 +120,25 @@ func TestOverloadAfterAnUnknownOutcomeIsNotReportedAsARefusal(t *testing.T) {
 	require.EqualValues(t, 2, commitCount.Load())
 }
 
+func TestOverloadAfterALostResponseOnAReusedConnectionIsNotReportedAsARefusal(t *testing.T) {
+	var commitCount atomic.Int32
+	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost {
+			return
+		}
+		if commitCount.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		response.Header().Set("Retry-After", "3600")
+		response.WriteHeader(http.StatusTooManyRequests)
+		assert.NoError(t, json.NewEncoder(response).Encode(api.NewProblem(api.CodeOverloaded, "queue is full")))
+	})
+	_, err := sdk.GetNamespace(t.Context(), 1)
+	require.NoError(t, err)
+	_, err = sdk.Apply(t.Context(), 1)
+	require.Equal(t, api.CodeUnavailable, api.GetCode(err))
+}
+
 func TestFetchResumesAfterACorruptBlock(t *testing.T) {
 	blocks := []block.Block{block.New([]byte("a")), block.New([]byte("b")), block.New([]byte("c"))}
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {

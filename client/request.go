@@ -120,9 +120,8 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		} else if index < maxImmediateFailovers {
 			current.retryAfter = 0
 		}
-		if api.GetCode(err) != api.CodeOverloaded {
-			isOutcomeUnknown = true
-		} else if isOutcomeUnknown {
+		isOutcomeUnknown = isOutcomeUnknown || current.wasResent || api.GetCode(err) != api.CodeOverloaded
+		if isOutcomeUnknown && api.GetCode(err) == api.CodeOverloaded {
 			// A final 429 would tell the caller that nothing changed.
 			err = api.NewProblem(api.CodeUnavailable, "an earlier attempt may have been applied, and its retry was refused: %v", err)
 		}
@@ -147,6 +146,8 @@ type attempt struct {
 	retryAfter time.Duration // From a refusal.
 	// isWatch leaves the connection of a successful response to the caller.
 	isWatch bool
+	// wasResent is set if a reused connection gave no response. The gateway may have applied that request.
+	wasResent bool
 }
 
 // runMonitored is run under the watchdog that detects an unresponsive gateway.
@@ -181,6 +182,7 @@ func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) err
 			return err
 		case ctx.Err() != nil:
 		case isReused && !hasResponse: // The gateway had closed the idle connection.
+			a.wasResent = true
 		default:
 			return fmt.Errorf("gateway %s: %w", a.gateway.baseURL, err)
 		}
