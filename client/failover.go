@@ -122,6 +122,8 @@ func (g *gateway) probe(timeout time.Duration) bool {
 func (g *gateway) sendProbe(timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	g.pool.setProbing(true)
+	defer g.pool.setProbing(false)
 	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}
 	return probe.run(ctx, func(*http.Response) error { return nil })
 }

@@ -93,3 +93,15 @@ func TestWatchKeepsASlowAttemptWhileItTriesTheNextGateway(t *testing.T) {
 	require.ErrorIs(t, err, errComplete)
 	require.EqualValues(t, 1, requestCount.Load())
 }
+
+func TestProbeDialsDuringTheSpacingAfterASlowHandshake(t *testing.T) {
+	sdk := connectToHandlers(t, func(http.ResponseWriter, *http.Request) {})
+	target := sdk.gateway.Load()
+	busy, err := target.pool.acquire(t.Context(), false, false)
+	require.NoError(t, err)
+	defer target.pool.release(busy)
+	target.pool.mutex.Lock()
+	target.pool.spacing = time.Hour
+	target.pool.mutex.Unlock()
+	require.NoError(t, target.sendProbe(10*time.Second))
+}

@@ -40,6 +40,7 @@ type connectionPool struct {
 	busyCount int         // Requests between acquire and release.
 	dialCount int         // Including that of a watch, which goes first because entries have a deadline.
 	isRetired bool
+	isProbing bool
 	// dialContext is created for the first background dial.
 	dialContext context.Context
 	cancelDials context.CancelFunc
@@ -148,6 +149,13 @@ func (p *connectionPool) recordOverload() {
 	p.overloadEnd = time.Now().Add(overloadDialDelay)
 }
 
+// setProbing suspends the spacing of dials, which could otherwise outlast the timeout of a probe on a slow link.
+func (p *connectionPool) setProbing(isProbing bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isProbing = isProbing
+}
+
 // retire fails the waiting requests and closes each connection as soon as it is idle.
 func (p *connectionPool) retire() {
 	p.mutex.Lock()
@@ -223,7 +231,7 @@ func (p *connectionPool) permitDialLocked(waiter *poolWaiter) bool {
 		delay = secondRequestDialDelay
 	}
 	delay = max(delay-time.Since(waiter.arrivalTime), time.Until(p.overloadEnd))
-	if !waiter.isBulk {
+	if !waiter.isBulk && !p.isProbing {
 		delay = max(delay, p.spacing*shortQueueLength/time.Duration(max(len(p.waiters), shortQueueLength))-time.Since(p.lastDialEnd))
 	}
 	if p.busyCount+p.dialCount == 0 || delay <= 0 {
