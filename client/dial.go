@@ -68,7 +68,8 @@ func (g *gateway) dial(ctx context.Context, protocols []string) (*connection, er
 // post-quantum key exchange. The cheapest curve then suffices for forward secrecy.
 func newResumptionConfig(full *tls.Config) *tls.Config {
 	config := full.Clone()
-	config.InsecureSkipVerify = true // No certificate is ever accepted; see VerifyConnection.
+	config.InsecureSkipVerify = true   // No certificate is ever accepted; see VerifyConnection.
+	config.VerifyPeerCertificate = nil // It would receive no verified chain, and its error would prevent the full handshake.
 	if config.CurvePreferences == nil {
 		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	}

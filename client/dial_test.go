@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -31,7 +32,13 @@ func TestSessionResumesOnlyAtGatewaysWithTheTicketKey(t *testing.T) {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(trusted.Authority)
-	sdk, err := New(Config{Token: "token", TLS: &tls.Config{RootCAs: roots}, Gateways: []string{
+	requireChain := func(_ [][]byte, chains [][]*x509.Certificate) error {
+		if len(chains) == 0 {
+			return &tls.CertificateVerificationError{Err: errors.New("verifiedChains is empty")}
+		}
+		return nil
+	}
+	sdk, err := New(Config{Token: "token", TLS: &tls.Config{RootCAs: roots, VerifyPeerCertificate: requireChain}, Gateways: []string{
 		startGateway(trusted, "127.0.0.1", 1), startGateway(trusted, "localhost", 1),
 		startGateway(trusted, "127.0.0.1", 2), startGateway(untrusted, "127.0.0.1", 3),
 	}})
