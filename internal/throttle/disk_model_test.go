@@ -19,7 +19,7 @@ const (
 	modelNodeCount       = 11
 	modelWritesPerSecond = 3800
 	modelBlockSize       = 64 << 10
-	modelTransferCount   = 18
+	modelTransferCount   = 6
 	modelSyncTime        = 1200 * time.Microsecond
 	modelPhaseDuration   = 15 * time.Second
 )
@@ -102,7 +102,7 @@ func runSaves(disks []modelDisk, random *rand.Rand) (p99 time.Duration, byteCoun
 
 // simulateRepair returns the p99 of saves during repair over the p99 before it, and the share of
 // the spare write bandwidth that repair used. It runs on a fake clock.
-func simulateRepair(t *testing.T, bandwidth float64, syncTime time.Duration, limits Limits) (latencyRatio, spareShare float64) {
+func simulateRepair(t *testing.T, bandwidth float64, syncTime time.Duration, transferCount int, limits Limits) (latencyRatio, spareShare float64) {
 	synctest.Test(t, func(t *testing.T) {
 		disks := make([]modelDisk, modelNodeCount)
 		for index := range disks {
@@ -115,7 +115,7 @@ func simulateRepair(t *testing.T, bandwidth float64, syncTime time.Duration, lim
 		ctx, cancel := context.WithCancel(t.Context())
 		var transfers sync.WaitGroup
 		var repairedBytes atomic.Int64
-		for index := range modelNodeCount * modelTransferCount {
+		for index := range modelNodeCount * transferCount {
 			transfers.Go(func() {
 				destination := disks[index%len(disks)]
 				for rotation := 0; ; rotation++ {
@@ -142,14 +142,17 @@ func simulateRepair(t *testing.T, bandwidth float64, syncTime time.Duration, lim
 }
 
 func TestAdaptiveRateUsesSpareBandwidthWithinTheLatencyBound(t *testing.T) {
-	for _, syncTime := range []time.Duration{modelSyncTime, 5 * modelSyncTime} {
-		latencyRatio, spareShare := simulateRepair(t, 32*mebibyte, syncTime, Limits{Floor: 4 * mebibyte, Ceiling: 1024 * mebibyte})
+	for _, test := range []struct {
+		syncTime      time.Duration
+		transferCount int
+	}{{modelSyncTime, modelTransferCount}, {modelSyncTime, 3 * modelTransferCount}, {5 * modelSyncTime, 3 * modelTransferCount}} {
+		latencyRatio, spareShare := simulateRepair(t, 32*mebibyte, test.syncTime, test.transferCount, Limits{Floor: 4 * mebibyte, Ceiling: 1024 * mebibyte})
 		require.Less(t, latencyRatio, 1.5)
 		require.Greater(t, spareShare, 0.5)
 	}
 }
 
 func TestUnthrottledRepairExceedsTheLatencyBound(t *testing.T) {
-	latencyRatio, _ := simulateRepair(t, 32*mebibyte, modelSyncTime, Limits{Floor: 1024 * mebibyte, Ceiling: 1024 * mebibyte})
+	latencyRatio, _ := simulateRepair(t, 32*mebibyte, modelSyncTime, modelTransferCount, Limits{Floor: 1024 * mebibyte, Ceiling: 1024 * mebibyte})
 	require.Greater(t, latencyRatio, 1.5)
 }
