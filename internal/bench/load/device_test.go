@@ -2,6 +2,7 @@ package load
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,14 @@ func TestRemoteWatcherIsTimedFromTheEntryTimeLessTheClockOffset(t *testing.T) {
 
 	require.NoError(t, receiver.receiveFrames([]wire.EntryFrame{{Seq: 1, Encoded: encoded}}))
 	require.EqualValues(t, 1, generator.recorder.sumShards().Violations[string(history.TimelyDelivery)].Count)
+}
+
+func TestRemoteNamespaceWaitsForLateEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		space, startTime := &namespace{}, time.Now()
+		space.journal.Store(new([]*entry))
+		time.AfterFunc(time.Second, func() { space.journal.Store(&[]*entry{{}}) })
+		space.waitForLastEntry(t.Context(), time.Minute)
+		require.Equal(t, 2*time.Minute, time.Since(startTime))
+	})
 }

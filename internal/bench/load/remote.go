@@ -9,6 +9,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/bench/content"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -70,6 +71,16 @@ func retryUntilCreated[T any](ctx context.Context, request func() (T, error)) (T
 		result, err := request()
 		if err == nil || readClock() > deadline || !sleepUntil(ctx, readClock()+joinPollInterval) {
 			return result, err
+		}
+	}
+}
+
+// waitForLastEntry returns when no entry has arrived for idleTime, because another worker's commits may still be in flight.
+func (n *namespace) waitForLastEntry(ctx context.Context, idleTime time.Duration) {
+	for entryCount := -1; entryCount != len(*n.journal.Load()); {
+		entryCount = len(*n.journal.Load())
+		if wait.Sleep(ctx, idleTime) != nil {
+			return
 		}
 	}
 }

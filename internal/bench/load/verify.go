@@ -56,6 +56,9 @@ func (g *Generator) Verify(ctx context.Context) (*report.Result, error) {
 
 // verifyJournal returns false if it ran into a timeout.
 func (n *namespace) verifyJournal(ctx context.Context) bool {
+	if n.IsRemote {
+		n.waitForLastEntry(ctx, history.MaxDeliveryDelay)
+	}
 	stored, err := n.readStoredJournal(ctx)
 	if err != nil {
 		n.recordViolation(history.DurableCommit, "the journal is unreadable: %v", err)
