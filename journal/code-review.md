@@ -117,4 +117,44 @@ Not fixed:
 - The benchmark does not count a block that fails the SDK's hash check and is then fetched correctly.
 - The browser's card for a directory conflict keeps its first seq. After a change beneath the directory, a choice that deletes it is refused until the tab is reopened.
 - A namespace whose name contains a colon, or equals that of another of the user's namespaces, can be addressed only by ID.
-- A gateway accepts connections but answers none until the first partition table exists, so an early `tessera login` waits without a message.
+
+## Third review
+
+Read by a reviewer who wrote none of it: the changes from 5a8c0aa to 22a1b9a in `client`, `api`, `cmd`, `fanout`, `gateway`, `node`, `pki`,
+`bench`, `syncer` and `control`, without generated code. Each regression test failed before its fix.
+
+| Kind | Finding | Regression test |
+|---|---|---|
+| Access | Every node has the ticket key, so any of them could resume the session of a device that trusts only `--http-certificate`. The key now also depends on `--http-key` | `TestSessionOfAnHTTPCertificateResumesOnlyWithItsKey` |
+| Wrong answer | If a response was lost on a reused connection and the repeated request got a final 429, the SDK reported that nothing had changed | `TestOverloadAfterALostResponseOnAReusedConnectionIsNotReportedAsARefusal` |
+| Availability | After a slow handshake, the spacing of dials could outlast a probe's timeout, so a long request left a healthy gateway | `TestProbeDialsDuringTheSpacingAfterASlowHandshake` |
+| Availability | After a refused resumption, a caller's `VerifyPeerCertificate` received no chain, and its error prevented every full handshake | `TestSessionResumesOnlyAtGatewaysWithTheTicketKey` |
+
+Resumption with `InsecureSkipVerify` is sound in the source of `crypto/tls` of Go 1.26.8. In TLS 1.2 and 1.3, a handshake that does not resume calls
+`VerifyConnection` with `DidResume` false before the client's Finished message and before any ticket is stored. One that resumes completes only
+if the server knows the session's secret. `loadSession` still checks the expiry of the leaf certificate, but not of the rest of its chain.
+
+No defect was found in the race of watch requests, the ring invariants of `prependEntries`, or the gateway's start and loading of accounts.
+
+Every change to an existing test or benchmark check in that range, in all packages:
+
+| Change | Verdict |
+|---|---|
+| Disk model of `throttle`: 18 transfers instead of 6 | **Not as strict**: more transfers use spare bandwidth more easily. The original cases are restored, and pass. The new case with slow fsyncs needs its larger count: with 6 it used 48% against a bound of 50% |
+| `--split-watchers` | **Not as strict**: a remote worker could stop before the last commits of the writers' worker. It now waits until no entry has arrived for 5 s, so only a commit after a longer stall at the end is missed. Delays are overstated if `OFFSET` is true, which nothing checks. Downloads are checked by content ID |
+| A device's limit of 32 requests grows with its rate | As strict: arrivals and timing are unchanged, and the servers receive more concurrent requests. At the configured rates it changes only `rename` (83), `small-write` and `block-write` (51). Compare builds on those, or on `peak` above 14,600 saves/s, only with one generator |
+| 7,500 devices per gateway instead of 6,000; a third thread per worker | No check changes, but the default topology of earlier measurements differs |
+| P7 timed from the first delivery; outages without storage nodes; `recovery` violations; the floor test; five writable domains in `checkTransition` | Stricter |
+| The journal's model and property test | As strict. They follow path revisions and pending purges, and still compare exactly |
+| `TestFailoverSkipsTheGatewayThatJustWentSilent`, `TestWatchProbesUnreachableGatewaysConcurrently` | As strict: the same assertions with the new mechanism |
+| `TestHeapHeadroomGrowsWithTheSaveRateUpToALimit` | As strict: exact values of the new formula |
+| `TestCrashKeepsPrefixOfCommitsAcrossFullMemtables` | As strict: it still fills at least five memtables |
+| The server of `test/syncsim` accepts attached blocks | As strict: it verifies their hashes, as a gateway does |
+| The other changes | Added assertions, or new signatures and constructors |
+
+No test was deleted. `workloads/` and the format fixture did not change in that range. The fixture dates from 43e8713, before it, and still passes.
+
+Not fixed:
+
+- The ticket key is never rotated. Without `--http-certificate`, a removed node can still resume the sessions of devices.
+- After a purge, a gateway's ring can give a member unmasked entries of the file for up to 20 s. `prependEntries` extends that to older entries.
