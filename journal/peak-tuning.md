@@ -27,3 +27,31 @@ The defaults are the last row, except that feeds stay at 20 ms and storage nodes
 
 - A gateway at 900 saves/s now holds about 160 KiB per device, against 88 KiB before. The target of 64 KiB was already missed under load, and the save rate matters more. An idle gateway is unchanged, and `GOGC` overrides the rule.
 - N clients that each wait for their reply get at most N commits per round, so 10 ms rounds halve their ceiling. `metadata.batch_interval=2ms` suits such a cluster. This was not measured.
+
+## Twice the peak rate
+
+After [reconnection](reconnection.md) stopped latency spikes from causing handshakes, the large headroom was no longer needed, and thread counts
+began to matter. `--rate-scale 2 --duration 12s`, **one run each** on the shared machine. Other load decided more than most changes did.
+
+| Change | Threads | Gateways | Save p50 / p99 ms | Cores | Gateway RSS GiB | Other load |
+|---|---|--:|--:|--:|--:|--:|
+| Start | 3, 6, 6 | 10 | 135 / 1,843 | 29.2 | 11.3 | 2.3 |
+| Fewer threads | 2, 3, 2 | 10 | 78 / 422 | 28.6 | 10.7 | 0.7 |
+| Profile-guided optimization (this and the next two rows only) | 2, 3, 2 | 10 | 191 / 3,555 | 27.9 | 11.6 | 2.1 |
+| | 2, 3, 3 | 8 | 105 / 872 | 27.9 | 10.5 | 2.8 |
+| Coalescing up to 700 ms | 2, 3, 3 | 8 | 59 / 524 | 26.9 | 10.2 | 2.8 |
+| Coalescing in proportion to deliveries, and timer slack | 2, 3, 2 | 10 | 79 / 494 | 27.7 | 10.7 | 3.1 |
+| A fifth of the heap headroom | 2, 3, 2 | 10 | 68 / 420 | 27.9 | 6.4 | 1.2 |
+| | 1, 2, 3 | 10 | 59 / 272 | 27.5 | 6.5 | 1.5 |
+| | 1, 2, 4 | 8 | 48 / 187 | 27.6 | 6.1 | 0 |
+| Five shards instead of ten, not adopted | 1, 2, 4 | 8 | 43 / 160 | 27.2 | 6.1 | 0 |
+
+The defaults are now 1, 3 and 4 threads with eight gateways, and coalescing of 7 µs per delivery per second, up to 700 ms. The cost is a visible p99
+of 480 instead of 370 ms at 9,000 saves/s. Headroom grows with the square of the save rate, which took a gateway at 9,000 saves/s from 156 to 60 KiB per device.
+
+No gain: profile-guided optimization (1% of server CPU), `SCHED_BATCH` (p99 3,768 against 430 ms at 14,400/s, both beside 5 cores of other load), and
+pinning each role to its own cores (1,335 against 272 ms in 40 s runs). An early pinned run had looked good only because nothing else ran beside it.
+
+Short runs flatter. In 40 s runs the second half was much worse (p99 721 and 7,242 ms overall), for three reasons: repair starts, all load processes
+collect at once, and buffered writes took 2.3 instead of 0.4 cores once the page cache grew into memory that the VM had never touched.
+`storage.write_cache_size` addresses the last; see [block-path-cpu.md](block-path-cpu.md).

@@ -1,0 +1,51 @@
+# Mass reconnection
+
+## Problem
+
+P7 failed whenever thousands of devices reconnected together: in the chaos test (up to 3,791 late deliveries in an hour), when a gateway paused
+at 9,000 saves/s, and in `reconnect.json` (entries up to 78 s late, and no recovery). My earlier conclusion was that the machines were simply too
+small. That was wrong. Most of the work in a storm was wasted: abandoned handshakes, surplus connections and repeated journal reads.
+
+## Steps
+
+`reconnect.json` disconnects 60,000 devices for 2 s at 9,300 saves/s. **One run per row** on the 32-core development machine, which also ran the
+devices and 0 to 3 cores of other work. "Bystanders" are 800 connected devices in a load process of their own (`hot-folder-control.json --cluster`).
+
+| Change, cumulative | Late deliveries | Slowest, s | Failed requests | Bystanders' worst second, p99 ms |
+|---|--:|--:|--:|--:|
+| Raced watch requests, shared TLS sessions and shared catch-up reads (d0ffbbe; not measured separately) | 12,914 | 13.7 | 1,386 | |
+| Requests wait for the watch's dial; fewer watchdog polls; no hedge after a late timer | 14,387 | 15.1 | 5,320 | |
+| The same with huge pages, dropped | 25,800 | 17.0 | 10,512 | |
+| One dial at a time, spaced by the last dial's duration (057baae) | 0 | 3.4 | 0 | |
+| Nine gateways instead of eleven, with less heap headroom (cef0075) | 1 | 5.0 | 137 | 5,505 |
+| Dials run in the background | 0 | 3.3 | 0 | 3,325 |
+| Heap headroom during a storm, up to 300% | 0 | 3.4 | 76 | 659 |
+| Request handshakes yield once | 0 | 3.0 | 0 | 598 |
+| All handshakes yield once (4c18697) | 0 | 3.0 | 0 | 532 |
+| Storm headroom of 100%; gateways got an event loop meanwhile | 0 | 3.5 | 409 | 2,785 |
+| A long queue shortens the dial spacing | 1 | 5.1 | 4 | 2,998 |
+| A watch handshake that has waited 1.2 s does not yield (22a1b9a), three runs | 0 | 4.1, 3.6, 3.9 | 0 | 950, 2,883, 1,019 |
+
+The second row changed nothing, because I had guessed the cause. Sampling the connection count showed it: 190,000 connections were opened for
+60,000 devices, and the load processes ran out of descriptors. Each queued save had dialled its own. After 057baae there were 100,000.
+
+## Design
+
+- **A slow attempt is never abandoned.** The SDK adds an attempt at the next gateway and keeps the first. The gateway skips the key exchange for a
+  peer that has closed, so it can serve handshakes in order. This replaced probes, doubling timeouts and their back-off.
+- **Sessions resume at any gateway**, with P-256 only. The session secret descends from a hybrid post-quantum handshake, so the resumed
+  connection keeps that protection, and no certificate is signed or verified. A handshake that does not resume is aborted and repeated in full.
+  From the profile, a connection now costs about 0.75 ms for both ends.
+- **The ticket key travels with node credentials.** The first version derived it from a key in the cluster map. That key is in every backup, whose
+  reader could then have impersonated a gateway. Deriving it from the CA's elliptic-curve key would have undone the post-quantum argument.
+- **A journal page extends the ring backward**, so the devices of one namespace share it. Before, 32 reads at a time served at most about 1,600
+  streams per second and gateway.
+- **`runtime.Gosched` after the handshake gate.** A goroutine woken through a channel runs next, and those woken by the network wait in the global
+  queue. My reading is that the chain of handshakes starved feeds and saves in this way; gateways had reported stale feeds during storms.
+
+Not built: one multiplexed connection per device. It would remove the remaining 40,000 request handshakes, but needs a protocol of its own.
+
+## What remains
+
+On one machine the storm needs about 50 core-seconds for the watch streams alone, beside 22 busy cores. Finishing within 5 s therefore saturates
+the machine, and bystanders miss the save SLO for about 6 s. With devices and gateways on their own machines they meet it; see [scaling](../docs/scaling.md).
