@@ -23,7 +23,8 @@ const (
 	dialSpacingFactor = 4
 	shortQueueLength  = 2
 	// After a 429, further connections would only lengthen the gateway's queues.
-	overloadDialDelay = 10 * time.Second
+	overloadDialDelay    = 10 * time.Second
+	minOverloadDialDelay = 2 * time.Second
 )
 
 var errReplaced = errors.New("the client has moved to another gateway")
@@ -45,8 +46,8 @@ type connectionPool struct {
 	dialContext context.Context
 	cancelDials context.CancelFunc
 	// spacing is the time from lastDialEnd for which small requests add no connection.
-	spacing                  time.Duration
-	lastDialEnd, overloadEnd time.Time
+	spacing                   time.Duration
+	lastDialEnd, overloadTime time.Time
 }
 
 type poolWaiter struct {
@@ -146,7 +147,7 @@ func (p *connectionPool) release(reusable *connection) {
 func (p *connectionPool) recordOverload() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.overloadEnd = time.Now().Add(overloadDialDelay)
+	p.overloadTime = time.Now()
 }
 
 // setProbing suspends the spacing of dials, which could otherwise outlast the timeout of a probe on a slow link.
@@ -230,9 +231,10 @@ func (p *connectionPool) permitDialLocked(waiter *poolWaiter) bool {
 	if waiter.isWatching && !waiter.isBulk && p.busyCount+len(p.waiters) == 2 {
 		delay = secondRequestDialDelay
 	}
-	delay = max(delay-time.Since(waiter.arrivalTime), time.Until(p.overloadEnd))
+	overloadDelay := max(p.scaleToQueueLocked(overloadDialDelay), minOverloadDialDelay)
+	delay = max(delay-time.Since(waiter.arrivalTime), time.Until(p.overloadTime.Add(overloadDelay)))
 	if !waiter.isBulk && !p.isProbing {
-		delay = max(delay, p.spacing*shortQueueLength/time.Duration(max(len(p.waiters), shortQueueLength))-time.Since(p.lastDialEnd))
+		delay = max(delay, p.scaleToQueueLocked(p.spacing)-time.Since(p.lastDialEnd))
 	}
 	if p.busyCount+p.dialCount == 0 || delay <= 0 {
 		return true
@@ -246,4 +248,8 @@ func (p *connectionPool) permitDialLocked(waiter *poolWaiter) bool {
 		p.timer.Reset(delay)
 	}
 	return false
+}
+
+func (p *connectionPool) scaleToQueueLocked(delay time.Duration) time.Duration {
+	return delay * shortQueueLength / time.Duration(max(len(p.waiters), shortQueueLength))
 }

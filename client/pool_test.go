@@ -72,3 +72,19 @@ func TestRequestWaitsForTheDialOfAWatch(t *testing.T) {
 		require.EqualValues(t, 1, dialCount.Load())
 	})
 }
+
+func TestOnlyALongQueueDialsSoonAfterAnOverload(t *testing.T) {
+	for requestCount, isDialExpected := range map[int]bool{3: false, 30: true} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, dialCount := newSlowPool(t)
+			pool.recordOverload()
+			for range requestCount {
+				go func() { _, _ = pool.acquire(t.Context(), false, true) }()
+			}
+			time.Sleep(minOverloadDialDelay - time.Millisecond)
+			require.EqualValues(t, 1, dialCount.Load())
+			time.Sleep(time.Second)
+			require.Equal(t, isDialExpected, dialCount.Load() > 1)
+		})
+	}
+}
