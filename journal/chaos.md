@@ -72,3 +72,13 @@ Two storage nodes that fail together stall some saves for 5 to 9 s: `control.dow
 At 4ee97c8, seeds 109, 111 and 112 of the default workload ran side by side for 600 s on one otherwise idle 32-core machine: 431 faults,
 506,891 revisions read back, and no violation. Those seeds had failed on the 8-core VMs. Both the hardware and the code differ, so this does not
 show which one helped, and it is not the full hour. Save p99 was 6.2 to 6.5 s, deliberate outages included.
+
+## The default hour passes
+
+The cause was not the size of the VMs but wasted work; see [reconnection.md](reconnection.md). Meanwhile the P7 check became stricter (c64b031), so
+the counts above are lower bounds. Workload, seeds and the 8-core VMs are unchanged. These are the only two hours run since.
+
+| Commit | Faults per run | Violations |
+|---|---|--:|
+| 5cb0634 | 135, 136, 127, 138, 128, 141 | 0 |
+| 35ab2f7 | 144, 140, 136, 143, 131, 140 | 0 |

@@ -55,3 +55,9 @@ pinning each role to its own cores (1,335 against 272 ms in 40 s runs). An early
 Short runs flatter. In 40 s runs the second half was much worse (p99 721 and 7,242 ms overall), for three reasons: repair starts, all load processes
 collect at once, and buffered writes took 2.3 instead of 0.4 cores once the page cache grew into memory that the VM had never touched.
 `storage.write_cache_size` addresses the last; see [block-path-cpu.md](block-path-cpu.md).
+
+## The host decides at 18,000 saves/s
+
+Later runs of nearly the same code were much worse, and I suspected the gateway's event loop (3a17236). Alternating 10 s runs gave a p99 of 967, 489 and
+1,933 ms without it and 643, 4,686 and 2,474 ms with it, at equal CPU cost. The host withheld 0.3 to 0.4 cores in the first three and 0.5 to 0.9 in the
+others, so that comparison is inconclusive. The loop stays for its gain of about 10% of gateway CPU on 8 cores, which is not confirmed here.
