@@ -32,11 +32,20 @@ type checker struct {
 	models     map[string]*namespaceModel
 	violations []violation
 	delays     []time.Duration // From acknowledgement to delivery, sorted.
+	// maxDelays holds the longest delay by timelineStep of the entry's first observation.
+	maxDelays   map[time.Duration]time.Duration
+	exemptCount int // Deliveries that overlapped a quorum outage.
 }
 
-// checkRecord checks every promise. A maxDelay of 0 disables the time bound of P7.
+const (
+	timelineStep = 10 * time.Second
+	// maxStandbyLatency is below control.down_delay (4 s), for which no save may wait after two failures.
+	maxStandbyLatency = 3 * time.Second
+)
+
+// checkRecord checks every promise. A maxDelay of 0 disables the time bounds.
 func checkRecord(r *record, maxDelay time.Duration) *checker {
-	c := &checker{record: r, models: map[string]*namespaceModel{}}
+	c := &checker{record: r, models: map[string]*namespaceModel{}, maxDelays: map[time.Duration]time.Duration{}}
 	for namespace, entries := range r.Journals {
 		c.models[namespace] = &namespaceModel{
 			writes:   make([]*writeRecord, len(entries)),
@@ -52,6 +61,9 @@ func checkRecord(r *record, maxDelay time.Duration) *checker {
 	c.checkWriteOrder()
 	c.checkReads()
 	c.checkCopies()
+	if maxDelay > 0 {
+		c.checkStandbyLatency()
+	}
 	for watcher := range r.Deliveries {
 		c.checkDeliveries(watcher, maxDelay)
 	}
@@ -238,6 +250,17 @@ func (c *checker) checkCopies() {
 	}
 }
 
+func (c *checker) checkStandbyLatency() {
+	for _, failure := range c.record.DoubleFailures {
+		for _, write := range c.record.Writes {
+			start := write.Attempts[0].Start
+			if !write.IsRetryDeferred && start > failure.Start && start < failure.End && write.getOutcome().End-start > maxStandbyLatency {
+				c.addViolation("standbys", "latency above %s with two dead storage nodes: %+v", maxStandbyLatency, *write)
+			}
+		}
+	}
+}
+
 func (c *checker) checkDeliveries(watcher string, maxDelay time.Duration) {
 	cursors := map[string]int64{}
 	for _, received := range c.record.Deliveries[watcher] {
@@ -253,8 +276,11 @@ func (c *checker) checkDeliveries(watcher string, maxDelay time.Duration) {
 		// The first observation also dates commits whose acknowledgement was lost.
 		start := model.observed[received.Seq-1]
 		if slices.ContainsFunc(c.record.QuorumOutages, func(outage interval) bool { return start < outage.End && received.Time > outage.Start }) {
+			c.exemptCount++
 			continue
 		}
+		step := start.Truncate(timelineStep)
+		c.maxDelays[step] = max(c.maxDelays[step], received.Time-start)
 		c.delays = append(c.delays, received.Time-start)
 		if maxDelay > 0 && received.Time-start > maxDelay {
 			c.addViolation("P7", "device %s received %+v after %s", watcher, received, received.Time-start)

@@ -59,6 +59,7 @@ type responseFields struct {
 	Healthy, Damaged      bool
 	Tokens                []string
 	Namespace, Page       string
+	Events                []json.RawMessage
 	Entries               []journalEntry
 }
 

@@ -5,9 +5,11 @@
 // a checker compares the record with a model built from the final journal.
 //
 //	go test ./test/independent
-//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -max-delay 5s
+//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -watchers 400 -max-delay 5s
 //
 // With -cluster FILE the workload runs against an existing cluster, to which the
 // operator applies the faults. FILE needs the keys gateways, ca_file and
 // admin_token of cluster.json. SIGTERM ends the load early and starts the checks.
+// Send SIGUSR1 before a deliberate loss of quorum and SIGUSR2 after restarting the
+// nodes: P7 is exempt until every gateway serves again. The run sets purge.enabled.
 package independent

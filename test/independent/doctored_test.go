@@ -64,6 +64,9 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		{"divergent delivery", "P6", func(r *record) { r.Deliveries["w"][0].Digest++ }},
 		{"late delivery", "P7", func(r *record) { r.Deliveries["w"][1].Time = 10 * time.Second }},
 		{"no delivery", "P7", func(r *record) { r.Deliveries["w"] = nil }},
+		{"slow save after two failures", "standbys", func(r *record) {
+			r.DoubleFailures, r.Writes[1].Attempts[0].End = []interval{{0, time.Minute}}, 7*time.Second
+		}},
 		{"stale read", "linearizability", func(r *record) { r.Reads[0].Revision, r.Reads[0].Hash = 1, "first" }},
 		{"retry with another result", "idempotency", func(r *record) { r.Writes[1].Attempts[1].Status = 412 }},
 		{"unresolved write", "outcome", func(r *record) { r.Writes[2].Attempts = []attempt{{Status: 503}} }},

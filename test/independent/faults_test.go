@@ -36,6 +36,7 @@ func (f *faultInjector) injectFaults(duration time.Duration) {
 		{"crashes during recovery", f.crashDuringRecovery},
 		{"stale majority", f.formStaleMajority},
 		{"crash of all nodes", f.crashAllNodes},
+		{"two dead storage nodes", f.stopTwoStorageNodes},
 	}
 	for round := 0; round < len(scenarios) || f.getTime() < duration; round++ {
 		f.waitForSaves(f.t, 20)
@@ -153,17 +154,26 @@ func (f *faultInjector) stopThreeDomains() {
 	f.cluster.startNodes(f.t, targets)
 }
 
+// stopTwoStorageNodes kills one node in each of two domains, which the standbys must cover.
+func (f *faultInjector) stopTwoStorageNodes() {
+	candidates := f.chooseNodes("storage", 2)
+	otherIndex := slices.IndexFunc(candidates, func(other *node) bool { return other.Domain != candidates[0].Domain })
+	targets := []*node{candidates[0], candidates[otherIndex]}
+	stopNodes(f.t, syscall.SIGKILL, targets)
+	start := f.getTime()
+	time.Sleep(*maxFaultDuration)
+	f.updateRecord(func(r *record) { r.DoubleFailures = append(r.DoubleFailures, interval{start, f.getTime()}) })
+	f.cluster.startNodes(f.t, targets)
+}
+
 // crashAllNodes scans the disks while no node runs, so repair cannot add a missing copy.
 func (f *faultInjector) crashAllNodes() {
 	start := f.getTime()
 	stopNodes(f.t, syscall.SIGKILL, f.cluster.Nodes)
 	scan := diskScan{f.getTime(), f.countDomainsByMarker()}
 	f.cluster.startNodes(f.t, f.cluster.Nodes)
-	f.cluster.waitUntilHealthy(f.t)
-	f.updateRecord(func(r *record) {
-		r.DiskScans = append(r.DiskScans, scan)
-		r.QuorumOutages = append(r.QuorumOutages, interval{start, f.getTime()})
-	})
+	f.finishQuorumOutage(f.t, start)
+	f.updateRecord(func(r *record) { r.DiskScans = append(r.DiskScans, scan) })
 }
 
 // countDomainsByMarker searches the storage nodes' files for chunk markers, without parsing them.

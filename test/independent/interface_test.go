@@ -16,6 +16,8 @@ func TestDocumentedInterface(t *testing.T) {
 	t.Run("cluster file", c.checkClusterFile)
 	t.Run("conditional writes", c.checkConditionalWrites)
 	t.Run("idempotency keys", c.checkIdempotencyKeys)
+	t.Run("audited retries", c.checkAuditedRetries)
+	t.Run("foreign history ID", c.checkForeignHistoryID)
 	t.Run("conflict with a collected block", c.checkConflictWithCollectedBlock)
 	t.Run("journal and watch", c.checkJournalAndWatch)
 	t.Run("file commands", c.checkFileCommands)
@@ -106,6 +108,49 @@ func (c *cluster) checkIdempotencyKeys(t *testing.T) {
 	user.requireStatus(t, 422, "DELETE", prefix+"/files/a", nil, "Idempotency-Key", "key", "If-Match", `"1"`)
 	user.requireStatus(t, 201, "PUT", otherPrefix+"/files/b", "two", headers...)
 	require.EqualValues(t, 2, user.requireStatus(t, 200, "GET", prefix, nil).fields.Seq)
+}
+
+func (c *cluster) countAuditEvents(t *testing.T) int {
+	page := c.admin.requireStatus(t, 200, "GET", "/v1/audit?limit=500", nil).fields
+	require.False(t, page.HasMore)
+	return len(page.Events)
+}
+
+// checkAuditedRetries requires the original reply and one audit event for a retry, and 422 for a reused key.
+func (c *cluster) checkAuditedRetries(t *testing.T) {
+	owner, member := c.createUser(t), c.createUser(t)
+	_, prefix := owner.createNamespace(t, "audited")
+	owner.createFile(t, prefix+"/files/a", "text")
+	for index, test := range []struct {
+		status          int
+		method, path    string
+		body, otherBody object
+	}{
+		{200, "PUT", prefix + "/members/" + member.user, object{"role": "editor"}, object{"role": "viewer"}},
+		{201, "POST", prefix + "/links", object{"path": "a", "lifetime_s": 600}, object{"path": "a", "lifetime_s": 900}},
+		{201, "POST", "/v1/users/" + owner.user + "/invitations", object{"lifetime_s": 600}, object{"lifetime_s": 900}},
+	} {
+		eventCount, headers := c.countAuditEvents(t), []string{"Idempotency-Key", fmt.Sprint("key-", index)}
+		original := owner.requireStatus(t, test.status, test.method, test.path, test.body, headers...)
+		owner.gatewayIndex.Add(1)
+		require.JSONEq(t, string(original.body), string(owner.requireStatus(t, test.status, test.method, test.path, test.body, headers...).body))
+		owner.requireStatus(t, 422, test.method, test.path, test.otherBody, headers...)
+		require.Equal(t, eventCount+1, c.countAuditEvents(t), test.path)
+	}
+}
+
+func (c *cluster) checkForeignHistoryID(t *testing.T) {
+	_, prefix := c.admin.createNamespace(t, "history")
+	c.admin.createFile(t, prefix+"/files/a", "text")
+	for _, method := range []string{"PUT", "DELETE"} {
+		refusal := c.admin.requireStatus(t, 409, method, prefix+"/files/a", nil, "If-Match", `"1"`, "Tessera-History-Id", "foreign")
+		require.Equal(t, "history_mismatch", refusal.fields.Code)
+	}
+	commit := buildCommit(object{"op": "delete", "path": "a", "base_revision": 1})
+	commit["history_id"] = "foreign"
+	c.admin.requireStatus(t, 409, "POST", prefix+"/commits", commit, "Idempotency-Key", "key")
+	commit["history_id"] = c.admin.requireStatus(t, 200, "GET", prefix, nil).fields.HistoryID
+	c.admin.requireStatus(t, 200, "POST", prefix+"/commits", commit, "Idempotency-Key", "key")
 }
 
 // checkConflictWithCollectedBlock requires that a conflict is final for its key, even if GC removed the upload first.

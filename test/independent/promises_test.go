@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 var (
 	binaryPath       = flag.String("binary", "", "path of tessera (default: built from this checkout)")
 	clusterPath      = flag.String("cluster", "", "cluster.json of an existing test cluster; no faults are injected")
-	recordPath       = flag.String("record", "", "file to which the record is written as JSON")
+	recordPath       = flag.String("record", "", "file to which the record, without deliveries, is written as JSON")
 	loadDuration     = flag.Duration("duration", 0, "minimum duration of the load")
 	maxDelay         = flag.Duration("max-delay", 0, "time bound of P7; 0 disables it, because it needs idle CPUs")
 	maxFaultDuration = flag.Duration("max-fault-duration", 2*time.Second, "upper bound of the duration of one fault")
@@ -28,6 +29,7 @@ var (
 	writerCount      = flag.Int("writers", 6, "number of writing devices")
 	watcherCount     = flag.Int("watchers", 4, "number of watching devices")
 	namespaceCount   = flag.Int("namespaces", 4, "number of namespaces")
+	minFileSize      = flag.Int("min-file-size", 0, "minimum size of a saved file in bytes")
 	seed             = flag.Uint64("seed", 1, "seed of the workload and the faults")
 )
 
@@ -68,9 +70,21 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 func checkExistingCluster(t *testing.T) {
 	ctx, stopSignals := signal.NotifyContext(t.Context(), syscall.SIGTERM)
 	w := startWorkload(t, loadCluster(t, *clusterPath))
-	select {
-	case <-ctx.Done():
-	case <-time.After(*loadDuration):
+	ctx, cancel := context.WithTimeout(ctx, *loadDuration)
+	defer cancel()
+	outageSignals := make(chan os.Signal, 2)
+	signal.Notify(outageSignals, syscall.SIGUSR1, syscall.SIGUSR2)
+	for outageStart := time.Duration(0); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case received := <-outageSignals:
+			if received == syscall.SIGUSR1 {
+				outageStart = w.getTime()
+			} else if outageStart != 0 {
+				w.finishQuorumOutage(t, outageStart)
+				outageStart = 0
+			}
+		}
 	}
 	stopSignals()
 	w.waitForSaves(t, 20)
@@ -93,7 +107,11 @@ func (w *workload) reportResults(t *testing.T) {
 			t.Errorf("%s: %.1500s", found.promise, found.detail)
 		}
 	}
+	commitCounts := map[time.Duration]int{}
 	for _, write := range w.record.Writes {
+		if outcome := write.getOutcome(); isSuccess(outcome.Status) {
+			commitCounts[outcome.End.Truncate(timelineStep)]++
+		}
 		outcomeCounts[write.getOutcome().Status]++
 		for _, sent := range write.Attempts {
 			attemptCounts[fmt.Sprint(sent.Status, sent.Code)]++
@@ -104,6 +122,11 @@ func (w *workload) reportResults(t *testing.T) {
 	}
 	t.Logf("start %s; writes by status %v; attempts %v; reads %v; GC cycles %d; violations %v",
 		w.record.StartTime.Format(time.TimeOnly), outcomeCounts, attemptCounts, readCounts, w.gcCycleCount.Load(), violationCounts)
+	var timeline []string
+	for step := time.Duration(0); step < w.record.ReadBackStart; step += timelineStep {
+		timeline = append(timeline, fmt.Sprintf("%.0f:%d:%.1f", step.Seconds(), commitCounts[step], result.maxDelays[step].Seconds()))
+	}
+	t.Logf("second:commits:longest delay %v; %d exempt deliveries", timeline, result.exemptCount)
 	count := len(result.delays)
 	require.Positive(t, count)
 	t.Logf("%d deliveries: p50 %s, p99 %s, maximum %s", count, result.delays[count/2], result.delays[count*99/100], result.delays[count-1])

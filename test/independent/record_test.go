@@ -15,7 +15,7 @@ type record struct {
 	StartTime  time.Time
 	Writes     []*writeRecord
 	Reads      []readRecord
-	Deliveries map[string][]delivery     // By watching device, in order of arrival.
+	Deliveries map[string][]delivery     `json:"-"` // By watching device, in order of arrival. Gigabytes as JSON.
 	Journals   map[string][]journalEntry // By namespace, read after the last fault.
 	DiskScans  []diskScan
 	// ReadBackStart is the time after which every revision was read once more.
@@ -24,6 +24,8 @@ type record struct {
 	QuorumOutages []interval
 	// StorageOutages had live storage nodes in only two failure domains.
 	StorageOutages []interval
+	// DoubleFailures had two dead storage nodes and no other fault.
+	DoubleFailures []interval
 }
 
 type interval struct{ Start, End time.Duration }
@@ -38,6 +40,7 @@ type writeRecord struct {
 	SourceRevision         int64
 	Content                content
 	Hash                   string
+	IsRetryDeferred        bool // The second attempt follows the load.
 	Attempts               []attempt
 }
 

@@ -57,7 +57,7 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 		w.historyID = c.admin.requireStatus(t, 200, "GET", prefix, nil).fields.HistoryID
 	}
 	collector := c.newDevice(t, c.AdminToken)
-	writers := []func(context.Context){func(ctx context.Context) { w.runGC(ctx, collector) }}
+	writers := append(c.buildProbes(t), func(ctx context.Context) { w.runGC(ctx, collector) })
 	var watchers []func(context.Context)
 	for index := range *writerCount {
 		author, random := c.createDevice(t, editor.user), rand.New(rand.NewPCG(*seed, uint64(index)))
@@ -88,6 +88,17 @@ func (w *workload) waitForSaves(t *testing.T, count int) {
 		w.updateRecord(func(*record) { isDone = len(w.acknowledged) >= count })
 		return isDone
 	})
+}
+
+// finishQuorumOutage exempts from P7 the time from start until every gateway serves every namespace.
+func (w *workload) finishQuorumOutage(t *testing.T, start time.Duration) {
+	reader := w.cluster.newDevice(t, w.cluster.AdminToken)
+	for _, namespace := range w.namespaces {
+		reader.waitForStatus(t, 200, "/v1/namespaces/"+namespace)
+	}
+	outage := interval{start, w.getTime()}
+	t.Logf("quorum outage from %.1fs to %.1fs", outage.Start.Seconds(), outage.End.Seconds())
+	w.updateRecord(func(r *record) { r.QuorumOutages = append(r.QuorumOutages, outage) })
 }
 
 // runInParallel retries attemptWrite on each write until it returns true or recoveryTimeout

@@ -39,6 +39,7 @@ func (w *workload) runWriter(ctx context.Context, author *device, random *rand.R
 		w.updateRecord(func(r *record) { r.Writes = append(r.Writes, write) })
 		if random.IntN(20) == 0 {
 			// The connection drops in mid-request, and the retry comes only after the load.
+			write.IsRetryDeferred = true
 			w.attemptWrite(write, time.Duration(random.IntN(20_000))*time.Microsecond)
 			continue
 		}
@@ -91,7 +92,7 @@ func (w *workload) chooseContent(random *rand.Rand) content {
 	if refused := w.chooseFrom(random, &w.refused, 100); refused != nil && random.IntN(8) == 0 {
 		return refused.Content
 	}
-	result := content{Size: markerSize + random.IntN(8<<10)}
+	result := content{Size: max(markerSize, *minFileSize) + random.IntN(8<<10)}
 	if random.IntN(10) == 0 {
 		result.Size += random.IntN(5 * chunkSize)
 	}
