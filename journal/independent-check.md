@@ -21,6 +21,11 @@ It imports nothing from this module. `test/independent/doc.go` has the commands.
 | A 4xx changes nothing; a retry returns the original result | 5% of writes get a timeout of 0 to 20 ms and are resolved only after the load. 10% are repeated then |
 | GC with zero grace and trash periods is safe | Cycles run throughout, and one save in eight reuses the content of a refused write |
 | Nodes rejoin with empty or old disks, unaided | The cluster must become healthy, and the next fault starts as soon as it says so |
+| A path and base revision never match another entry | Under faults, directories are swapped at two depths. Every older base of another file or directory must give 412 to a put, delete, move, copy or restore |
+| A purge is permanent, and copies keep their content | Under faults, each revision gives 410 at once and after the load, and a copy reads back |
+| Membership changes are linearizable | Under faults, every gateway refuses a viewer's writes, a member just removed, and a device revoked before the load |
+| Standbys cover two dead storage nodes | On one machine, writes that start during the failure finish within 3 s |
+| A retry adds no audit event; a foreign history ID is refused | `interface_test.go`, which also reuses the keys of members, links and invitations |
 | Status codes, ranges, cursors, exit codes, `cluster.json`, purge | `interface_test.go` |
 | Roles, revocation, share links; a hash grants nothing | `access_test.go`, on each gateway |
 | Sync loses no save, shows conflicts, obeys locks and holds mass deletions | By hand, below |
@@ -35,7 +40,7 @@ A generic linearizability search is unnecessary, because the journal states the 
 reply against it. One process runs all devices, so all times come from one monotonic clock.
 Parsing segment files would check every block for P1, but it would copy the implementation's format. Markers need no format.
 
-`TestCheckerDetectsDoctoredRecords` alters a valid record in 22 ways. The short run was also pointed at a `-tags faults` build with `TESSERA_DEFECTS`:
+`TestCheckerDetectsDoctoredRecords` alters a valid record in 23 ways. The short run was also pointed at a `-tags faults` build with `TESSERA_DEFECTS`:
 
 | Defect | Result |
 |---|---|
@@ -45,7 +50,43 @@ Parsing segment files would check every block for P1, but it would copy the impl
 | `skip-restart-recovery` | Fails, but only because the cluster never becomes healthy after the stale majority |
 | `skip-gc-fence` | **Not detected.** A client cannot hold a commit between its pin and its proposal. `test/chaos` can |
 
-## Runs
+## Results on 35ab2f7
+
+One machine is an 8-core VM with 32 writers and 400 watchers. Several machines are five 4-core servers, each one domain with a metadata node,
+two storage nodes and a gateway, and an 8-core client with 48 writers and 600 watchers. Those runs share one cluster, in the order shown.
+No record violates P1 to P7 or an access rule.
+
+| Machines | Faults | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |
+|---|---|--:|--:|--:|--:|--:|---|
+| One | 24 rounds, seeds 209 to 211 | 18,158 | 3,754 | 7,146,766 | 75 | 1.5 s | Passed |
+| One | 165 rounds, seeds 1209 to 1211 | 171,284 | 41,113 | 67,734,832 | 291 | 1.9 s | Passed |
+| One | 12 rounds, 2 MB files, 6 writers; segments were open with `O_DIRECT` | 1,016 | 112 | 404,800 | 44 | 1.5 s | Passed |
+| Several | A. On two machines at once: pause, crash, empty, old and full disks, clocks 3 h ahead and behind | 42,813 | 12,909 | 25,687,800 | 46 | 3.4 s | Passed |
+| Several | B. Minority, one-way (each direction) and partial partitions; silent power loss of two machines; 20% packet loss with a 30 IOPS disk | 35,858 | 10,681 | 21,514,800 | 26 | 3.3 s | **Failed**: never healthy |
+| Several | C. Five power losses of all machines, four of them during the outage below | 16,520 | 4,686 | 9,902,557 | 13 | 0.6 s | **Schedule aborted**; passed after manual repair |
+| Several | C again. Six power losses of all machines: one with skewed clocks, one during recovery, one that also empties two machines | 35,683 | 10,850 | 20,999,388 | 27 | 1.9 s | Passed |
+| Several | B again | 35,511 | 10,713 | 21,306,600 | 18 | 2.3 s | Passed |
+| Several | Two power losses of all machines; 4.5 MB files, 8 writers | 484 | 65 | 288,693 | 5 | 0.2 s | Passed |
+| Several | One machine destroyed and a second emptied at once, 15 s before the load ends; then a replacement | 16,879 | 4,873 | 10,127,400 | 12 | 1.6 s | Passed |
+
+The probes had 55,941 bases of another entry and 57,975 unauthorized requests refused, and verified 3,169 purges. The disks were scanned 24 times.
+After a crash or power loss of all nodes, P7 is now exempt only until every gateway serves, not until the cluster is healthy.
+
+**The failed run.** After the power loss in B, three nodes of one machine exited with `parse identity.json: unexpected end of JSON input`.
+That looked like a missing fsync in the product, but the fault script caused it: in A it had restored their old directories without `sync`,
+and these VMs delay writeback for 600 s. The empty files had the creation time of that copy; the identity files that nodes wrote survived.
+C started before this was noticed. After its first power loss every group waited for the absent voter, as documented, and the outage lasted 164 s.
+Deleting the three files, as the error message says, ended it: the metadata node rejoined despite its empty database files, and `fsck` was clean.
+Both runs were then repeated once with the same seeds and checks. Still open: a damaged `identity.json` needs an operator, although bit rot is in the fault model.
+
+The checker still detects `skip-base-check` (78 violations of P3, and the directory probe fails), `acknowledge-two-copies` (124 of P1, 536 of P4)
+and `drop-watch-event` (392 of P5). The package passed three times out of three with `-race` on two cores, in 55 to 59 s.
+
+Not checked on this commit: P7 with thousands of devices or above about 300 writes/s; the SDK's reconnection, which this client does not use;
+copies on disk at acknowledgement on several machines; bit rot, hung disks, purges of long histories, revocation during a partition,
+forced recovery, and everything marked "by hand". The VMs' power loss keeps `O_DIRECT` writes, so it may not expose a missing fsync after one.
+
+## Earlier runs
 
 All machines are 4-core VMs. Several machines means five servers, each one domain with a metadata node, two storage nodes and a gateway,
 and a client with 48 writers and 15 watchers. Their network is tunnelled, so the delays are no benchmark.
@@ -61,7 +102,7 @@ and a client with 48 writers and 15 watchers. Their network is tunnelled, so the
 | f693b3c | One | 41 rounds, seed 120, after the fix | 22,884 | 72,397 | 1.6 s | 0 |
 | f693b3c | Several | Pause, disk and clock faults as above | 60,103 | 738,210 | 1.7 s | 0 |
 
-The repeat on the release candidate, 6e11e03:
+The repeat on 6e11e03:
 
 | Machines | Faults | Writes | Deliveries | GC cycles | Longest delay | Violations |
 |---|---|--:|--:|--:|--:|---|
@@ -74,7 +115,7 @@ The load is at most about 300 writes/s with 15 watchers. It says nothing about P
 
 The short run passed three times out of three on two cores shared with four busy loops, in 26 to 31 s.
 
-## Findings
+## Earlier findings
 
 **A conflict was not always final.** With seed 120, one retry returned `current_revision` 2864 where the first attempt had returned 714.
 Both were conflicts, so a comparison of status codes alone would have passed. The first attempt overlapped the loss of two disks, which suggested
