@@ -21,6 +21,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/blockcache"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
+	"github.com/tessera-drive/tessera/internal/heaptuning"
 	"github.com/tessera-drive/tessera/internal/multiraft"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/settings"
@@ -73,7 +74,9 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	defer stopBackends()
 	group, ctx := errgroup.WithContext(ctx)
 	g.hub = g.newHub(backendContext)
-	group.Go(func() error { return g.adjustGCPercent(backendContext) })
+	group.Go(func() error {
+		return heaptuning.RunGatewayTuner(backendContext, g.saveCount.Load, g.listener.GetAcceptedCount)
+	})
 	group.Go(func() error { return g.control.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
 	group.Go(func() error {

@@ -13,13 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessera-drive/tessera/internal/fault"
+	"github.com/tessera-drive/tessera/internal/heaptuning"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
 )
-
-// heapBallastSizes set a minimum distance between garbage collections. The
-// ballast is never written, so it occupies no physical memory.
-var heapBallastSizes = map[Role]int{RoleStorage: 8 << 20, RoleMetadata: 256 << 20, RoleGateway: 64 << 20}
 
 // Run prepares the Runtime for config and calls runRole, which serves until ctx ends.
 func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(context.Context, *Runtime) error) error {
@@ -27,7 +24,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(c
 		return err
 	}
 	goruntime.GOMAXPROCS(config.CPUCount)
-	defer goruntime.KeepAlive(make([]byte, heapBallastSizes[config.Role]))
+	defer goruntime.KeepAlive(heaptuning.AllocateBallast(string(config.Role)))
 
 	var sockets listeners
 	defer sockets.close()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/chain"
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/heaptuning"
 	"github.com/tessera-drive/tessera/internal/segment"
 )
 
@@ -23,7 +24,7 @@ type monitor struct {
 	openError error
 	store     *segment.Store
 	service   *chain.Service
-	heap      heapTuner
+	heap      heaptuning.StorageTuner
 }
 
 func newMonitor(registerer prometheus.Registerer) *monitor {
@@ -81,7 +82,7 @@ func (m *monitor) fillNodeStats(nodeStats *control.NodeStats) {
 		return
 	}
 	stats := m.store.Stats()
-	m.heap.adjust(stats.BlockCount + stats.TrashedCount)
+	m.heap.AdjustHeap(stats.BlockCount + stats.TrashedCount)
 	nodeStats.UsedBytes, nodeStats.CapacityBytes = uint64(stats.DiskBytes), uint64(stats.DiskBytes+stats.AvailableBytes)
 	nodeStats.BlockCount, nodeStats.IsFull = uint64(stats.BlockCount), stats.IsFull
 	if stats.WriteError != nil {

@@ -1,4 +1,4 @@
-package gateway
+package heaptuning
 
 import (
 	"testing"
@@ -8,10 +8,10 @@ import (
 
 func TestHeapHeadroomGrowsWithTheSaveRateUpToALimit(t *testing.T) {
 	const liveBytes = 320_000_000
-	require.Equal(t, 100, computeGCPercent(minHeapGoal/2, 0))
-	require.Equal(t, minGCPercent, computeGCPercent(liveBytes, 0))
-	require.Equal(t, 100, computeGCPercent(liveBytes, 2000))
-	require.Equal(t, maxBusyGCPercent, computeGCPercent(liveBytes, 100_000))
+	require.Equal(t, 100, computeGatewayGCPercent(minHeapGoal/2, 0))
+	require.Equal(t, minGatewayGCPercent, computeGatewayGCPercent(liveBytes, 0))
+	require.Equal(t, 100, computeGatewayGCPercent(liveBytes, 2000))
+	require.Equal(t, maxBusyGCPercent, computeGatewayGCPercent(liveBytes, 100_000))
 }
 
 func TestPeakRateSpansOneSecondAndThenDecays(t *testing.T) {

@@ -1,4 +1,4 @@
-package storage
+package heaptuning
 
 import (
 	"testing"
@@ -7,13 +7,13 @@ import (
 )
 
 func TestGCPercentFollowsActivityAndIndexSize(t *testing.T) {
-	var tuner heapTuner
-	require.Equal(t, minGCPercent, tuner.computePercent(0, 0), "an empty node starts idle")
+	var tuner StorageTuner
+	require.Equal(t, minStorageGCPercent, tuner.computePercent(0, 0), "an empty node starts idle")
 	for range idleCallCount {
 		require.Equal(t, defaultGCPercent, tuner.computePercent(1, 0), "after a write")
 	}
-	require.Equal(t, minGCPercent, tuner.computePercent(1, 0), "after idleCallCount calls without activity")
+	require.Equal(t, minStorageGCPercent, tuner.computePercent(1, 0), "after idleCallCount calls without activity")
 	require.Equal(t, defaultGCPercent, tuner.computePercent(1, activeAllocationBytes), "under read-only load")
 	require.Equal(t, defaultGCPercent/2, tuner.computePercent(gcPercentStep, activeAllocationBytes))
-	require.Equal(t, minGCPercent, tuner.computePercent(100*gcPercentStep, activeAllocationBytes))
+	require.Equal(t, minStorageGCPercent, tuner.computePercent(100*gcPercentStep, activeAllocationBytes))
 }
