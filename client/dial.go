@@ -19,8 +19,12 @@ var (
 	errNotResumed = errors.New("gateway did not resume the TLS session")
 )
 
-// beforeHandshakeKey is the context key of a func() that a dial calls between its TCP and TLS handshakes.
-type beforeHandshakeKey struct{}
+// dialOptions configures the TLS handshake of one dial.
+type dialOptions struct {
+	protocols []string
+	// beforeHandshake, if set, is called after each TCP handshake and delays the TLS handshake until it returns.
+	beforeHandshake func()
+}
 
 // sessionCache holds a client's latest TLS session. The gateways of a cluster
 // share their ticket key, so it serves all of them.
@@ -41,24 +45,24 @@ func (c *sessionCache) Put(_ string, session *tls.ClientSessionState) {
 }
 
 // dial resumes the client's session if it has one, and otherwise or after a refusal makes a full handshake.
-func (g *gateway) dial(ctx context.Context, protocols []string) (*connection, error) {
+func (g *gateway) dial(ctx context.Context, options dialOptions) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	if g.baseURL.Scheme != "https" {
-		return g.openConnection(ctx, nil)
+		return g.openConnection(ctx, nil, nil)
 	}
 	config := cmp.Or(g.client.tlsConfig, &tls.Config{}).Clone()
 	config.ServerName = cmp.Or(config.ServerName, g.baseURL.Hostname())
-	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = protocols, &g.client.session, true
+	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = options.protocols, &g.client.session, true
 	if session := g.client.session.latest.Load(); session != nil {
-		resumed, err := g.openConnection(ctx, newResumptionConfig(config))
+		resumed, err := g.openConnection(ctx, newResumptionConfig(config), options.beforeHandshake)
 		operationError, _ := errors.AsType[*net.OpError](err)
 		if isAlert := operationError != nil && operationError.Op == "remote error"; !isAlert && !errors.Is(err, errNotResumed) {
 			return resumed, err
 		}
 		g.client.session.latest.CompareAndSwap(session, nil)
 	}
-	return g.openConnection(ctx, config)
+	return g.openConnection(ctx, config, options.beforeHandshake)
 }
 
 // newResumptionConfig returns a configuration whose handshake fails unless it resumes a session.
@@ -85,7 +89,7 @@ func newResumptionConfig(full *tls.Config) *tls.Config {
 	return config
 }
 
-func (g *gateway) openConnection(ctx context.Context, config *tls.Config) (*connection, error) {
+func (g *gateway) openConnection(ctx context.Context, config *tls.Config, beforeHandshake func()) (*connection, error) {
 	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), g.baseURL.Scheme)))
 	if err != nil {
 		return nil, err
@@ -97,8 +101,8 @@ func (g *gateway) openConnection(ctx context.Context, config *tls.Config) (*conn
 	if config == nil {
 		return dialed, nil
 	}
-	if waitForTurn, isSet := ctx.Value(beforeHandshakeKey{}).(func()); isSet {
-		waitForTurn()
+	if beforeHandshake != nil {
+		beforeHandshake()
 	}
 	stream := tls.Client(socket, config)
 	if err := stream.HandshakeContext(ctx); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 // A request has no fixed timeout, because a slow link or a large commit is not
@@ -93,7 +94,7 @@ func chooseSuccessors(count int) []int {
 
 // monitor cancels the attempt if its gateway or connection stops responding.
 func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, probeTimeout time.Duration) {
-	for ; ctx.Err() == nil; sleep(ctx, a.gateway.getWatchdogInterval()) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, a.gateway.getWatchdogInterval()) {
 		switch active := a.connection.Load(); {
 		case active != nil && !a.call.isLongRunning && active.progress.getIdleTime() > progressTimeout:
 			cancel(fmt.Errorf("%w: no data transferred for %s", errUnresponsive, progressTimeout))
@@ -126,12 +127,4 @@ func (g *gateway) sendProbe(timeout time.Duration) error {
 	defer g.pool.setProbing(false)
 	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}
 	return probe.run(ctx, func(*http.Response) error { return nil })
-}
-
-// sleep returns after duration or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

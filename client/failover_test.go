@@ -101,7 +101,7 @@ func TestProbeDialsDuringTheSpacingAfterASlowHandshake(t *testing.T) {
 	require.NoError(t, err)
 	defer target.pool.release(busy)
 	target.pool.mutex.Lock()
-	target.pool.spacing = time.Hour
+	target.pool.policy.spacing = time.Hour
 	target.pool.mutex.Unlock()
 	require.NoError(t, target.sendProbe(10*time.Second))
 }

@@ -11,28 +11,14 @@ import (
 const (
 	maxIdleConnections = 32
 	maxIdleTime        = 2 * time.Minute
-	// Bulk transfers need parallel connections soon. Other requests dial one at a time.
-	maxBulkDials = 2
-	// A short request in flight usually releases its connection sooner than a handshake would end.
-	dialDelay = 25 * time.Millisecond
-	// Nearly every watching device sometimes has two requests, so a latency spike must not make them all dial.
-	secondRequestDialDelay = 250 * time.Millisecond
-	// After a dial, small requests add no connection for this multiple of its duration.
-	// So the slower a gateway's handshakes are, the fewer it receives. A queue longer than
-	// shortQueueLength shortens that time in proportion, because a busy writer would never catch up.
-	dialSpacingFactor = 4
-	shortQueueLength  = 2
-	// After a 429, further connections would only lengthen the gateway's queues.
-	overloadDialDelay    = 10 * time.Second
-	minOverloadDialDelay = 2 * time.Second
 )
 
 var errReplaced = errors.New("the client has moved to another gateway")
 
-// connectionPool holds the request connections to one gateway and decides when to add one.
+// connectionPool holds the request connections to one gateway and adds one when its dialPolicy permits.
 // Dials run in the background, so a request takes whichever connection is ready first.
 type connectionPool struct {
-	dial func(ctx context.Context, protocols []string) (*connection, error)
+	dial func(ctx context.Context, options dialOptions) (*connection, error)
 
 	mutex     sync.Mutex
 	idle      []*connection // Longest idle first.
@@ -41,13 +27,10 @@ type connectionPool struct {
 	busyCount int         // Requests between acquire and release.
 	dialCount int         // Including that of a watch, which goes first because entries have a deadline.
 	isRetired bool
-	isProbing bool
+	policy    dialPolicy
 	// dialContext is created for the first background dial.
 	dialContext context.Context
 	cancelDials context.CancelFunc
-	// spacing is the time from lastDialEnd for which small requests add no connection.
-	spacing                   time.Duration
-	lastDialEnd, overloadTime time.Time
 }
 
 type poolWaiter struct {
@@ -81,7 +64,7 @@ func (p *connectionPool) acquire(ctx context.Context, isBulk, isWatching bool) (
 }
 
 // acquireForWatch is acquire without waiting behind requests. It takes an idle connection only if mayReuse is set.
-func (p *connectionPool) acquireForWatch(ctx context.Context, mayReuse bool) (*connection, error) {
+func (p *connectionPool) acquireForWatch(ctx context.Context, mayReuse bool, beforeHandshake func()) (*connection, error) {
 	p.mutex.Lock()
 	defer p.dispatchAndUnlock()
 	if mayReuse {
@@ -91,7 +74,7 @@ func (p *connectionPool) acquireForWatch(ctx context.Context, mayReuse bool) (*c
 	}
 	p.dialCount++
 	p.mutex.Unlock()
-	dialed, err := p.dialAndLock(ctx, watchProtocols)
+	dialed, err := p.dialAndLock(ctx, dialOptions{protocols: watchProtocols, beforeHandshake: beforeHandshake})
 	if err == nil {
 		p.busyCount++
 	}
@@ -99,12 +82,12 @@ func (p *connectionPool) acquireForWatch(ctx context.Context, mayReuse bool) (*c
 }
 
 // dialAndLock makes a dial that dialCount already includes.
-func (p *connectionPool) dialAndLock(ctx context.Context, protocols []string) (*connection, error) {
+func (p *connectionPool) dialAndLock(ctx context.Context, options dialOptions) (*connection, error) {
 	startTime := time.Now()
-	dialed, err := p.dial(ctx, protocols)
+	dialed, err := p.dial(ctx, options)
 	p.mutex.Lock()
 	p.dialCount--
-	p.lastDialEnd, p.spacing = time.Now(), min(dialSpacingFactor*time.Since(startTime), overloadDialDelay)
+	p.policy.recordDial(startTime, time.Now())
 	return dialed, err
 }
 
@@ -113,7 +96,7 @@ func (p *connectionPool) startDialLocked() {
 		p.dialContext, p.cancelDials = context.WithCancel(context.Background())
 	}
 	go func(ctx context.Context) {
-		dialed, err := p.dialAndLock(ctx, requestProtocols)
+		dialed, err := p.dialAndLock(ctx, dialOptions{protocols: requestProtocols})
 		defer p.dispatchAndUnlock()
 		switch {
 		case err == nil && ctx.Err() != nil:
@@ -147,14 +130,13 @@ func (p *connectionPool) release(reusable *connection) {
 func (p *connectionPool) recordOverload() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.overloadTime = time.Now()
+	p.policy.overloadTime = time.Now()
 }
 
-// setProbing suspends the spacing of dials, which could otherwise outlast the timeout of a probe on a slow link.
 func (p *connectionPool) setProbing(isProbing bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isProbing = isProbing
+	p.policy.isProbing = isProbing
 }
 
 // retire fails the waiting requests and closes each connection as soon as it is idle.
@@ -217,39 +199,32 @@ func (p *connectionPool) dispatchAndUnlock() {
 		}
 		close(p.waiters[0].done)
 	}
-	for p.dialCount < len(p.waiters) && p.permitDialLocked(p.waiters[p.dialCount]) {
+	p.startDueDialsLocked()
+}
+
+// startDueDialsLocked dials for each waiter that the policy permits. The end of a dial, or the timer, repeats the decision.
+func (p *connectionPool) startDueDialsLocked() {
+	for p.dialCount < len(p.waiters) {
+		waiter := p.waiters[p.dialCount]
+		load := poolLoad{busyCount: p.busyCount, dialCount: p.dialCount, waiterCount: len(p.waiters)}
+		if !load.hasDialSlot(waiter) {
+			return
+		}
+		if delay := p.policy.getDialDelay(waiter, load, time.Now()); delay > 0 {
+			p.scheduleDispatchLocked(delay)
+			return
+		}
 		p.startDialLocked()
 	}
 }
 
-// permitDialLocked reports whether waiter may dial now. Otherwise the end of a dial or the timer repeats the decision.
-func (p *connectionPool) permitDialLocked(waiter *poolWaiter) bool {
-	if p.dialCount >= maxBulkDials || p.dialCount > 0 && !waiter.isBulk {
-		return false
-	}
-	delay := dialDelay
-	if waiter.isWatching && !waiter.isBulk && p.busyCount+len(p.waiters) == 2 {
-		delay = secondRequestDialDelay
-	}
-	overloadDelay := max(p.scaleToQueueLocked(overloadDialDelay), minOverloadDialDelay)
-	delay = max(delay-time.Since(waiter.arrivalTime), time.Until(p.overloadTime.Add(overloadDelay)))
-	if !waiter.isBulk && !p.isProbing {
-		delay = max(delay, p.scaleToQueueLocked(p.spacing)-time.Since(p.lastDialEnd))
-	}
-	if p.busyCount+p.dialCount == 0 || delay <= 0 {
-		return true
-	}
-	if p.timer == nil {
-		p.timer = time.AfterFunc(delay, func() {
-			p.mutex.Lock()
-			p.dispatchAndUnlock()
-		})
-	} else {
+func (p *connectionPool) scheduleDispatchLocked(delay time.Duration) {
+	if p.timer != nil {
 		p.timer.Reset(delay)
+		return
 	}
-	return false
-}
-
-func (p *connectionPool) scaleToQueueLocked(delay time.Duration) time.Duration {
-	return delay * shortQueueLength / time.Duration(max(len(p.waiters), shortQueueLength))
+	p.timer = time.AfterFunc(delay, func() {
+		p.mutex.Lock()
+		p.dispatchAndUnlock()
+	})
 }

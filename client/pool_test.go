@@ -11,14 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/netio"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 // newSlowPool returns a pool whose dials take one second.
 func newSlowPool(t *testing.T) (pool *connectionPool, dialCount *atomic.Int32) {
 	dialCount = new(atomic.Int32)
-	pool = &connectionPool{dial: func(ctx context.Context, _ []string) (*connection, error) {
+	pool = &connectionPool{dial: func(ctx context.Context, _ dialOptions) (*connection, error) {
 		dialCount.Add(1)
-		sleep(ctx, time.Second)
+		_ = wait.Sleep(ctx, time.Second)
 		socket, _ := net.Pipe()
 		dialed := &connection{socket: netio.NewConn(socket)}
 		dialed.progress.record()
@@ -60,7 +61,7 @@ func TestRequestTakesAReleasedConnectionDuringItsDial(t *testing.T) {
 func TestRequestWaitsForTheDialOfAWatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, dialCount := newSlowPool(t)
-		go func() { _, _ = pool.acquireForWatch(t.Context(), true) }()
+		go func() { _, _ = pool.acquireForWatch(t.Context(), true, nil) }()
 		synctest.Wait()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/3)
 		defer cancel()

@@ -18,6 +18,7 @@ import (
 	"unicode"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -132,7 +133,7 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		if time.Until(deadline) < delay {
 			return err
 		}
-		if sleep(ctx, delay); ctx.Err() != nil {
+		if wait.Sleep(ctx, delay) != nil {
 			return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
 		}
 	}
@@ -146,6 +147,8 @@ type attempt struct {
 	retryAfter time.Duration // From a refusal.
 	// isWatch leaves the connection of a successful response to the caller.
 	isWatch bool
+	// beforeHandshake is the dialOptions.beforeHandshake of a watch.
+	beforeHandshake func()
 	// wasResent is set if a reused connection gave no response. The gateway may have applied that request.
 	wasResent bool
 }
@@ -163,7 +166,7 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 func (a *attempt) acquireConnection(ctx context.Context) (*connection, error) {
 	if a.isWatch {
 		// Once the gateway serves requests, taking their connection would add a handshake to the next save.
-		return a.gateway.pool.acquireForWatch(ctx, !a.gateway.hasServed.Load())
+		return a.gateway.pool.acquireForWatch(ctx, !a.gateway.hasServed.Load(), a.beforeHandshake)
 	}
 	isBulk := int64(a.call.getBodySize())+a.call.responseSize >= bulkRequestSize
 	return a.gateway.pool.acquire(ctx, isBulk, a.gateway.watchCount.Load() > 0)

@@ -166,8 +166,8 @@ func (s *streamSearch) startAttempt(ctx context.Context, target *gateway) {
 		defer cancel()
 		target.watchCount.Add(1)
 		defer target.watchCount.Add(-1)
-		waitForTurn := sync.OnceFunc(func() { s.holdHandshakeSlot(ctx, started.startTime.Add(s.hedgeDelay)) })
-		started.err = started.run(context.WithValue(ctx, beforeHandshakeKey{}, waitForTurn), func(response *http.Response) error {
+		started.beforeHandshake = sync.OnceFunc(func() { s.holdHandshakeSlot(ctx, started.startTime.Add(s.hedgeDelay)) })
+		started.err = started.run(ctx, func(response *http.Response) error {
 			started.response = response
 			return nil
 		})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -73,7 +74,9 @@ func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchH
 		if time.Since(stream.startTime) > heartbeatTimeout {
 			shortStreamCount = 0
 		}
-		sleep(ctx, computeRetryDelay(shortStreamCount, 0))
+		if err := wait.Sleep(ctx, computeRetryDelay(shortStreamCount, 0)); err != nil {
+			return err
+		}
 	}
 }
 
