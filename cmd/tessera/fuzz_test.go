@@ -1,0 +1,23 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzParsePastTime(f *testing.F) {
+	for _, seed := range []string{"-90m", "2027-01-08", "2027-01-08 09:30", "2027-01-08T09:30:00+02:00"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		instant, err := parsePastTime(text)
+		if _, durationError := time.ParseDuration(text); durationError == nil {
+			require.NoError(t, err)
+			require.False(t, instant.After(time.Now()))
+		} else if err != nil {
+			require.ErrorAs(t, err, new(exitError))
+		}
+	})
+}
