@@ -22,6 +22,8 @@ const (
 	minWorkerCount, maxWorkerCount = 8, 32
 	// maxGraceWait is the longest grace period that a cycle waits for.
 	maxGraceWait = time.Minute
+	// Deferred partitions are collected again every repeatDelay, for up to repeatTimeout.
+	repeatDelay, repeatTimeout = 250 * time.Millisecond, 5 * time.Second
 	// controlTimeout bounds the requests to the control group that start a cycle.
 	controlTimeout   = 15 * time.Second
 	scheduleInterval = time.Second
@@ -100,7 +102,18 @@ func (c Collector) runCycle(ctx context.Context, gracePeriod time.Duration) (api
 		GetMap: c.Control.Map, Shards: c.Shards, GetHolder: func(nodeID string) Holder { return c.getHolder(nodeID) },
 		WorkerCount: workerCount, PageLength: references.DefaultPageLength, WindowLength: references.DefaultWindowLength,
 	}
-	return cycle.Run(ctx)
+	report, err := cycle.Run(ctx)
+	// After a grace period that is too long to wait for, deferred garbage is left to the next cycle.
+	deadline := time.Now().Add(repeatTimeout)
+	for err == nil && gracePeriod <= maxGraceWait && cycle.HasDeferredPartitions() && time.Now().Before(deadline) {
+		if err = wait.Sleep(ctx, repeatDelay); err != nil {
+			break
+		}
+		if _, epoch, err = c.selectEpoch(ctx, gracePeriod); err == nil {
+			report, err = cycle.Repeat(ctx, epoch)
+		}
+	}
+	return report, err
 }
 
 // selectEpoch returns an epoch that began at least gracePeriod ago. For a short gracePeriod it

@@ -11,12 +11,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/gc/gcpb"
+	"github.com/tessera-drive/tessera/internal/placement"
 	"github.com/tessera-drive/tessera/internal/references"
 	"github.com/tessera-drive/tessera/internal/shard"
 )
@@ -31,7 +33,7 @@ type Holder interface {
 }
 
 // Cycle is the fence, mark and sweep of one epoch. It reads no clock, and with one worker it starts
-// no goroutine. A Cycle is run once.
+// no goroutine.
 type Cycle struct {
 	HistoryID string
 	// Epoch must not exceed the epoch of the control group.
@@ -46,13 +48,31 @@ type Cycle struct {
 
 	mu     sync.Mutex
 	report api.GCReport
+	// deferred holds the partitions in which the last pass may have left garbage.
+	deferred map[placement.PartitionID]bool
 }
 
 // Run executes the cycle. A shard that fails aborts it. A storage node that fails is skipped from
 // then on and keeps its garbage until the next cycle.
 func (c *Cycle) Run(ctx context.Context) (api.GCReport, error) {
+	c.report = api.GCReport{SkippedNodes: map[string]string{}}
+	return c.runPass(ctx, nil)
+}
+
+// HasDeferredPartitions reports whether a handoff or a change of holders may have protected garbage
+// from the last Run or Repeat.
+func (c *Cycle) HasDeferredPartitions() bool { return len(c.deferred) > 0 }
+
+// Repeat collects the deferred partitions under a later epoch, and returns the totals since Run.
+func (c *Cycle) Repeat(ctx context.Context, epoch uint64) (api.GCReport, error) {
+	c.Epoch = epoch
+	return c.runPass(ctx, c.deferred)
+}
+
+// runPass collects the selected partitions, or all of them if selected is nil.
+func (c *Cycle) runPass(ctx context.Context, selected map[placement.PartitionID]bool) (api.GCReport, error) {
 	clusterMap := c.GetMap()
-	c.report = api.GCReport{Epoch: c.Epoch, SkippedNodes: map[string]string{}}
+	c.report.Epoch, c.deferred = c.Epoch, map[placement.PartitionID]bool{}
 	for shardIndex := range clusterMap.ShardCount() {
 		if err := c.Shards.ExpirePages(ctx, shardIndex, c.ExpirePagesBefore); err != nil {
 			return c.report, fmt.Errorf("expire pages of shard %d: %w", shardIndex, err)
@@ -66,9 +86,16 @@ func (c *Cycle) Run(ctx context.Context) (api.GCReport, error) {
 			return c.Shards.ListReferences(ctx, shardIndex, c.Epoch, from, limit)
 		},
 		ShardCount: clusterMap.ShardCount(), PartitionCount: len(clusterMap.Table),
-		PageLength: c.PageLength, WindowLength: c.WindowLength,
+		PageLength: c.PageLength, WindowLength: c.WindowLength, Selected: selected,
 	}
-	err := index.Walk(ctx, c.WorkerCount, c.collectWindow)
+	var referencedBlocks atomic.Uint64
+	err := index.Walk(ctx, c.WorkerCount, func(ctx context.Context, window *references.Window) error {
+		referencedBlocks.Add(uint64(len(window.Refs)))
+		return c.collectWindow(ctx, window)
+	})
+	if selected == nil {
+		c.report.ReferencedBlocks = referencedBlocks.Load()
+	}
 	return c.report, err
 }
 
@@ -85,18 +112,18 @@ func (c *Cycle) collectWindow(ctx context.Context, window *references.Window) er
 		_, err := holder.Mark(ctx, request)
 		return err
 	})
-	var trashedCopies uint64
 	if window.IsFinal {
 		c.callHolders(clusterMap, window, func(holder Holder) error {
 			response, err := holder.Sweep(ctx, scope)
-			trashedCopies += response.GetTrashedCopies()
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.report.TrashedCopies += response.GetTrashedCopies()
+			if response.GetIsDeferred() {
+				c.deferred[window.Partition] = true
+			}
 			return err
 		})
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.report.ReferencedBlocks += uint64(len(window.Refs))
-	c.report.TrashedCopies += trashedCopies
 	return ctx.Err()
 }
 

@@ -35,6 +35,7 @@ type Sweeper struct {
 	startEpoch uint64
 	// damageEpochs bounds, by partition, the stamps that were lost with quarantined copies.
 	damageEpochs []atomic.Uint64
+	handOffs     handOffTracker
 
 	// mu makes the check of a partition's minimum stamp and the trashing that follows atomic with
 	// respect to ListBlocks. A reconciliation at a new version therefore counts no block that a
@@ -49,6 +50,7 @@ func NewSweeper(store *segment.Store, getMap func() *control.Map, getTime func()
 	return &Sweeper{
 		store: store, getMap: getMap, getTime: getTime, startEpoch: getMap().GCEpoch,
 		damageEpochs: make([]atomic.Uint64, len(getMap().Table)), unmarked: map[placement.PartitionID]unmarkedSet{},
+		handOffs: handOffTracker{states: map[placement.PartitionID]handOffState{}},
 	}
 }
 
@@ -63,6 +65,7 @@ func (s *Sweeper) Mark(_ context.Context, request *gcpb.MarkRequest) (*gcpb.Mark
 	if err != nil {
 		return nil, err
 	}
+	s.handOffs.observeEpoch(scope.Epoch)
 	unmarked := slices.DeleteFunc(s.store.List(partition), func(stored segment.Info) bool {
 		return stored.Stamp >= scope.Epoch || !window.Covers(stored.Hash) || window.Contains(stored.Hash)
 	})
@@ -107,6 +110,7 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 		return &gcpb.SweepResponse{}, nil
 	}
 	minimumStamp, trashedCount := s.getMinimumStamp(partition), 0
+	isProtected := minimumStamp >= scope.Epoch && len(set.epochs) > 0
 	maps.DeleteFunc(set.epochs, func(hash block.Hash, epoch uint64) bool {
 		if minimumStamp < epoch && epoch <= scope.Epoch {
 			trashedCount += s.store.Trash([]block.Hash{hash}, epoch, s.getTime())
@@ -116,7 +120,18 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	if len(set.epochs) == 0 {
 		delete(s.unmarked, partition)
 	}
-	return &gcpb.SweepResponse{TrashedCopies: uint64(trashedCount)}, nil
+	return &gcpb.SweepResponse{
+		TrashedCopies: uint64(trashedCount), IsDeferred: isProtected || s.handOffs.hasRunSince(partition, scope.Epoch),
+	}, nil
+}
+
+// TrackHandOff records that this node sends or adopts blocks of partition until finish is called.
+func (s *Sweeper) TrackHandOff(partition placement.PartitionID) (finish func()) {
+	s.handOffs.addRunningCount(partition, 1)
+	return func() {
+		s.handOffs.observeEpoch(s.getMap().GCEpoch)
+		s.handOffs.addRunningCount(partition, -1)
+	}
 }
 
 // ListBlocks returns the live blocks of a partition, split by whether they are condemned.

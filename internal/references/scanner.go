@@ -33,6 +33,8 @@ type Index struct {
 	PartitionCount int
 	PageLength     int
 	WindowLength   int
+	// Selected, unless it is nil, holds the only partitions that Walk visits.
+	Selected map[placement.PartitionID]bool
 }
 
 // Window lists every referenced block with a hash in [First, Last], in ascending order.
@@ -84,8 +86,15 @@ func (x Index) ReadWindow(ctx context.Context, first block.Hash) (*Window, error
 }
 
 func (x Index) walkRange(ctx context.Context, start, end int, visit func(context.Context, *Window) error) error {
-	scanner := x.newScanner(x.computeFirstHash(start))
+	var scanner *scanner
 	for partition := start; partition < end; {
+		if x.Selected != nil && !x.Selected[placement.PartitionID(partition)] {
+			partition, scanner = partition+1, nil
+			continue
+		}
+		if scanner == nil {
+			scanner = x.newScanner(x.computeFirstHash(partition))
+		}
 		window, err := scanner.readWindow(ctx)
 		if err != nil {
 			return err

@@ -23,6 +23,7 @@ func (r *Replica) handOff(ctx context.Context, partition placement.PartitionID) 
 	}
 	// Until the members have reconciled they pull from this node, and adoption would copy twice.
 	if entry.IsReconciled() && clusterMap.CountUp(entry.Members) == placement.MemberCount {
+		defer r.config.TrackHandOff(partition)()
 		for remainder := slices.Concat(r.config.ListBlocks(partition)); len(remainder) > 0; {
 			var batch block.List
 			batch, remainder = r.CutBatch(remainder)
@@ -103,6 +104,7 @@ func (r *Replica) Adopt(ctx context.Context, request *repairpb.AdoptRequest) (*r
 	if !entry.IsMember(r.config.NodeID) {
 		return nil, fmt.Errorf("%s is not a member of partition %d", r.config.NodeID, entry.ID)
 	}
+	defer r.config.TrackHandOff(entry.ID)()
 	epoch := max(request.Epoch, r.config.Cluster.Map().GCEpoch)
 	results, err := r.VerifyBlocks(ctx, refs, throttle.Maintenance)
 	if err != nil {

@@ -67,6 +67,8 @@ type Config struct {
 	// ListBlocks returns the local blocks of a partition, split by whether the last GC mark
 	// condemned them. It is atomic with respect to a sweep.
 	ListBlocks func(placement.PartitionID) (retained, condemned block.List)
+	// TrackHandOff tells GC that this node sends or adopts blocks of a partition until finish is called.
+	TrackHandOff func(placement.PartitionID) (finish func())
 }
 
 // Backlog is an amount of data that remains to be copied.

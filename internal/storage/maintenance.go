@@ -50,7 +50,8 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	sweeper := gc.NewSweeper(store, m.control.Map, time.Now)
 	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler)
 	service := repair.NewService(m.runtime, m.control, repair.Config{
-		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion, ListBlocks: sweeper.ListBlocks,
+		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion,
+		ListBlocks: sweeper.ListBlocks, TrackHandOff: sweeper.TrackHandOff,
 	})
 	probe := repair.NewDelayProbe(m.runtime, m.control.Map)
 	fsck.Inspector{Store: store, Replica: service.Replica}.Register(m.runtime.Server)

@@ -114,6 +114,56 @@ func TestGarbageWithUnequalStampsIsReclaimedByTheNextCycle(t *testing.T) {
 	require.Zero(t, s.countDomains(s.content))
 }
 
+func TestRepeatedCycleCollectsGarbageThatAnOverlappingHandoffPinned(t *testing.T) {
+	survivalCount := 0
+	for cycleStepCount, isCycleDone := 0, false; !isCycleDone; cycleStepCount++ {
+		for _, isHandOffFinishedFirst := range []bool{false, true} {
+			runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
+				s.pinOn(s.members[0], s.members[1], s.standby)
+				handOff, isDone := s.startAndAdvance(stepCount, func() { require.NoError(t, s.standby.runTask(repair.HandOff)) })
+				cycle := s.newCycle()
+				var run *process
+				run, isCycleDone = s.startAndAdvance(cycleStepCount, func() {
+					_, err := cycle.Run(t.Context())
+					require.NoError(t, err)
+				})
+				if isHandOffFinishedFirst {
+					s.finish(handOff)
+				}
+				s.finish(run)
+				s.finish(handOff)
+				require.False(t, isDone && cycle.HasDeferredPartitions(), "a handoff in an earlier epoch defers nothing")
+				survivalCount += s.countDomains(s.content)
+				if cycle.HasDeferredPartitions() {
+					_, err := cycle.Repeat(t.Context(), s.advanceEpoch())
+					require.NoError(t, err)
+				}
+				require.False(t, cycle.HasDeferredPartitions())
+				require.Zero(t, s.countDomains(s.content), "%d handoff steps, %d cycle steps", stepCount, cycleStepCount)
+				return isDone
+			})
+		}
+	}
+	require.Positive(t, survivalCount)
+}
+
+func TestRepeatedCycleCollectsGarbageThatARestartProtected(t *testing.T) {
+	s := newScenario(t)
+	require.NoError(t, s.saveFile(s.scopes[0], nil, makeContent(1)))
+	s.pinOn(s.members...)
+	cycle := s.newCycle()
+	s.members[0].restart(cloneSynced(s.members[0].disk))
+	_, err := cycle.Run(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, s.countDomains(s.content))
+	require.True(t, cycle.HasDeferredPartitions())
+
+	report, err := cycle.Repeat(t.Context(), s.advanceEpoch())
+	require.NoError(t, err)
+	require.Equal(t, api.GCReport{Epoch: s.clusterMap.GCEpoch, ReferencedBlocks: 1, TrashedCopies: 3, SkippedNodes: map[string]string{}}, report)
+	require.NoError(t, s.checkCopies(3))
+}
+
 func TestReplacementOfACorruptPinnedCopyIsNotSwept(t *testing.T) {
 	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
 		cycle, isDone := s.startAndAdvance(stepCount, s.collectGarbage)

@@ -214,14 +214,19 @@ func (w *world) purgeFile(index int) {
 }
 
 // runCycle runs a GC cycle with a grace period of zero.
-func (w *world) runCycle() (api.GCReport, error) {
+func (w *world) runCycle() (api.GCReport, error) { return w.newCycle().Run(context.Background()) }
+
+func (w *world) advanceEpoch() uint64 {
 	w.updateMap(func(next *control.Map) { next.GCEpoch++ })
-	cycle := &gc.Cycle{
-		HistoryID: w.clusterMap.HistoryID, Epoch: w.clusterMap.GCEpoch, ExpirePagesBefore: w.getTime(),
+	return w.clusterMap.GCEpoch
+}
+
+func (w *world) newCycle() *gc.Cycle {
+	return &gc.Cycle{
+		HistoryID: w.clusterMap.HistoryID, Epoch: w.advanceEpoch(), ExpirePagesBefore: w.getTime(),
 		GetMap: w.getMap, Shards: w.shards, GetHolder: func(nodeID string) gc.Holder { return w.getNode(nodeID) },
 		WorkerCount: 1, PageLength: 3, WindowLength: 4,
 	}
-	return cycle.Run(context.Background())
 }
 
 func (w *world) collectGarbage() {

@@ -184,3 +184,22 @@ func TestRunningNodeWithFailedDiskIsReplacedAndReturnsWhenTheDiskRecovers(t *tes
 	c.waitForStatus("the node is up", func(status api.Cluster) bool { return hasState(status, "up") })
 	c.requireReadable()
 }
+
+func TestGCRunRemovesPurgedContentThatAHandoffPinsDuringTheCycle(t *testing.T) {
+	c := startCluster(t)
+	member := c.FindNode("storage-0")
+	require.NoError(t, member.SetConditions(fault.Conditions{IsDiskFull: true}))
+	c.waitForStatus("the member is full", func(status api.Cluster) bool {
+		return slices.ContainsFunc(status.Nodes, func(listed api.Node) bool { return listed.IsFull })
+	})
+	require.NoError(t, c.saveNewFile())
+	_, err := c.Admin.Purge(t.Context(), c.namespace, "file-0")
+	require.NoError(t, err)
+
+	// The standbys retry their handoffs to the full member at least once in this grace period.
+	_, err = c.Admin.RunGC(t.Context(), api.GCRequest{GracePeriod: "6s"})
+	require.NoError(t, err)
+	for chunk := range slices.Chunk(c.contents["file-0"], 32<<10) {
+		require.Empty(t, c.findCopies(chunk[:64]))
+	}
+}

@@ -191,6 +191,8 @@ func (*MarkResponse) Descriptor() ([]byte, []int) {
 type SweepResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TrashedCopies uint64                 `protobuf:"varint,1,opt,name=trashed_copies,json=trashedCopies,proto3" json:"trashed_copies,omitempty"`
+	// A handoff or a change of holders may have protected garbage from this epoch.
+	IsDeferred    bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *SweepResponse) GetTrashedCopies() uint64 {
 		return x.TrashedCopies
 	}
 	return 0
+}
+
+func (x *SweepResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 type ReclaimRequest struct {
@@ -337,9 +346,11 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"first_hash\x18\x02 \x01(\fR\tfirstHash\x12\x1b\n" +
 	"\tlast_hash\x18\x03 \x01(\fR\blastHash\x12\x12\n" +
 	"\x04refs\x18\x04 \x01(\fR\x04refs\"\x0e\n" +
-	"\fMarkResponse\"6\n" +
+	"\fMarkResponse\"W\n" +
 	"\rSweepResponse\x12%\n" +
-	"\x0etrashed_copies\x18\x01 \x01(\x04R\rtrashedCopies\"+\n" +
+	"\x0etrashed_copies\x18\x01 \x01(\x04R\rtrashedCopies\x12\x1f\n" +
+	"\vis_deferred\x18\x02 \x01(\bR\n" +
+	"isDeferred\"+\n" +
 	"\x0eReclaimRequest\x12\x19\n" +
 	"\bis_quick\x18\x01 \x01(\bR\aisQuick\":\n" +
 	"\x0fReclaimResponse\x12'\n" +
