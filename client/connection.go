@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	tlsRecordSize     = 16 << 10
-	progressChunkSize = 256 << 10
+	tlsRecordSize       = 16 << 10
+	progressChunkSize   = 256 << 10
+	maxInterimResponses = 16
 )
 
 var (
@@ -67,12 +68,22 @@ func (c *connection) roundTrip(call *request) (*http.Response, error) {
 	// A gateway may refuse a request and close the connection before it has read the body.
 	c.reader = readerPool.Get().(*bufio.Reader)
 	c.reader.Reset(c)
-	response, err := http.ReadResponse(c.reader, nil)
+	response, err := c.readFinalResponse()
 	if err != nil {
 		return nil, cmp.Or(writeError, fmt.Errorf("read response: %w", err))
 	}
 	response.Close = response.Close || writeError != nil
 	return response, nil
+}
+
+// readFinalResponse skips the interim (1xx) responses that a proxy may send; see RFC 9110, section 15.2.
+func (c *connection) readFinalResponse() (*http.Response, error) {
+	for range maxInterimResponses + 1 {
+		if response, err := http.ReadResponse(c.reader, nil); err != nil || response.StatusCode >= http.StatusOK {
+			return response, err
+		}
+	}
+	return nil, fmt.Errorf("received more than %d interim responses", maxInterimResponses)
 }
 
 func (c *connection) writeRequest(call *request) error {

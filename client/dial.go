@@ -15,6 +15,7 @@ import (
 var (
 	requestProtocols = []string{"http/1.1"}
 	watchProtocols   = []string{"http/1.1", api.ProtocolHintWatch}
+	defaultPorts     = map[string]string{"http": "80", "https": "443"}
 
 	errNotResumed = errors.New("gateway did not resume the TLS session")
 )
@@ -90,7 +91,7 @@ func newResumptionConfig(full *tls.Config) *tls.Config {
 }
 
 func (g *gateway) openConnection(ctx context.Context, config *tls.Config, beforeHandshake func()) (*connection, error) {
-	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), g.baseURL.Scheme)))
+	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), defaultPorts[g.baseURL.Scheme])))
 	if err != nil {
 		return nil, err
 	}

@@ -1,18 +1,37 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/pki"
 )
+
+// startTLSGateway returns the URL of a fake gateway with a certificate from authority.
+func startTLSGateway(t *testing.T, authority *pki.Credentials, hostname string, ticketKey byte, handler http.HandlerFunc) string {
+	credentials, err := authority.IssueNodeCredentials("gateway", []string{hostname})
+	require.NoError(t, err)
+	server := httptest.NewUnstartedServer(handler)
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{credentials.TLSCertificate()}}
+	server.TLS.SetSessionTicketKeys([][32]byte{{ticketKey}})
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return strings.Replace(server.URL, "127.0.0.1", hostname, 1)
+}
 
 func TestSessionResumesOnlyAtGatewaysWithTheTicketKey(t *testing.T) {
 	trusted, err := pki.NewAuthority()
@@ -21,14 +40,7 @@ func TestSessionResumesOnlyAtGatewaysWithTheTicketKey(t *testing.T) {
 	require.NoError(t, err)
 	states := make(chan *tls.ConnectionState, 1)
 	startGateway := func(authority *pki.Credentials, hostname string, ticketKey byte) string {
-		credentials, err := authority.IssueNodeCredentials("gateway", []string{hostname})
-		require.NoError(t, err)
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { states <- request.TLS }))
-		server.TLS = &tls.Config{Certificates: []tls.Certificate{credentials.TLSCertificate()}}
-		server.TLS.SetSessionTicketKeys([][32]byte{{ticketKey}})
-		server.StartTLS()
-		t.Cleanup(server.Close)
-		return strings.Replace(server.URL, "127.0.0.1", hostname, 1)
+		return startTLSGateway(t, authority, hostname, ticketKey, func(_ http.ResponseWriter, request *http.Request) { states <- request.TLS })
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(trusted.Authority)
@@ -46,8 +58,9 @@ func TestSessionResumesOnlyAtGatewaysWithTheTicketKey(t *testing.T) {
 	sendRequest := func(gatewayIndex int) error {
 		defer sdk.Close()
 		sdk.gateway.Store(sdk.newGateway(gatewayIndex))
-		_, err := sdk.GetNamespace(t.Context(), 1)
-		return err
+		// One attempt, because a call would fail over from the untrusted gateway.
+		single := attempt{gateway: sdk.gateway.Load(), call: &request{method: http.MethodGet, path: "/v1/me"}}
+		return single.run(t.Context(), func(*http.Response) error { return nil })
 	}
 	for index, isResumptionExpected := range []bool{false, true, false} {
 		require.NoError(t, sendRequest(index))
@@ -57,4 +70,52 @@ func TestSessionResumesOnlyAtGatewaysWithTheTicketKey(t *testing.T) {
 	}
 	require.ErrorAs(t, sendRequest(3), new(*tls.CertificateVerificationError))
 	require.Empty(t, states, "the token must not reach an untrusted server")
+}
+
+func TestDialContextReceivesANumericPort(t *testing.T) {
+	for gatewayURL, expected := range map[string]string{"https://localhost": "localhost:443", "http://[::1]": "[::1]:80", "https://localhost:8443": "localhost:8443"} {
+		var dialedAddress string
+		sdk, err := New(Config{Gateways: []string{gatewayURL}, DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+			dialedAddress = address
+			return nil, net.ErrClosed
+		}})
+		require.NoError(t, err)
+		_, err = sdk.gateway.Load().dial(t.Context(), dialOptions{})
+		require.ErrorIs(t, err, net.ErrClosed)
+		require.Equal(t, expected, dialedAddress)
+	}
+}
+
+func TestUntrustedCertificateIsFinalOnlyIfNoGatewayRemains(t *testing.T) {
+	trusted, err := pki.NewAuthority()
+	require.NoError(t, err)
+	untrusted, err := pki.NewAuthority()
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(trusted.Authority)
+	trustedURL := startTLSGateway(t, trusted, "127.0.0.1", 1, newWatchHandler(t, 1))
+	untrustedURL := startTLSGateway(t, untrusted, "127.0.0.1", 2, func(http.ResponseWriter, *http.Request) {
+		t.Error("the token reached an untrusted server")
+	})
+	errComplete := errors.New("complete")
+	for name, call := range map[string]func(*Client) error{
+		"request": func(sdk *Client) error {
+			_, err := sdk.GetNamespace(t.Context(), 1)
+			return cmp.Or(err, errComplete)
+		},
+		"watch": func(sdk *Client) error {
+			return sdk.Watch(t.Context(), []api.Cursor{{Namespace: 1}}, WatchHandler{OnFrames: func([]wire.EntryFrame) error { return errComplete }})
+		},
+	} {
+		callGateways := func(lastURL string) error {
+			sdk, err := New(Config{TLS: &tls.Config{RootCAs: roots}, Gateways: []string{untrustedURL, untrustedURL, lastURL}, RetryTimeout: time.Hour})
+			require.NoError(t, err)
+			defer sdk.Close()
+			sdk.successors = []int{1, 2, 0}
+			sdk.gateway.Store(sdk.newGateway(0))
+			return call(sdk)
+		}
+		assert.ErrorIs(t, callGateways(trustedURL), errComplete, name)
+		assert.ErrorAs(t, callGateways(untrustedURL), new(*tls.CertificateVerificationError), name)
+	}
 }

@@ -55,6 +55,16 @@ func (c *Client) avoidGateway(failed *gateway, cause error) {
 	}
 }
 
+// skipUntrustedGateway avoids failed if cause is its certificate. It then reports whether a gateway
+// remains that has not failed since the last success, so that a wrong CA fails without a delay.
+func (c *Client) skipUntrustedGateway(failed *gateway, cause error) (shouldRetry bool) {
+	if !isUntrusted(cause) {
+		return false
+	}
+	c.avoidGateway(failed, cause)
+	return failed.hasServed.Load() || failed.failedPredecessorCount < len(c.baseURLs)-1
+}
+
 func (g *gateway) isHeld() bool { return !g.hasServed.Load() && time.Now().Before(g.holdUntil) }
 
 func (c *Client) newSuccessor(previous *gateway) *gateway {

@@ -108,7 +108,7 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		if err == nil {
 			current.gateway.hasServed.Store(true)
 		}
-		if err == nil || ctx.Err() != nil || !isRetryable(err) {
+		if err == nil || ctx.Err() != nil || !isRetryable(err) && !c.skipUntrustedGateway(current.gateway, err) {
 			return err
 		}
 		if current.gateway.isAtFault(err, index) {
@@ -241,11 +241,16 @@ func (g *gateway) isAtFault(err error, attemptIndex int) bool {
 
 func isRetryable(err error) bool {
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
-		return problem.Status == http.StatusTooManyRequests ||
+		// A proxy may send 408 on an idle connection, where the next request reads it.
+		return problem.Status == http.StatusTooManyRequests || problem.Status == http.StatusRequestTimeout ||
 			problem.Status >= http.StatusInternalServerError && problem.Code != api.CodeStorageFull
 	}
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted
+	return !isUntrusted(err)
+}
+
+func isUntrusted(err error) bool {
+	_, isVerificationError := errors.AsType[*tls.CertificateVerificationError](err)
+	return isVerificationError
 }
 
 // computeRetryDelay returns an exponential backoff with jitter, of at least retryAfter.

@@ -101,13 +101,18 @@ func (s *streamSearch) runAttempts(ctx context.Context, first *gateway) (*stream
 					timer.Reset(connectionAttemptDelay)
 				}
 			}
-			if ctx.Err() != nil || !isRetryable(ended.err) {
+			if ctx.Err() != nil || !s.shouldContinueAfter(ended) {
 				return nil, ended.err
 			}
 			s.onFailure(ended.err)
 			s.client.avoidGateway(ended.gateway, ended.err)
 		}
 	}
+}
+
+// shouldContinueAfter reports whether another attempt may succeed where failed did not.
+func (s *streamSearch) shouldContinueAfter(failed *streamAttempt) bool {
+	return isRetryable(failed.err) || s.client.skipUntrustedGateway(failed.gateway, failed.err) || isUntrusted(failed.err) && len(s.pending) > 0
 }
 
 // getRetryDelay honors Retry-After only for overload, because an outage may end sooner.

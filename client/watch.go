@@ -46,7 +46,8 @@ type WatchHandler struct {
 
 // Watch delivers every entry after cursors exactly once, in journal order,
 // switching gateways as needed and retrying without a time limit. It returns
-// when ctx ends, the handler fails, or the server refuses a cursor or the token.
+// when ctx ends, the handler fails, the server refuses a cursor or the token, or
+// a certificate is untrusted and every other gateway has failed too.
 func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchHandler) error {
 	state := &watch{ctx: ctx, client: c, handler: handler, cursors: make(map[api.NamespaceID]*api.Cursor, len(cursors))}
 	for _, cursor := range cursors {
