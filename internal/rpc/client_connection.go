@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -150,8 +151,11 @@ func (c *clientConnection) readFrames(reader *bufio.Reader) error {
 		c.silentTickCount.Store(0)
 		c.hasSentSinceReceive.Store(false)
 		body := make([]byte, size)
-		if _, err := io.ReadFull(reader, body); err != nil {
-			return err
+		for part := range slices.Chunk(body, livenessChunkSize) {
+			if _, err := io.ReadFull(reader, part); err != nil {
+				return err
+			}
+			c.silentTickCount.Store(0)
 		}
 		if frame.kind == kindError && frame.callID == 0 {
 			return decodeError(body)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/eventloop"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	livenessInterval = time.Second
 	pingTickCount    = 2
 	closeTickCount   = 5
+	// Each livenessChunkSize bytes of a frame count as received data, so a slow link can finish a large one.
+	livenessChunkSize = 256 << 10
 )
 
 // PoolOptions configures a Pool.
@@ -148,10 +151,7 @@ func (p *Pool) runConnection(connection *clientConnection) {
 	connection.run(p.options, p.loop.Load())
 	// In Go 1.26, concurrent selects on expired timers crash the race detector under testing/synctest.
 	if delay := time.Until(earliestRedial); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-p.ctx.Done():
-		}
+		_ = wait.Sleep(p.ctx, delay)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -202,3 +202,23 @@ func TestForwardedBodyOutlivesItsRelease(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+// slowConnection receives 128 KiB per second at most.
+type slowConnection struct{ net.Conn }
+
+func (c slowConnection) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Second / 8)
+	return c.Conn.Read(buffer[:min(len(buffer), 16<<10)])
+}
+
+func TestResponseInProgressKeepsItsConnectionAlive(t *testing.T) {
+	runSimulated(t, func(t *testing.T, network *simnet.Network, _ *Server, _ *Pool) {
+		pool := openPool(t, PoolOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := network.NewDialer("client")(ctx, address)
+			return slowConnection{conn}, err
+		}})
+		var response Bytes
+		require.NoError(t, pool.Call(t.Context(), "server", methodEcho, make(Bytes, 1<<20), &response))
+		require.Len(t, response, 1<<20)
+	})
+}
