@@ -10,7 +10,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/netio"
@@ -96,4 +98,18 @@ func TestDirectResponseOfOneBlockUsesSmallRecords(t *testing.T) {
 	request := parseDirectRequest([]byte(formatDirectRequest(strings.Repeat("x", 64<<10))), nil)
 	require.True(t, serveDirect(http.HandlerFunc(echoBody), parked, request))
 	require.Equal(t, netio.SmallRecordSize, recorder.maxSize)
+}
+
+func TestWriteDeadlineOfADirectRequestDoesNotApplyToTheNextOne(t *testing.T) {
+	connection := startTestServer(t, false, 10, func(writer http.ResponseWriter, request *http.Request) {
+		echoBody(writer, request)
+		if assert.NoError(t, writer.(*directResponse).output.Flush()) {
+			assert.NoError(t, http.NewResponseController(writer).SetWriteDeadline(time.Unix(1, 0)))
+		}
+	}).openConnection(t)
+	for range 2 {
+		_, err := io.WriteString(connection, formatDirectRequest("body"))
+		require.NoError(t, err)
+		connection.requireResponse(t, "true body")
+	}
 }
