@@ -40,15 +40,13 @@ func (c *Cluster) saveLayout() error {
 
 // planLayout loads or creates the layout and checks its ports. It writes nothing.
 func (c *Cluster) planLayout() error {
-	err := atomicfile.ReadJSON(filepath.Join(c.Directory, layoutFileName), &c.layout)
+	err := atomicfile.ReadVersionedJSON(filepath.Join(c.Directory, layoutFileName), layoutFormatVersion, &c.layout)
 	if errors.Is(err, os.ErrNotExist) {
 		c.FormatVersion, c.AdminToken, c.DomainCount = layoutFormatVersion, control.NewToken(), cmp.Or(c.options.DomainCount, DefaultDomainCount)
 	} else if err != nil {
 		return err
 	}
 	switch {
-	case c.FormatVersion != layoutFormatVersion:
-		return fmt.Errorf("%s has format version %d, and this release reads version %d", c.Directory, c.FormatVersion, layoutFormatVersion)
 	case c.DomainCount < minDomainCount:
 		return fmt.Errorf("domain count is %d; three copies need at least %d failure domains", c.DomainCount, minDomainCount)
 	case c.options.DomainCount != 0 && c.options.DomainCount != c.DomainCount:
