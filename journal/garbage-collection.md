@@ -67,5 +67,18 @@ because one dead record causes the rewrite of its segment. In a profile of a run
 Punching holes would avoid the rewrite, but needs new summaries and a scan that expects holes. It was not built.
 The mark now has up to 32 workers instead of 8; that was not measured at 400 nodes.
 
-On a starved core with forced standby copies, `TestFullClusterRefusesSavesButRestartsReadsAndCollects` fails, also at 5a8c0aa. Purged copies survive the cycle in multiples of three,
-which fits a handoff that pins them during the cycle, as I6 requires. The injected fault leaves no reserve for copying them out of their segments.
+## Garbage that a handoff pins
+
+`TestFullClusterRefusesSavesButRestartsReadsAndCollects` failed in 4 of 60 runs on 2 cores. Slow members had caused standby copies, and purged copies survived
+the cycle in multiples of three. A handoff pins at the current epoch, as I6 requires, and cannot tell garbage from other blocks. With a full member it fails and
+retries, so it overlaps almost any cycle. I first took this for a delay of one cycle. It is worse: `gc run` reported success with purged content on the disks,
+and one surviving record keeps a whole segment on a disk that has no room to copy it.
+
+| Option (only the last was built) | Objection |
+|---|---|
+| Pin at the block's own stamp | Safe by my reasoning, but weaker than I6 |
+| Do not hand off condemned blocks | Pins made before the mark remain, and an aborted cycle would stall a drain for a day |
+| Suspend handoffs during a cycle | Needs a lease, and back-to-back cycles starve handoffs. It misses restarts during the cycle |
+| Holders report the overlap, and the cycle repeats for those partitions (1d2bc07) | One more grace period and fence per repetition |
+
+No safety rule changed. `TestGCRunRemovesPurgedContentThatAHandoffPinsDuringTheCycle` failed in both runs before the change.
