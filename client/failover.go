@@ -102,8 +102,8 @@ func chooseSuccessors(count int) []int {
 	return successors
 }
 
-// monitor cancels the attempt if its gateway or connection stops responding.
-func (a *attempt) monitor(ctx context.Context, cancel context.CancelCauseFunc, probeTimeout time.Duration) {
+// runWatchdog cancels the attempt if its gateway or connection stops responding.
+func (a *attempt) runWatchdog(ctx context.Context, cancel context.CancelCauseFunc, probeTimeout time.Duration) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, a.gateway.getWatchdogInterval()) {
 		switch active := a.connection.Load(); {
 		case active != nil && !a.call.isLongRunning && active.progress.getIdleTime() > progressTimeout:

@@ -158,7 +158,7 @@ func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readRespon
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	probeTimeout := initialProbeTimeout << min(attemptIndex, maxTimeoutDoublings)
-	defer time.AfterFunc(watchdogDelay, func() { a.monitor(ctx, cancel, probeTimeout) }).Stop()
+	defer time.AfterFunc(watchdogDelay, func() { a.runWatchdog(ctx, cancel, probeTimeout) }).Stop()
 	return a.run(ctx, readResponse)
 }
 
@@ -178,7 +178,7 @@ func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) err
 		isReused, hasResponse := false, false
 		if err == nil {
 			isReused, active.wasUsed = active.wasUsed || active.progress.getIdleTime() > dialDelay, true
-			hasResponse, err = a.exchange(ctx, active, readResponse)
+			hasResponse, err = a.sendRequest(ctx, active, readResponse)
 		}
 		switch {
 		case err == nil || api.GetCode(err) != "":
@@ -193,8 +193,8 @@ func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) err
 	return fmt.Errorf("gateway %s: %w", a.gateway.baseURL, context.Cause(ctx))
 }
 
-// exchange sends the request on active, which it then releases or closes.
-func (a *attempt) exchange(ctx context.Context, active *connection, readResponse func(*http.Response) error) (hasResponse bool, err error) {
+// sendRequest sends the request on active, which it then releases or closes.
+func (a *attempt) sendRequest(ctx context.Context, active *connection, readResponse func(*http.Response) error) (hasResponse bool, err error) {
 	var reusable *connection
 	defer func() { a.gateway.pool.release(reusable) }()
 	active.progress.record()

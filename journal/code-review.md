@@ -1,6 +1,6 @@
 # Independent code review
 
-A reviewer who wrote none of the code read it for data loss, wrong answers and leaks, and fuzzed its parsers.
+A model that wrote none of the code read it for data loss, wrong answers and leaks, and fuzzed its parsers.
 The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledge; their source was not reread.
 
 ## Fixed
@@ -120,7 +120,7 @@ Not fixed:
 
 ## Third review
 
-Read by a reviewer who wrote none of it: the changes from 5a8c0aa to 22a1b9a in `client`, `api`, `cmd`, `fanout`, `gateway`, `node`, `pki`,
+Read by a model that wrote none of it: the changes from 5a8c0aa to 22a1b9a in `client`, `api`, `cmd`, `fanout`, `gateway`, `node`, `pki`,
 `bench`, `syncer` and `control`, without generated code. Each regression test failed before its fix.
 
 | Kind | Finding | Regression test |

@@ -1,6 +1,6 @@
 # Library contracts
 
-The [code review](code-review.md) applied library contracts from memory. A second reviewer, who wrote none of the code,
+The [code review](code-review.md) applied library contracts from memory. A second model, which wrote none of the code,
 compared it with the source of the pinned versions.
 
 ## Fixed
@@ -52,8 +52,6 @@ Deviations that remain:
 
 - `PUT` and `DELETE` answer a list, a weak tag or `*` in `If-Match` with 400 or 428 instead of evaluating it. They never write.
 - `GET` treats an empty `If-Match` as absent, where 13.1.1 makes it false.
-- `os.MkdirAll` is not followed by a sync of every directory that it created: only the data directory's own entry is synced, and not that of a
-  credentials directory. Create their parents beforehand.
 - On NFS a rename can succeed and report failure. The sync client's handling of that was not checked.
 - Each tab holds one event stream. Over HTTP/1.1 (`--plaintext`, or some proxies), several tabs can use up a browser's connections to the host.
 

@@ -55,7 +55,7 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	established := newTransport(connection.ctx, conn, s.loop.Load())
 
 	timeout := time.AfterFunc(handshakeTimeout, connection.cancel)
-	err := connection.handshake(established)
+	err := connection.runHandshake(established)
 	timeout.Stop()
 	if err != nil {
 		if connection.ctx.Err() == nil && !errors.Is(err, io.EOF) {
@@ -73,8 +73,8 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	_ = established.serve(connection.queue, startWriter, connection.readFrames)
 }
 
-// handshake authenticates the peer and checks its hello frame.
-func (c *serverConnection) handshake(established *transport) error {
+// runHandshake authenticates the peer and checks its hello frame.
+func (c *serverConnection) runHandshake(established *transport) error {
 	if c.server.options.TLS != nil {
 		stream := tls.Server(established.socket, c.server.options.TLS)
 		if err := stream.Handshake(); err != nil {

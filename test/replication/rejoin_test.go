@@ -73,14 +73,14 @@ func TestReplicasAgreeAfterRepeatedPowerLoss(t *testing.T) {
 	f := startFixture(t, 3)
 	random := rand.New(rand.NewPCG(1, 0))
 	f.injectUnderLoad(func() {
-		for _, victims := range [][]*localcluster.Node{f.voters[:1], f.voters, f.voters[1:], f.voters} {
+		for _, failedNodes := range [][]*localcluster.Node{f.voters[:1], f.voters, f.voters[1:], f.voters} {
 			f.saveFiles(25)
-			require.NoError(t, localcluster.ForEachNode(victims, (*localcluster.Node).Kill))
-			for _, victim := range victims {
-				undoLog := powerloss.GetLogPath(victim.GetFaultFile())
-				require.NoError(t, powerloss.RevertUnsyncedWrites(victim.DataDirectory, undoLog, random.Float64()))
+			require.NoError(t, localcluster.ForEachNode(failedNodes, (*localcluster.Node).Kill))
+			for _, failedNode := range failedNodes {
+				undoLog := powerloss.GetLogPath(failedNode.GetFaultFile())
+				require.NoError(t, powerloss.RevertUnsyncedWrites(failedNode.DataDirectory, undoLog, random.Float64()))
 			}
-			f.StartNodes(victims...)
+			f.StartNodes(failedNodes...)
 		}
 		// The altered replica's alarm shows that a comparison ran and that the other two agree.
 		altered := f.voters[0]
