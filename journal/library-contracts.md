@@ -61,3 +61,20 @@ The replacement is as strict. Seeds, faults, step limit, the per-step invariant 
 It allows one GC cycle instead of two, and also requires uncondemned garbage to reach three copies. Condemned copies are exempt only
 from that wait, not from the final count. The random test no longer starts its last cycle with under-replicated, uncondemned garbage;
 `TestGarbageWithUnequalStampsIsReclaimedByTheNextCycle` covers one such schedule. This is from reading; the tests were not rerun.
+
+## Transports
+
+A model that wrote none of them read `client`, `eventloop`, `netio`, `rpc` and `httpstream`. RFC 9110 and `epoll(7)` were applied from memory.
+Each test failed on the old code.
+
+| Contract | Mismatch | Regression test |
+|---|---|---|
+| RFC 9110, 15.2: a client must accept 1xx responses before the final one | The SDK took one for success, so a refused commit was reported as saved. Gateways send none to the SDK, but a proxy may | `TestInterimResponseIsNotAnAcknowledgement` |
+| `http.Transport` discards a 408 on an idle connection | The next request read it as a final refusal | `TestRequestTimeoutOfAProxyIsRetried` |
+| `http.Transport` gives its dialer a numeric port | `Config.DialContext` received `HOST:https` | `TestDialContextReceivesANumericPort` |
+| `http.Server` clears the write deadline after each response | Direct requests did not | `TestWriteDeadlineOfADirectRequestDoesNotApplyToTheNextOne` |
+
+Deviations that remain:
+
+- A direct request's context does not end when its client disconnects. The watchdog ends a request that makes no progress.
+- After the first byte of a request, a parked connection waits for the second until the idle timeout (2 min), not the header timeout (20 s).

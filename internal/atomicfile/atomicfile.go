@@ -33,9 +33,10 @@ func Write(path string, mode os.FileMode, fill func(*os.File) error) error {
 }
 
 // SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(path string) error { return syncDirectory(vfs.Default, path) }
+func SyncDirectory(path string) error { return SyncDirectoryOn(vfs.Default, path) }
 
-func syncDirectory(filesystem vfs.FS, path string) error {
+// SyncDirectoryOn is SyncDirectory for a path of filesystem.
+func SyncDirectoryOn(filesystem vfs.FS, path string) error {
 	directory, err := filesystem.OpenDir(path)
 	if err != nil {
 		return err
@@ -60,7 +61,7 @@ func createDirectory(filesystem vfs.FS, path string, mode os.FileMode) error {
 		return err
 	}
 	for _, parent := range changedParents {
-		if err := syncDirectory(filesystem, parent); err != nil {
+		if err := SyncDirectoryOn(filesystem, parent); err != nil {
 			return err
 		}
 	}
