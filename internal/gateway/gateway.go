@@ -79,6 +79,10 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	})
 	group.Go(func() error { return g.control.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
+	if runtime.TicketKeys != nil {
+		distributor := newTicketKeyDistributor(runtime)
+		group.Go(func() error { return distributor.runRotation(backendContext, g.control) })
+	}
 	group.Go(func() error {
 		defer stopBackends()
 		return g.serveDevices(ctx, func(ctx context.Context) error {

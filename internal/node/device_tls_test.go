@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/pki"
+	"github.com/tessera-drive/tessera/internal/ticketkey"
 )
 
 func TestSessionOfAnHTTPCertificateResumesOnlyWithItsKey(t *testing.T) {
@@ -26,10 +27,14 @@ func TestSessionOfAnHTTPCertificateResumesOnlyWithItsKey(t *testing.T) {
 	httpFile, roots := filepath.Join(directory, pki.SecretFileName), x509.NewCertPool()
 	roots.AddCert(httpCredentials.Authority)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ClientSessionCache: tls.NewLRUClientSessionCache(1)}}
+	previousKeyring := ticketkey.NewKeyring(nil)
 	requestFromNewGateway := func(certificateFile string) (didResume bool, err error) {
 		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.TLS, err = newDeviceTLSConfig(&Config{Role: RoleGateway, HTTPCertificateFile: certificateFile, HTTPKeyFile: certificateFile}, nodeCredentials)
+		var keyring *ticketkey.Keyring
+		server.TLS, keyring, err = newDeviceTLSConfig(&Config{Role: RoleGateway, HTTPCertificateFile: certificateFile, HTTPKeyFile: certificateFile}, nodeCredentials)
 		require.NoError(t, err)
+		keyring.ImportKeys(previousKeyring.ExportKeys())
+		previousKeyring = keyring
 		server.StartTLS()
 		defer server.Close()
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)

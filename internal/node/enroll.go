@@ -71,7 +71,7 @@ func enroll(ctx context.Context, config *Config, logger *slog.Logger) (*pki.Cred
 		err := pool.Call(ctx, config.Seeds[rand.N(len(config.Seeds))], methodEnroll, request, &response)
 		if err == nil {
 			certificate, err := x509.ParseCertificate(response.Certificate)
-			return &pki.Credentials{Authority: token.Authority, Certificate: certificate, Key: key, TicketKey: response.TicketKey}, err
+			return &pki.Credentials{Authority: token.Authority, Certificate: certificate, Key: key}, err
 		}
 		if ctx.Err() != nil || rpc.GetCode(err) != rpc.Unavailable {
 			return nil, err
@@ -120,7 +120,7 @@ func registerHandlers(runtime *Runtime, authority *pki.Credentials) {
 			return nil, err
 		}
 		runtime.Logger.Info("issued a node certificate", "subject", request.NodeId, "hostnames", request.Hostnames)
-		return &nodepb.EnrollResponse{Certificate: certificate.Raw, TicketKey: authority.TicketKey}, nil
+		return &nodepb.EnrollResponse{Certificate: certificate.Raw}, nil
 	})
 }
 

@@ -48,7 +48,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(c
 		Settings: new(settings.Store), Logger: logger.With("node", config.NodeID),
 		HTTPListener: sockets.devices, URL: config.URL,
 	}
-	if runtime.HTTPTLS, err = newDeviceTLSConfig(&config, credentials); err != nil {
+	if runtime.HTTPTLS, runtime.TicketKeys, err = newDeviceTLSConfig(&config, credentials); err != nil {
 		return err
 	}
 	if err := claimDirectory(config.DataDirectory, identity{directoryFormatVersion, runtime.ClusterID, config.NodeID, config.Role}); err != nil {

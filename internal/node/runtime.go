@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/ticketkey"
 )
 
 // Role is the service that a node runs.
@@ -60,6 +61,8 @@ type Runtime struct {
 	HTTPListener net.Listener
 	// HTTPTLS holds the certificate for HTTPListener. It is nil for plaintext on loopback.
 	HTTPTLS *tls.Config
+	// TicketKeys encrypts the session tickets of HTTPTLS, and is nil if that is.
+	TicketKeys *ticketkey.Keyring
 	// URL is the base URL at which devices reach this gateway.
 	URL string
 }

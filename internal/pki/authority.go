@@ -42,9 +42,7 @@ func NewAuthority() (*Credentials, error) {
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
 	certificate, err := (&Credentials{Authority: template, Key: key}).sign(template, key.Public())
-	ticketKey := make([]byte, 32)
-	rand.Read(ticketKey)
-	return &Credentials{Authority: certificate, Certificate: certificate, Key: key, TicketKey: ticketKey}, err
+	return &Credentials{Authority: certificate, Certificate: certificate, Key: key}, err
 }
 
 // IsAuthority reports whether c can issue certificates.
@@ -86,12 +84,7 @@ func newNodeTemplate(nodeID string, hostnames []string) *x509.Certificate {
 
 // IssueNodeCredentials returns a new key and certificate for a node that devices reach at hostnames.
 func (c *Credentials) IssueNodeCredentials(nodeID string, hostnames []string) (*Credentials, error) {
-	issued, err := c.issue(newNodeTemplate(nodeID, hostnames))
-	if err != nil {
-		return nil, err
-	}
-	issued.TicketKey = c.TicketKey
-	return issued, nil
+	return c.issue(newNodeTemplate(nodeID, hostnames))
 }
 
 // SignNodeKey returns a certificate for a key that the node keeps to itself.

@@ -25,16 +25,14 @@ const (
 	joinTokenPrefix = "tessera-join-1."
 )
 
-// partTypes are the parts of encoded Credentials: Certificate, Authority, Key and, except in a join token, TicketKey.
-var partTypes = [...]string{"CERTIFICATE", "CERTIFICATE", "EC PRIVATE KEY", "TESSERA TICKET KEY"}
+// partTypes are the parts of encoded Credentials: Certificate, Authority and Key.
+var partTypes = [...]string{"CERTIFICATE", "CERTIFICATE", "EC PRIVATE KEY"}
 
 // Credentials are a private key, its certificate and the cluster's authority.
 type Credentials struct {
 	Authority   *x509.Certificate
 	Certificate *x509.Certificate
 	Key         *ecdsa.PrivateKey
-	// TicketKey encrypts the TLS session tickets of devices. All nodes of a cluster have the same one.
-	TicketKey []byte
 }
 
 // ClusterID returns the ID of the cluster that issued c.
@@ -60,15 +58,11 @@ func (c *Credentials) NewPeerTLSConfig() *tls.Config {
 
 func (c *Credentials) encodeParts() ([][]byte, error) {
 	key, err := x509.MarshalECPrivateKey(c.Key)
-	parts := [][]byte{c.Certificate.Raw, c.Authority.Raw, key}
-	if len(c.TicketKey) > 0 {
-		parts = append(parts, c.TicketKey)
-	}
-	return parts, err
+	return [][]byte{c.Certificate.Raw, c.Authority.Raw, key}, err
 }
 
 func decodeParts(parts [][]byte) (*Credentials, error) {
-	if len(parts) < len(partTypes)-1 || len(parts) > len(partTypes) {
+	if len(parts) != len(partTypes) {
 		return nil, fmt.Errorf("found %d parts, expected two certificates and a key", len(parts))
 	}
 	certificate, certificateError := x509.ParseCertificate(parts[0])
@@ -77,7 +71,7 @@ func decodeParts(parts [][]byte) (*Credentials, error) {
 	if err := errors.Join(certificateError, authorityError, keyError); err != nil {
 		return nil, err
 	}
-	return &Credentials{Authority: authority, Certificate: certificate, Key: key, TicketKey: slices.Concat(parts[3:]...)}, nil
+	return &Credentials{Authority: authority, Certificate: certificate, Key: key}, nil
 }
 
 // Save writes c to directory, which it creates if necessary.
@@ -95,7 +89,8 @@ func (c *Credentials) Save(directory string) error {
 	return atomicfile.WriteBytes(filepath.Join(directory, SecretFileName), 0o600, slices.Concat(parts...))
 }
 
-// Load reads the credentials in directory. The error wraps os.ErrNotExist if there are none.
+// Load reads the credentials in directory, and ignores PEM blocks of other types.
+// The error wraps os.ErrNotExist if there are none.
 func Load(directory string) (*Credentials, error) {
 	path := filepath.Join(directory, SecretFileName)
 	data, err := os.ReadFile(path)
@@ -104,7 +99,9 @@ func Load(directory string) (*Credentials, error) {
 	}
 	var parts [][]byte
 	for part, remainder := pem.Decode(data); part != nil; part, remainder = pem.Decode(remainder) {
-		parts = append(parts, part.Bytes)
+		if slices.Contains(partTypes[:], part.Type) {
+			parts = append(parts, part.Bytes)
+		}
 	}
 	credentials, err := decodeParts(parts)
 	if err != nil {

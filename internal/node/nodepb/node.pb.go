@@ -86,7 +86,6 @@ func (x *EnrollRequest) GetPublicKey() []byte {
 type EnrollResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"` // DER.
-	TicketKey     []byte                 `protobuf:"bytes,2,opt,name=ticket_key,json=ticketKey,proto3" json:"ticket_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,13 +123,6 @@ func (*EnrollResponse) Descriptor() ([]byte, []int) {
 func (x *EnrollResponse) GetCertificate() []byte {
 	if x != nil {
 		return x.Certificate
-	}
-	return nil
-}
-
-func (x *EnrollResponse) GetTicketKey() []byte {
-	if x != nil {
-		return x.TicketKey
 	}
 	return nil
 }
@@ -221,11 +213,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1c\n" +
 	"\thostnames\x18\x02 \x03(\tR\thostnames\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\"Q\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\"2\n" +
 	"\x0eEnrollResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1d\n" +
-	"\n" +
-	"ticket_key\x18\x02 \x01(\fR\tticketKey\"\x80\x01\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x80\x01\n" +
 	"\vDescription\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
