@@ -1,7 +1,9 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ecdsa"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
@@ -19,10 +21,11 @@ import (
 const (
 	// AuthorityFileName is the public certificate that devices trust.
 	AuthorityFileName = "ca.pem"
-	// SecretFileName holds the PEM blocks named by partTypes.
+	// SecretFileName holds the PEM blocks named by partTypes, and then their checksum.
 	SecretFileName = "credentials.pem"
 
 	joinTokenPrefix = "tessera-join-1."
+	checksumType    = "TESSERA CHECKSUM"
 )
 
 // partTypes are the parts of encoded Credentials: Certificate, Authority and Key.
@@ -74,23 +77,28 @@ func decodeParts(parts [][]byte) (*Credentials, error) {
 	return &Credentials{Authority: authority, Certificate: certificate, Key: key}, nil
 }
 
+func computeChecksum(parts [][]byte) []byte {
+	checksum := sha256.Sum256(slices.Concat(parts...))
+	return checksum[:]
+}
+
 // Save writes c to directory, which it creates if necessary.
 func (c *Credentials) Save(directory string) error {
 	parts, err := c.encodeParts()
 	if err := errors.Join(err, atomicfile.CreateDirectory(directory, 0o700)); err != nil {
 		return err
 	}
+	checksum := pem.EncodeToMemory(&pem.Block{Type: checksumType, Bytes: computeChecksum(parts)})
 	for index, part := range parts {
 		parts[index] = pem.EncodeToMemory(&pem.Block{Type: partTypes[index], Bytes: part})
 	}
 	if err := atomicfile.WriteBytes(filepath.Join(directory, AuthorityFileName), 0o644, parts[1]); err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(filepath.Join(directory, SecretFileName), 0o600, slices.Concat(parts...))
+	return atomicfile.WriteBytes(filepath.Join(directory, SecretFileName), 0o600, append(slices.Concat(parts...), checksum...))
 }
 
-// Load reads the credentials in directory, and ignores PEM blocks of other types.
-// The error wraps os.ErrNotExist if there are none.
+// Load reads the credentials in directory. The error wraps os.ErrNotExist if there are none.
 func Load(directory string) (*Credentials, error) {
 	path := filepath.Join(directory, SecretFileName)
 	data, err := os.ReadFile(path)
@@ -99,11 +107,13 @@ func Load(directory string) (*Credentials, error) {
 	}
 	var parts [][]byte
 	for part, remainder := pem.Decode(data); part != nil; part, remainder = pem.Decode(remainder) {
-		if slices.Contains(partTypes[:], part.Type) {
-			parts = append(parts, part.Bytes)
-		}
+		parts = append(parts, part.Bytes)
 	}
-	credentials, err := decodeParts(parts)
+	checksumIndex := len(parts) - 1
+	if checksumIndex < 0 || !bytes.Equal(parts[checksumIndex], computeChecksum(parts[:checksumIndex])) {
+		return nil, fmt.Errorf("%s is truncated or corrupt: it fails its checksum", path)
+	}
+	credentials, err := decodeParts(parts[:checksumIndex])
 	if err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
