@@ -10,6 +10,9 @@ import (
 	"github.com/tessera-drive/tessera/internal/rpc"
 )
 
+// formatVersion is the version of the control group's Raft entries.
+const formatVersion = 1
+
 // Keys of the control group's state. Numbers in keys and counters are big-endian uint64.
 const (
 	keyMapVersion      = "mv" // counter
@@ -124,6 +127,9 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 	var command controlpb.Command
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "decode the command: %v", err)
+	}
+	if command.FormatVersion > formatVersion { // Skipping the unknown fields would make this replica diverge.
+		panic(fmt.Sprintf("command has format version %d, this release supports %d", command.FormatVersion, formatVersion))
 	}
 	if original := readRecord[controlpb.Receipt](batch, prefixRequest+command.RequestId); original != nil {
 		return original

@@ -1267,7 +1267,9 @@ type Command struct {
 	RequestDigest string `protobuf:"bytes,13,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	UnixMs        int64  `protobuf:"varint,14,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// An account change is refused if audit_event.device_id names a device that has lost access.
-	AuditEvent    *AuditEvent `protobuf:"bytes,15,opt,name=audit_event,json=auditEvent,proto3" json:"audit_event,omitempty"`
+	AuditEvent *AuditEvent `protobuf:"bytes,15,opt,name=audit_event,json=auditEvent,proto3" json:"audit_event,omitempty"`
+	// Absent in version 1.
+	FormatVersion uint32 `protobuf:"varint,16,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1393,13 @@ func (x *Command) GetAuditEvent() *AuditEvent {
 		return x.AuditEvent
 	}
 	return nil
+}
+
+func (x *Command) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // Receipt is the result of a successful command.
@@ -2853,7 +2862,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tdevice_id\x18\x04 \x01(\tR\bdeviceId\x12\x16\n" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"\xdc\x05\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\"\x83\x06\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -2872,7 +2881,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x0erequest_digest\x18\r \x01(\tR\rrequestDigest\x12\x17\n" +
 	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12<\n" +
 	"\vaudit_event\x18\x0f \x01(\v2\x1b.tessera.control.AuditEventR\n" +
-	"auditEvent\"I\n" +
+	"auditEvent\x12%\n" +
+	"\x0eformat_version\x18\x10 \x01(\rR\rformatVersion\"I\n" +
 	"\aReceipt\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\"\a\n" +
