@@ -50,6 +50,11 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 			topic.closeUserStreams(removal.User)
 		}
 	}
+	for _, purge := range batch.Purges {
+		if topic := feed.findTopic(purge.Namespace); topic != nil {
+			topic.applyPurge(purge.Seq)
+		}
+	}
 	updatedTopics := make([]*topic, 0, 64)
 	for _, entry := range batch.Entries {
 		if topic := feed.findTopic(entry.Namespace); topic != nil {
@@ -162,15 +167,16 @@ func (f *feed) resynchronize() error {
 func (f *feed) resynchronizeUser(ctx context.Context, topic *topic, user string) error {
 	knownSeq := topic.lastSeq.Load()
 	return retryTransientErrors(ctx, func() error {
-		headSeq, err := f.hub.config.Journal.GetHeadSeq(ctx, user, topic.namespace)
+		head, err := f.hub.config.Journal.ReadHead(ctx, user, topic.namespace)
 		if isRefusal(err) {
 			topic.closeUserStreams(user)
 			return nil
 		}
-		if err == nil && headSeq < knownSeq {
-			f.removeTopic(topic, newFutureCursorProblem(topic.namespace, knownSeq, headSeq)) // The journal was restored.
+		if err == nil && head.Seq < knownSeq {
+			f.removeTopic(topic, newFutureCursorProblem(topic.namespace, knownSeq, head.Seq)) // The journal was restored.
 		} else if err == nil {
-			topic.skipTo(headSeq)
+			topic.skipTo(head.Seq)
+			topic.applyPurge(head.LastPurgeSeq)
 		}
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,6 +28,9 @@ type harness struct {
 	t   *testing.T
 	hub *Hub
 
+	pageReplyDelay time.Duration
+	lastPurgeSeq   atomic.Uint64
+
 	mu            sync.Mutex
 	entries       map[api.NamespaceID][][]byte
 	removed       map[shard.Removal]bool
@@ -48,13 +52,14 @@ func newHarness(t *testing.T, ringBytes int) *harness {
 
 func (h *harness) GetShard(api.NamespaceID) int { return 0 }
 
-func (h *harness) GetHeadSeq(_ context.Context, user string, namespace api.NamespaceID) (uint64, error) {
+func (h *harness) ReadHead(_ context.Context, user string, namespace api.NamespaceID) (shard.Head, error) {
 	entries, err := h.getJournal(user, namespace)
-	return uint64(len(entries)), err
+	return shard.Head{Seq: uint64(len(entries)), LastPurgeSeq: h.lastPurgeSeq.Load()}, err
 }
 
 func (h *harness) ReadEntries(_ context.Context, user string, namespace api.NamespaceID, afterSeq uint64) ([][]byte, error) {
 	entries, err := h.getJournal(user, namespace)
+	time.Sleep(h.pageReplyDelay)
 	return entries[afterSeq:min(len(entries), int(afterSeq)+testPageLength)], err
 }
 

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/shard"
 )
 
 const (
@@ -45,9 +46,9 @@ const (
 type Journal interface {
 	// GetShard returns the index of the shard that holds namespace.
 	GetShard(namespace api.NamespaceID) int
-	// GetHeadSeq returns the namespace's last seq, linearizably.
-	GetHeadSeq(ctx context.Context, user string, namespace api.NamespaceID) (uint64, error)
-	// ReadEntries returns a page of encoded entries that starts at afterSeq+1.
+	// ReadHead returns the end of the namespace's journal, linearizably.
+	ReadHead(ctx context.Context, user string, namespace api.NamespaceID) (shard.Head, error)
+	// ReadEntries returns a page of encoded entries that starts at afterSeq+1, linearizably.
 	ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64) ([][]byte, error)
 }
 
@@ -172,14 +173,15 @@ func (h *Hub) verifySubscription(ctx context.Context, user string, subscription 
 	if topic.feed.isStale(time.Now()) {
 		return errStaleFeed
 	}
-	headSeq, err := h.config.Journal.GetHeadSeq(ctx, user, topic.namespace)
+	head, err := h.config.Journal.ReadHead(ctx, user, topic.namespace)
 	if err != nil {
 		return err
 	}
-	if subscription.seq > headSeq {
-		return newFutureCursorProblem(topic.namespace, subscription.seq, headSeq)
+	if subscription.seq > head.Seq {
+		return newFutureCursorProblem(topic.namespace, subscription.seq, head.Seq)
 	}
-	topic.initialize(headSeq)
+	topic.initialize(head.Seq)
+	topic.applyPurge(head.LastPurgeSeq) // The feed may not have reported it yet.
 	return nil
 }
 

@@ -45,6 +45,8 @@ type subscription struct {
 type page struct {
 	topic   *topic
 	entries []*entry
+	// purgeSeq is the value of topic.purgeSeq before the read. A later purge invalidates the page.
+	purgeSeq uint64
 }
 
 // Stream is one device's watch stream.
@@ -183,7 +185,8 @@ func (s *Stream) appendAvailableEntries(buffer []byte) []byte {
 func (s *Stream) readEntries(subscription *subscription) []*entry {
 	if page := s.page.Load(); page != nil && page.topic == subscription.topic {
 		s.Wake()
-		if offset := subscription.seq + 1 - page.entries[0].seq; offset < uint64(len(page.entries)) {
+		offset := subscription.seq + 1 - page.entries[0].seq
+		if offset < uint64(len(page.entries)) && page.purgeSeq == page.topic.purgeSeq.Load() {
 			return page.entries[offset:]
 		}
 		// The subscriptions that follow get the next page read before this one.
@@ -206,9 +209,10 @@ func (s *Stream) readEntries(subscription *subscription) []*entry {
 func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
 	topic.pageSlots <- struct{}{}
 	defer func() { <-topic.pageSlots }()
+	purgeSeq := topic.purgeSeq.Load()
 	// Another stream's page may have extended the ring meanwhile.
 	if entries, _ := topic.readAfter(afterSeq); len(entries) > 0 {
-		s.setPage(topic, []*entry{entries[0]})
+		s.setPage(topic, []*entry{entries[0]}, purgeSeq)
 		return nil
 	}
 	s.hub.pageSlots <- struct{}{}
@@ -240,12 +244,12 @@ func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
 			entries[index].getJSON() // keeps JSON encoding off the worker
 		}
 	}
-	topic.prependEntries(entries)
-	s.setPage(topic, entries)
+	topic.prependEntries(entries, purgeSeq)
+	s.setPage(topic, entries, purgeSeq)
 	return nil
 }
 
-func (s *Stream) setPage(topic *topic, entries []*entry) {
-	s.page.Store(&page{topic: topic, entries: entries})
+func (s *Stream) setPage(topic *topic, entries []*entry, purgeSeq uint64) {
+	s.page.Store(&page{topic: topic, entries: entries, purgeSeq: purgeSeq})
 	s.Wake()
 }

@@ -17,11 +17,13 @@ import (
 //     unless the feed is reset, which calls skipTo.
 //  3. Elements of ring are never overwritten, so a reader can use a slice of it
 //     after it releases the lock.
+//  4. Entries of ring before purgeSeq were read from the journal after that purge.
 type topic struct {
 	hub       *Hub
 	namespace api.NamespaceID
 	feed      *feed
 	lastSeq   atomic.Uint64 // written under mu
+	purgeSeq  atomic.Uint64 // of the last known purge; written under mu
 	pageSlots chan struct{}
 	isInBatch bool // owned by Publish
 
@@ -54,18 +56,31 @@ func (t *topic) appendEntry(entry *entry) {
 }
 
 // prependEntries extends the ring backward with a page that reaches it, so that
-// devices that reconnect together share one journal read.
-func (t *topic) prependEntries(page []*entry) {
+// devices that reconnect together share one journal read. purgeSeq is the
+// value of t.purgeSeq before that read.
+func (t *topic) prependEntries(page []*entry, purgeSeq uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	lastMissingSeq := t.lastSeq.Load() - uint64(len(t.mu.ring))
-	if lastMissingSeq < page[0].seq || lastMissingSeq > page[len(page)-1].seq {
+	if purgeSeq != t.purgeSeq.Load() || lastMissingSeq < page[0].seq || lastMissingSeq > page[len(page)-1].seq {
 		return
 	}
 	missing := page[:lastMissingSeq-page[0].seq+1]
 	t.mu.ring = slices.Concat(missing, t.mu.ring)
 	t.addRingBytesLocked(sumMemorySizes(missing))
 	t.trimRingLocked()
+}
+
+// applyPurge empties the ring, and skips the entries before purgeSeq that the feed has
+// yet to deliver. Subscribers then read them from the journal, with tombstones.
+func (t *topic) applyPurge(purgeSeq uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if purgeSeq > t.purgeSeq.Load() {
+		t.skipToLocked(purgeSeq - 1)
+		t.dropOldestLocked(len(t.mu.ring))
+		t.purgeSeq.Store(purgeSeq)
+	}
 }
 
 func (t *topic) addRingBytesLocked(size int) {

@@ -39,9 +39,8 @@ func init() {
 // shardJournal implements fanout.Journal.
 type shardJournal struct{ *shard.Client }
 
-func (j shardJournal) GetHeadSeq(ctx context.Context, user string, id api.NamespaceID) (uint64, error) {
-	namespace, err := j.GetNamespace(ctx, shard.Scope{Namespace: id, User: user})
-	return uint64(namespace.Seq), err
+func (j shardJournal) ReadHead(ctx context.Context, user string, id api.NamespaceID) (shard.Head, error) {
+	return j.GetHead(ctx, shard.Scope{Namespace: id, User: user})
 }
 
 func (j shardJournal) ReadEntries(ctx context.Context, user string, id api.NamespaceID, afterSeq uint64) ([][]byte, error) {

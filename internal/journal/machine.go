@@ -36,11 +36,18 @@ type Removal struct {
 	User      string
 }
 
+// Purge reports that the entry at Seq has replaced changes in earlier entries with tombstones.
+type Purge struct {
+	Namespace api.NamespaceID
+	Seq       uint64
+}
+
 // Events holds what subscribers learn from one batch.
 type Events struct {
 	// Frames is a concatenation of wire.EntryFrame encodings.
 	Frames   []byte
 	Removals []Removal
+	Purges   []Purge
 }
 
 // IsEmpty reports whether there are no events.

@@ -42,7 +42,8 @@ func (t *transaction) purgeFile(path string) *refusal {
 		t.changedDirectories = nil // The file was already deleted, so no directory changes.
 	}
 	t.addFileResult(target.node)
-	t.head.HasPurgedFiles = true
+	t.head.LastPurgeSeq = t.getNextSeq()
+	t.events.Purges = append(t.events.Purges, Purge{Namespace: api.NamespaceID(t.namespace), Seq: t.head.LastPurgeSeq})
 	return nil
 }
 
@@ -79,7 +80,7 @@ func (t *transaction) eraseRevisionsFrom(fileID, firstRevision uint64) {
 
 // listPendingPurges returns the set of file IDs whose journal entries may not be erased yet.
 func (v *view) listPendingPurges() map[uint64]bool {
-	if !v.head.HasPurgedFiles {
+	if v.head.LastPurgeSeq == 0 {
 		return nil
 	}
 	isPending := map[uint64]bool{}

@@ -47,6 +47,7 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 	switch query.Type {
 	case journalpb.Query_GET_NAMESPACE:
 		answer.Memberships = append(answer.Memberships, v.getMembership(query.User))
+		answer.LastPurgeSeq = v.head.LastPurgeSeq
 	case journalpb.Query_LIST_MEMBERS:
 		answer.Memberships = v.listMembers()
 	case journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE:
@@ -122,7 +123,7 @@ func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *r
 		return reason
 	}
 	file, reason := selected.selectEntry(query.FileId, query.Path)
-	if v.head.HasPurgedFiles && reason.GetCode() == string(api.CodeNotFound) {
+	if v.head.LastPurgeSeq > 0 && reason.GetCode() == string(api.CodeNotFound) {
 		if last := selected.findLastSelected(query); last != nil && last.IsPurged {
 			return checkNotPurged(last)
 		}

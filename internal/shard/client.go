@@ -79,6 +79,9 @@ type Scope struct {
 // Removal reports that a user is no longer a member of a namespace.
 type Removal = journal.Removal
 
+// Purge reports that copies of a namespace's earlier entries are outdated.
+type Purge = journal.Purge
+
 // FeedBatch holds the next committed events of all namespaces of a shard.
 type FeedBatch struct {
 	// IsReset reports that events before this batch may have been skipped, as
@@ -87,6 +90,7 @@ type FeedBatch struct {
 	// Entries alias one buffer, which the receiver may retain.
 	Entries  []wire.EntryFrame
 	Removals []Removal
+	Purges   []Purge
 	// IsConfirmed reports that a quorum has just confirmed that the feed is
 	// current, up to and including this batch. It is set every ConfirmationInterval.
 	IsConfirmed bool

@@ -35,6 +35,19 @@ func (c *Client) GetNamespace(ctx context.Context, scope Scope) (api.Namespace, 
 	return getOnlyElement(decodeNamespaces(answer, query.HistoryId), err)
 }
 
+// Head describes the end of a journal.
+type Head struct {
+	Seq uint64
+	// LastPurgeSeq is 0 if no file was ever purged.
+	LastPurgeSeq uint64
+}
+
+// GetHead returns the end of the journal.
+func (c *Client) GetHead(ctx context.Context, scope Scope) (Head, error) {
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_GET_NAMESPACE})
+	return Head{Seq: answer.GetSeq(), LastPurgeSeq: answer.GetLastPurgeSeq()}, err
+}
+
 // ListNamespaces returns the namespaces of which user is a member, ordered by name. It reads every shard.
 func (c *Client) ListNamespaces(ctx context.Context, user string) ([]api.Namespace, error) {
 	if err := c.checkShard(0); err != nil {

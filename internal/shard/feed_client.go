@@ -159,6 +159,9 @@ func (s *subscription) deliverMessage(message *shardpb.FeedMessage) error {
 	for _, removal := range message.Removals {
 		batch.Removals = append(batch.Removals, Removal{Namespace: api.NamespaceID(removal.Namespace), User: removal.User})
 	}
+	for _, purge := range message.Purges {
+		batch.Purges = append(batch.Purges, Purge{Namespace: api.NamespaceID(purge.Namespace), Seq: purge.Seq})
+	}
 	s.position = &message.Position
 	s.receive(batch)
 	return nil

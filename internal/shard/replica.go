@@ -16,7 +16,7 @@ const (
 	maxRetainedEventBytes = 8 << 20
 	// maxFeedMessageBytes bounds a feed message, except for the events of its last batch.
 	maxFeedMessageBytes = 256 << 10
-	// eventOverheadBytes approximates the memory of a retained batch or removal besides its frames.
+	// eventOverheadBytes approximates the memory of a retained batch, removal or purge besides its frames.
 	eventOverheadBytes = 64
 )
 
@@ -109,7 +109,7 @@ func (r *replica) notifyFeedsLocked() {
 }
 
 func estimateMemory(events journal.Events) int {
-	return cap(events.Frames) + (1+len(events.Removals))*eventOverheadBytes
+	return cap(events.Frames) + (1+len(events.Removals)+len(events.Purges))*eventOverheadBytes
 }
 
 // readEvents returns the events after a feed position, or a reset if that is nil
@@ -146,5 +146,8 @@ func appendEvents(message *shardpb.FeedMessage, events journal.Events) {
 	}
 	for _, removal := range events.Removals {
 		message.Removals = append(message.Removals, &shardpb.Removal{Namespace: uint64(removal.Namespace), User: removal.User})
+	}
+	for _, purge := range events.Purges {
+		message.Purges = append(message.Purges, &shardpb.Purge{Namespace: uint64(purge.Namespace), Seq: purge.Seq})
 	}
 }

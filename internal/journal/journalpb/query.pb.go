@@ -295,6 +295,7 @@ type Answer struct {
 	IsPageCommitted bool          `protobuf:"varint,13,opt,name=is_page_committed,json=isPageCommitted,proto3" json:"is_page_committed,omitempty"`
 	// For OPEN_FILE by a current path: the base revision that a write by that path must state.
 	PathRevision  uint64 `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
+	LastPurgeSeq  uint64 `protobuf:"varint,15,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // For GET_NAMESPACE; see Head.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +424,13 @@ func (x *Answer) GetIsPageCommitted() bool {
 func (x *Answer) GetPathRevision() uint64 {
 	if x != nil {
 		return x.PathRevision
+	}
+	return 0
+}
+
+func (x *Answer) GetLastPurgeSeq() uint64 {
+	if x != nil {
+		return x.LastPurgeSeq
 	}
 	return 0
 }
@@ -695,7 +703,7 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0eLIST_CONFLICTS\x10\x0f\x12\x12\n" +
 	"\x0ePREVIEW_COMMIT\x10\x10\x12\x13\n" +
 	"\x0fLIST_REFERENCES\x10\x11\x12\x12\n" +
-	"\x0eFIND_REVISIONS\x10\x12\"\xdc\x04\n" +
+	"\x0eFIND_REVISIONS\x10\x12\"\x82\x05\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -712,7 +720,8 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"block_uses\x18\f \x03(\v2\x1c.tessera.journal.v1.BlockUseR\tblockUses\x12*\n" +
 	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\x12#\n" +
-	"\rpath_revision\x18\x0e \x01(\x04R\fpathRevision\"\x8b\x01\n" +
+	"\rpath_revision\x18\x0e \x01(\x04R\fpathRevision\x12$\n" +
+	"\x0elast_purge_seq\x18\x0f \x01(\x04R\flastPurgeSeq\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +

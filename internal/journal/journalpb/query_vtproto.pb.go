@@ -177,6 +177,11 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastPurgeSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPurgeSeq))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.PathRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PathRevision))
 		i--
@@ -629,6 +634,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.PathRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PathRevision))
+	}
+	if m.LastPurgeSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPurgeSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1575,6 +1583,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PathRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPurgeSeq", wireType)
+			}
+			m.LastPurgeSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPurgeSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2996,6 +3023,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PathRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPurgeSeq", wireType)
+			}
+			m.LastPurgeSeq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPurgeSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -158,17 +158,17 @@ func (x *History) GetMapVersion() uint64 {
 
 // Head holds the counters of a namespace.
 type Head struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Seq            uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	LastFileId     uint64                 `protobuf:"varint,3,opt,name=last_file_id,json=lastFileId,proto3" json:"last_file_id,omitempty"`
-	TimeUnixNano   int64                  `protobuf:"fixed64,4,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // Of the entry at seq.
-	MemberCount    uint32                 `protobuf:"varint,5,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
-	OwnerCount     uint32                 `protobuf:"varint,6,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
-	LockCount      uint32                 `protobuf:"varint,7,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
-	HasPurgedFiles bool                   `protobuf:"varint,8,opt,name=has_purged_files,json=hasPurgedFiles,proto3" json:"has_purged_files,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	LastFileId    uint64                 `protobuf:"varint,3,opt,name=last_file_id,json=lastFileId,proto3" json:"last_file_id,omitempty"`
+	TimeUnixNano  int64                  `protobuf:"fixed64,4,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // Of the entry at seq.
+	MemberCount   uint32                 `protobuf:"varint,5,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	OwnerCount    uint32                 `protobuf:"varint,6,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
+	LockCount     uint32                 `protobuf:"varint,7,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
+	LastPurgeSeq  uint64                 `protobuf:"varint,8,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // Zero if no file was ever purged.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -250,11 +250,11 @@ func (x *Head) GetLockCount() uint32 {
 	return 0
 }
 
-func (x *Head) GetHasPurgedFiles() bool {
+func (x *Head) GetLastPurgeSeq() uint64 {
 	if x != nil {
-		return x.HasPurgedFiles
+		return x.LastPurgeSeq
 	}
-	return false
+	return 0
 }
 
 // Attributes is the compact form of api.Attributes.
@@ -848,7 +848,7 @@ const file_internal_journal_journalpb_state_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\x81\x02\n" +
+	"mapVersion\"\xfd\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -859,8 +859,8 @@ const file_internal_journal_journalpb_state_proto_rawDesc = "" +
 	"\vowner_count\x18\x06 \x01(\rR\n" +
 	"ownerCount\x12\x1d\n" +
 	"\n" +
-	"lock_count\x18\a \x01(\rR\tlockCount\x12(\n" +
-	"\x10has_purged_files\x18\b \x01(\bR\x0ehasPurgedFiles\"\x8f\x01\n" +
+	"lock_count\x18\a \x01(\rR\tlockCount\x12$\n" +
+	"\x0elast_purge_seq\x18\b \x01(\x04R\flastPurgeSeq\"\x8f\x01\n" +
 	"\n" +
 	"Attributes\x12#\n" +
 	"\rmtime_seconds\x18\x01 \x01(\x03R\fmtimeSeconds\x12\x1f\n" +

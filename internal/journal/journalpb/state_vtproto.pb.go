@@ -153,13 +153,8 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasPurgedFiles {
-		i--
-		if m.HasPurgedFiles {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.LastPurgeSeq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPurgeSeq))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -775,8 +770,8 @@ func (m *Head) SizeVT() (n int) {
 	if m.LockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockCount))
 	}
-	if m.HasPurgedFiles {
-		n += 2
+	if m.LastPurgeSeq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPurgeSeq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1402,9 +1397,9 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasPurgedFiles", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPurgeSeq", wireType)
 			}
-			var v int
+			m.LastPurgeSeq = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1414,12 +1409,11 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.LastPurgeSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasPurgedFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3186,9 +3180,9 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasPurgedFiles", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPurgeSeq", wireType)
 			}
-			var v int
+			m.LastPurgeSeq = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3198,12 +3192,11 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.LastPurgeSeq |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasPurgedFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -222,7 +222,8 @@ type FeedMessage struct {
 	IsConfirmed bool                   `protobuf:"varint,4,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	IsReset     bool                   `protobuf:"varint,5,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	// Set in a follower's confirmations.
-	LeaderAddress string `protobuf:"bytes,6,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	LeaderAddress string   `protobuf:"bytes,6,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	Purges        []*Purge `protobuf:"bytes,7,rep,name=purges,proto3" json:"purges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +300,65 @@ func (x *FeedMessage) GetLeaderAddress() string {
 	return ""
 }
 
+func (x *FeedMessage) GetPurges() []*Purge {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+type Purge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Purge) Reset() {
+	*x = Purge{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Purge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Purge) ProtoMessage() {}
+
+func (x *Purge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Purge.ProtoReflect.Descriptor instead.
+func (*Purge) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Purge) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *Purge) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 type Removal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -309,7 +369,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +381,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +394,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Removal) GetNamespace() uint64 {
@@ -370,14 +430,18 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eafter_position\x18\x02 \x01(\x04H\x00R\rafterPosition\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x03 \x01(\tR\thistoryIdB\x11\n" +
-	"\x0f_after_position\"\xdd\x01\n" +
+	"\x0f_after_position\"\x8e\x02\n" +
 	"\vFeedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x125\n" +
 	"\bremovals\x18\x03 \x03(\v2\x19.tessera.shard.v1.RemovalR\bremovals\x12!\n" +
 	"\fis_confirmed\x18\x04 \x01(\bR\visConfirmed\x12\x19\n" +
 	"\bis_reset\x18\x05 \x01(\bR\aisReset\x12%\n" +
-	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\";\n" +
+	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12/\n" +
+	"\x06purges\x18\a \x03(\v2\x17.tessera.shard.v1.PurgeR\x06purges\"7\n" +
+	"\x05Purge\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\";\n" +
 	"\aRemoval\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04userB9Z7github.com/tessera-drive/tessera/internal/shard/shardpbb\x06proto3"
@@ -394,23 +458,25 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*ExecuteRequest)(nil),  // 0: tessera.shard.v1.ExecuteRequest
 	(*QueryRequest)(nil),    // 1: tessera.shard.v1.QueryRequest
 	(*FeedRequest)(nil),     // 2: tessera.shard.v1.FeedRequest
 	(*FeedMessage)(nil),     // 3: tessera.shard.v1.FeedMessage
-	(*Removal)(nil),         // 4: tessera.shard.v1.Removal
-	(*journalpb.Query)(nil), // 5: tessera.journal.v1.Query
+	(*Purge)(nil),           // 4: tessera.shard.v1.Purge
+	(*Removal)(nil),         // 5: tessera.shard.v1.Removal
+	(*journalpb.Query)(nil), // 6: tessera.journal.v1.Query
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	5, // 0: tessera.shard.v1.QueryRequest.query:type_name -> tessera.journal.v1.Query
-	4, // 1: tessera.shard.v1.FeedMessage.removals:type_name -> tessera.shard.v1.Removal
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 0: tessera.shard.v1.QueryRequest.query:type_name -> tessera.journal.v1.Query
+	5, // 1: tessera.shard.v1.FeedMessage.removals:type_name -> tessera.shard.v1.Removal
+	4, // 2: tessera.shard.v1.FeedMessage.purges:type_name -> tessera.shard.v1.Purge
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -425,7 +491,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

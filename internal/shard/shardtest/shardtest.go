@@ -97,6 +97,7 @@ func (t *Transport) Subscribe(ctx context.Context, shardIndex int, receive func(
 			// The state machine's own frames always parse.
 			batch.Entries, _, _ = wire.ParseFrames(batch.Entries, events.Frames)
 			batch.Removals = append(batch.Removals, events.Removals...)
+			batch.Purges = append(batch.Purges, events.Purges...)
 		}
 		receive(batch)
 	}
