@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
-	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 )
@@ -39,7 +38,11 @@ func (g *Gateway) createCommit(ctx context.Context, call *call) error {
 
 // readCommitBody returns the JSON and the block frames of a commit.
 func (c *call) readCommitBody() (encoded, frames []byte, err error) {
-	if !strings.HasPrefix(c.request.Header.Get("Content-Type"), api.MediaTypeCommit) {
+	hasFrames, err := matchContentType(c.request.Header, api.MediaTypeCommit)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !hasFrames {
 		encoded, err = c.readBody(api.MaxJSONBytes)
 		return encoded, nil, err
 	}
