@@ -20,6 +20,9 @@ func init() {
 type backupWriter struct{ call *call }
 
 func (w backupWriter) Write(data []byte) (int, error) {
+	if err := w.call.reauthorizeCredential(); err != nil {
+		return 0, err
+	}
 	if !w.call.hasResponded {
 		w.call.hasResponded = true
 		w.call.writer.Header().Set("Content-Type", api.MediaTypeBackup)

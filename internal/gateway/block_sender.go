@@ -25,10 +25,11 @@ type pendingRead struct {
 // blockSender writes blocks to a response in order, while it reads later ones.
 // Read-ahead uses only spare BufferSize; without any, blocks are read one by one.
 type blockSender struct {
-	gateway    *Gateway
-	ctx        context.Context
-	call       *call
-	writeBlock func(ref block.Ref, data []byte) error
+	gateway     *Gateway
+	ctx         context.Context
+	call        *call
+	checkAccess func(context.Context) error
+	writeBlock  func(ref block.Ref, data []byte) error
 
 	queue       []*pendingRead
 	queuedBytes int64
@@ -36,9 +37,11 @@ type blockSender struct {
 	cork        httpstream.Cork
 }
 
-// newBlockSender returns a sender that the caller must close.
-func (g *Gateway) newBlockSender(ctx context.Context, call *call, writeBlock func(block.Ref, []byte) error) *blockSender {
-	return &blockSender{gateway: g, ctx: ctx, call: call, writeBlock: writeBlock, cork: httpstream.NewCork(call.writer, call.request)}
+// newBlockSender returns a sender that the caller must close. See reauthorizeDownload for checkAccess.
+func (g *Gateway) newBlockSender(
+	ctx context.Context, call *call, checkAccess func(context.Context) error, writeBlock func(block.Ref, []byte) error,
+) *blockSender {
+	return &blockSender{gateway: g, ctx: ctx, call: call, checkAccess: checkAccess, writeBlock: writeBlock, cork: httpstream.NewCork(call.writer, call.request)}
 }
 
 // addBlock queues ref, after sending as many earlier blocks as the bounds require.
@@ -82,7 +85,7 @@ func (s *blockSender) sendFirst() error {
 	if read.err != nil {
 		return read.err
 	}
-	if err := s.call.reauthorizeDownload(s.ctx); err != nil {
+	if err := s.call.reauthorizeDownload(s.ctx, s.checkAccess); err != nil {
 		return err
 	}
 	s.gateway.metrics.downloadedBytes.Add(float64(read.ref.Size))

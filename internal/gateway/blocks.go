@@ -8,6 +8,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/chain"
+	"github.com/tessera-drive/tessera/internal/shard"
 )
 
 // maxFramesBytes is the length of the longest valid sequence of block frames.
@@ -87,6 +88,9 @@ func (g *Gateway) uploadBlocks(ctx context.Context, call *call) error {
 	if err := g.requireEditor(ctx, call.scope); err != nil {
 		return err
 	}
+	if _, err := matchContentType(call.request.Header, api.MediaTypeBlocks); err != nil {
+		return err
+	}
 	frames, err := call.readBody(maxFramesBytes)
 	if err != nil {
 		return err
@@ -128,6 +132,17 @@ func (g *Gateway) findMissingBlocks(ctx context.Context, call *call) error {
 	return call.writeResult(api.MissingBlocks{Missing: append([]block.Hash{}, missing...)}, err)
 }
 
+// checkBlocksAreReferenced authorizes a read by hash. A hash is not a credential: the namespace must reference every block.
+func (g *Gateway) checkBlocksAreReferenced(ctx context.Context, scope shard.Scope, refs block.List) error {
+	missing, err := g.shards.FindMissingBlocks(ctx, scope, refs)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	problem := api.NewProblem(api.CodeNotFound, "namespace %s does not reference %d of the blocks, such as %s", scope.Namespace, len(missing), missing[0])
+	problem.MissingBlocks = missing
+	return problem
+}
+
 func (g *Gateway) fetchBlocks(ctx context.Context, call *call) error {
 	refs, err := call.readBlockQuery()
 	if err != nil {
@@ -136,18 +151,12 @@ func (g *Gateway) fetchBlocks(ctx context.Context, call *call) error {
 	if err := checkBatchLimits(len(refs), refs.Size()); err != nil {
 		return err
 	}
-	// A hash is not a credential: the namespace must reference every block.
-	missing, err := g.shards.FindMissingBlocks(ctx, call.scope, refs)
-	if err != nil {
+	checkAccess := func(ctx context.Context) error { return g.checkBlocksAreReferenced(ctx, call.scope, refs) }
+	if err := checkAccess(ctx); err != nil {
 		return err
 	}
-	if len(missing) > 0 {
-		problem := api.NewProblem(api.CodeNotFound, "namespace %s does not reference %d of the blocks, such as %s", call.scope.Namespace, len(missing), missing[0])
-		problem.MissingBlocks = missing
-		return problem
-	}
 	header := make([]byte, 0, block.PackedRefSize)
-	sender := g.newBlockSender(ctx, call, func(ref block.Ref, data []byte) error {
+	sender := g.newBlockSender(ctx, call, checkAccess, func(ref block.Ref, data []byte) error {
 		if !call.hasResponded {
 			call.hasResponded = true
 			call.writer.Header().Set("Content-Type", api.MediaTypeBlocks)

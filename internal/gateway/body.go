@@ -32,7 +32,7 @@ func (c *call) Read(buffer []byte) (int, error) {
 	c.watchdog.recordProgress()
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
-		accessError := c.reauthorizeUpload()
+		accessError := c.reauthorizeCredential()
 		if accessError == nil {
 			return count, err
 		}

@@ -43,6 +43,7 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 		return api.NewProblem(api.CodeNotFound, "%q is a %s, not a file", file.Path, file.Kind)
 	}
 	call.setPreviewType(file.Path)
+	opened := shard.Selector{FileID: file.FileID, Seq: file.Revision}
 	file.Revision = cmp.Or(content.PathRevision, file.Revision)
 	etag, conditions := formatETag(file.Revision), call.request.Header
 	ifMatch, ifNoneMatch := getETagLists(conditions)
@@ -73,7 +74,7 @@ func (g *Gateway) serveFile(ctx context.Context, call *call, selector shard.Sele
 		response.writeHeader()
 		return nil
 	}
-	return g.sendContent(ctx, &response, content)
+	return g.sendContent(ctx, &response, opened, content)
 }
 
 // isETagAmbiguous reports whether another file may have been served at the path of file with the same
@@ -103,8 +104,9 @@ func (g *Gateway) isNameUniqueInCommit(ctx context.Context, scope shard.Scope, f
 	})
 }
 
-func (g *Gateway) sendContent(ctx context.Context, response *fileResponse, content shard.Content) error {
-	sender := g.newBlockSender(ctx, response.call, response.writeBlock)
+func (g *Gateway) sendContent(ctx context.Context, response *fileResponse, opened shard.Selector, content shard.Content) error {
+	checkAccess := func(ctx context.Context) error { return g.checkFileAccess(ctx, response.call, opened) }
+	sender := g.newBlockSender(ctx, response.call, checkAccess, response.writeBlock)
 	defer sender.close()
 	if err := response.queueSelectedBlocks(sender, content.Blocks, 0); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/shard"
 )
 
 const (
@@ -32,8 +33,8 @@ func (c *call) authorize(ctx context.Context) (identity control.Identity, err er
 	return identity, err
 }
 
-// reauthorizeUpload checks only the credential, because the shard checks the role when it applies the change.
-func (c *call) reauthorizeUpload() error {
+// reauthorizeCredential checks only the credential. That suffices for an upload, because the shard checks the role when it applies the change.
+func (c *call) reauthorizeCredential() error {
 	if time.Since(c.accessCheckTime) < accessCheckInterval {
 		return nil
 	}
@@ -42,9 +43,9 @@ func (c *call) reauthorizeUpload() error {
 	return err
 }
 
-// reauthorizeDownload checks the credential and the membership, or the share link. An unanswered
-// check ends the download, because it could hide a revocation.
-func (c *call) reauthorizeDownload(ctx context.Context) error {
+// reauthorizeDownload checks the credential, and calls checkAccess, which fails if the caller may no longer
+// read the content. An unanswered check ends the download, because it could hide a revocation or a purge.
+func (c *call) reauthorizeDownload(ctx context.Context, checkAccess func(context.Context) error) error {
 	if time.Since(c.accessCheckTime) < accessCheckInterval {
 		return nil
 	}
@@ -54,11 +55,16 @@ func (c *call) reauthorizeDownload(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
 	defer cancel()
-	if c.access == accessPublic {
-		_, _, err = c.gateway.authorizeShareLink(ctx, c)
-	} else {
-		_, err = c.gateway.shards.GetNamespace(ctx, c.scope)
-	}
+	err = checkAccess(ctx)
 	c.accessCheckTime = time.Now()
+	return err
+}
+
+// checkFileAccess fails unless call may still read a revision of a file, which selector names by ID.
+func (g *Gateway) checkFileAccess(ctx context.Context, call *call, selector shard.Selector) error {
+	if call.access == accessPublic {
+		return g.checkFileIsShared(ctx, call, selector.FileID)
+	}
+	_, err := g.shards.StatFile(ctx, call.scope, selector)
 	return err
 }

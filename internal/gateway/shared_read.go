@@ -62,6 +62,23 @@ func (g *Gateway) authorizeShareLink(ctx context.Context, call *call) (link *con
 	return link, namespace, err
 }
 
+// checkFileIsShared fails unless the link of call is valid, and fileID is its target or currently beneath it.
+func (g *Gateway) checkFileIsShared(ctx context.Context, call *call, fileID api.FileID) error {
+	link, namespace, err := g.authorizeShareLink(ctx, call)
+	if err != nil {
+		return err
+	}
+	target, err := g.shards.StatFile(ctx, call.scope, shard.Selector{FileID: api.FileID(link.FileId), Seq: namespace.Seq})
+	if err != nil || target.FileID == fileID {
+		return err
+	}
+	file, err := g.shards.StatFile(ctx, call.scope, shard.Selector{FileID: fileID, Seq: namespace.Seq})
+	if err == nil && target.FileID != api.RootID && !strings.HasPrefix(file.Path, target.Path+"/") {
+		return control.ErrInvalidShareLink
+	}
+	return err
+}
+
 // resolveSharedCall reads at one seq, so that a concurrent move cannot put another entry at the link's path.
 func (g *Gateway) resolveSharedCall(ctx context.Context, call *call) (*sharedCall, error) {
 	query, err := call.getQuery()
