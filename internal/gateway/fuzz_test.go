@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"mime"
 	"net/http"
 	"net/url"
 	"strings"
@@ -62,6 +63,17 @@ func FuzzContainsETag(f *testing.F) {
 		require.True(t, containsETag(list+", "+etag, etag))
 		if containsETag(list, etag) {
 			require.True(t, strings.Contains(list, etag) || strings.Contains(list, "*"))
+		}
+	})
+}
+
+func FuzzContentTypeAgreesWithPackageMIME(f *testing.F) {
+	f.Add(strings.ToUpper(api.MediaTypeCommit) + " ; a=b")
+	f.Add(api.MediaTypeCommit + "0")
+	f.Fuzz(func(t *testing.T, contentType string) {
+		isExpected, _ := matchContentType(http.Header{"Content-Type": {contentType}}, api.MediaTypeCommit)
+		if mediaType, _, err := mime.ParseMediaType(contentType); err == nil {
+			require.Equal(t, mediaType == api.MediaTypeCommit, isExpected)
 		}
 	})
 }
