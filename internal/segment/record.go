@@ -24,6 +24,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/tessera-drive/tessera/block"
@@ -33,6 +34,7 @@ const (
 	// The last byte of each magic string is the format version.
 	recordMagic  = "TSB\x01"
 	summaryMagic = "TSS\x01"
+	versionIndex = 3
 
 	headerSize           = 48
 	headerChecksumOffset = headerSize - 4
@@ -98,6 +100,23 @@ func decodeHeader(buffer []byte, offset uint32) (recordHeader, bool) {
 		Ref:      block.Ref{Size: binary.LittleEndian.Uint32(buffer[4:]), Hash: block.Hash(buffer[12:])},
 		checksum: binary.LittleEndian.Uint32(buffer[8:]),
 	}
-	expectedChecksum := crc32.Update(offset, castagnoliTable, buffer[:headerChecksumOffset])
-	return header, binary.LittleEndian.Uint32(buffer[headerChecksumOffset:]) == expectedChecksum && header.Validate() == nil
+	return header, hasValidHeaderChecksum(buffer, offset) && header.Validate() == nil
+}
+
+func hasValidHeaderChecksum(header []byte, offset uint32) bool {
+	return binary.LittleEndian.Uint32(header[headerChecksumOffset:]) == crc32.Update(offset, castagnoliTable, header[:headerChecksumOffset])
+}
+
+// checkFormatVersion returns ErrUnknownFormat if a segment starts with an intact header of another
+// version. Only offset 0 is evidence: after damage, any later offset can be inside a user's data.
+func checkFormatVersion(prefix []byte) error {
+	if len(prefix) < headerSize || string(prefix[:versionIndex]) != recordMagic[:versionIndex] ||
+		prefix[versionIndex] == recordMagic[versionIndex] || !hasValidHeaderChecksum(prefix, 0) {
+		return nil
+	}
+	return newVersionError("segment", prefix[versionIndex], recordMagic[versionIndex])
+}
+
+func newVersionError(fileKind string, actual, expected byte) error {
+	return fmt.Errorf("%w: %s has format version %d, and this release reads version %d", ErrUnknownFormat, fileKind, actual, expected)
 }

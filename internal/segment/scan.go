@@ -58,9 +58,13 @@ func (s *scanner) findHeader(offset int64) (recordHeader, int64, error) {
 	}
 }
 
-// scanRecords returns the summary entries of the records of file whose data is intact.
+// scanRecords returns the summary entries of the records of file whose data is intact, or ErrUnknownFormat.
 func scanRecords(file io.ReaderAt, fileSize int64) (summary, error) {
 	reader := scanner{file: file, windowSize: int(min(fileSize, dataScanWindow))}
+	firstHeader, err := reader.peek(0, headerSize)
+	if err := errors.Join(err, checkFormatVersion(firstHeader)); err != nil {
+		return nil, err
+	}
 	var entries summary
 	hasSkippedBytes := false
 	for nextOffset := int64(0); ; {

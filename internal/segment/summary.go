@@ -52,6 +52,9 @@ func decodeSummary(encoded []byte) (summary, error) {
 		return nil, fmt.Errorf("%w: summary of %d bytes fails its checksum", ErrCorrupt, len(encoded))
 	}
 	magic, entries := string(encoded[:len(summaryMagic)]), encoded[len(summaryMagic):checksumOffset]
+	if magic[versionIndex] != summaryMagic[versionIndex] {
+		return nil, newVersionError("summary", magic[versionIndex], summaryMagic[versionIndex])
+	}
 	if magic != summaryMagic || len(entries)%summaryEntrySize != 0 {
 		return nil, fmt.Errorf("%w: summary starts with %q, expected %q", ErrUnknownFormat, magic, summaryMagic)
 	}
