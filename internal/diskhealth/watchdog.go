@@ -49,6 +49,7 @@ func NewWatchdog(runtime *node.Runtime, heartbeats Heartbeats) *Watchdog {
 	filesystem := newTimedFS(runtime.FS)
 	runtime.FS = filesystem
 	heartbeats.AddStatsSource(func(stats *control.NodeStats) {
+		stats.Alarms = append(stats.Alarms, runtime.DirectoryAlarms...)
 		if age := filesystem.getOldestCallAge(); age >= alarmDelay {
 			stats.Alarms = append(stats.Alarms, fmt.Sprintf("a disk write or fsync has not returned for %s", age.Round(time.Second)))
 		}

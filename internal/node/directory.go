@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,18 +14,15 @@ import (
 )
 
 const (
-	directoryFormatVersion = 1
-	identityFileName       = "identity.json"
-	lockFileName           = "node.lock"
+	lockFileName       = "node.lock"
+	unidentifiedPrefix = "unidentified-"
 )
 
-// identity ties a data directory to one node of one cluster.
-type identity struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
-	NodeID        string `json:"node_id"`
-	Role          Role   `json:"role"`
-}
+var (
+	// roleDataPattern matches every entry of a data directory that a role reads.
+	roleDataPattern     = regexp.MustCompile(`^(segments|state|raft-\d+\.log)$`)
+	unidentifiedPattern = regexp.MustCompile(`^` + unidentifiedPrefix)
+)
 
 // LockDirectory creates directory if necessary and excludes other processes until the result is closed.
 func LockDirectory(directory string) (io.Closer, error) {
@@ -38,21 +36,41 @@ func LockDirectory(directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-// claimDirectory records expected in a new data directory, and refuses a directory with another identity.
-func claimDirectory(directory string, expected identity) error {
-	path := filepath.Join(directory, identityFileName)
-	var actual identity
-	switch err := atomicfile.ReadJSON(path, &actual); {
-	case errors.Is(err, os.ErrNotExist):
-		// The entry of the new directory must be as durable as the data that will be acknowledged from it.
-		return errors.Join(atomicfile.WriteJSON(path, expected), atomicfile.SyncDirectory(filepath.Join(directory, "..")))
-	case err != nil:
-		return fmt.Errorf("%w; if the directory belongs to node %s, delete that file and start again", err, expected.NodeID)
-	case actual.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%s has format version %d, and this release reads version %d", path, actual.FormatVersion, expected.FormatVersion)
-	case actual != expected:
-		return fmt.Errorf("data directory %s belongs to %s node %s of cluster %s, not to %s node %s of cluster %s",
-			directory, actual.Role, actual.NodeID, actual.ClusterID, expected.Role, expected.NodeID, expected.ClusterID)
+// listMatchingNames differs from filepath.Glob in that it reports I/O errors.
+func listMatchingNames(directory string, pattern *regexp.Regexp) (names []string, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if pattern.MatchString(entry.Name()) {
+			names = append(names, entry.Name())
+		}
 	}
-	return nil
+	return names, err
+}
+
+// quarantineRoleData durably moves any replicas and segments in directory to a new subdirectory,
+// so that the node rejoins as with an empty disk. Nothing deletes that subdirectory.
+func quarantineRoleData(directory string) error {
+	names, err := listMatchingNames(directory, roleDataPattern)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	destination, err := os.MkdirTemp(directory, unidentifiedPrefix)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := os.Rename(filepath.Join(directory, name), filepath.Join(destination, name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(atomicfile.SyncDirectory(destination), atomicfile.SyncDirectory(directory))
+}
+
+// listQuarantineAlarms returns one message for each subdirectory that quarantineRoleData has created.
+func listQuarantineAlarms(directory string) (alarms []string, err error) {
+	names, err := listMatchingNames(directory, unidentifiedPattern)
+	for _, name := range names {
+		alarms = append(alarms, fmt.Sprintf("data without an identity was moved to %s; if tessera fsck passes, delete it and restart the node", filepath.Join(directory, name)))
+	}
+	return alarms, err
 }

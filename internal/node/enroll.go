@@ -30,7 +30,7 @@ func authorizePeer(peer *x509.Certificate, method rpc.Method) bool {
 
 // obtainCredentials returns the node's credentials, and the authority's if this node holds them.
 func obtainCredentials(ctx context.Context, config *Config, logger *slog.Logger) (own, authority *pki.Credentials, err error) {
-	stored, err := pki.Load(config.CredentialsDirectory)
+	stored, err := loadCredentials(config.CredentialsDirectory, logger)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil:

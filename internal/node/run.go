@@ -51,8 +51,14 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(c
 	if runtime.HTTPTLS, runtime.TicketKeys, err = newDeviceTLSConfig(&config, credentials); err != nil {
 		return err
 	}
-	if err := claimDirectory(config.DataDirectory, identity{directoryFormatVersion, runtime.ClusterID, config.NodeID, config.Role}); err != nil {
+	if err := claimDirectory(config.DataDirectory, identity{directoryFormatVersion, runtime.ClusterID, config.NodeID, config.Role}, runtime.Logger); err != nil {
 		return err
+	}
+	if runtime.DirectoryAlarms, err = listQuarantineAlarms(config.DataDirectory); err != nil {
+		return err
+	}
+	for _, alarm := range runtime.DirectoryAlarms {
+		runtime.Logger.Error(alarm)
 	}
 	var peerTLS *tls.Config
 	if !config.IsPlaintext {

@@ -42,9 +42,12 @@ type Runtime struct {
 	// Seeds are RPC addresses of metadata nodes.
 	Seeds []string
 
-	// DataDirectory exists on FS and is locked by this process. The names "identity.json" and "node.lock" in it are reserved.
+	// DataDirectory exists on FS and is locked by this process. The names "identity*", "unidentified-*"
+	// and "node.lock" in it are reserved. The names of a role's data must match roleDataPattern.
 	DataDirectory string
 	FS            vfs.FS
+	// DirectoryAlarms describe the data in DataDirectory that the node does not use because its owner is unknown.
+	DirectoryAlarms []string
 
 	// Server is already serving; the role registers its handlers.
 	Server *rpc.Server

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"log/slog"
+	"path/filepath"
+	"reflect"
+
+	"github.com/tessera-drive/tessera/internal/pki"
+)
+
+// credentialsCopyName is a subdirectory of the credentials directory, so no key reaches a data disk.
+const credentialsCopyName = "copy"
+
+// loadCredentials is pki.Load with a second copy, from which it restores a damaged or missing file.
+// A failed write is only logged, because directory may be read-only.
+func loadCredentials(directory string, logger *slog.Logger) (*pki.Credentials, error) {
+	copyDirectory := filepath.Join(directory, credentialsCopyName)
+	primary, primaryError := pki.Load(directory)
+	copied, copyError := pki.Load(copyDirectory)
+	switch {
+	case primaryError != nil && copyError == nil:
+		logger.Warn("restored the credentials from their copy", "directory", copyDirectory, "cause", primaryError, "write_error", copied.Save(directory))
+		return copied, nil
+	case primaryError == nil && !reflect.DeepEqual(primary, copied):
+		if err := primary.Save(copyDirectory); err != nil {
+			logger.Warn("writing a second copy of the credentials failed", "error", err)
+		}
+	}
+	return primary, primaryError
+}
