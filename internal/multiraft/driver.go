@@ -42,16 +42,17 @@ func (h *Host) runDriver(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	runtime, startTime := h.runtime, time.Now()
-	engine, err := pebbleengine.Open(runtime.FS, runtime.FS.PathJoin(runtime.DataDirectory, StateDirectory), runtime.Logger, stop)
-	if err != nil {
-		return err
-	}
-	defer engine.Close()
+	// Opening Pebble modifies its directory, so the log's format version is checked first.
 	log, records, err := wal.Open(runtime.FS, runtime.DataDirectory)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
+	engine, err := pebbleengine.Open(runtime.FS, runtime.FS.PathJoin(runtime.DataDirectory, StateDirectory), runtime.Logger, stop)
+	if err != nil {
+		return err
+	}
+	defer engine.Close()
 	store, states, err := state.Open(engine, h.factory)
 	if err != nil {
 		return err

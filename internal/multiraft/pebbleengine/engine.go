@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessera-drive/tessera/internal/multiraft/group"
 	"github.com/tessera-drive/tessera/internal/multiraft/memtable"
 	"github.com/tessera-drive/tessera/internal/multiraft/state"
 )
@@ -76,6 +78,8 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure fu
 	if err != nil {
 		if writeError := engine.getFailure(); writeError != nil {
 			err = writeError
+		} else if strings.Contains(err.Error(), "unknown format major version") { // Pebble has no sentinel for it.
+			err = errors.Join(group.ErrUnsupportedFormat, err)
 		} else if isDamaged(err) {
 			err = errors.Join(ErrCorrupt, err)
 		}
