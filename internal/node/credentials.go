@@ -28,3 +28,11 @@ func loadCredentials(directory string, logger *slog.Logger) (*pki.Credentials, e
 	}
 	return primary, primaryError
 }
+
+// saveCredentials writes both copies.
+func saveCredentials(credentials *pki.Credentials, directory string) error {
+	if err := credentials.Save(directory); err != nil {
+		return err
+	}
+	return credentials.Save(filepath.Join(directory, credentialsCopyName))
+}

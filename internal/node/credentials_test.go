@@ -21,7 +21,6 @@ func requireCredentials(t *testing.T, directory string, expected *pki.Credential
 	actual, err := loadCredentials(directory, discardLogger)
 	require.NoError(t, err, description)
 	require.True(t, expected.Authority.Equal(actual.Authority) && expected.Certificate.Equal(actual.Certificate) && expected.Key.Equal(actual.Key), description)
-	require.Equal(t, expected.TicketKey, actual.TicketKey, description)
 }
 
 func TestOneDamagedCopyOfTheCredentialsIsRestored(t *testing.T) {

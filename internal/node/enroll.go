@@ -14,6 +14,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/node/nodepb"
 	"github.com/tessera-drive/tessera/internal/pki"
 	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func obtainCredentials(ctx context.Context, config *Config, logger *slog.Logger)
 	if own, err = enroll(ctx, config, logger); err != nil {
 		return nil, nil, fmt.Errorf("join the cluster: %w", err)
 	}
-	return own, nil, own.Save(config.CredentialsDirectory)
+	return own, nil, saveCredentials(own, config.CredentialsDirectory)
 }
 
 // enroll exchanges the join token for a certificate, waiting until a seed answers.
@@ -132,9 +133,7 @@ func Describe(ctx context.Context, pool *rpc.Pool, address string) (*nodepb.Desc
 		if rpc.GetCode(err) != rpc.Unavailable {
 			return description, err
 		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return nil, err
 		}
 	}
