@@ -17,6 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/placement"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -143,9 +144,7 @@ func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterV
 		if retryDelay == 0 {
 			continue
 		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 	}

@@ -148,9 +148,6 @@ func (s *Store) Lookup(hash block.Hash) (info Info, isFound bool) {
 // List returns the live blocks of a partition, in no particular order.
 func (s *Store) List(id placement.PartitionID) []Info { return s.listEntries(id, false) }
 
-// ListTrashed returns the trashed blocks of a partition, in no particular order.
-func (s *Store) ListTrashed(id placement.PartitionID) []Info { return s.listEntries(id, true) }
-
 func (s *Store) listEntries(id placement.PartitionID, isTrashed bool) []Info {
 	partition := &s.partitions[id]
 	partition.mutex.Lock()

@@ -74,7 +74,7 @@ func TestTrashRespectsStampsPinsAndItsPeriod(t *testing.T) {
 	require.True(t, store.Pin(blocks[0].Ref(), 1), "an older epoch must not lower the stamp")
 	require.Equal(t, 3, store.Trash(listHashes(blocks), 2, now))
 	requireReadable(t, store, blocks)
-	require.NotEmpty(t, store.ListTrashed(placement.FindPartition(blocks[3].Hash, testPartitionCount)))
+	require.NotEmpty(t, store.listEntries(placement.FindPartition(blocks[3].Hash, testPartitionCount), true))
 
 	require.True(t, store.Pin(blocks[1].Ref(), 2))
 	require.NoError(t, store.Put(blocks[2:3], 2))

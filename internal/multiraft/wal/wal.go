@@ -24,6 +24,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/multiraft/group"
 	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
 )
@@ -86,11 +87,7 @@ func (l *Log) load(filesystem vfs.FS, directory string) ([]*replicapb.LogRecord,
 			l.generation, newestRecords = generation, records
 		}
 	}
-	handle, err := filesystem.OpenDir(directory)
-	if err != nil {
-		return nil, err
-	}
-	return newestRecords, errors.Join(handle.Sync(), handle.Close())
+	return newestRecords, atomicfile.SyncDirectoryOn(filesystem, directory)
 }
 
 // readDurableContent syncs file because a killed process may have left it in
