@@ -1,10 +1,12 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"reflect"
 
+	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/pki"
 )
 
@@ -18,6 +20,7 @@ func loadCredentials(directory string, logger *slog.Logger) (*pki.Credentials, e
 	primary, primaryError := pki.Load(directory)
 	copied, copyError := pki.Load(copyDirectory)
 	switch {
+	case errors.Is(primaryError, atomicfile.ErrUnsupportedFormat):
 	case primaryError != nil && copyError == nil:
 		logger.Warn("restored the credentials from their copy", "directory", copyDirectory, "cause", primaryError, "write_error", copied.Save(directory))
 		return copied, nil
