@@ -18,12 +18,6 @@ type accountCache struct {
 	devicesByToken map[[sha256.Size]byte]*Device
 }
 
-func (a *accountCache) getVersion() uint64 {
-	a.mutex.RLock()
-	defer a.mutex.RUnlock()
-	return a.version
-}
-
 // applyDelta applies delta, which may be nil, and returns the revocations in it.
 // isNewHistory first discards the cached records.
 func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bool) []Revocation {

@@ -13,9 +13,9 @@ const voterLoadTimeout = time.Second
 // the leader alone needs seconds to serve all gateways of a restarted cluster; see journal/scaling.md.
 func (c *Client) loadAccounts(ctx context.Context) error {
 	for _, err := c.WaitForChange(ctx, 0); err == nil; err = ctx.Err() {
-		startTime, version := time.Now(), c.accounts.getVersion()
+		startTime, version := time.Now(), c.recentAccounts.load().version
 		readError := c.readFromRandomVoter(ctx)
-		if readError != nil && c.accounts.getVersion() == version {
+		if readError != nil && c.recentAccounts.load().version == version {
 			_, readError = c.Refresh(ctx)
 		}
 		if readError == nil {

@@ -38,6 +38,10 @@ type Client struct {
 	accounts *accountCache
 	// hasLoadedAccounts is set once accounts has been complete. Heartbeats update it only from then on.
 	hasLoadedAccounts observable[bool]
+	// recentAccounts stays empty on storage nodes. On a gateway it has the version of accounts.
+	recentAccounts observable[recentAccounts]
+	// requiredAccountVersion is the version of the newest delta that a gateway could not apply.
+	requiredAccountVersion atomic.Uint64
 
 	// applyMutex serializes applyChanges and guards the callbacks.
 	applyMutex          sync.Mutex
@@ -73,6 +77,7 @@ func NewClient(runtime *node.Runtime) *Client {
 	}
 	c.router = route.New(c.pool, c.ListGroupAddresses)
 	c.current.store(&Map{})
+	c.recentAccounts.store(recentAccounts{})
 	c.hasLoadedAccounts.store(runtime.Role != node.RoleGateway)
 	c.contactTime.Store(new(time.Now()))
 	c.nextRefresh.Store(&refreshRound{done: make(chan struct{})})
@@ -89,6 +94,11 @@ func (c *Client) Run(ctx context.Context) error {
 	tasks.Go(func() error { return c.sendHeartbeats(ctx) })
 	tasks.Go(func() error { return runOnSignal(ctx, c.reportAdded, c.sendReports) })
 	tasks.Go(func() error { return runOnSignal(ctx, c.refreshRequested, c.runRefresh) })
+	if c.runtime.Role != node.RoleStorage {
+		rpc.HandleUnary(c.runtime.Server, methodReadRecentAccounts, c.readRecentAccounts)
+		rpc.HandleUnary(c.runtime.Server, methodConfirmAccounts, c.confirmAccounts)
+		tasks.Go(func() error { return c.runAccountGossip(ctx) })
+	}
 	if c.accounts != nil {
 		tasks.Go(func() error { return c.loadAccounts(ctx) })
 		tasks.Go(func() error { return c.revokeExpiredSessions(ctx) })
@@ -184,8 +194,8 @@ func (c *Client) getPosition() *controlpb.Position {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	position := &controlpb.Position{HistoryId: c.Map().HistoryID, MapVersion: c.Map().Version}
-	if c.accounts != nil {
-		position.AccountVersion = new(c.accounts.getVersion())
+	if c.runtime.Role != node.RoleStorage {
+		position.AccountVersion, position.AllowsAccountGap = new(c.recentAccounts.load().version), c.accounts == nil
 	}
 	return position
 }
@@ -201,12 +211,8 @@ func (c *Client) applyChanges(changes *controlpb.Changes) {
 	if changes.MapDelta.GetVersion() > previous.Version {
 		current = previous.WithDelta(changes.MapDelta)
 	}
-	if c.accounts != nil && changes.HistoryId == current.HistoryID {
-		for _, revocation := range c.accounts.applyDelta(changes.AccountDelta, current.HistoryID != previous.HistoryID) {
-			for _, callback := range c.revocationCallbacks {
-				callback(revocation)
-			}
-		}
+	if changes.HistoryId == current.HistoryID {
+		c.applyAccountDeltaLocked(current.HistoryID, changes.AccountDelta)
 	}
 	if current == previous {
 		return

@@ -65,6 +65,15 @@ func (c *Client) OnRevocation(callback func(Revocation)) {
 	c.revocationCallbacks = append(c.revocationCallbacks, callback)
 }
 
+// notifyRevocationsLocked runs the callbacks of OnRevocation. The caller holds applyMutex.
+func (c *Client) notifyRevocationsLocked(revocations []Revocation) {
+	for _, revocation := range revocations {
+		for _, callback := range c.revocationCallbacks {
+			callback(revocation)
+		}
+	}
+}
+
 // findOrRefresh calls find, and again after a linearizable refresh if the cache has no match.
 func findOrRefresh[Key, Value any](ctx context.Context, c *Client, find func(Key) (Value, bool), key Key, notFound error) (Value, error) {
 	value, found := find(key)

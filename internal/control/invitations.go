@@ -85,11 +85,23 @@ func (c *Client) revokeExpiredSessions(ctx context.Context) error {
 			return nil
 		case <-time.After(sessionSweepInterval):
 		}
+		var err error
+		var unstored []Revocation
+		sweepContext, cancel := context.WithTimeout(ctx, refreshTimeout)
 		for _, session := range c.accounts.listDevices(isSessionExpired) {
-			if _, err := c.executeCommand(ctx, &controlpb.Command{RevokeDevice: &Device{Id: session.Id, User: session.User}}); err != nil {
-				c.runtime.Logger.Warn("expired session was not revoked", "device", session.Id, "error", err)
-				break
+			if err == nil {
+				_, err = c.executeCommand(sweepContext, &controlpb.Command{RevokeDevice: &Device{Id: session.Id, User: session.User}})
 			}
+			if err != nil {
+				unstored = append(unstored, Revocation{User: session.User, DeviceID: session.Id})
+			}
+		}
+		cancel()
+		if err != nil {
+			c.runtime.Logger.Warn("expired sessions were not revoked; only their streams end", "session_count", len(unstored), "error", err)
+			c.applyMutex.Lock()
+			c.notifyRevocationsLocked(unstored)
+			c.applyMutex.Unlock()
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 // observable holds an immutable value that readers load without a lock and can wait on.
@@ -61,12 +63,7 @@ func runOnSignal(ctx context.Context, signal <-chan struct{}, handle func(contex
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) {
-	delay := time.Until(deadline)
-	if delay <= 0 {
-		return
-	}
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
+	if delay := time.Until(deadline); delay > 0 {
+		_ = wait.Sleep(ctx, delay) // The caller checks ctx.
 	}
 }

@@ -17,6 +17,8 @@ const (
 	methodReadLocalMap
 	methodListShareLinks
 	methodRelayChanges
+	methodReadRecentAccounts
+	methodConfirmAccounts
 )
 
 // Methods that package metadata serves on every metadata node, with or without a quorum.

@@ -179,6 +179,9 @@ func (s *Service) selectChanges(position *controlpb.Position) (*controlpb.Change
 	if position.AccountVersion == nil || accountVersion >= state.accountVersion {
 		return changes, nil
 	}
+	if position.AllowsAccountGap && state.accountVersion-accountVersion > maxRecentChanges {
+		accountVersion = state.accountVersion - maxRecentChanges
+	}
 	return changes, s.replica.View(func(stored kv.Reader) error {
 		changes.AccountDelta = readAccountDelta(stored, accountVersion)
 		return stored.Err()

@@ -198,9 +198,8 @@ func readAccountDelta(stored kv.Reader, baseVersion uint64) *controlpb.AccountDe
 	if len(changes) == 0 {
 		return nil
 	}
-	last := changes[len(changes)-1]
 	return &controlpb.AccountDelta{
-		BaseVersion: baseVersion, Version: max(last.User.GetChangedAt(), last.Device.GetChangedAt()),
+		BaseVersion: baseVersion, Version: getChangeVersion(changes[len(changes)-1]),
 		Changes: changes, HasMore: len(changes) == maxAccountChanges,
 	}
 }

@@ -1500,8 +1500,10 @@ type Position struct {
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Absent if the node does not cache accounts.
 	AccountVersion *uint64 `protobuf:"varint,3,opt,name=account_version,json=accountVersion,proto3,oneof" json:"account_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a node that keeps only the recent account changes. Its delta may start after account_version.
+	AllowsAccountGap bool `protobuf:"varint,4,opt,name=allows_account_gap,json=allowsAccountGap,proto3" json:"allows_account_gap,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -1555,6 +1557,58 @@ func (x *Position) GetAccountVersion() uint64 {
 	return 0
 }
 
+func (x *Position) GetAllowsAccountGap() bool {
+	if x != nil {
+		return x.AllowsAccountGap
+	}
+	return false
+}
+
+// AccountConfirmation reports that a node has reached the account version of a Position.
+type AccountConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountConfirmation) Reset() {
+	*x = AccountConfirmation{}
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountConfirmation) ProtoMessage() {}
+
+func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountConfirmation.ProtoReflect.Descriptor instead.
+func (*AccountConfirmation) Descriptor() ([]byte, []int) {
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AccountConfirmation) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
 // Changes advances a Position. A field is absent if there is nothing newer.
 type Changes struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1569,7 +1623,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1635,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1648,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Changes) GetHistoryId() string {
@@ -1646,7 +1700,7 @@ type NodeStats struct {
 
 func (x *NodeStats) Reset() {
 	*x = NodeStats{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1712,7 @@ func (x *NodeStats) String() string {
 func (*NodeStats) ProtoMessage() {}
 
 func (x *NodeStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1725,7 @@ func (x *NodeStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStats.ProtoReflect.Descriptor instead.
 func (*NodeStats) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStats) GetUsedBytes() uint64 {
@@ -1763,7 +1817,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1829,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1842,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionReport) GetPartition() uint32 {
@@ -1823,7 +1877,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1889,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1902,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReportBatch) GetNodeId() string {
@@ -1883,7 +1937,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1949,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1962,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1946,7 +2000,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2012,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2025,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeReport) GetStats() *NodeStats {
@@ -2011,7 +2065,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2077,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2090,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeReports) GetByNode() map[string]*NodeReport {
@@ -2064,7 +2118,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2130,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2143,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MapUpdate) GetUpdate() isMapUpdate_Update {
@@ -2203,7 +2257,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2269,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2282,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -2248,7 +2302,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2314,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2327,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -2300,7 +2354,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2366,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2379,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -2352,7 +2406,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2418,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2431,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -2404,7 +2458,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2470,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2483,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -2466,7 +2520,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2532,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2545,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2573,7 +2627,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2639,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2652,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -2645,7 +2699,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2711,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2724,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -2690,7 +2744,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2756,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_control_controlpb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2769,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_controlpb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -2886,14 +2940,17 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aReceipt\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\"\a\n" +
-	"\x05Empty\"\x8c\x01\n" +
+	"\x05Empty\"\xba\x01\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12,\n" +
-	"\x0faccount_version\x18\x03 \x01(\x04H\x00R\x0eaccountVersion\x88\x01\x01B\x12\n" +
-	"\x10_account_version\"\xd6\x01\n" +
+	"\x0faccount_version\x18\x03 \x01(\x04H\x00R\x0eaccountVersion\x88\x01\x01\x12,\n" +
+	"\x12allows_account_gap\x18\x04 \x01(\bR\x10allowsAccountGapB\x12\n" +
+	"\x10_account_version\".\n" +
+	"\x13AccountConfirmation\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\"\xd6\x01\n" +
 	"\aChanges\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x126\n" +
@@ -3003,7 +3060,7 @@ func file_internal_control_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),             // 0: tessera.control.Cluster
 	(*Setting)(nil),             // 1: tessera.control.Setting
@@ -3024,25 +3081,26 @@ var file_internal_control_controlpb_control_proto_goTypes = []any{
 	(*Receipt)(nil),             // 16: tessera.control.Receipt
 	(*Empty)(nil),               // 17: tessera.control.Empty
 	(*Position)(nil),            // 18: tessera.control.Position
-	(*Changes)(nil),             // 19: tessera.control.Changes
-	(*NodeStats)(nil),           // 20: tessera.control.NodeStats
-	(*PartitionReport)(nil),     // 21: tessera.control.PartitionReport
-	(*ReportBatch)(nil),         // 22: tessera.control.ReportBatch
-	(*Heartbeat)(nil),           // 23: tessera.control.Heartbeat
-	(*NodeReport)(nil),          // 24: tessera.control.NodeReport
-	(*NodeReports)(nil),         // 25: tessera.control.NodeReports
-	(*MapUpdate)(nil),           // 26: tessera.control.MapUpdate
-	(*SettingsUpdate)(nil),      // 27: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),         // 28: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),        // 29: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),          // 30: tessera.control.AuditQuery
-	(*AuditPage)(nil),           // 31: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),       // 32: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),          // 33: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil), // 34: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),  // 35: tessera.control.ForceRecoverResult
-	nil,                         // 36: tessera.control.NodeReports.ByNodeEntry
-	nil,                         // 37: tessera.control.SettingsUpdate.ValuesEntry
+	(*AccountConfirmation)(nil), // 19: tessera.control.AccountConfirmation
+	(*Changes)(nil),             // 20: tessera.control.Changes
+	(*NodeStats)(nil),           // 21: tessera.control.NodeStats
+	(*PartitionReport)(nil),     // 22: tessera.control.PartitionReport
+	(*ReportBatch)(nil),         // 23: tessera.control.ReportBatch
+	(*Heartbeat)(nil),           // 24: tessera.control.Heartbeat
+	(*NodeReport)(nil),          // 25: tessera.control.NodeReport
+	(*NodeReports)(nil),         // 26: tessera.control.NodeReports
+	(*MapUpdate)(nil),           // 27: tessera.control.MapUpdate
+	(*SettingsUpdate)(nil),      // 28: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),         // 29: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),        // 30: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),          // 31: tessera.control.AuditQuery
+	(*AuditPage)(nil),           // 32: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),       // 33: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),          // 34: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil), // 35: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),  // 36: tessera.control.ForceRecoverResult
+	nil,                         // 37: tessera.control.NodeReports.ByNodeEntry
+	nil,                         // 38: tessera.control.SettingsUpdate.ValuesEntry
 }
 var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -3065,21 +3123,21 @@ var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	14, // 17: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
 	5,  // 18: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
 	12, // 19: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	21, // 20: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	22, // 20: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
 	3,  // 21: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
 	18, // 22: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	20, // 23: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	20, // 24: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	36, // 25: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	27, // 26: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	28, // 27: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	29, // 28: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	21, // 23: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	21, // 24: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	37, // 25: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	28, // 26: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	29, // 27: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	30, // 28: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
 	17, // 29: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	22, // 30: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	37, // 31: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	23, // 30: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	38, // 31: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
 	14, // 32: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	32, // 33: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	24, // 34: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	33, // 33: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	25, // 34: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
 	35, // [35:35] is the sub-list for method output_type
 	35, // [35:35] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
@@ -3094,7 +3152,7 @@ func file_internal_control_controlpb_control_proto_init() {
 	}
 	file_internal_control_controlpb_control_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_control_controlpb_control_proto_msgTypes[18].OneofWrappers = []any{}
-	file_internal_control_controlpb_control_proto_msgTypes[26].OneofWrappers = []any{
+	file_internal_control_controlpb_control_proto_msgTypes[27].OneofWrappers = []any{
 		(*MapUpdate_Settings)(nil),
 		(*MapUpdate_Drain)(nil),
 		(*MapUpdate_Remove)(nil),
@@ -3108,7 +3166,7 @@ func file_internal_control_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_controlpb_control_proto_rawDesc), len(file_internal_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
