@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -112,12 +113,28 @@ func (c *call) readJSON(value any) error {
 	return decodeJSON(body, value)
 }
 
+// readStrictJSON is readJSON that refuses unknown fields. It is for requests in which a misspelled
+// field would grant more access than intended, such as a link to the whole namespace.
+func (c *call) readStrictJSON(value any) error {
+	var encoded json.RawMessage
+	if err := c.readJSON(&encoded); err != nil || len(encoded) == 0 {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	return convertJSONError(decoder.Decode(value))
+}
+
 func decodeJSON(encoded []byte, value any) error {
 	// encoding/json would replace invalid bytes, and so change a name silently.
 	if !utf8.Valid(encoded) {
 		return api.NewProblem(api.CodeInvalidRequest, "request body is not valid UTF-8")
 	}
-	if err := json.Unmarshal(encoded, value); err != nil {
+	return convertJSONError(json.Unmarshal(encoded, value))
+}
+
+func convertJSONError(err error) error {
+	if err != nil {
 		return api.NewProblem(api.CodeInvalidRequest, "request body is not the expected JSON: %v", err)
 	}
 	return nil

@@ -23,7 +23,7 @@ func init() {
 
 func (g *Gateway) createShareLink(ctx context.Context, call *call) error {
 	var request api.CreateShareLinkRequest
-	if err := call.readJSON(&request); err != nil {
+	if err := call.readStrictJSON(&request); err != nil {
 		return err
 	}
 	if err := g.requireEditor(ctx, call.scope); err != nil {

@@ -50,7 +50,7 @@ func (g *Gateway) createInvitation(ctx context.Context, call *call) error {
 		return err
 	}
 	var request api.CreateInvitationRequest
-	if err := call.readJSON(&request); err != nil {
+	if err := call.readStrictJSON(&request); err != nil {
 		return err
 	}
 	lifetime, err := parseLifetime(request.LifetimeSeconds, api.MaxInvitationLifetime)
@@ -114,5 +114,8 @@ func (g *Gateway) deleteSession(ctx context.Context, call *call) error {
 		return err
 	}
 	g.deleteCookie(call.writer, sessionCookie)
+	if err := g.control.ConfirmAccountChanges(ctx); err != nil {
+		return err
+	}
 	return call.writeNoContent()
 }

@@ -53,7 +53,7 @@ func (g *Gateway) listUsers(ctx context.Context, call *call) error {
 
 func (g *Gateway) updateUser(ctx context.Context, call *call) error {
 	var request api.UpdateUserRequest
-	if err := call.readJSON(&request); err != nil {
+	if err := call.readStrictJSON(&request); err != nil {
 		return err
 	}
 	name, err := call.getManagedUser()
@@ -62,6 +62,11 @@ func (g *Gateway) updateUser(ctx context.Context, call *call) error {
 	}
 	if err := g.control.UpdateUser(ctx, call.identity, call.getIdempotencyKey(), name, request.IsAdministrator, request.IsDisabled); err != nil {
 		return err
+	}
+	if request.IsDisabled != nil && *request.IsDisabled || request.IsAdministrator != nil && !*request.IsAdministrator {
+		if err := g.control.ConfirmAccountChanges(ctx); err != nil {
+			return err
+		}
 	}
 	user, err := g.control.GetUser(ctx, name)
 	return call.writeResult(convertUser(user), err)
@@ -126,6 +131,9 @@ func (g *Gateway) revokeDevice(ctx context.Context, call *call) error {
 		return err
 	}
 	if err := g.control.RevokeDevice(ctx, call.identity, user, call.request.PathValue("device")); err != nil {
+		return err
+	}
+	if err := g.control.ConfirmAccountChanges(ctx); err != nil {
 		return err
 	}
 	return call.writeNoContent()
