@@ -24,6 +24,7 @@ func (s *Survey) DescribeCluster() api.Cluster {
 	alarms := alarmList{}
 	s.addGroupAlarms(&alarms, cluster.Groups)
 	s.addStorageAlarms(&alarms, cluster.Partitions)
+	s.addReportedAlarms(&alarms)
 	cluster.Alarms = alarms
 	return cluster
 }
@@ -169,6 +170,11 @@ func (s *Survey) addStorageAlarms(alarms *alarmList, partitions api.PartitionSum
 	alarms.addIf(s.Map.GCSuspended, api.AlarmGCSuspended, "garbage collection is suspended until %s is set to false", GCSuspended.Key)
 	for _, node := range nodes {
 		alarms.addIf(node.IsFull && node.IsUp(), api.AlarmDiskFull, "%s refuses writes for lack of disk space", node.ID)
+	}
+}
+
+func (s *Survey) addReportedAlarms(alarms *alarmList) {
+	for _, node := range slices.Concat(s.Map.ListNodes(RoleMetadata), s.Map.ListNodes(RoleStorage)) {
 		for _, message := range s.reports[node.ID].GetStats().GetAlarms() {
 			alarms.addIf(node.IsUp(), api.AlarmNodeFault, "%s: %s", node.ID, message)
 		}
