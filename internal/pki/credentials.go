@@ -107,6 +107,9 @@ func Load(directory string) (*Credentials, error) {
 	}
 	var parts [][]byte
 	for part, remainder := pem.Decode(data); part != nil; part, remainder = pem.Decode(remainder) {
+		if version, hasVersion := part.Headers["Format-Version"]; hasVersion && version != "1" {
+			return nil, fmt.Errorf("%w: %s has format version %s, and this release reads version 1", atomicfile.ErrUnsupportedFormat, path, version)
+		}
 		parts = append(parts, part.Bytes)
 	}
 	checksumIndex := len(parts) - 1
