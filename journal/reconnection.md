@@ -38,6 +38,7 @@ The second row changed nothing, because I had guessed the cause. Sampling the co
   From the profile, a connection now costs about 0.75 ms for both ends.
 - **The ticket key travels with node credentials.** The first version derived it from a key in the cluster map. That key is in every backup, whose
   reader could then have impersonated a gateway. Deriving it from the CA's elliptic-curve key would have undone the post-quantum argument.
+  [Rotating keys](ticket-keys.md) have since replaced that permanent key.
 - **A journal page extends the ring backward**, so the devices of one namespace share it. Before, 32 reads at a time served at most about 1,600
   streams per second and gateway.
 - **`runtime.Gosched` after the handshake gate.** A goroutine woken through a channel runs next, and those woken by the network wait in the global

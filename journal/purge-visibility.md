@@ -1,0 +1,23 @@
+# What a purge left readable
+
+| Path | Before | Now |
+|---|---|---|
+| A new watch stream | Unmasked entries from the gateway's ring for up to 20 s | Tombstones |
+| An open stream that lags | The same, and a page that it already held | Tombstones once the feed reports the purge |
+| A download or `blocks/fetch` in progress | Continued at the reader's pace, to the end of its current page of 1,024 blocks | Ends at the next access check, within 2 s |
+| A share link's download whose file was deleted or moved out of the link | Continued to the end | The same check ends it |
+| Block cache, listings, history, new requests of a share link | Nothing: each asks the shard first | Unchanged |
+
+## Options for the ring
+
+| Option | Objection |
+|---|---|
+| Empty the ring when the feed delivers the purge | The acknowledgement can precede another gateway's feed |
+| The purge waits for every gateway | A dead gateway blocks it |
+| Mask the ring's entries in place | Readers use slices of the ring without a lock, and the masking rule would exist twice |
+| **The linearizable read that opens a stream returns the seq of the last purge** | One integer, and no further round trip. Chosen, with the first option for open streams |
+
+Emptying the ring does not suffice. A delayed feed could add the old entries afterwards, so the topic skips to the purge. A page that was read before
+the purge could be prepended afterwards, so each page records the last purge known before its read. `TestStreamsReceiveTombstonesAfterAPurge` has each schedule.
+
+Bytes in socket buffers and on devices cannot be recalled. Paths remain in tombstones by design.
