@@ -144,7 +144,7 @@ func (l *Listener) readRequestStart(parked *http1Connection) (buffer []byte, len
 	buffer = bufferpool.Get(requestStartSize)
 	buffer[0] = parked.firstByte[0]
 	length, _ = parked.Conn.Read(buffer[1:])
-	_ = parked.Conn.SetDeadline(time.Time{}) // The previous handler may have set a write deadline.
+	_ = parked.SetDeadline(time.Time{}) // The previous handler may have set a write deadline.
 	return buffer, 1 + length
 }
 
