@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/tessera-drive/tessera/internal/atomicfile"
 )
 
 const (
@@ -50,7 +52,7 @@ func (s *Store) Compact(ctx context.Context, minDeadFraction float64, throttle f
 		}
 		reclaimedBytes += deadBytes
 	}
-	return reclaimedBytes, syncDirectory(s.options.FS, s.options.Directory)
+	return reclaimedBytes, atomicfile.SyncDirectoryOn(s.options.FS, s.options.Directory)
 }
 
 // selectCandidates orders segments by the amount to copy, so that a full disk gains space before it needs any.

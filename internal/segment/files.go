@@ -222,11 +222,3 @@ func (s *fileSet) close() {
 		}
 	}
 }
-
-func syncDirectory(filesystem vfs.FS, path string) error {
-	directory, err := filesystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/throttle"
 )
 
@@ -228,7 +229,7 @@ func (w *writer) createSegment() error {
 	if err := w.appender.open(filesystem, w.store.files.getPath(w.lastSegmentID+1, segmentSuffix)); err != nil {
 		return err
 	}
-	if err := errors.Join(syncDirectory(filesystem, directory), syncDirectory(filesystem, filesystem.PathDir(directory))); err != nil {
+	if err := errors.Join(atomicfile.SyncDirectoryOn(filesystem, directory), atomicfile.SyncDirectoryOn(filesystem, filesystem.PathDir(directory))); err != nil {
 		w.appender.close()
 		return err
 	}
