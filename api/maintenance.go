@@ -15,6 +15,8 @@ type GCReport struct {
 	ReferencedBlocks uint64 `json:"referenced_blocks"`
 	TrashedCopies    uint64 `json:"trashed_copies"`
 	ReclaimedBytes   uint64 `json:"reclaimed_bytes"`
+	// DeferredPartitions counts the partitions in which moving blocks or a restart may have kept garbage for the next cycle.
+	DeferredPartitions int `json:"deferred_partitions"`
 	// SkippedNodes maps each storage node that did not complete the cycle to the reason.
 	SkippedNodes    map[string]string `json:"skipped_nodes"`
 	DurationSeconds float64           `json:"duration_s"`

@@ -1868,7 +1868,7 @@ components:
     GCReport:
       description: Describes one completed garbage collection cycle.
       type: object
-      required: [epoch, referenced_blocks, trashed_copies, reclaimed_bytes, skipped_nodes, duration_s]
+      required: [epoch, referenced_blocks, trashed_copies, reclaimed_bytes, deferred_partitions, skipped_nodes, duration_s]
       properties:
         epoch:
           description: "The fence of the cycle: unreferenced copies last pinned before it were trashed."
@@ -1877,6 +1877,9 @@ components:
         referenced_blocks: {type: integer, format: int64}
         trashed_copies: {type: integer, format: int64}
         reclaimed_bytes: {type: integer, format: int64}
+        deferred_partitions:
+          description: Counts the partitions in which moving blocks or a restart may have kept garbage for the next cycle.
+          type: integer
         skipped_nodes:
           description: Maps each storage node that did not complete the cycle to the reason.
           type: object

@@ -26,6 +26,9 @@ func init() {
 				writeRow(output, "Referenced blocks:", report.ReferencedBlocks)
 				writeRow(output, "Copies moved to trash:", report.TrashedCopies)
 				writeRow(output, "Disk space reclaimed:", humanize.IBytes(report.ReclaimedBytes))
+				if report.DeferredPartitions > 0 {
+					writeRow(output, "Partitions deferred to the next cycle:", report.DeferredPartitions)
+				}
 				writeSkippedNodes(output, report.SkippedNodes)
 			})
 		}),

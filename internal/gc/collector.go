@@ -105,7 +105,7 @@ func (c Collector) runCycle(ctx context.Context, gracePeriod time.Duration) (api
 	report, err := cycle.Run(ctx)
 	// After a grace period that is too long to wait for, deferred garbage is left to the next cycle.
 	deadline := time.Now().Add(repeatTimeout)
-	for err == nil && gracePeriod <= maxGraceWait && cycle.HasDeferredPartitions() && time.Now().Before(deadline) {
+	for err == nil && gracePeriod <= maxGraceWait && report.DeferredPartitions > 0 && time.Now().Before(deadline) {
 		if err = wait.Sleep(ctx, repeatDelay); err != nil {
 			break
 		}

@@ -59,10 +59,6 @@ func (c *Cycle) Run(ctx context.Context) (api.GCReport, error) {
 	return c.runPass(ctx, nil)
 }
 
-// HasDeferredPartitions reports whether a handoff or a change of holders may have protected garbage
-// from the last Run or Repeat.
-func (c *Cycle) HasDeferredPartitions() bool { return len(c.deferred) > 0 }
-
 // Repeat collects the deferred partitions under a later epoch, and returns the totals since Run.
 func (c *Cycle) Repeat(ctx context.Context, epoch uint64) (api.GCReport, error) {
 	c.Epoch = epoch
@@ -93,6 +89,7 @@ func (c *Cycle) runPass(ctx context.Context, selected map[placement.PartitionID]
 		referencedBlocks.Add(uint64(len(window.Refs)))
 		return c.collectWindow(ctx, window)
 	})
+	c.report.DeferredPartitions = len(c.deferred)
 	if selected == nil {
 		c.report.ReferencedBlocks = referencedBlocks.Load()
 	}

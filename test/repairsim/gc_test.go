@@ -123,22 +123,22 @@ func TestRepeatedCycleCollectsGarbageThatAnOverlappingHandoffPinned(t *testing.T
 				handOff, isDone := s.startAndAdvance(stepCount, func() { require.NoError(t, s.standby.runTask(repair.HandOff)) })
 				cycle := s.newCycle()
 				var run *process
-				run, isCycleDone = s.startAndAdvance(cycleStepCount, func() {
-					_, err := cycle.Run(t.Context())
-					require.NoError(t, err)
-				})
+				var report api.GCReport
+				var err error
+				run, isCycleDone = s.startAndAdvance(cycleStepCount, func() { report, err = cycle.Run(t.Context()) })
 				if isHandOffFinishedFirst {
 					s.finish(handOff)
 				}
 				s.finish(run)
 				s.finish(handOff)
-				require.False(t, isDone && cycle.HasDeferredPartitions(), "a handoff in an earlier epoch defers nothing")
+				require.NoError(t, err)
+				require.False(t, isDone && report.DeferredPartitions > 0, "a handoff in an earlier epoch defers nothing")
 				survivalCount += s.countDomains(s.content)
-				if cycle.HasDeferredPartitions() {
-					_, err := cycle.Repeat(t.Context(), s.advanceEpoch())
+				if report.DeferredPartitions > 0 {
+					report, err = cycle.Repeat(t.Context(), s.advanceEpoch())
 					require.NoError(t, err)
 				}
-				require.False(t, cycle.HasDeferredPartitions())
+				require.Zero(t, report.DeferredPartitions)
 				require.Zero(t, s.countDomains(s.content), "%d handoff steps, %d cycle steps", stepCount, cycleStepCount)
 				return isDone
 			})
@@ -153,12 +153,12 @@ func TestRepeatedCycleCollectsGarbageThatARestartProtected(t *testing.T) {
 	s.pinOn(s.members...)
 	cycle := s.newCycle()
 	s.members[0].restart(cloneSynced(s.members[0].disk))
-	_, err := cycle.Run(t.Context())
+	report, err := cycle.Run(t.Context())
 	require.NoError(t, err)
 	require.Positive(t, s.countDomains(s.content))
-	require.True(t, cycle.HasDeferredPartitions())
+	require.Equal(t, 1, report.DeferredPartitions)
 
-	report, err := cycle.Repeat(t.Context(), s.advanceEpoch())
+	report, err = cycle.Repeat(t.Context(), s.advanceEpoch())
 	require.NoError(t, err)
 	require.Equal(t, api.GCReport{Epoch: s.clusterMap.GCEpoch, ReferencedBlocks: 1, TrashedCopies: 3, SkippedNodes: map[string]string{}}, report)
 	require.NoError(t, s.checkCopies(3))
