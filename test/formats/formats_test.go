@@ -1,145 +1,211 @@
-// Package formats checks that data written by released versions still opens.
+// Package formats checks that data written by released versions still opens, and that newer data is refused.
 //
-// Each archive in testdata holds a killed cluster, a synced directory and a
-// metadata backup. Never rewrite a released one; add one for each new format with
+// Each archive in testdata holds a killed cluster, its credentials without private keys, a metadata
+// backup, a killed sync client, a client profile, and the answers that the cluster gave.
+// Never rewrite a released one; add one for each new format with
 //
 //	go test ./test/formats -run Write -write-fixture testdata/version-N.zip
 package formats
 
 import (
 	"archive/zip"
-	"crypto/rand"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
-	"flag"
+	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/pki"
+	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/testcluster"
 )
 
-var fixturePath = flag.String("write-fixture", "", "write a fixture of the current formats to this path")
+// Entries of a fixture besides those of package localcluster.
+const (
+	recordingName       = "recording.json"
+	backupName          = "metadata.backup"
+	syncedName          = "synced"
+	configName          = "config"
+	authorityName       = "credentials"
+	nodeCredentialsName = "node-credentials"
+)
 
-// revisions are the commits of every fixture, from seq 1. The content seed is the index.
-var revisions = []struct {
-	path         string
-	baseRevision api.Seq
-	size         int
-}{{"job/cut.mov", 0, 1000}, {"job/cut.mov", 1, 140000}, {"empty", 0, 0}, {"caf\u00e9.psd", 0, 129}, {"job/cut.mov", 2, 5}}
+// privateKeyPlaceholder replaces the PEM block of deriveKey in an archive.
+const privateKeyPlaceholder = "(the key of the fixtures)\n"
 
 var homeNamespace = api.DeriveHomeNamespaceID("admin")
 
-func startCluster(t *testing.T, directory string) *testcluster.Cluster {
-	return testcluster.Start(t, localcluster.Options{
-		Directory: directory, StorageNodeCount: 3, PartitionCount: 16, Settings: map[string]string{"block.size": "128"},
-	})
+func TestReleasedFormatsOpenWithEveryRevision(t *testing.T) {
+	for name, shapes := range shapesByFixture {
+		t.Run(name, func(t *testing.T) { verifyFixture(t, filepath.Join("testdata", name), shapes) })
+	}
+}
+
+func verifyFixture(t *testing.T, path string, expectedShapes []string) {
+	actualShapes := listShapes(t, extractFixture(t, path))
+	for _, shape := range expectedShapes {
+		assert.True(t, actualShapes[shape], "the fixture lacks the shape %q", shape)
+	}
+
+	directory := extractFixture(t, path)
+	var recorded recording
+	require.NoError(t, atomicfile.ReadJSON(filepath.Join(directory, recordingName), &recorded))
+	require.NotEmpty(t, recorded.ProtobufFields)
+	require.Subset(t, listProtobufFields(), recorded.ProtobufFields, "a released protobuf field keeps its number, name and type")
+
+	cluster := startCluster(t, directory, nil)
+	cluster.WaitUntilHealthy()
+	replayExchanges(t, cluster, recorded.Revisions)
+	replayExchanges(t, cluster, recorded.Queries)
+	replayExchanges(t, cluster, recorded.Continuations)
+	verifyNodeCredentials(t, cluster)
+	verifySyncedDirectory(t, cluster)
+	// The collection uses the stored reference counts, and the reads after the restore check what it kept.
+	runCLI(t, cluster, "gc", "run", "--grace-period", "0s")
+	runCLI(t, cluster, "fsck")
+
+	restoreBackup(t, cluster)
+	replayExchanges(t, cluster, recorded.Revisions)
+}
+
+// deriveKey returns the key of every certificate in the fixtures, and its PEM block. It protects nothing.
+func deriveKey(t *testing.T) (key *ecdsa.PrivateKey, pemBlock string) {
+	scalar := sha256.Sum256([]byte("format fixture"))
+	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
+	require.NoError(t, err)
+	encoded, err := x509.MarshalECPrivateKey(key)
+	require.NoError(t, err)
+	return key, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}))
+}
+
+// readFiles returns the content of each file beneath directory, by path.
+func readFiles(t *testing.T, directory string) map[string][]byte {
+	contents := map[string][]byte{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			contents[path], err = os.ReadFile(path)
+		}
+		return err
+	}))
+	return contents
+}
+
+func replaceInCredentials(t *testing.T, directory, oldText, newText string) {
+	for path, content := range readFiles(t, directory) {
+		if filepath.Base(path) == pki.SecretFileName {
+			require.Contains(t, string(content), oldText)
+			require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(content), oldText, newText, 1)), 0o600))
+		}
+	}
+}
+
+func extractFixture(t *testing.T, path string) (directory string) {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	directory = t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	_, pemBlock := deriveKey(t)
+	replaceInCredentials(t, directory, privateKeyPlaceholder, pemBlock)
+	return directory
+}
+
+func startCluster(t *testing.T, directory string, settings map[string]string) *testcluster.Cluster {
+	return testcluster.Start(t, localcluster.Options{Directory: directory, StorageNodeCount: 5, ShardCount: shardCount, PartitionCount: 16, Settings: settings})
+}
+
+func runCommand(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	result := testcluster.RunCommand(t, command)
+	require.Zero(t, result.ExitCode, "%q: %s%s", command.Args, result.Stdout, result.Stderr)
 }
 
 func runCLI(t *testing.T, cluster *testcluster.Cluster, arguments ...string) {
 	t.Helper()
-	result := cluster.RunCLI(cluster.AdminToken, arguments...)
-	require.Zero(t, result.ExitCode, "%q: %s%s", arguments, result.Stdout, result.Stderr)
+	runCommand(t, cluster.NewCommand(cluster.AdminToken, arguments...))
 }
 
-func TestWriteFixture(t *testing.T) {
-	if *fixturePath == "" {
-		t.Skip("-write-fixture is not set")
-	}
-	directory := t.TempDir()
-	// The stored Raft configuration holds addresses, so they are below the ports that other tests allocate.
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "layout.json"),
-		[]byte(`{"format_version": 1, "domain_count": 3, "admin_token": "token-of-the-format-fixture-only", "ports": {"next_port": 10113}}`), 0o600))
-	createAuthority(t, directory)
-	cluster := startCluster(t, directory)
-	for index, revision := range revisions {
-		_, err := cluster.Admin.WriteFile(t.Context(), homeNamespace, revision.path, revision.baseRevision, testcluster.GenerateContent(index, revision.size))
-		require.NoError(t, err)
-		if index == 1 { // Earlier data is in sealed segments and tables, later data in open segments and the log.
-			require.NoError(t, localcluster.ForEachNode(cluster.Nodes, (*localcluster.Node).Stop))
-			cluster.StartNodes(cluster.Nodes...)
-		}
-	}
-	runCLI(t, cluster, "sync", "admin", filepath.Join(directory, "synced"), "--once")
-	runCLI(t, cluster, "cluster", "backup", filepath.Join(directory, "metadata.backup"))
-	require.NoError(t, cluster.Kill())
-	directory = t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS(cluster.Directory)))
-	removeLocalDetails(t, directory)
-	require.NoError(t, atomicfile.Write(*fixturePath, 0o644, func(file *os.File) error {
-		archive := zip.NewWriter(file)
-		return errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close())
-	}))
+// newProfileCommand returns a CLI command that uses the client profile of the fixture in directory.
+func newProfileCommand(t *testing.T, directory string, arguments ...string) *exec.Cmd {
+	executable := testcluster.BuildCommand(t, "tessera")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	t.Cleanup(cancel)
+	command := localcluster.NewChildCommand(ctx, executable, arguments...)
+	command.Env = append(os.Environ(), "TESSERA_URL=", "TESSERA_TOKEN=", "XDG_CONFIG_HOME="+filepath.Join(directory, configName),
+		"TESSERA_CA_FILE="+filepath.Join(directory, authorityName, pki.AuthorityFileName))
+	return command
 }
 
-// removeLocalDetails deletes the private key, the logs and the paths of this machine.
-func removeLocalDetails(t *testing.T, directory string) {
-	for _, name := range []string{"credentials", "logs", localcluster.ManifestFileName} {
-		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+func listSeeds(cluster *testcluster.Cluster) (seeds []string) {
+	for _, member := range cluster.ListNodes(node.RoleMetadata) {
+		seeds = append(seeds, member.Address)
 	}
-	var layout map[string]any
-	layoutPath := filepath.Join(directory, "layout.json")
-	require.NoError(t, atomicfile.ReadJSON(layoutPath, &layout))
-	delete(layout, "ca_file")
-	for _, member := range layout["nodes"].([]any) {
-		for _, key := range []string{"command", "data_directory", "log_file"} {
-			delete(member.(map[string]any), key)
-		}
-	}
-	require.NoError(t, atomicfile.WriteJSON(layoutPath, layout))
+	return seeds
 }
 
-// createAuthority saves a new authority with the cluster ID of the fixtures.
-func createAuthority(t *testing.T, directory string) {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	template := authority.Certificate
-	template.RawSubject, template.Subject.CommonName = nil, "format-fixture"
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, authority.Key.Public(), authority.Key)
-	require.NoError(t, err)
-	authority.Certificate, err = x509.ParseCertificate(encoded)
-	require.NoError(t, err)
-	authority.Authority = authority.Certificate
-	require.NoError(t, authority.Save(filepath.Join(directory, "credentials")))
-}
-
-func TestReleasedFormatsOpenWithEveryRevision(t *testing.T) {
-	for _, name := range []string{"version-1.zip"} {
-		t.Run(name, func(t *testing.T) {
-			archive, err := zip.OpenReader(filepath.Join("testdata", name))
-			require.NoError(t, err)
-			defer archive.Close()
-			directory := t.TempDir()
-			require.NoError(t, os.CopyFS(directory, archive))
-			createAuthority(t, directory)
-			verifyFixture(t, startCluster(t, directory))
-		})
+// restoreBackup replaces the metadata of cluster by the backup in its directory.
+func restoreBackup(t *testing.T, cluster *testcluster.Cluster) {
+	require.NoError(t, localcluster.ForEachNode(cluster.Nodes, (*localcluster.Node).Kill))
+	for _, member := range cluster.ListNodes(node.RoleMetadata) {
+		require.NoError(t, errors.Join(member.Wipe(), member.Start()))
 	}
-}
-
-func verifyFixture(t *testing.T, cluster *testcluster.Cluster) {
-	for index, revision := range revisions {
-		content, err := cluster.Admin.ReadFile(t.Context(), homeNamespace, revision.path, api.Seq(index+1))
-		require.NoError(t, err)
-		require.Equal(t, testcluster.GenerateContent(index, revision.size), content)
-	}
+	runCLI(t, cluster, "cluster", "restore", filepath.Join(cluster.Directory, authorityName), filepath.Join(cluster.Directory, backupName),
+		"--seeds", strings.Join(listSeeds(cluster), ","))
+	cluster.StartNodes(slices.Concat(cluster.ListNodes(node.RoleStorage), cluster.ListNodes(node.RoleGateway))...)
 	cluster.WaitUntilHealthy()
-	runCLI(t, cluster, "fsck")
-	runCLI(t, cluster, "cluster", "verify-backup", filepath.Join(cluster.Directory, "metadata.backup"))
+}
 
-	// Without the stored base revision, this edit would become a conflict copy.
-	require.NoError(t, os.WriteFile(filepath.Join(cluster.Directory, "synced", "job", "cut.mov"), []byte("edited"), 0o644))
-	runCLI(t, cluster, "sync", "admin", filepath.Join(cluster.Directory, "synced"), "--once")
-	page, err := cluster.Admin.ReadJournal(t.Context(), api.Cursor{Namespace: homeNamespace}, 0)
+// verifyNodeCredentials checks that a node accepts a certificate that the fixture's release issued.
+func verifyNodeCredentials(t *testing.T, cluster *testcluster.Cluster) {
+	credentials, err := pki.Load(filepath.Join(cluster.Directory, nodeCredentialsName))
 	require.NoError(t, err)
-	require.Len(t, page.Entries, len(revisions)+1)
-	content, err := cluster.Admin.ReadFile(t.Context(), homeNamespace, "job/cut.mov", 0)
+	peerTLS := credentials.NewPeerTLSConfig()
+	require.NoError(t, credentials.Certificate.VerifyHostname(peerTLS.ServerName))
+	pool := rpc.NewPool(rpc.PoolOptions{ClusterID: credentials.ClusterID(), TLS: peerTLS})
+	defer pool.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	_, err = node.Describe(ctx, pool, cluster.Nodes[0].Address)
 	require.NoError(t, err)
-	require.Equal(t, "edited", string(content))
+}
+
+// verifySyncedDirectory resumes the client that writeSyncedDirectory killed.
+func verifySyncedDirectory(t *testing.T, cluster *testcluster.Cluster) {
+	before, err := cluster.Admin.GetNamespace(t.Context(), homeNamespace)
+	require.NoError(t, err)
+	// Without the stored base revision and the pending commit, these edits would become conflict copies.
+	root := filepath.Join(cluster.Directory, syncedName)
+	for _, name := range []string{"cut.mov", "pending.txt"} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, "job", name), []byte("edited"), 0o644))
+	}
+	runCommand(t, newProfileCommand(t, cluster.Directory, "sync", "admin", root, "--once"))
+	require.NoDirExists(t, filepath.Join(root, "excluded"))
+
+	page, err := cluster.Admin.ReadJournal(t.Context(), api.Cursor{Namespace: homeNamespace, Seq: before.Seq}, 0)
+	require.NoError(t, err)
+	committedContents := map[string]string{}
+	for _, entry := range page.Entries {
+		for _, change := range entry.Changes {
+			content, err := cluster.Admin.ReadFile(t.Context(), homeNamespace, change.Path, 0)
+			require.NoError(t, err)
+			committedContents[change.Path] = string(content)
+		}
+	}
+	require.Equal(t, map[string]string{"job/cut.mov": "edited", "job/pending.txt": "edited", "notes (recovered 1).txt": "displaced"}, committedContents)
 }
