@@ -17,7 +17,13 @@
 | Mask the ring's entries in place | Readers use slices of the ring without a lock, and the masking rule would exist twice |
 | **The linearizable read that opens a stream returns the seq of the last purge** | One integer, and no further round trip. Chosen, with the first option for open streams |
 
-Emptying the ring does not suffice. A delayed feed could add the old entries afterwards, so the topic skips to the purge. A page that was read before
+Emptying the ring does not suffice. A delayed feed could add the old entries afterwards, so the topic discards them on arrival. A page that was read before
 the purge could be prepended afterwards, so each page records the last purge known before its read. `TestStreamsReceiveTombstonesAfterAPurge` has each schedule.
 
 Bytes in socket buffers and on devices cannot be recalled. Paths remain in tombstones by design.
+
+## A mistake, and what it uncovered
+
+My first version advanced the topic to the purge ahead of the feed. One member's page then filled the ring with entries that followed another
+member's removal, before the feed had closed that member's stream. Three older schedules did the same, through the head read at a feed reset or at a topic's
+first subscription. A topic now skips only to a seq at or after which every subscriber was checked; `internal/fanout/removal_test.go` has all four.

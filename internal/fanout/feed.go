@@ -146,25 +146,60 @@ func (f *feed) removeTopic(topic *topic, reason *api.Problem) {
 // resynchronize replaces what a reset feed may have skipped: it reads each
 // subscriber's access and each topic's head again. It fails only at shutdown.
 func (f *feed) resynchronize() error {
-	var group errgroup.Group
-	group.SetLimit(maxHeadReads)
+	checks := make(map[*topic]*topicCheck)
 	for _, topic := range f.listTopics() {
-		users := topic.listUsers()
-		if len(users) == 0 {
-			f.removeTopic(topic, errFeedReset)
-		}
-		for user := range users {
-			group.Go(func() error { return f.resynchronizeUser(f.hub.ctx, topic, user) })
+		checks[topic] = &topicCheck{isChecked: make(map[string]bool), minHeadSeq: math.MaxUint64}
+	}
+	// The second pass checks the users who subscribed during the first, whose own check may precede its heads.
+	for range 2 {
+		if err := f.checkSubscribers(checks); err != nil {
+			return err
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	for topic, check := range checks {
+		topic.skipTo(check.minHeadSeq)
 	}
 	f.visitSubscribers((*Stream).Wake)
 	return nil
 }
 
-func (f *feed) resynchronizeUser(ctx context.Context, topic *topic, user string) error {
+// topicCheck collects the access checks of one topic after a reset.
+type topicCheck struct {
+	isChecked map[string]bool // by user
+
+	mutex sync.Mutex
+	// minHeadSeq is the lowest head that a member has read. Every other member was checked at or after it.
+	minHeadSeq uint64
+}
+
+func (c *topicCheck) recordHead(headSeq uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.minHeadSeq = min(c.minHeadSeq, headSeq)
+}
+
+// checkSubscribers checks each user that is not checked yet, and removes the topics whose head no member has read.
+func (f *feed) checkSubscribers(checks map[*topic]*topicCheck) error {
+	var group errgroup.Group
+	group.SetLimit(maxHeadReads)
+	for topic, check := range checks {
+		for user := range topic.listUsers() {
+			if !check.isChecked[user] {
+				check.isChecked[user] = true
+				group.Go(func() error { return f.resynchronizeUser(f.hub.ctx, topic, user, check) })
+			}
+		}
+	}
+	err := group.Wait()
+	for topic, check := range checks {
+		if check.minHeadSeq == math.MaxUint64 {
+			f.removeTopic(topic, errFeedReset)
+		}
+	}
+	return err
+}
+
+func (f *feed) resynchronizeUser(ctx context.Context, topic *topic, user string, check *topicCheck) error {
 	knownSeq := topic.lastSeq.Load()
 	return retryTransientErrors(ctx, func() error {
 		head, err := f.hub.config.Journal.ReadHead(ctx, user, topic.namespace)
@@ -175,7 +210,7 @@ func (f *feed) resynchronizeUser(ctx context.Context, topic *topic, user string)
 		if err == nil && head.Seq < knownSeq {
 			f.removeTopic(topic, newFutureCursorProblem(topic.namespace, knownSeq, head.Seq)) // The journal was restored.
 		} else if err == nil {
-			topic.skipTo(head.Seq)
+			check.recordHead(head.Seq)
 			topic.applyPurge(head.LastPurgeSeq)
 		}
 		return err

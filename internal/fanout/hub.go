@@ -180,9 +180,11 @@ func (h *Hub) verifySubscription(ctx context.Context, user string, subscription 
 	if subscription.seq > head.Seq {
 		return newFutureCursorProblem(topic.namespace, subscription.seq, head.Seq)
 	}
-	topic.initialize(head.Seq)
 	topic.applyPurge(head.LastPurgeSeq) // The feed may not have reported it yet.
-	return nil
+	if !topic.initialize(head.Seq) {    // The user may have been removed between head and a concurrent read.
+		_, err = h.config.Journal.ReadHead(ctx, user, topic.namespace)
+	}
+	return err
 }
 
 // CloseStreams ends every stream whose identity matches, and sends reason as its

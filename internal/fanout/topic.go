@@ -18,6 +18,8 @@ import (
 //  3. Elements of ring are never overwritten, so a reader can use a slice of it
 //     after it releases the lock.
 //  4. Entries of ring before purgeSeq were read from the journal after that purge.
+//  5. The user of each stream that is started and not closed was a member at or after
+//     lastSeq, so any stream may receive the entries that another one has read.
 type topic struct {
 	hub       *Hub
 	namespace api.NamespaceID
@@ -30,6 +32,7 @@ type topic struct {
 	mu struct {
 		sync.RWMutex
 		isInitialized bool
+		skippedSeq    uint64 // the last seq that was reached without the feed
 		ring          []*entry
 		ringBytes     int
 		expirySeq     uint64 // lastSeq at the previous expiry pass
@@ -46,6 +49,10 @@ func (t *topic) appendEntry(entry *entry) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if entry.seq <= t.lastSeq.Load() {
+		return
+	}
+	if entry.seq < t.purgeSeq.Load() { // The feed is behind a known purge.
+		t.skipToLocked(entry.seq)
 		return
 	}
 	t.skipToLocked(entry.seq - 1)
@@ -71,13 +78,11 @@ func (t *topic) prependEntries(page []*entry, purgeSeq uint64) {
 	t.trimRingLocked()
 }
 
-// applyPurge empties the ring, and skips the entries before purgeSeq that the feed has
-// yet to deliver. Subscribers then read them from the journal, with tombstones.
+// applyPurge empties the ring. Subscribers then read its entries from the journal, with tombstones.
 func (t *topic) applyPurge(purgeSeq uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if purgeSeq > t.purgeSeq.Load() {
-		t.skipToLocked(purgeSeq - 1)
 		t.dropOldestLocked(len(t.mu.ring))
 		t.purgeSeq.Store(purgeSeq)
 	}
@@ -111,13 +116,16 @@ func (t *topic) dropOldestLocked(count int) {
 }
 
 // initialize records headSeq, which was read linearizably after the topic was
-// registered, unless the feed's position is already known.
-func (t *topic) initialize(headSeq uint64) {
+// registered, unless the feed's position is already known. It reports whether the
+// feed delivers every removal after headSeq before the ring has a later entry.
+func (t *topic) initialize(headSeq uint64) (isCurrent bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.mu.isInitialized {
 		t.skipToLocked(headSeq)
+		t.mu.skippedSeq = headSeq
 	}
+	return headSeq >= t.mu.skippedSeq
 }
 
 func (t *topic) listUsers() map[string]struct{} {
@@ -131,6 +139,7 @@ func (t *topic) skipTo(seq uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.skipToLocked(seq)
+	t.mu.skippedSeq = max(t.mu.skippedSeq, seq)
 }
 
 func (t *topic) skipToLocked(seq uint64) {
