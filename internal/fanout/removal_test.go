@@ -55,6 +55,7 @@ func TestAnotherMembersPageGivesARemovedMemberNoLaterEntry(t *testing.T) {
 			removed := openStream(h, "ana")
 			removed.setFrozen(true)
 			h.commitAfterRemoval("ana")
+			time.AfterFunc(headReplyDelay-time.Millisecond, func() { removed.setFrozen(false) })
 			h.hub.Publish(0, &shard.FeedBatch{IsReset: true})
 			return removed
 		},
