@@ -7,6 +7,7 @@ info:
     A 4xx status means that the attempt changed nothing. After a 5xx status or a lost connection the
     outcome is unknown, and a retry with the same `Idempotency-Key` returns the original result.
     Readers ignore unknown fields and unknown values of `op`. Limits are in docs/http-api.md.
+    `updateUser`, `createInvitation` and `createShareLink` refuse unknown fields.
 servers:
   - url: https://127.0.0.1:7400
 security:
@@ -761,7 +762,9 @@ paths:
       operationId: revokeDevice
       tags: [Accounts]
       summary: Revoke a device
-      description: For that user and administrators. The device's watch streams end.
+      description: >-
+        For that user and administrators. The device's watch streams end.
+        503 can mean that the revocation is stored but not confirmed; see docs/guarantees.md.
       responses:
         "204":
           description: No content

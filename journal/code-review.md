@@ -154,7 +154,4 @@ Every change to an existing test or benchmark check in that range, in all packag
 
 No test was deleted. `workloads/` and the format fixture did not change in that range. The fixture dates from 43e8713, before it, and still passes.
 
-Not fixed:
-
-- The ticket key is never rotated. Without `--http-certificate`, a removed node can still resume the sessions of devices.
-- After a purge, a gateway's ring can give a member unmasked entries of the file for up to 20 s. `prependEntries` extends that to older entries.
+Two findings that stood here were fixed later: the [ticket key](ticket-keys.md) and [purged entries in the ring](purge-visibility.md).

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 // sleepUntil waits for a readClock value. It returns false if ctx ends first.
@@ -17,10 +18,7 @@ func sleepUntil(ctx context.Context, instant time.Duration) bool {
 	if remaining := instant - readClock(); remaining < pollInterval {
 		time.Sleep(remaining)
 	} else {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, remaining)
 	}
 	return ctx.Err() == nil
 }

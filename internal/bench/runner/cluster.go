@@ -19,6 +19,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const statusInterval = 250 * time.Millisecond
@@ -162,9 +163,6 @@ func (c *Cluster) AuditCopies(result *report.Result) (int, error) {
 
 // SleepUntil returns false if ctx ends before instant.
 func SleepUntil(ctx context.Context, instant time.Time) bool {
-	select {
-	case <-time.After(time.Until(instant)):
-	case <-ctx.Done():
-	}
+	_ = wait.Sleep(ctx, time.Until(instant))
 	return ctx.Err() == nil
 }

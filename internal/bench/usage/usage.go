@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tessera-drive/tessera/internal/bench/report"
+	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (
@@ -38,10 +39,7 @@ func Measure(ctx context.Context, listProcesses func() map[int]string) (roles ma
 	start, initialBusySeconds := time.Now(), m.readBusySeconds()
 	m.sampleProcesses(listProcesses(), m.first)
 	for ctx.Err() == nil {
-		select {
-		case <-time.After(sampleInterval):
-		case <-ctx.Done():
-		}
+		_ = wait.Sleep(ctx, sampleInterval)
 		m.sampleProcesses(listProcesses(), m.last)
 	}
 	seconds := time.Since(start).Seconds()
