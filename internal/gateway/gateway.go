@@ -31,7 +31,7 @@ import (
 // Cluster settings.
 var (
 	MaxRequests = settings.Int("gateway.max_requests", 4096,
-		"Requests that one gateway processes at a time. One namespace or user gets at most half of them.")
+		"Requests that one gateway processes at a time. One namespace gets at most half of them.")
 	TargetLatency = settings.Duration("gateway.target_latency", 200*time.Millisecond,
 		"Mean request latency above which a gateway sheds load. Raise it if an idle cluster's saves take more than half of it.")
 	BufferSize = settings.Bytes("gateway.buffer_size", 1<<30,

@@ -73,8 +73,9 @@ func (k *Keyring) deriveKey(record *ticketkeypb.Key) *key {
 	return derived
 }
 
+// isExpired also holds for a creation time far in the future, which a wrong clock can give.
 func isExpired(record *ticketkeypb.Key) bool {
-	return time.Since(time.UnixMilli(record.CreatedUnixMs)) > keyLifetime
+	return time.Since(time.UnixMilli(record.CreatedUnixMs)).Abs() > keyLifetime
 }
 
 // RotateKey adds a new key, calls distributeKeys, and only then starts to encrypt with that key.

@@ -48,3 +48,10 @@ func TestKeyCountIsBoundedAndTheEncryptionKeyIsKept(t *testing.T) {
 		require.NotNil(t, keyring.findDecryptionKey(keyring.getEncryptionKey().id[:]))
 	})
 }
+
+func TestKeyFromTheFarFutureIsNotImported(t *testing.T) {
+	keyring, record := NewKeyring(nil), generateRecord()
+	record.CreatedUnixMs += 2 * keyLifetime.Milliseconds()
+	keyring.ImportKeys(&ticketkeypb.KeyList{Keys: []*ticketkeypb.Key{record}})
+	require.Len(t, keyring.ExportKeys().Keys, 1)
+}
