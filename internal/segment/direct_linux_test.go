@@ -19,10 +19,16 @@ import (
 func openDirectStore(t *testing.T, filesystem vfs.FS, isDisallowed *atomic.Bool) (*Store, []Block) {
 	directory := t.TempDir()
 	probe, err := os.OpenFile(filepath.Join(t.TempDir(), "probe"), os.O_CREATE|os.O_WRONLY|syscall.O_DIRECT, 0o600)
-	if errors.Is(err, syscall.EINVAL) {
-		t.Skip("the temporary directory does not support O_DIRECT")
+	if err == nil {
+		page := mapAlignedMemory(directAlignment)
+		defer unmapAlignedMemory(page)
+		_, err = probe.Write(page)
+		require.NoError(t, probe.Close())
 	}
-	require.NoError(t, errors.Join(err, probe.Close()))
+	if errors.Is(err, syscall.EINVAL) {
+		t.Skip("the temporary directory does not support O_DIRECT at directAlignment")
+	}
+	require.NoError(t, err)
 	store, err := Open(Options{
 		FS: filesystem, Directory: directory, PartitionCount: testPartitionCount, SegmentSize: 32 << 20,
 		AllowsDirectWrites: func() bool { return !isDisallowed.Load() },

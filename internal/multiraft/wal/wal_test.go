@@ -66,17 +66,18 @@ func TestReusedFileHidesFramesOfEarlierGenerations(t *testing.T) {
 }
 
 func TestPaddedFileReplaysExactlyItsFrames(t *testing.T) {
-	disk := vfs.NewMem()
-	log, _, err := Open(disk, "/")
+	disk, directory := vfs.Default, t.TempDir()
+	log, _, err := Open(disk, directory)
 	require.NoError(t, err)
+	defer log.Close()
 	var expected []uint64
 	fileSizes := map[int64]bool{}
 	for term := range uint64(24) {
 		record := &replicapb.LogRecord{Term: term, Entries: []*replicapb.Entry{{Data: make([]byte, paddingSize/8)}}}
 		require.NoError(t, log.Write([]*replicapb.LogRecord{record}, term == 0))
 		expected = append(expected, term)
-		require.Equal(t, expected, replayTerms(t, disk, "/"))
-		info, err := disk.Stat(firstFileName)
+		require.Equal(t, expected, replayTerms(t, disk, directory))
+		info, err := disk.Stat(directory + firstFileName)
 		require.NoError(t, err)
 		fileSizes[info.Size()] = true
 	}
