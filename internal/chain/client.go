@@ -63,7 +63,7 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 		cluster: cluster, settings: runtime.Settings,
 		smallWrites: lane{pool: latencyPool}, pins: lane{pool: latencyPool},
 		bulkWrites: lane{pool: runtime.NewPool()}, reads: lane{pool: runtime.NewPool()},
-		smallWriteBudget: byteBudget{limit: maxSmallBytesInFlight},
+		smallWriteBudget: byteBudget{limit: maxSmallBytesInFlight, requestOverhead: clientRequestOverhead},
 		bulkWriteBudget:  semaphore.NewWeighted(maxBulkBytesInFlight),
 		hedgeCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tessera_block_hedges_total", Help: "Block requests that exceeded the hedge delay.",

@@ -44,7 +44,8 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 	service := &Service{
 		guard: guard, store: store, logger: runtime.Logger,
 		smallPool: runtime.NewPool(), bulkPool: runtime.NewPool(),
-		writeBudget: byteBudget{limit: maxPendingWriteBytes}, readBudget: byteBudget{limit: maxPendingReadBytes},
+		writeBudget:   byteBudget{limit: maxPendingWriteBytes, requestOverhead: serviceRequestOverhead},
+		readBudget:    byteBudget{limit: maxPendingReadBytes, requestOverhead: serviceRequestOverhead},
 		pendingWrites: map[block.Hash][]*incomingWrite{},
 	}
 	loop := newEventLoop(runtime.Settings)

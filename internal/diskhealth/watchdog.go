@@ -3,6 +3,7 @@ package diskhealth
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/pagecache"
 	"github.com/tessera-drive/tessera/internal/settings"
 	"github.com/tessera-drive/tessera/internal/wait"
 )
@@ -19,7 +21,9 @@ import (
 const (
 	checkInterval = time.Second
 	probeFileName = "probe.tmp"
-	// alarmDelay is the age of an unfinished write or fsync that raises an alarm.
+	// probeSize random bytes are too many for a filesystem to store in its cached metadata.
+	probeSize = 8 << 10
+	// alarmDelay is the age of an unfinished read, write or fsync that raises an alarm.
 	alarmDelay = 10 * time.Second
 	// recoveryProbeCount consecutive probes must succeed before heartbeats resume, each within
 	// half of FailureTimeout, so that a disk that completes an occasional fsync does not flap.
@@ -28,7 +32,7 @@ const (
 
 // FailureTimeout applies to storage and metadata nodes.
 var FailureTimeout = settings.Duration("storage.disk_failure_timeout", time.Minute,
-	"Duration of continuous disk errors, or of one write or fsync, after which a node counts as down until its disk works again; 0 disables this.")
+	"Duration of continuous disk errors, or of one read, write or fsync, after which a node counts as down until its disk works again; 0 disables this.")
 
 // Heartbeats is the part of *control.Client that a Watchdog uses.
 type Heartbeats interface {
@@ -51,11 +55,14 @@ func NewWatchdog(runtime *node.Runtime, heartbeats Heartbeats) *Watchdog {
 	heartbeats.AddStatsSource(func(stats *control.NodeStats) {
 		stats.Alarms = append(stats.Alarms, runtime.DirectoryAlarms...)
 		if age := filesystem.getOldestCallAge(); age >= alarmDelay {
-			stats.Alarms = append(stats.Alarms, fmt.Sprintf("a disk write or fsync has not returned for %s", age.Round(time.Second)))
+			stats.Alarms = append(stats.Alarms, fmt.Sprintf("a disk read, write or fsync has not returned for %s", age.Round(time.Second)))
 		}
 	})
 	return &Watchdog{runtime: runtime, heartbeats: heartbeats, filesystem: filesystem}
 }
+
+// GetOldestReadAge returns the duration of the oldest read in progress, or 0.
+func (w *Watchdog) GetOldestReadAge() time.Duration { return w.filesystem.reads.getOldestCallAge() }
 
 type probeResult struct {
 	err      error
@@ -120,13 +127,28 @@ func (w *Watchdog) startProbe() chan probeResult {
 	return results
 }
 
-// probeDisk writes and fsyncs a temporary file in the data directory.
+// probeDisk writes, fsyncs and reads a temporary file in the data directory.
 func (w *Watchdog) probeDisk() error {
 	path := w.filesystem.PathJoin(w.runtime.DataDirectory, probeFileName)
 	file, err := w.filesystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write([]byte{0})
-	return errors.Join(err, file.SyncData(), file.Close(), w.filesystem.Remove(path))
+	buffer := make([]byte, probeSize)
+	rand.Read(buffer)
+	_, err = file.Write(buffer)
+	if err = errors.Join(err, file.SyncData(), file.Close()); err == nil {
+		err = w.readUncached(path, buffer)
+	}
+	return errors.Join(err, w.filesystem.Remove(path))
+}
+
+func (w *Watchdog) readUncached(path string, buffer []byte) error {
+	file, err := w.filesystem.Open(path)
+	if err != nil {
+		return err
+	}
+	pagecache.EvictRange(file, 0, 0)
+	_, err = file.ReadAt(buffer, 0)
+	return errors.Join(err, file.Close())
 }

@@ -35,6 +35,8 @@ type Conditions struct {
 	BlockedAddresses []string `json:"blocked_addresses,omitempty"`
 	// SyncDelay is added to every fsync.
 	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
+	// ReadDelay is added to every read, except those that only consult the page cache.
+	ReadDelay time.Duration `json:"read_delay_ns,omitempty"`
 	// WriteBytesPerSecond caps disk writes, which then queue in order of arrival.
 	WriteBytesPerSecond int64 `json:"write_bytes_per_s,omitempty"`
 	// IsDiskFull makes writes fail with ENOSPC and reports no available space.

@@ -46,6 +46,10 @@ func (f *faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	return f.wrapFile(f.FS.Create(name, category))
 }
 
+func (f *faultyFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(f.FS.Open(name, options...))
+}
+
 func (f *faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
 }
@@ -81,6 +85,16 @@ func (f *faultyFS) admitWrite(size int) error {
 type faultyFile struct {
 	vfs.File
 	filesystem *faultyFS
+}
+
+func (f *faultyFile) Read(buffer []byte) (int, error) {
+	time.Sleep(conditions.Load().ReadDelay)
+	return f.File.Read(buffer)
+}
+
+func (f *faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	time.Sleep(conditions.Load().ReadDelay)
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *faultyFile) Write(data []byte) (int, error) {

@@ -40,6 +40,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	if s.host, err = multiraft.NewHost(runtime, backup.WrapFactory(s.newStateMachine)); err != nil {
 		return err
 	}
+	s.host.GetOldestReadAge = watchdog.GetOldestReadAge
 	if err := runtime.Metrics.Register(control.NewCollector(s.controlClient, s.isControlLeader)); err != nil {
 		return err
 	}

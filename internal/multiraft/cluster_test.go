@@ -43,10 +43,11 @@ func newSetMachine(multiraft.GroupID, kv.Reader) (multiraft.StateMachine, error)
 
 type testNode struct {
 	multiraft.Peer
-	disk      *vfs.MemFS
-	diskFault atomic.Pointer[errorfs.InjectorFunc]
-	host      *multiraft.Host // nil while stopped
-	stop      func()
+	disk          *vfs.MemFS
+	diskFault     atomic.Pointer[errorfs.InjectorFunc]
+	oldestReadAge atomic.Int64
+	host          *multiraft.Host // nil while stopped
+	stop          func()
 }
 
 // testCluster runs real hosts, with Pebble, on in-memory disks and sockets.
@@ -112,6 +113,7 @@ func (c *testCluster) startNode(index int) {
 	}
 	host, err := multiraft.NewHost(runtime, newSetMachine)
 	require.NoError(c.t, err)
+	host.GetOldestReadAge = func() time.Duration { return time.Duration(member.oldestReadAge.Load()) }
 	ctx, cancel := context.WithCancel(context.Background())
 	listener := c.network.Listen(member.Address)
 	var goroutines sync.WaitGroup

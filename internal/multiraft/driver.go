@@ -86,6 +86,7 @@ func (h *Host) buildCoreOptions(io core.Effects) core.Options {
 		GetHashIntervalTicks: func() int {
 			return int((HashInterval.Get(h.runtime.Settings) + core.TickInterval - 1) / core.TickInterval)
 		},
+		GetOldestReadAge:    h.GetOldestReadAge,
 		SkipRestartRecovery: fault.IsDefectEnabled(fault.SkipRestartRecovery),
 	}
 }

@@ -50,6 +50,9 @@ const (
 
 // Host runs the replicas of one metadata node. It is safe for concurrent use.
 type Host struct {
+	// GetOldestReadAge, if set before Run, returns the duration of the oldest disk read in progress.
+	GetOldestReadAge func() time.Duration
+
 	runtime      *node.Runtime
 	factory      StateMachineFactory
 	messagePool  *rpc.Pool

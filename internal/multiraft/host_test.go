@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -221,4 +222,16 @@ func TestForceRecoverRestartsGroupsWithoutQuorum(t *testing.T) {
 	}
 	cluster.requireKeys(2, 3, 4)
 	cluster.waitUntilConverged()
+}
+
+func TestLeadershipLeavesEveryNodeWithAStalledRead(t *testing.T) {
+	cluster := startCluster(t, 5, 5)
+	for _, member := range cluster.nodes[:2] {
+		member.oldestReadAge.Store(int64(time.Minute))
+	}
+	for id := range multiraft.GroupID(groupCount) {
+		cluster.waitUntil("a node without a stalled read leads", func() bool { return cluster.findLeader(id) >= 2 })
+	}
+	cluster.commitKeys(1)
+	cluster.requireKeys(2)
 }

@@ -7,14 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// evictPageCache drops the clean cached pages in a range of file, so that the next read comes from the disk.
-// A length of 0 extends to the end.
-func evictPageCache(file vfs.File, offset, length int64) {
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_ = unix.Fadvise(int(descriptor), offset, length, unix.FADV_DONTNEED) // Fails only for a file without a page cache.
-	}
-}
-
 // releasePreallocation frees the space allocated beyond size.
 func releasePreallocation(file vfs.File, size int64) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {

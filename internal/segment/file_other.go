@@ -8,8 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func evictPageCache(vfs.File, int64, int64) {}
-
 func releasePreallocation(vfs.File, int64) {}
 
 func setDirectIO(vfs.File, bool) error { return errors.ErrUnsupported }

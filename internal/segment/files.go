@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessera-drive/tessera/internal/pagecache"
 )
 
 const (
@@ -135,14 +137,14 @@ func (s *fileSet) evictStalePages(id uint32) bool {
 	return written != nil && written.hasDirectWrites.Load() && s.evictPages(id, 0, 0)
 }
 
-// evictPages calls evictPageCache on a segment, and reports whether it could be opened.
+// evictPages calls pagecache.EvictRange on a segment, and reports whether it could be opened.
 func (s *fileSet) evictPages(id uint32, offset, length int64) bool {
 	file, err := s.filesystem.Open(s.getPath(id, segmentSuffix))
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	evictPageCache(file, offset, length)
+	pagecache.EvictRange(file, offset, length)
 	return true
 }
 

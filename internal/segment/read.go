@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,14 @@ var errRecordMoved = errors.New("record was moved or removed during the read")
 
 var errChecksumMismatch = errors.New("checksum mismatch")
 
-// maxCachedViewSize bounds the time that TryViewCached takes.
-const maxCachedViewSize = 128 << 10
+const (
+	// maxCachedViewSize bounds the time that TryViewCached takes.
+	maxCachedViewSize = 128 << 10
+	// Each read that a hung disk blocks holds a buffer and a thread, and the Go runtime exits at
+	// 10,000 threads. A read counts as at least minReadWeight bytes, so at most 128 are in progress.
+	maxConcurrentReadBytes = 128 << 20
+	minReadWeight          = 1 << 20
+)
 
 // Read returns the bytes of a live or trashed block after verifying their checksum. A copy that
 // fails the checksum or cannot be read is quarantined, and the error is ErrCorrupt.
@@ -74,8 +81,11 @@ func (s *Store) readBlock(hash block.Hash, allocate func(size int) []byte) (Bloc
 		if stored.Size == 0 {
 			return Block{}, nil, ErrNotFound
 		}
+		weight := max(int64(stored.Size), minReadWeight)
+		_ = s.readSemaphore.Acquire(context.Background(), weight) // Fails only when its context ends.
 		buffer := allocate(int(stored.getDiskSize()))
 		result, err := s.readRecord(stored, buffer)
+		s.readSemaphore.Release(weight)
 		if err == nil && wasUnreadable {
 			s.visitRecord(stored, func(partition *partitionIndex, found *entry) {
 				s.changeFlagsLocked(partition, found, 0, flagUnreadable)

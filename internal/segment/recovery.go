@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tessera-drive/tessera/internal/pagecache"
 	"github.com/tessera-drive/tessera/internal/placement"
 )
 
@@ -108,7 +109,7 @@ func (s *Store) rebuildSummary(scanned *segmentFile) (summary, error) {
 	if err := syncSegment(file); err != nil {
 		return nil, err
 	}
-	evictPageCache(file, 0, 0)
+	pagecache.EvictRange(file, 0, 0)
 	releasePreallocation(file, fileSize)
 	reader := &sectorReader{file: file, fileSize: fileSize, isUnreadable: map[int64]bool{}}
 	entries, err := scanRecords(reader, fileSize)

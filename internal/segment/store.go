@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tessera-drive/tessera/block"
 )
@@ -94,6 +95,8 @@ type Store struct {
 	writer     *writer
 
 	live, trashed total
+	// readSemaphore holds maxConcurrentReadBytes.
+	readSemaphore *semaphore.Weighted
 	// compactionSlot holds a token while Compact runs.
 	compactionSlot chan struct{}
 	closeOnce      sync.Once
@@ -112,6 +115,7 @@ func Open(options Options) (*Store, error) {
 		partitions:     make([]partitionIndex, options.PartitionCount),
 		files:          newFileSet(options.FS, options.Directory),
 		space:          &spaceMonitor{filesystem: options.FS, directory: options.Directory, reservedBytes: options.ReservedBytes},
+		readSemaphore:  semaphore.NewWeighted(maxConcurrentReadBytes),
 		compactionSlot: make(chan struct{}, 1),
 	}
 	lastSegmentID, err := store.recoverSegments()

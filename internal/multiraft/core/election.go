@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -196,7 +198,7 @@ func (r *replica) raiseTerm(term uint64) {
 // requestPreferredLeadership lets the preferred node pull leadership, because
 // only it knows whether its disk and state machine keep up.
 func (r *replica) requestPreferredLeadership() {
-	if r.node.writer.isStalled() {
+	if r.node.writer.isStalled() || r.node.hasStalledRead() {
 		r.election.transferTick = r.node.tick + stalledWriteTicks
 	}
 	if r.placement.PreferredLeader == r.node.Self.NodeID && r.getRole() == group.RoleFollower &&
@@ -208,11 +210,14 @@ func (r *replica) requestPreferredLeadership() {
 }
 
 // transferLeadership hands over to the desired voter with the longest log, if
-// one has every committed entry.
+// one has every committed entry. A tie goes to the next voter in cyclic order, so
+// that two voters with stalled disks do not keep selecting each other.
 func (r *replica) transferLeadership() {
 	r.recordProgress()
 	var best *remote
-	for _, voter := range r.membership.ListVoters() {
+	voters := r.membership.ListVoters()
+	nextIndex := 1 + slices.IndexFunc(voters, func(voter *replicapb.Member) bool { return voter.ReplicaId == r.id })
+	for _, voter := range slices.Concat(voters[nextIndex:], voters[:nextIndex]) {
 		candidate := r.getRemote(voter)
 		if candidate.id != r.id && r.isDesired(voter) && r.isResponsive(voter) && (best == nil || candidate.matchIndex > best.matchIndex) {
 			best = candidate

@@ -30,6 +30,8 @@ const (
 	stableLeaderTicks = 20
 	// stalledWriteTicks is the age of a log write at which the disk counts as stalled.
 	stalledWriteTicks = 30
+	// stalledReadTicks is shorter, because no follower can compensate for a read of the leader.
+	stalledReadTicks = 20
 )
 
 // Sizes in bytes, and counts.

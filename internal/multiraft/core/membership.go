@@ -79,7 +79,8 @@ func (r *replica) recordProgress() {
 // unless both are on one node, whose next failure would then cost two votes.
 func (r *replica) convergeMembership() {
 	r.recordProgress()
-	if r.node.writer.isStalled() && r.remotes[r.id].matchIndex < r.log.commit {
+	if r.node.writer.isStalled() && r.remotes[r.id].matchIndex < r.log.commit ||
+		r.node.hasStalledRead() && r.node.tick-r.election.changeTick >= stableLeaderTicks {
 		r.transferLeadership()
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/multiraft/group"
 	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
@@ -52,6 +53,8 @@ type Options struct {
 	GetCheckpointBytes func() int
 	// GetHashIntervalTicks returns the period of state hash checks; zero disables them.
 	GetHashIntervalTicks func() int
+	// GetOldestReadAge, if set, returns the duration of the oldest disk read in progress.
+	GetOldestReadAge func() time.Duration
 	// SkipRestartRecovery is the deliberate defect that trusts the local disk.
 	SkipRestartRecovery bool
 }
@@ -108,6 +111,11 @@ func (n *Node) getReplica(id group.ID) *replica {
 // generateID returns a random replica ID or nonce. It avoids the small IDs of
 // bootstrap and the IDs that Raft reserves.
 func (n *Node) generateID() uint64 { return 1<<62 | n.Random.Uint64()>>2 }
+
+// hasStalledRead reports that the state machines or queries of this node may be blocked on its disk.
+func (n *Node) hasStalledRead() bool {
+	return n.GetOldestReadAge != nil && n.GetOldestReadAge() >= stalledReadTicks*TickInterval
+}
 
 // Tick advances every timer by TickInterval.
 func (n *Node) Tick() {

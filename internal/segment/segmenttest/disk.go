@@ -12,13 +12,15 @@ import (
 // Directory is the only directory whose files count against a Disk's capacity.
 const Directory = "/segments"
 
-// Disk is a crashable in-memory filesystem with a capacity and with slow or failing fsyncs.
+// Disk is a crashable in-memory filesystem with a capacity, slow reads, and slow or failing fsyncs.
 type Disk struct {
 	*vfs.MemFS
 	// CapacityBytes is unlimited if zero.
 	CapacityBytes atomic.Int64
-	// SyncDelay is in nanoseconds.
-	SyncDelay atomic.Int64
+	// SyncDelay and ReadDelay are in nanoseconds. ReadDelay applies to ReadAt on a result of Open.
+	SyncDelay, ReadDelay atomic.Int64
+	// PendingReadCount is the number of those reads in progress. On a real disk each occupies a thread.
+	PendingReadCount atomic.Int64
 	// IsSyncFailing makes an fsync of data fail and, as Linux may, discard the unsynced writes.
 	IsSyncFailing atomic.Bool
 }
@@ -47,6 +49,24 @@ func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	created, err := d.MemFS.Create(name, category)
 	return &file{File: created, disk: d}, err
+}
+
+// Open implements vfs.FS.
+func (d *Disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	opened, err := d.MemFS.Open(name, options...)
+	return &readOnlyFile{File: opened, disk: d}, err
+}
+
+type readOnlyFile struct {
+	vfs.File
+	disk *Disk
+}
+
+func (f *readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.disk.PendingReadCount.Add(1)
+	defer f.disk.PendingReadCount.Add(-1)
+	time.Sleep(time.Duration(f.disk.ReadDelay.Load()))
+	return f.File.ReadAt(buffer, offset)
 }
 
 type file struct {
