@@ -64,5 +64,14 @@ A save uploaded its blocks and then committed. A job with one file of at most 64
 
 Only the first attempt carries the blocks. Storing them with the pending commit would add them to its fsync, and unavailable storage
 would then block the engine, downloads included. A later attempt gets the recorded result or `missing_blocks`, and uploads separately.
-That refusal is not recorded, so a first attempt that is still in flight can be applied after it, and then looks like another device's
-change. If the file was edited again meanwhile, that can cause a needless conflict copy. Larger files still ask for the missing blocks first.
+Larger files still ask for the missing blocks first.
+
+That refusal is not recorded, so a first attempt that was still in flight could be applied after it. The simulation showed two results: a conflict copy
+of the device's own next edit, and a deleted file that was created again. Options:
+
+| Option | Decision |
+|---|---|
+| Store the blocks with the pending commit | Rejected, as above |
+| Treat any revision by this device as the new base | Rejected: two directories can share a device token, and the deleted file still returns |
+| Record `missing_blocks` on the server | Rejected: the API promises that the same key works after the upload |
+| Send an operation that is always refused, under the same key | Chosen. Its refusal is recorded, or the key is in use and the first result is read. No format change; one more request, after a failure only |

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/memfs"
@@ -39,6 +40,8 @@ type device struct {
 	isOffline bool
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
+	// lastCommit is the latest commit request, whether or not it reached the server.
+	lastCommit client.Commit
 
 	engine     *engine.Engine
 	database   *statedb.Database

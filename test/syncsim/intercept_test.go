@@ -37,6 +37,7 @@ func (s interceptedServer) ReadJournal(ctx context.Context, cursor api.Cursor, l
 }
 
 func (s interceptedServer) Commit(ctx context.Context, namespace api.NamespaceID, commit client.Commit) (api.CommitResult, error) {
+	s.device.lastCommit = commit
 	if err := s.device.interceptRequest("commit"); err != nil {
 		return api.CommitResult{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/syncer/localfs"
 	"github.com/tessera-drive/tessera/internal/syncer/status"
 )
@@ -40,7 +41,41 @@ func newSaveScenario(steps ...string) scenario {
 	}
 }
 
+// newDelayedSaveScenario fails a one-request save on the client, edits the file again, and delivers the failed
+// request to the server after replyCount later commit requests. With isReplyLost the client does not receive the last reply.
+func newDelayedSaveScenario(replyCount int, isReplyLost bool) scenario {
+	return func(t *testing.T, w *world) {
+		ana, _ := w.startWithFiles(snapshot{"doc": "r1"})
+		remainingCount := replyCount
+		var delayedRequest client.Commit
+		ana.intercept = func(operation, _ string) error {
+			if operation == "commit" && delayedRequest.Blocks == nil {
+				delayedRequest = ana.lastCommit
+				ana.writeFile("doc", "r3")
+				return errUnreachable
+			}
+			if operation != "reply" {
+				return nil
+			}
+			if remainingCount--; remainingCount == 0 {
+				result, _ := ana.server.Commit(t.Context(), w.namespace, delayedRequest) // It may be applied or refused.
+				if w.committedSeq = max(w.committedSeq, result.Seq); isReplyLost {
+					return errUnreachable
+				}
+			}
+			return nil
+		}
+		ana.writeFile("doc", "r2")
+		require.Equal(t, snapshot{"doc": "r3"}, w.requireConvergence())
+		require.LessOrEqual(t, remainingCount, 0, "the delayed request was not delivered")
+	}
+}
+
 var saveScenarios = map[string]scenario{
+	"save that arrives after its refused retry is no conflict": newDelayedSaveScenario(1, false),
+	"save that arrives after its cancellation is no conflict":  newDelayedSaveScenario(2, false),
+	"lost reply to the cancellation of a save is no conflict":  newDelayedSaveScenario(2, true),
+
 	"save by rename is one revision":            newSaveScenario("write t", "mv t doc"),
 	"save by delete and write is one revision":  newSaveScenario("write t", "rm t doc", "write doc"),
 	"save with a backup rename is one revision": newSaveScenario("write t", "mv doc doc1", "mv t doc"),
@@ -60,8 +95,25 @@ var saveScenarios = map[string]scenario{
 		require.Equal(t, []string{"commit"}, requests)
 		ana.writeFile("doc", "r3")
 		w.requireConvergence()
-		require.Equal(t, []string{"commit", "commit", "upload", "commit"}, requests[1:])
+		require.Equal(t, []string{"commit", "commit", "commit", "upload", "commit"}, requests[1:], "the third request is the cancellation")
 		require.Equal(t, []string{"r3", "r2", "r1"}, w.readHistory("doc"))
+	},
+	"delayed save does not create a deleted file again": func(t *testing.T, w *world) {
+		ana, _ := w.startWithFiles(nil)
+		var delayedRequest client.Commit
+		ana.intercept = func(operation, _ string) error {
+			if operation != "commit" {
+				return nil
+			}
+			delayedRequest, ana.intercept = ana.lastCommit, nil
+			return errUnreachable
+		}
+		ana.writeFile("doc", "r1")
+		w.requireConvergence()
+		ana.removeEntry("doc")
+		w.requireConvergence()
+		_, err := ana.server.Commit(t.Context(), w.namespace, delayedRequest)
+		require.Equal(t, api.CodeIdempotencyKeyReused, api.GetCode(err))
 	},
 	"revision that arrives between the steps of a save conflicts": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(snapshot{"doc": "r1"})

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -177,10 +178,31 @@ func (e *Engine) sendCommit(ctx context.Context, commit *statedb.PendingCommit) 
 		e.transfers.UploadedBytes.Add(int64(attached.Size))
 	}
 	result, err := e.config.Server.Commit(ctx, e.config.Namespace, request)
-	if code := api.GetCode(err); len(request.Blocks) > 0 && (code == api.CodeStorageFull || code == api.CodeInvalidBlock) {
+	switch code := api.GetCode(err); {
+	case len(request.Blocks) > 0 && (code == api.CodeStorageFull || code == api.CodeInvalidBlock):
 		return e.sendCommit(ctx, commit)
+	case code == api.CodeMissingBlocks || code == api.CodeStorageFull:
+		return e.cancelCommit(ctx, request, err)
 	}
 	return result, err
+}
+
+// cancelCommit makes refusal final. The server does not record it under the idempotency key, so a delayed attempt
+// of request could still be applied. Deleting a file ID that never exists records a refusal under that key.
+// If a delayed attempt has used the key first, cancelCommit returns the outcome of that attempt instead.
+func (e *Engine) cancelCommit(ctx context.Context, request client.Commit, refusal error) (api.CommitResult, error) {
+	cancellation := client.Commit{
+		Operations: []api.Operation{{Op: api.OpDelete, FileID: math.MaxInt64, BaseRevision: 1}},
+		HistoryID:  request.HistoryID, IdempotencyKey: request.IdempotencyKey,
+	}
+	_, err := e.config.Server.Commit(ctx, e.config.Namespace, cancellation)
+	switch code := api.GetCode(err); {
+	case code == api.CodeIdempotencyKeyReused:
+		return e.config.Server.Commit(ctx, e.config.Namespace, request)
+	case err == nil || code == api.CodeConflict || code == api.CodeNotFound:
+		err = refusal
+	}
+	return api.CommitResult{}, err
 }
 
 // isRefusalOfOperations is false for refusals that say nothing about an earlier attempt.
@@ -234,7 +256,7 @@ func (e *Engine) handleRefusal(commit *statedb.PendingCommit, problem *api.Probl
 			e.jobs.forgetNode(node)
 			e.jobs.missingBlocks[node] = problem.MissingBlocks
 			fallthrough
-		case problem.Code == api.CodeConflict:
+		case problem.Code == api.CodeConflict, problem.Code == api.CodeIdempotencyKeyReused: // See cancelCommit.
 			e.queue.delayNode(node, delayBrief, problem.Error(), e.config.Now())
 		default:
 			e.handleFailure(node, problem)
