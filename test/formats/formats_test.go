@@ -71,9 +71,13 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 
 	cluster := startCluster(t, directory, nil)
 	cluster.WaitUntilHealthy()
-	replayExchanges(t, cluster, recorded.Revisions)
-	replayExchanges(t, cluster, recorded.Queries)
-	replayExchanges(t, cluster, recorded.Continuations)
+	replayExchanges(t, cluster, slices.Concat(recorded.Revisions, recorded.Queries))
+	// This node has rebuilt its whole state from its log, so its answers would hide a misread table.
+	rebuilt := cluster.FindNode("metadata-2")
+	require.NoError(t, rebuilt.Wipe())
+	cluster.StartNodes(rebuilt)
+	cluster.WaitUntilHealthy()
+	replayExchanges(t, cluster, slices.Concat(recorded.Revisions, recorded.Queries, recorded.Continuations))
 	verifyNodeCredentials(t, cluster)
 	verifySyncedDirectory(t, cluster)
 	// The collection uses the stored reference counts, and the reads after the restore check what it kept.
