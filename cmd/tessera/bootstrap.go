@@ -47,7 +47,7 @@ func bootstrapCluster(ctx context.Context, pool *rpc.Pool, directory string, see
 	var plan bootstrapPlan
 	planPath := filepath.Join(directory, planFileName)
 	token, err := os.ReadFile(filepath.Join(directory, adminTokenFileName))
-	if err := errors.Join(err, atomicfile.ReadJSON(planPath, &plan)); err != nil {
+	if err := errors.Join(err, atomicfile.ReadVersionedJSON(planPath, planFormatVersion, &plan)); err != nil {
 		return err
 	}
 	// A second bootstrap onto emptied metadata nodes would make every stored block garbage.

@@ -36,13 +36,12 @@ func loadProfile() (profile, error) {
 	if current.URL == "" {
 		path, err := getProfilePath()
 		if err == nil {
-			err = atomicfile.ReadJSON(path, &current)
+			err = atomicfile.ReadVersionedJSON(path, profileFormatVersion, &current)
 		}
-		if err != nil {
+		if errors.Is(err, atomicfile.ErrUnsupportedFormat) {
+			return current, err
+		} else if err != nil {
 			return current, fmt.Errorf("run \"tessera login\", or set TESSERA_URL and TESSERA_TOKEN: %w", err)
-		}
-		if current.FormatVersion > profileFormatVersion {
-			return current, fmt.Errorf("%s has format version %d, and this release reads version %d", path, current.FormatVersion, profileFormatVersion)
 		}
 	}
 	current.Token = cmp.Or(os.Getenv("TESSERA_TOKEN"), current.Token)

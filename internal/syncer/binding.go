@@ -40,12 +40,9 @@ func getStatePath(directory, name string) string {
 
 // ReadBinding returns the binding of directory, or an error that wraps ErrNotSynced.
 func ReadBinding(directory string) (binding Binding, err error) {
-	err = atomicfile.ReadJSON(getStatePath(directory, bindingName), &binding)
+	err = atomicfile.ReadVersionedJSON(getStatePath(directory, bindingName), formatVersion, &binding)
 	if errors.Is(err, fs.ErrNotExist) {
 		return binding, fmt.Errorf("%s is %w, or its volume is not mounted", directory, ErrNotSynced)
-	}
-	if err == nil && binding.FormatVersion != formatVersion {
-		err = fmt.Errorf("the state of %s has format version %d, and this release reads version %d", directory, binding.FormatVersion, formatVersion)
 	}
 	return binding, err
 }

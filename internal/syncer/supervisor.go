@@ -100,7 +100,11 @@ func (s *supervisor) claimDirectory() (*flock.Flock, error) {
 	}
 	binding := s.directory.Binding
 	binding.FormatVersion = formatVersion
-	if stored, _ := ReadBinding(s.directory.Path); !reflect.DeepEqual(stored, binding) {
+	stored, err := ReadBinding(s.directory.Path)
+	if errors.Is(err, atomicfile.ErrUnsupportedFormat) {
+		return nil, errors.Join(err, lock.Close())
+	}
+	if !reflect.DeepEqual(stored, binding) {
 		// The .gitignore keeps the state out of a repository at the root.
 		err := os.WriteFile(getStatePath(s.directory.Path, ".gitignore"), []byte("*\n"), 0o600)
 		if err = errors.Join(err, atomicfile.WriteJSON(getStatePath(s.directory.Path, bindingName), binding)); err != nil {
