@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/internal/multiraft/core"
-	"github.com/tessera-drive/tessera/internal/multiraft/pebbleengine"
 	"github.com/tessera-drive/tessera/internal/node"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/settings"
@@ -41,8 +40,6 @@ var (
 const (
 	// StateDirectory is the name of the Pebble directory in a node's data directory.
 	StateDirectory = "state"
-	// damagedDirectory keeps the most recent corrupt StateDirectory for inspection.
-	damagedDirectory = "state.damaged"
 
 	minReopenDelay = 250 * time.Millisecond
 	maxReopenDelay = 4 * time.Second
@@ -88,6 +85,7 @@ func NewHost(runtime *node.Runtime, factory StateMachineFactory) (*Host, error) 
 // stops all replicas and reopens the storage, which then counts as a restart.
 // It returns an error only for data in an unsupported format.
 func (h *Host) Run(ctx context.Context) error {
+	quarantine := damageQuarantine{filesystem: h.runtime.FS, dataDirectory: h.runtime.DataDirectory}
 	for delay := minReopenDelay; ; delay = min(2*delay, maxReopenDelay) {
 		startTime := time.Now()
 		err := h.runDriver(ctx)
@@ -101,25 +99,13 @@ func (h *Host) Run(ctx context.Context) error {
 		if time.Since(startTime) > time.Minute {
 			delay = minReopenDelay
 		}
-		if errors.Is(err, pebbleengine.ErrCorrupt) {
-			err = errors.Join(err, h.quarantineState())
-		}
+		err = errors.Join(err, quarantine.handleFailure(err))
 		h.metrics.storageFailures.Inc()
 		h.runtime.Logger.Error("metadata storage failed; replicas are stopped", "error", err, "retry_delay", delay)
 		if wait.Sleep(ctx, delay) != nil {
 			return nil
 		}
 	}
-}
-
-// quarantineState moves a corrupt database aside, so that the node rejoins empty.
-func (h *Host) quarantineState() error {
-	filesystem := h.runtime.FS
-	destination := filesystem.PathJoin(h.runtime.DataDirectory, damagedDirectory)
-	if err := filesystem.RemoveAll(destination); err != nil {
-		return err
-	}
-	return filesystem.Rename(filesystem.PathJoin(h.runtime.DataDirectory, StateDirectory), destination)
 }
 
 // Group returns the handle of a group, whether or not this node has a replica.
