@@ -53,7 +53,7 @@ func getFile(ctx context.Context, source remote, file api.FileInfo, localPath st
 	}
 	if existing, err := os.Stat(localPath); err == nil && !existing.Mode().IsRegular() {
 		// A device or pipe is written to, never replaced.
-		output, err := os.OpenFile(localPath, os.O_WRONLY, 0)
+		output, err := callUntilCanceled(ctx, func() (*os.File, error) { return os.OpenFile(localPath, os.O_WRONLY, 0) })
 		if err != nil {
 			return err
 		}

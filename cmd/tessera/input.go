@@ -7,22 +7,27 @@ import (
 	"os"
 )
 
-// copyInput is io.Copy that returns when ctx ends. A read of a terminal or pipe cannot be
-// interrupted, so the goroutine then remains until the process exits.
-func copyInput(ctx context.Context, output io.Writer, input io.Reader) (int64, error) {
-	var byteCount int64
+// callUntilCanceled returns the result of call, or an error when ctx ends. Opening, reading or writing
+// a terminal or pipe cannot be interrupted, so the goroutine then remains until the process exits.
+func callUntilCanceled[Result any](ctx context.Context, call func() (Result, error)) (Result, error) {
+	var result, zero Result
 	finished := make(chan error, 1)
 	go func() {
 		var err error
-		byteCount, err = io.Copy(output, input)
+		result, err = call()
 		finished <- err
 	}()
 	select {
 	case err := <-finished:
-		return byteCount, err
+		return result, err
 	case <-ctx.Done():
-		return 0, context.Cause(ctx)
+		return zero, context.Cause(ctx)
 	}
+}
+
+// copyInput is io.Copy that returns when ctx ends.
+func copyInput(ctx context.Context, output io.Writer, input io.Reader) (int64, error) {
+	return callUntilCanceled(ctx, func() (int64, error) { return io.Copy(output, input) })
 }
 
 // unchangedFile fails every read after the size or modification time of file differs from initial,

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"time"
 
@@ -24,13 +25,12 @@ func init() {
 		Args: cobra.ExactArgs(1), RunE: withRemote(0, createShareLink),
 	}
 	for _, command := range []*cobra.Command{inviteCommand, createCommand} {
-		command.Flags().DurationVar(&linkLifetime, "expires", 0, "`duration` after which the link stops working (default 168h)")
-		command.PreRunE = func(command *cobra.Command, _ []string) error {
-			if command.Flags().Changed("expires") && linkLifetime <= 0 {
-				return newUsageError("--expires is %s, expected a positive duration", linkLifetime)
+		command.Flags().Func("expires", "`duration` after which the link stops working, such as 12h (default 7d)", func(text string) (err error) {
+			if linkLifetime, err = parseDuration(text); err != nil || linkLifetime <= 0 {
+				return errors.New("expected a positive duration such as 12h or 7d")
 			}
 			return nil
-		}
+		})
 	}
 	rootCommand.AddCommand(inviteCommand, newParentCommand("link", "Create, list and revoke read-only share links", groupSharing,
 		createCommand,

@@ -70,7 +70,7 @@ func (o *loginOptions) obtainToken(ctx context.Context) error {
 		if _, err := copyInput(ctx, &token, os.Stdin); err != nil {
 			return err
 		}
-		o.Token = strings.TrimSpace(token.String())
+		o.Token = trimToken(token.String())
 		return nil
 	}
 	if o.Token != "" {

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,8 +18,22 @@ func init() {
 	))
 }
 
+// createNamespace refuses a name that the user's commands could not resolve afterwards.
 func createNamespace(command *cobra.Command, sdk *client.Client, arguments []string) error {
-	namespace, err := sdk.CreateNamespace(command.Context(), arguments[0])
+	name := arguments[0]
+	if strings.Contains(name, ":") {
+		return newUsageError("name %q contains a colon, which is the separator in NAMESPACE:PATH", name)
+	}
+	namespaces, err := sdk.ListNamespaces(command.Context())
+	if err != nil {
+		return err
+	}
+	for _, existing := range namespaces {
+		if existing.Name == name {
+			return fmt.Errorf("you are already a member of a namespace named %q, with ID %s", name, existing.ID)
+		}
+	}
+	namespace, err := sdk.CreateNamespace(command.Context(), name)
 	if err != nil {
 		return err
 	}

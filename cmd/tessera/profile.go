@@ -44,7 +44,7 @@ func loadProfile() (profile, error) {
 			return current, fmt.Errorf("run \"tessera login\", or set TESSERA_URL and TESSERA_TOKEN: %w", err)
 		}
 	}
-	current.Token = cmp.Or(os.Getenv("TESSERA_TOKEN"), current.Token)
+	current.Token = cmp.Or(trimToken(os.Getenv("TESSERA_TOKEN")), current.Token)
 	current.CAFile = cmp.Or(os.Getenv("TESSERA_CA_FILE"), current.CAFile)
 	if current.Token == "" {
 		return current, errors.New("TESSERA_URL is set but TESSERA_TOKEN is not")
@@ -96,3 +96,6 @@ func withClient(run func(command *cobra.Command, sdk *client.Client, arguments [
 		return run(command, sdk, arguments)
 	}
 }
+
+// trimToken removes the byte order mark and the line ending that a text editor adds.
+func trimToken(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }

@@ -49,7 +49,7 @@ Without --base the remote file must not exist. Repeating an interrupted upload r
 func putFile(ctx context.Context, localPath string, target remote, baseRevision api.Seq) (result api.FileResult, err error) {
 	file := os.Stdin
 	if localPath != "-" {
-		if file, err = os.Open(localPath); err != nil {
+		if file, err = callUntilCanceled(ctx, func() (*os.File, error) { return os.Open(localPath) }); err != nil {
 			return result, err
 		}
 		defer file.Close()

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path"
 	"strings"
 
@@ -35,6 +36,9 @@ func resolveRemote(ctx context.Context, sdk *client.Client, argument string) (re
 	}
 	if err == nil {
 		target.namespace, err = sdk.ResolveNamespace(ctx, name)
+	}
+	if api.GetCode(err) == api.CodeNamespaceNotFound && name == argument && strings.ContainsAny(name, "./") {
+		err = fmt.Errorf("%w; a remote path has the form NAMESPACE:PATH", err)
 	}
 	return target, err
 }

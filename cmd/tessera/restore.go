@@ -42,13 +42,13 @@ Entries created in a restored directory after that time are deleted.`,
 		}),
 	}
 	command.Flags().Uint64Var(&revision, "revision", 0, "`seq` to return to")
-	command.Flags().StringVar(&timeText, "time", "", "`time` to return to: RFC 3339, local \"YYYY-MM-DD[ HH:MM[:SS]]\", or a duration ago such as 90m")
+	command.Flags().StringVar(&timeText, "time", "", "`time` to return to: RFC 3339, local \"YYYY-MM-DD[ HH:MM[:SS]]\", or a duration ago such as 90m or 2d")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
 	rootCommand.AddCommand(command)
 }
 
 func parsePastTime(text string) (time.Time, error) {
-	if duration, err := time.ParseDuration(text); err == nil {
+	if duration, err := parseDuration(text); err == nil {
 		return time.Now().Add(-duration.Abs()), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {

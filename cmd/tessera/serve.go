@@ -48,7 +48,7 @@ environment, which overrides the file.`, role),
 	}
 	flags := command.Flags()
 	flags.StringVar(&configFile, "config", "", "TOML `file` whose keys are the names of these flags")
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&config.NodeID, "id", "", "unique and permanent name of this node (required)")
 	flags.StringVar(&config.Domain, "domain", "", "failure domain, such as a rack (required)")
 	flags.StringVar(&config.Host, "host", "", "name of the physical machine (default: the hostname)")

@@ -45,7 +45,7 @@ func init() {
 	}
 	set, config := command.Flags(), &flags.config
 	set.BoolVar(&config.IsOnce, "once", false, "exit when done: 0 if synced, 3 after making a conflict copy, otherwise 1")
-	set.StringArrayVar(&flags.excluded, "exclude", nil, "stop syncing this `path` on this device; remembered")
+	set.StringArrayVar(&flags.excluded, "exclude", nil, "stop syncing this `path`, relative to DIRECTORY, on this device; remembered")
 	set.StringArrayVar(&flags.included, "include", nil, "sync an excluded `path` again")
 	set.StringVar(&flags.uploadLimit, "upload-limit", "0", "upload `bytes` per second, such as 5MB; 0 is unlimited")
 	set.StringVar(&flags.downloadLimit, "download-limit", "0", "download `bytes` per second; 0 is unlimited")
@@ -63,6 +63,9 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	ctx, config := command.Context(), &f.config
 	if len(arguments)%2 != 0 {
 		return newUsageError("namespace %q has no directory", arguments[len(arguments)-1])
+	}
+	if slices.Contains(arguments, "") {
+		return newUsageError("NAMESPACE and DIRECTORY must not be empty")
 	}
 	if config.SettleDelay < engine.MinSettleDelay || min(config.RemovalDelay, config.OpenFileTimeout) < 0 || config.MaxDeletionCount < 0 {
 		return newUsageError("--settle-delay must be at least %v, and the other delays and --max-deletes must not be negative", engine.MinSettleDelay)
@@ -119,6 +122,11 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 	if err != nil && !errors.Is(err, syncer.ErrNotSynced) {
 		return err
 	}
+	if !isBound {
+		if otherRoot := syncer.FindOverlappingRoot(path); otherRoot != "" {
+			return newUsageError("%s overlaps the synced directory %s, and synced directories cannot be nested; if that one is no longer synced, delete its .tessera", path, otherRoot)
+		}
+	}
 	if !isBound || namespace != binding.NamespaceName && namespace != binding.Namespace.String() {
 		resolved, err := f.config.Client.ResolveNamespace(ctx, namespace)
 		if err != nil {
@@ -134,7 +142,7 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 			return newUsageError("%s and %s overlap or have the same namespace", other.Path, path)
 		}
 	}
-	if binding.ExcludedPaths, err = f.updateExclusions(binding.ExcludedPaths); err != nil {
+	if binding.ExcludedPaths, err = f.updateExclusions(path, binding.ExcludedPaths); err != nil {
 		return err
 	}
 	f.config.Directories = append(f.config.Directories, syncer.Directory{Path: path, Binding: binding})
@@ -146,8 +154,12 @@ func containsPath(directory, path string) bool {
 	return err == nil && filepath.IsLocal(relativePath)
 }
 
-func (f *syncFlags) updateExclusions(excludedPaths []string) ([]string, error) {
+// updateExclusions applies --include and --exclude. Each is relative to root, or an absolute path beneath it.
+func (f *syncFlags) updateExclusions(root string, excludedPaths []string) ([]string, error) {
 	for index, argument := range slices.Concat(f.included, f.excluded) {
+		if parent, err := syncer.ResolvePath(filepath.Dir(filepath.Clean(argument))); err == nil && filepath.IsAbs(argument) && containsPath(root, parent) {
+			argument = filepath.Join(parent[len(root):], filepath.Base(argument))
+		}
 		path := strings.Trim(filepath.ToSlash(filepath.Clean(argument)), "/")
 		if err := api.ValidatePath(path); err != nil {
 			return nil, newUsageError("%q is not a path within the namespace: %w", argument, err)

@@ -71,3 +71,23 @@ func FindRoot(path string) (string, error) {
 	}
 	return path, err
 }
+
+// FindOverlappingRoot returns a synced directory above or beneath path, a result of ResolvePath, or "" if there is none.
+// Nesting would publish one namespace in another, or copy a namespace into itself without end.
+func FindOverlappingRoot(path string) (otherRoot string) {
+	if root, err := FindRoot(path); err == nil && root != path {
+		return root
+	}
+	// The scan reports unreadable directories.
+	_ = filepath.WalkDir(path, func(entryPath string, entry fs.DirEntry, _ error) error {
+		if entry == nil || !entry.IsDir() || entry.Name() != names.StateDirectory {
+			return nil
+		}
+		if _, err := os.Stat(filepath.Join(entryPath, bindingName)); err == nil && filepath.Dir(entryPath) != path {
+			otherRoot = filepath.Dir(entryPath)
+			return fs.SkipAll
+		}
+		return fs.SkipDir
+	})
+	return otherRoot
+}

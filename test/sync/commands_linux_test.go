@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,6 +76,43 @@ var commandScenarios = map[string]scenario{
 		ana.waitForState(status.Synced)
 		require.Contains(t, ana.syncOnce(1), "in use")
 		require.Contains(t, ana.runCLI(1, "sync", "ana", ana.root), "is synced with namespace")
+	},
+	"nested directories are refused": func(t *testing.T, ana, ben *device) {
+		ana.syncOnce(0)
+		require.Contains(t, ana.runCLI(2, "sync", "--once", ana.namespace.String(), filepath.Join(ana.root, "a/b")), "cannot be nested")
+		require.NoDirExists(t, filepath.Join(ana.root, "a"))
+		ben.runCLI(0, "sync", "--once", ben.namespace.String(), filepath.Join(ben.root, "a/b"))
+		require.Contains(t, ben.syncOnce(2), "cannot be nested")
+	},
+	"empty directory argument is not the working directory": func(t *testing.T, ana, _ *device) {
+		command := ana.cluster.NewCommand(ana.Token, "sync", "--once", ana.namespace.String(), "")
+		command.Dir = ana.root
+		require.Equal(t, 2, testcluster.RunCommand(t, command).ExitCode)
+		require.Empty(t, ana.runShell("ls -A"))
+	},
+	"exclusion may be an absolute local path": func(t *testing.T, ana, _ *device) {
+		ana.runShell("mkdir private cache; echo r1 > private/f; echo r1 > cache/f")
+		seq := ana.getSeq()
+		ana.syncOnce(0, "--exclude", filepath.Join(ana.root, "private"), "--exclude", "/cache/")
+		require.Equal(t, []string{"private", "cache"}, ana.getStatus().ExcludedPaths)
+		require.Equal(t, seq, ana.getSeq())
+	},
+	"namespace name that commands cannot address is refused": func(t *testing.T, ana, _ *device) {
+		require.Contains(t, ana.runCLI(1, "namespace", "create", "ana"), "already")
+		require.Contains(t, ana.runCLI(2, "namespace", "create", "a:b"), "NAMESPACE:PATH")
+	},
+	"token may have a byte order mark and CRLF": func(t *testing.T, ana, _ *device) {
+		ana.Token = "\ufeff" + ana.Token + "\r\n"
+		require.Contains(t, ana.syncOnce(0), "synced")
+	},
+	"local path in a remote argument is explained": func(t *testing.T, ana, _ *device) {
+		require.Contains(t, ana.runCLI(1, "restore", filepath.Join(ana.root, "f")), "NAMESPACE:PATH")
+	},
+	"link lifetime may be given in days": func(t *testing.T, ana, _ *device) {
+		ana.runCLI(0, "link", "create", ana.namespace.String()+":", "--expires", "30d")
+		links, err := ana.ListShareLinks(t.Context(), ana.namespace)
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().AddDate(0, 0, 30), links[0].ExpiresAt, 12*time.Hour)
 	},
 	"control characters are escaped and a pipe blocks only itself": func(t *testing.T, ana, _ *device) {
 		ana.runShell("mkfifo '\x1b[2Jpipe'; echo r1 > f")
