@@ -16,7 +16,9 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,6 +26,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -50,6 +53,16 @@ const (
 const privateKeyPlaceholder = "(the key of the fixtures)\n"
 
 var homeNamespace = api.DeriveHomeNamespaceID("admin")
+
+// TestMain excludes the runs of other checkouts, because the ports of a fixture are fixed.
+func TestMain(m *testing.M) {
+	lock := flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("tessera-format-fixtures-%d.lock", os.Getuid())))
+	if err := lock.Lock(); err != nil {
+		log.Fatalf("lock %s: %v", lock.Path(), err)
+	}
+	defer lock.Close()
+	m.Run()
+}
 
 func TestReleasedFormatsOpenWithEveryRevision(t *testing.T) {
 	for name, shapes := range shapesByFixture {
