@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -18,6 +19,18 @@ func FuzzParsePastTime(f *testing.F) {
 			require.False(t, instant.After(time.Now()))
 		} else if err != nil {
 			require.ErrorAs(t, err, new(exitError))
+		}
+	})
+}
+
+func FuzzParseDurationInDays(f *testing.F) {
+	f.Add("1.5")
+	f.Add("106752")
+	f.Fuzz(func(t *testing.T, text string) {
+		if duration, err := parseDuration(text + "d"); err == nil {
+			dayCount, err := strconv.ParseFloat(text, 64)
+			require.NoError(t, err)
+			require.InDelta(t, dayCount*hoursPerDay, duration.Hours(), 1e-6)
 		}
 	})
 }
