@@ -7,6 +7,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -108,7 +109,7 @@ func LoadTLSConfig(caFile string) (*tls.Config, error) {
 		return nil, fmt.Errorf("read CA file: %w", err)
 	}
 	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(certificates) {
+	if !config.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(certificates, []byte("\ufeff"))) {
 		return nil, fmt.Errorf("CA file %s contains no PEM certificate", caFile)
 	}
 	return config, nil

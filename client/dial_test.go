@@ -5,10 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -118,4 +121,13 @@ func TestUntrustedCertificateIsFinalOnlyIfNoGatewayRemains(t *testing.T) {
 		assert.ErrorIs(t, callGateways(trustedURL), errComplete, name)
 		assert.ErrorAs(t, callGateways(untrustedURL), new(*tls.CertificateVerificationError), name)
 	}
+}
+
+func TestCAFileMayStartWithAByteOrderMark(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	path, encoded := filepath.Join(t.TempDir(), "ca.pem"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Authority.Raw})
+	require.NoError(t, os.WriteFile(path, append([]byte("\ufeff"), encoded...), 0o600))
+	_, err = LoadTLSConfig(path)
+	require.NoError(t, err)
 }
