@@ -21,6 +21,8 @@ import (
 const (
 	parallelFetchCount = 8
 	parallelSyncCount  = 16
+	// A larger write makes Linux allocate and clear huge pages while it holds the file's lock. See journal/sync-performance.md.
+	maxWriteSize = 64 << 10
 	// reservedBytes stay free for the state database and the user's own saves.
 	reservedBytes = 4 << 20
 )
@@ -48,8 +50,10 @@ type extent struct {
 }
 
 func (e extent) writeData(data []byte) {
-	_, err := e.download.output.WriteAt(data, e.offset)
-	e.download.recordFailure(err)
+	for start := 0; start < len(data) && e.download.failure.Load() == nil; start += maxWriteSize {
+		_, err := e.download.output.WriteAt(data[start:min(start+maxWriteSize, len(data))], e.offset+int64(start))
+		e.download.recordFailure(err)
+	}
 }
 
 // DownloadFiles makes each Path a durable file with the verified content and its
@@ -156,7 +160,7 @@ func (m *Manager) fillExtents(ctx context.Context, batch []extent) {
 			target.download.recordFailure(err)
 		}
 	}
-	if len(batch) > 1 {
+	if len(batch) > 1 || len(batch) == 1 && batch[0].Size > maxWriteSize {
 		if first, last := batch[0], batch[len(batch)-1]; first.download == last.download {
 			first.download.output.StartWriteback(first.offset, last.offset+int64(last.Size)-first.offset)
 		}
