@@ -82,3 +82,4 @@ and one surviving record keeps a whole segment on a disk that has no room to cop
 | Holders report the overlap, and the cycle repeats for those partitions (1d2bc07) | One more grace period and fence per repetition |
 
 No safety rule changed. `TestGCRunRemovesPurgedContentThatAHandoffPinsDuringTheCycle` failed in both runs before the change.
+The unchanged full-cluster test then passed 240 of 240 runs on 2 cores of a busy machine.
