@@ -78,7 +78,7 @@ Full runs on the shared VM, one each:
 |---|--:|--:|--:|
 | 0 | 4.0 | 436 | 26 |
 | 1 GiB | 3.6 | 346 | 29 |
-| 256 MiB (default) | 3.6 | 358 | 29 |
+| 256 MiB (then the default; see [sync](sync-performance.md)) | 3.6 | 358 | 29 |
 
 Ranges of blocks under 4 KiB are exempt, because repair would read them back one disk request at a time.
 

@@ -44,6 +44,7 @@ func (s *Service) handleWrite(request *rpc.Request) {
 		return
 	}
 	write.blocks[0] = Block{Hash: block.Hash(write.message.Hash), Data: write.message.Data, Checksum: write.message.Checksum}
+	write.blocks[0].IsReadExpected = write.message.IsBulk // Other devices download a large file as soon as it is committed.
 	if s.guard.isBehind(write.blocks[0].Hash, write.message.PartitionVersion, write.message.GcEpoch) {
 		go func() {
 			if err := s.refreshMap(); err != nil {

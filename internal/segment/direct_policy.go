@@ -1,5 +1,7 @@
 package segment
 
+import "slices"
+
 // Batches bypass the page cache while the recent ones average at least these sizes. Small blocks
 // stay cached, because reading one from the disk costs far more than caching it did.
 const (
@@ -18,7 +20,10 @@ type directPolicy struct {
 func (p *directPolicy) observeBatch(batch []*writeRequest) bool {
 	byteCount, recordCount := int64(0), 0
 	for _, request := range batch {
-		byteCount, recordCount = byteCount+request.getDiskSize(), recordCount+len(request.blocks)
+		recordCount += len(request.blocks)
+		if !slices.ContainsFunc(request.blocks, func(written Block) bool { return written.IsReadExpected }) {
+			byteCount += request.getDiskSize()
+		}
 	}
 	p.meanByteCount += (float64(byteCount) - p.meanByteCount) / directPolicyWindow
 	p.meanRecordCount += (float64(recordCount) - p.meanRecordCount) / directPolicyWindow

@@ -48,6 +48,8 @@ type Block struct {
 	Data []byte
 	// Checksum is the CRC32C of Data.
 	Checksum uint32
+	// IsReadExpected is a hint to write the block through the page cache. It is not stored.
+	IsReadExpected bool
 }
 
 // NewBlock computes the checksum of data and then its hash. In that order, a hash that the caller

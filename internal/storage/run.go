@@ -30,7 +30,7 @@ var DirectWrites = settings.Bool("storage.direct_writes", true,
 	"Whether a sustained flow of large blocks bypasses the page cache. Writes wait for their fsync either way.")
 
 // WriteCacheSize trades disk reads of older blocks for cheaper writes. See journal/block-path-cpu.md.
-var WriteCacheSize = settings.Bytes("storage.write_cache_size", 256<<20,
+var WriteCacheSize = settings.Bytes("storage.write_cache_size", 1<<30,
 	"How much of a storage node's newest data stays in the page cache without being read. 0 leaves eviction to the kernel.")
 
 // Run serves blocks until ctx ends.
