@@ -77,7 +77,7 @@ That looked like a missing fsync in the product, but the fault script caused it:
 and these VMs delay writeback for 600 s. The empty files had the creation time of that copy; the identity files that nodes wrote survived.
 C started before this was noticed. After its first power loss every group waited for the absent voter, as documented, and the outage lasted 164 s.
 Deleting the three files, as the error message says, ended it: the metadata node rejoined despite its empty database files, and `fsck` was clean.
-Both runs were then repeated once with the same seeds and checks. Still open: a damaged `identity.json` needs an operator, although bit rot is in the fault model.
+Both runs were then repeated once with the same seeds and checks. A damaged `identity.json` then needed an operator; that was [fixed later](damaged-start-files.md).
 
 The checker still detects `skip-base-check` (78 violations of P3, and the directory probe fails), `acknowledge-two-copies` (124 of P1, 536 of P4)
 and `drop-watch-event` (392 of P5). The package passed three times out of three with `-race` on two cores, in 55 to 59 s.
