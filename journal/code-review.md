@@ -155,3 +155,38 @@ Every change to an existing test or benchmark check in that range, in all packag
 No test was deleted. `workloads/` and the format fixture did not change in that range. The fixture dates from 43e8713, before it, and still passes.
 
 Two findings that stood here were fixed later: the [ticket key](ticket-keys.md) and [purged entries in the ring](purge-visibility.md).
+
+## Fourth review
+
+Read by a model that wrote none of it: the product changes from 22a1b9a to fa16dcb, the test changes from dd6909c, and the
+[transports](library-contracts.md#transports). Each regression test failed before its fix.
+
+| Kind | Finding | Regression test |
+|---|---|---|
+| Durability | Read errors of a whole disk quarantined an intact replica, and a second quarantine deleted it. A new file must now be readable first | `TestNothingIsQuarantinedWhileTheWholeDiskIsUnreadable` |
+| Availability | The SDK stayed on a gateway with an untrusted or expired certificate, although others worked | `TestUntrustedCertificateIsFinalOnlyIfNoGatewayRemains` |
+| Availability | An RPC response that took over 5 s to arrive closed its connection as silent | `TestResponseInProgressKeepsItsConnectionAlive` |
+
+The repetition of a GC cycle (1d2bc07) cannot lose a referenced block, by reading: each pass raises the fence before it lists references,
+a selected partition is scanned from its first hash, and the handoff tracker decides only whether to repeat. Partitions that stayed
+deferred were not reported; 42529f9 counts them.
+
+Eight copies of a cancellable sleep and two of a directory sync were merged. The other 200 largest duplicates are declarations and import lists.
+`dialPolicy` names the delays of the SDK's pool and computes the same values; the reconnection benchmark was not repeated for it.
+
+| Changed test | Verdict |
+|---|---|
+| Heap tuning, `store_test.go`, `rejoin_test.go`, the SDK's pool tests, the harnesses of `repairsim`, `fanout`, `multiraft` and `syncsim` | As strict: new names, signatures or unused hooks |
+| `TestSessionOfAnHTTPCertificateResumesOnlyWithItsKey` | As strict: the gateways still share ticket keys, so only `--http-key` separates them |
+| `TestSessionResumesOnlyAtGatewaysWithTheTicketKey` | The same assertions on one attempt, because a call now fails over. Changed in this review |
+| `diskhealth` | Stricter: the load also reads |
+| `TestPaddedFileReplaysExactlyItsFrames` | As strict, on a real filesystem |
+| The request sequence of a retried save in `syncsim` | As strict: still exact, with the cancellation |
+| `test/formats` | Stricter: every earlier check remains or is subsumed |
+| The skip condition of the direct write tests | **Not as strict**: a wrong `directAlignment` would have skipped them. The probe now has a fixed size |
+
+Not fixed:
+
+- For up to 10 s after a 429, an SDK probe cannot dial. A silent request without a watch then moves to another gateway, with the same idempotency key.
+- An RPC ping waits behind queued requests, so a link that needs over 5 s to send them, with no response meanwhile, is closed.
+- If the sync client's cancellation of a commit is itself refused without a record (403, 507), a delayed attempt can still cause a needless conflict copy.

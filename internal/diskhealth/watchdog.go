@@ -46,6 +46,8 @@ type Watchdog struct {
 	runtime    *node.Runtime
 	heartbeats Heartbeats
 	filesystem *timedFS
+	// probeSlot holds a token while probeFileName is in use.
+	probeSlot chan struct{}
 }
 
 // NewWatchdog replaces runtime.FS with a wrapper, so it must precede every use of that field.
@@ -58,7 +60,7 @@ func NewWatchdog(runtime *node.Runtime, heartbeats Heartbeats) *Watchdog {
 			stats.Alarms = append(stats.Alarms, fmt.Sprintf("a disk read, write or fsync has not returned for %s", age.Round(time.Second)))
 		}
 	})
-	return &Watchdog{runtime: runtime, heartbeats: heartbeats, filesystem: filesystem}
+	return &Watchdog{runtime: runtime, heartbeats: heartbeats, filesystem: filesystem, probeSlot: make(chan struct{}, 1)}
 }
 
 // GetOldestReadAge returns the duration of the oldest read in progress, or 0.
@@ -117,18 +119,20 @@ func isDiskFailure(err error) bool {
 	return err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
 }
 
-// startProbe runs probeDisk on a goroutine for which nothing waits, because it may never return.
+// startProbe runs ProbeDisk on a goroutine for which nothing waits, because it may never return.
 func (w *Watchdog) startProbe() chan probeResult {
 	results, startTime := make(chan probeResult, 1), time.Now()
 	go func() {
-		err := w.probeDisk()
+		err := w.ProbeDisk()
 		results <- probeResult{err: err, duration: time.Since(startTime)}
 	}()
 	return results
 }
 
-// probeDisk writes, fsyncs and reads a temporary file in the data directory.
-func (w *Watchdog) probeDisk() error {
+// ProbeDisk writes, fsyncs and reads a temporary file in the data directory.
+func (w *Watchdog) ProbeDisk() error {
+	w.probeSlot <- struct{}{}
+	defer func() { <-w.probeSlot }()
 	path := w.filesystem.PathJoin(w.runtime.DataDirectory, probeFileName)
 	file, err := w.filesystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

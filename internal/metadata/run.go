@@ -40,7 +40,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	if s.host, err = multiraft.NewHost(runtime, backup.WrapFactory(s.newStateMachine)); err != nil {
 		return err
 	}
-	s.host.GetOldestReadAge = watchdog.GetOldestReadAge
+	s.host.GetOldestReadAge, s.host.ProbeDisk = watchdog.GetOldestReadAge, watchdog.ProbeDisk
 	if err := runtime.Metrics.Register(control.NewCollector(s.controlClient, s.isControlLeader)); err != nil {
 		return err
 	}

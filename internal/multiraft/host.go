@@ -49,6 +49,8 @@ const (
 type Host struct {
 	// GetOldestReadAge, if set before Run, returns the duration of the oldest disk read in progress.
 	GetOldestReadAge func() time.Duration
+	// ProbeDisk, if set before Run, fails unless a new file can be written and read.
+	ProbeDisk func() error
 
 	runtime      *node.Runtime
 	factory      StateMachineFactory
@@ -85,7 +87,7 @@ func NewHost(runtime *node.Runtime, factory StateMachineFactory) (*Host, error) 
 // stops all replicas and reopens the storage, which then counts as a restart.
 // It returns an error only for data in an unsupported format.
 func (h *Host) Run(ctx context.Context) error {
-	quarantine := damageQuarantine{filesystem: h.runtime.FS, dataDirectory: h.runtime.DataDirectory}
+	quarantine := damageQuarantine{filesystem: h.runtime.FS, dataDirectory: h.runtime.DataDirectory, probeDisk: h.ProbeDisk}
 	for delay := minReopenDelay; ; delay = min(2*delay, maxReopenDelay) {
 		startTime := time.Now()
 		err := h.runDriver(ctx)

@@ -22,6 +22,7 @@ const (
 type damageQuarantine struct {
 	filesystem    vfs.FS
 	dataDirectory string
+	probeDisk     func() error // May be nil.
 
 	unreadablePath   string
 	readFailureCount int
@@ -36,6 +37,12 @@ func (q *damageQuarantine) handleFailure(failure error) error {
 	q.readFailureCount++
 	switch {
 	case path != "" && q.readFailureCount >= maxReadFailureCount:
+		// If every read fails, the data may be intact, and the next quarantine would replace it with an empty copy.
+		if q.probeDisk != nil {
+			if err := q.probeDisk(); err != nil {
+				return err
+			}
+		}
 		return q.quarantinePath(path)
 	case errors.Is(failure, pebbleengine.ErrCorrupt):
 		return q.quarantinePath(q.getStatePath())

@@ -20,13 +20,13 @@ func openDirectStore(t *testing.T, filesystem vfs.FS, isDisallowed *atomic.Bool)
 	directory := t.TempDir()
 	probe, err := os.OpenFile(filepath.Join(t.TempDir(), "probe"), os.O_CREATE|os.O_WRONLY|syscall.O_DIRECT, 0o600)
 	if err == nil {
-		page := mapAlignedMemory(directAlignment)
+		page := mapAlignedMemory(4096) // Not directAlignment, so that a wrong value of it fails the tests.
 		defer unmapAlignedMemory(page)
 		_, err = probe.Write(page)
 		require.NoError(t, probe.Close())
 	}
 	if errors.Is(err, syscall.EINVAL) {
-		t.Skip("the temporary directory does not support O_DIRECT at directAlignment")
+		t.Skip("the temporary directory does not support O_DIRECT writes of 4 KiB")
 	}
 	require.NoError(t, err)
 	store, err := Open(Options{
