@@ -26,7 +26,7 @@ A separate program wrote 1 GiB from 8 goroutines and called fsync. Seconds, thre
 | 64 KiB writes | 1.28, 1.38, 1.20 | |
 | plus `sync_file_range` every 4 MiB | 0.87, 0.91, 0.87 | kept |
 | plus `fallocate` | 0.64, 0.63, 0.60 | kept |
-| 4 MiB writes with `sync_file_range` | 0.60, 4.95, 4.70 | Expected to win; erratic, cause not found |
+| 4 MiB writes with `sync_file_range` | 0.60, 4.95, 4.70 | Expected to win; erratic; see "Large blocks" below |
 | `O_DIRECT` with `fallocate` | 1.02, 0.98, 1.05 | 0.2 s of CPU against 3 to 4, but slower, and needs aligned blocks |
 
 ## Fixed-size against content-defined blocks (2 GiB, 64 KiB blocks)
@@ -75,3 +75,53 @@ of the device's own next edit, and a deleted file that was created again. Option
 | Treat any revision by this device as the new base | Rejected: two directories can share a device token, and the deleted file still returns |
 | Record `missing_blocks` on the server | Rejected: the API promises that the same key works after the upload |
 | Send an operation that is always refused, under the same key | Chosen. Its refusal is recorded, or the key is in use and the first result is read. No format change; one more request, after a failure only |
+
+The cancellation is not recorded either if a metadata disk is full or the user has just lost the editor role. The commit is then dropped as before,
+because keeping it would block downloads. A conflict copy then needs that condition to end while the first attempt is still in flight.
+
+## The 2 GiB file again (dd6909c to fa16dcb)
+
+28 cores and a disk shared with other tests, so only alternating runs are comparable. Times are seconds.
+
+| Phase | Work | Floor at 1.7 GiB/s | Before, best run | After, best run |
+|---|---|--:|--:|--:|
+| Settle, hash and upload | About 0.4 s, then 6 GiB of writes | 3.9 | 5.4 | 5.3 |
+| Download | 2 GiB of writes | 1.2 | 3.8 | 1.7 |
+
+The floor is 5.1 s, and half of Syncthing's 11.4 s (two runs) is 5.7 s. The target thus needs 90% of the disk's best rate throughout, and is still missed.
+Ten nodes that each append and fsync reach 1.2 GiB/s; fio reaches 1.1 to 1.3 with eight such files. The CPU profile is flat: AES-GCM 14%, SHA-256 10%, copies 9%.
+
+### Direct writes had made it slower
+
+`/proc/PID/io` showed that the storage nodes read 3.6 GiB from disk during the download. [Direct writes](block-path-cpu.md) leave nothing cached, and the kernel's
+readahead also fetches the neighbouring blocks, which other replicas serve.
+
+| Variant | Total | Download | Decision |
+|---|---|---|---|
+| Before | 10.42, 9.19, 11.75 | 4.45, 3.75, 4.77 | |
+| Bulk writes use the page cache | 8.98, 8.87, 11.33 | 3.21, 3.05, 4.53 | kept |
+| plus `storage.write_cache_size` of 1 GiB, from 256 MiB | 7.61, 6.95, 10.18 | 2.01, 1.70, 3.11 | kept; the two sizes were equal in one earlier run of `peak` |
+| plus 30 upload requests in flight, from 12 | 7.55, 7.10, 9.71 | 2.41, 2.08, 3.45 | Rejected: no clear gain for 72 MiB more per upload |
+
+For a file that is not cached, timed with `sync --once` after evicting the segments:
+
+| Variant | Time | GiB read | Decision |
+|---|---|---|---|
+| Unchanged | 5.36, 6.06, 5.36 | 3.7 to 4.0 | |
+| `readahead(2)` of exactly the record, which prevents the kernel's own | 5.00, 4.77, 4.85 | 2.5 to 2.6 | Not kept: no gain with 4 MiB blocks, and not measured for repair or rotating disks. The remaining excess is probably hedged reads |
+| 16 download requests, from 8 | 5.09, 5.80, 5.38 | 4.3 to 4.6 | Rejected |
+
+### Large blocks
+
+`tessera up` uses 64 KiB blocks, so the benchmark never ran the production size of 4 MiB. There the download ran at 250 MiB/s. A batch had one block and
+therefore skipped `sync_file_range`. `perf` showed 12% of all CPU time clearing new pages and 9% spinning on the file's lock. The likely cause is that a large write
+takes huge pages, which this VM must first fault in from its host.
+
+| `sync --once` with 4 MiB blocks, not cached | Time |
+|---|---|
+| Before | 10.28, 9.48, 10.24 |
+| Writeback after each block | 4.42, 5.05, 4.11 |
+| plus writes of 64 KiB | 3.42, 3.85, 3.49 |
+
+The order was fixed, so later variants may have reused the pages that the first had faulted in. Directory to directory, with 90 to 200 runnable threads on the
+machine, all changes together gave 9.47, 11.59 and 15.68 against 19.38, 18.24 and 16.31. In the last run the clients again used 21 s of CPU instead of 10, so the slow case can still occur.
