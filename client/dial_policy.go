@@ -1,8 +1,6 @@
 package client
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// Bulk transfers need parallel connections soon. Other requests dial one at a time.
@@ -28,8 +26,6 @@ type dialPolicy struct {
 	// spacing is the time from lastDialEnd for which small requests add no connection.
 	spacing                   time.Duration
 	lastDialEnd, overloadTime time.Time
-	// latency is the duration of the last small request.
-	latency time.Duration
 	// isProbing suspends spacing, which could otherwise outlast the timeout of a probe on a slow link.
 	isProbing bool
 }
@@ -46,7 +42,7 @@ func (p *dialPolicy) getDialDelay(waiter *poolWaiter, load poolLoad, now time.Ti
 	if load.busyCount+load.dialCount == 0 {
 		return 0 // No other connection can become available.
 	}
-	return max(0, getReuseDelay(waiter, load, now), p.getOverloadDelay(load, now), p.getSpacingDelay(waiter, load, now), p.getCongestionDelay(waiter, load, now))
+	return max(0, getReuseDelay(waiter, load, now), p.getOverloadDelay(load, now), p.getSpacingDelay(waiter, load, now))
 }
 
 func getReuseDelay(waiter *poolWaiter, load poolLoad, now time.Time) time.Duration {
@@ -66,13 +62,6 @@ func (p *dialPolicy) getSpacingDelay(waiter *poolWaiter, load poolLoad, now time
 		return 0
 	}
 	return load.scaleToQueue(p.spacing) - now.Sub(p.lastDialEnd)
-}
-
-func (p *dialPolicy) getCongestionDelay(waiter *poolWaiter, load poolLoad, now time.Time) time.Duration {
-	if waiter.isBulk || p.isProbing || p.latency < 200*time.Millisecond {
-		return 0
-	}
-	return min(10*p.latency, overloadDialDelay) - min(now.Sub(waiter.arrivalTime), now.Sub(p.lastDialEnd))
 }
 
 // hasDialSlot reports whether the dials in progress are below the limit for waiter.

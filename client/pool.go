@@ -34,11 +34,11 @@ type connectionPool struct {
 }
 
 type poolWaiter struct {
-	arrivalTime, deadline time.Time
-	isBulk, isWatching    bool
-	done                  chan struct{} // Closed once connection or err is set.
-	connection            *connection
-	err                   error
+	arrivalTime        time.Time
+	isBulk, isWatching bool
+	done               chan struct{} // Closed once connection or err is set.
+	connection         *connection
+	err                error
 }
 
 // acquire returns a connection for which the caller must call release.
@@ -49,7 +49,6 @@ func (p *connectionPool) acquire(ctx context.Context, isBulk, isWatching bool) (
 		return acquired, nil
 	}
 	waiter := &poolWaiter{arrivalTime: time.Now(), isBulk: isBulk, isWatching: isWatching, done: make(chan struct{})}
-	waiter.deadline, _ = ctx.Deadline()
 	p.waiters = append(p.waiters, waiter)
 	p.dispatchAndUnlock()
 	select {
@@ -134,12 +133,6 @@ func (p *connectionPool) recordOverload() {
 	p.policy.overloadTime = time.Now()
 }
 
-func (p *connectionPool) recordLatency(latency time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.policy.latency = latency
-}
-
 func (p *connectionPool) setProbing(isProbing bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -201,13 +194,6 @@ func (p *connectionPool) dispatchAndUnlock() {
 		p.failWaitersLocked(errReplaced)
 	}
 	for ; len(p.waiters) > 0; p.waiters = p.waiters[1:] {
-		if len(p.idle) > 0 {
-			if index := slices.IndexFunc(p.waiters, func(w *poolWaiter) bool { return w.deadline.IsZero() || time.Until(w.deadline) > 3*p.policy.latency }); index > 0 {
-				p.waiters[0], p.waiters[index] = p.waiters[index], p.waiters[0]
-			} else if index < 0 {
-				return
-			}
-		}
 		if p.waiters[0].connection = p.takeIdleLocked(); p.waiters[0].connection == nil {
 			break
 		}

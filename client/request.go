@@ -200,11 +200,7 @@ func (a *attempt) sendRequest(ctx context.Context, active *connection, readRespo
 	active.progress.record()
 	a.connection.Store(active)
 	stopCancellation := context.AfterFunc(ctx, active.close)
-	startTime := time.Now()
 	response, err := active.roundTrip(a.call)
-	if !a.isWatch && int64(a.call.getBodySize())+a.call.responseSize < bulkRequestSize {
-		a.gateway.pool.recordLatency(time.Since(startTime))
-	}
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
 		err = readResponse(response)
 	}
