@@ -14,6 +14,7 @@ package fanout
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,15 @@ func (h *Hub) SetShardCount(shardCount int) {
 }
 
 func (h *Hub) getFeeds() []*feed { return *h.feeds.Load() }
+
+// YieldToDelivery blocks while heartbeats are late. The Go scheduler has no priorities, so thousands
+// of requests would otherwise starve the workers, and the devices of healthy streams would reconnect.
+// See journal/load-shedding.md.
+func (h *Hub) YieldToDelivery() {
+	for waited := time.Duration(0); waited < maxYieldTime && slices.ContainsFunc(h.workers, (*worker).isLate); waited += 2 * heartbeatTick {
+		time.Sleep(2 * heartbeatTick)
+	}
+}
 
 // Run delivers entries and heartbeats until the hub's context ends.
 func (h *Hub) Run() {

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,12 +16,18 @@ const (
 	// heartbeatCheckCount is the number of queued flushes between two checks for
 	// due heartbeats, so that a long queue cannot delay them.
 	heartbeatCheckCount = 64
+	// A worker that is later than maxHeartbeatLag lacks CPU time. Other work then waits, for up to maxYieldTime.
+	maxHeartbeatLag = 150 * time.Millisecond
+	maxYieldTime    = 2 * time.Second
 )
 
 // worker is the goroutine that writes to a subset of the streams. It never
 // blocks: sinks are non-blocking and journal reads run in other goroutines.
 type worker struct {
 	signal chan struct{}
+	// dueTime is when the next heartbeat is due, as a time.Duration since startTime.
+	dueTime   atomic.Int64
+	startTime time.Time
 
 	mu struct {
 		sync.Mutex
@@ -33,7 +40,18 @@ type worker struct {
 }
 
 func newWorker() *worker {
-	return &worker{signal: make(chan struct{}, 1)}
+	created := &worker{signal: make(chan struct{}, 1), startTime: time.Now()}
+	created.setOldestHeartbeat(created.startTime)
+	return created
+}
+
+func (w *worker) setOldestHeartbeat(heartbeatTime time.Time) {
+	w.dueTime.Store(int64(heartbeatTime.Sub(w.startTime) + heartbeatInterval))
+}
+
+// isLate reports whether a heartbeat is overdue by more than maxHeartbeatLag. Any goroutine may call it.
+func (w *worker) isLate() bool {
+	return time.Since(w.startTime)-time.Duration(w.dueTime.Load()) > maxHeartbeatLag
 }
 
 func (w *worker) enqueue(stream *Stream) {
@@ -86,11 +104,13 @@ func (w *worker) sendDueHeartbeats() time.Duration {
 	now := time.Now()
 	for element := w.heartbeatOrder.Front(); element != nil; element = w.heartbeatOrder.Front() {
 		stream := element.Value.(*Stream)
+		w.setOldestHeartbeat(stream.heartbeatTime)
 		if remaining := heartbeatInterval - now.Sub(stream.heartbeatTime); remaining > 0 {
 			return remaining
 		}
 		stream.flush(now)
 	}
+	w.setOldestHeartbeat(now)
 	return heartbeatInterval
 }
 
