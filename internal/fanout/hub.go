@@ -108,14 +108,8 @@ func (h *Hub) SetShardCount(shardCount int) {
 
 func (h *Hub) getFeeds() []*feed { return *h.feeds.Load() }
 
-// YieldToDelivery blocks while heartbeats are late. The Go scheduler has no priorities, so thousands
-// of requests would otherwise starve the workers, and the devices of healthy streams would reconnect.
-// See journal/load-shedding.md.
-func (h *Hub) YieldToDelivery() {
-	for waited := time.Duration(0); waited < maxYieldTime && slices.ContainsFunc(h.workers, (*worker).isLate); waited += 2 * heartbeatTick {
-		time.Sleep(2 * heartbeatTick)
-	}
-}
+// IsLate reports whether a worker is behind with its heartbeats, which means that it lacks CPU time.
+func (h *Hub) IsLate() bool { return slices.ContainsFunc(h.workers, (*worker).isLate) }
 
 // Run delivers entries and heartbeats until the hub's context ends.
 func (h *Hub) Run() {

@@ -16,9 +16,8 @@ const (
 	// heartbeatCheckCount is the number of queued flushes between two checks for
 	// due heartbeats, so that a long queue cannot delay them.
 	heartbeatCheckCount = 64
-	// A worker that is later than maxHeartbeatLag lacks CPU time. Other work then waits, for up to maxYieldTime.
+	// maxHeartbeatLag is within that slack, so load is held back before a heartbeat misses its second.
 	maxHeartbeatLag = 150 * time.Millisecond
-	maxYieldTime    = 2 * time.Second
 )
 
 // worker is the goroutine that writes to a subset of the streams. It never

@@ -128,7 +128,7 @@ func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 			return errTooManyRequests
 		}
 		defer g.requestLimiter.Release(tenant, 1)
-		g.hub.YieldToDelivery()
+		g.yieldToDelivery()
 		slot, isAdmitted := g.gate.Acquire(ctx, tenant)
 		if !isAdmitted {
 			return errOverloaded

@@ -40,6 +40,7 @@ func (g *Gateway) serveDevices(ctx context.Context, waitForBackends func(context
 		// net/http reports each failed handshake here. serveEndpoint logs panics.
 		ErrorLog: slog.NewLogLogger(g.runtime.Logger.Handler(), slog.LevelDebug),
 	}
+	g.listener.BeforeRequestHandshake = g.yieldToDelivery
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.listener.RunServer(server) })
 	if waitForBackends(ctx) == nil {

@@ -79,11 +79,22 @@ func (g *handshakeGate) release() {
 	g.freeSlots++
 }
 
+// HasUrgentWatchHandshake reports whether a watch stream has waited urgentWatchWait for its key exchange.
+func (l *Listener) HasUrgentWatchHandshake() bool {
+	l.handshakes.mu.Lock()
+	defer l.handshakes.mu.Unlock()
+	oldest := l.handshakes.priorityWaiters.Front()
+	return oldest != nil && time.Since(oldest.Value.(*handshakeWaiter).arrivalTime) >= urgentWatchWait
+}
+
 // admitHandshake is the tls.Config.GetConfigForClient of a Listener. It takes a slot
 // until the connection's next write, so a slot never waits for a client.
 func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	accepted := hello.Conn.(*connection)
 	isWatch, arrivalTime := slices.Contains(hello.SupportedProtos, api.ProtocolHintWatch), time.Now()
+	if hook := accepted.listener.BeforeRequestHandshake; hook != nil && !isWatch {
+		hook()
+	}
 	accepted.hasHandshakeSlot = accepted.listener.handshakes.acquire(isWatch)
 	// A woken goroutine runs next, so a chain of handshakes would starve those that the network has woken.
 	if !isWatch || time.Since(arrivalTime) < urgentWatchWait {

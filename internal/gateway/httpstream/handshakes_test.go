@@ -28,3 +28,19 @@ func TestHandshakeGateServesWatchesThenOldestThenNewest(t *testing.T) {
 		require.Equal(t, 1, gate.freeSlots)
 	})
 }
+
+func TestOnlyALongWaitingWatchHandshakeIsUrgent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var listener Listener
+		go listener.handshakes.acquire(false)
+		time.Sleep(urgentWatchWait)
+		go listener.handshakes.acquire(true)
+		time.Sleep(urgentWatchWait / 2)
+		require.False(t, listener.HasUrgentWatchHandshake())
+		time.Sleep(urgentWatchWait / 2)
+		require.True(t, listener.HasUrgentWatchHandshake())
+		listener.handshakes.release()
+		require.False(t, listener.HasUrgentWatchHandshake())
+		listener.handshakes.release()
+	})
+}

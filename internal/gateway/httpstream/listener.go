@@ -33,6 +33,9 @@ const (
 // Listener accepts devices for an HTTP server.
 type Listener struct {
 	net.Listener
+	// BeforeRequestHandshake, if set before RunServer, may block. It precedes each key exchange except that of a watch stream.
+	BeforeRequestHandshake func()
+
 	ctx        context.Context // ends on Close
 	cancel     context.CancelFunc
 	tlsConfig  *tls.Config
