@@ -33,8 +33,9 @@ type checker struct {
 	violations []violation
 	delays     []time.Duration // From acknowledgement to delivery, sorted.
 	// maxDelays holds the longest delay by timelineStep of the entry's first observation.
-	maxDelays   map[time.Duration]time.Duration
-	exemptCount int // Deliveries that overlapped a quorum outage.
+	maxDelays    map[time.Duration]time.Duration
+	exemptCount  int // Deliveries that overlapped a quorum outage.
+	erasureCount int // Pairs of a purge and a disk scan that had to lack its content.
 }
 
 const (
@@ -61,6 +62,7 @@ func checkRecord(r *record, maxDelay time.Duration) *checker {
 	c.checkWriteOrder()
 	c.checkReads()
 	c.checkCopies()
+	c.checkErasure()
 	if maxDelay > 0 {
 		c.checkStandbyLatency()
 	}
@@ -245,6 +247,30 @@ func (c *checker) checkCopies() {
 		for _, outage := range c.record.StorageOutages {
 			if write.Attempts[0].Start > outage.Start && outcome.End < outage.End {
 				c.addViolation("P1", "acknowledged with two live domains: %+v", *write)
+			}
+		}
+	}
+}
+
+// checkErasure requires that no disk holds content that was purged before a complete GC cycle.
+func (c *checker) checkErasure() {
+	for _, scan := range c.record.DiskScans {
+		var cycleStart time.Duration
+		for _, cycle := range c.record.CompleteGCCycles {
+			if cycle.End < scan.Time {
+				cycleStart = cycle.Start
+			}
+		}
+		if slices.ContainsFunc(c.record.StorageRollbacks, func(at time.Duration) bool { return at > cycleStart && at < scan.Time }) {
+			continue
+		}
+		for _, purge := range c.record.Purges {
+			if purge.Time >= cycleStart {
+				continue
+			}
+			c.erasureCount++
+			if count := scan.DomainCounts[purge.Seed]; count > 0 {
+				c.addViolation("erasure", "at %s, %d domains held %+v after the complete GC cycle that started at %s", scan.Time, count, purge, cycleStart)
 			}
 		}
 	}

@@ -56,6 +56,8 @@ type responseFields struct {
 	CurrentRevision       *int64 `json:"current_revision"`
 	HistoryID             string `json:"history_id"`
 	HasMore               bool   `json:"has_more"`
+	DeferredPartitions    int    `json:"deferred_partitions"`
+	SkippedNodes          object `json:"skipped_nodes"`
 	Healthy, Damaged      bool
 	Tokens                []string
 	Namespace, Page       string
@@ -112,6 +114,11 @@ func (c *cluster) newDevice(t *testing.T, token string) *device {
 
 func (d *device) getGateway() string {
 	return d.gateways[int(d.gatewayIndex.Load())%len(d.gateways)]
+}
+
+// bindToGateway returns a device with the same token and connections that never fails over.
+func (d *device) bindToGateway(gateway string) *device {
+	return &device{token: d.token, gateways: []string{gateway}, client: d.client}
 }
 
 func (d *device) openResponse(ctx context.Context, gateway string, r request) (*http.Response, error) {

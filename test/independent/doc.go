@@ -12,4 +12,9 @@
 // admin_token of cluster.json. SIGTERM ends the load early and starts the checks.
 // Send SIGUSR1 before a deliberate loss of quorum and SIGUSR2 after restarting the
 // nodes: P7 is exempt until every gateway serves again. The run sets purge.enabled.
+// With gc.trash_period=0s, a later "tessera gc run" must leave no storage file
+// that contains "independent:PURG".
+//
+// "-run RevocationsHold -cluster FILE" only revokes devices. Use it on a cluster with
+// more metadata nodes than voters, where a partition can separate shards from the control group.
 package independent

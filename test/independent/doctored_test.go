@@ -67,6 +67,9 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		{"slow save after two failures", "standbys", func(r *record) {
 			r.DoubleFailures, r.Writes[1].Attempts[0].End = []interval{{0, time.Minute}}, 7*time.Second
 		}},
+		{"purged content after GC", "erasure", func(r *record) {
+			r.Purges, r.CompleteGCCycles = []purgeRecord{{1, time.Second}}, []interval{{2 * time.Second, 3 * time.Second}}
+		}},
 		{"stale read", "linearizability", func(r *record) { r.Reads[0].Revision, r.Reads[0].Hash = 1, "first" }},
 		{"retry with another result", "idempotency", func(r *record) { r.Writes[1].Attempts[1].Status = 412 }},
 		{"unresolved write", "outcome", func(r *record) { r.Writes[2].Attempts = []attempt{{Status: 503}} }},

@@ -37,6 +37,7 @@ func (f *faultInjector) injectFaults(duration time.Duration) {
 		{"stale majority", f.formStaleMajority},
 		{"crash of all nodes", f.crashAllNodes},
 		{"two dead storage nodes", f.stopTwoStorageNodes},
+		{"damaged identity and credentials", f.damageStartFiles},
 	}
 	for round := 0; round < len(scenarios) || f.getTime() < duration; round++ {
 		f.waitForSaves(f.t, 20)
@@ -112,7 +113,10 @@ func (f *faultInjector) rollBackDisks() {
 	}
 	f.cluster.waitUntilHealthy(f.t)
 	f.waitForSaves(f.t, 50)
-	f.restartNodes(targets, f.restoreDirectory)
+	f.restartNodes(targets, func(directory string) {
+		f.restoreDirectory(directory)
+		f.updateRecord(func(r *record) { r.StorageRollbacks = append(r.StorageRollbacks, f.getTime()) })
+	})
 }
 
 func (f *faultInjector) crashDuringRecovery() {
@@ -174,6 +178,35 @@ func (f *faultInjector) crashAllNodes() {
 	f.cluster.startNodes(f.t, f.cluster.Nodes)
 	f.finishQuorumOutage(f.t, start)
 	f.updateRecord(func(r *record) { r.DiskScans = append(r.DiskScans, scan) })
+}
+
+// damageStartFiles kills all nodes, and deletes, truncates or corrupts each identity.json and the shared credentials.pem.
+func (f *faultInjector) damageStartFiles() {
+	start := f.getTime()
+	stopNodes(f.t, syscall.SIGKILL, f.cluster.Nodes)
+	paths := []string{filepath.Join(f.cluster.directory, "credentials", "credentials.pem")}
+	for _, target := range f.cluster.Nodes {
+		paths = append(paths, filepath.Join(target.DataDirectory, "identity.json"))
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(f.t, err)
+		require.NotEmpty(f.t, data, "%s was not restored", path)
+		switch offset := f.random.IntN(len(data)); f.random.IntN(4) {
+		case 0:
+			err = os.Remove(path)
+		case 1:
+			err = os.Truncate(path, 0)
+		case 2:
+			err = os.Truncate(path, int64(offset))
+		default:
+			data[offset] ^= 1 << f.random.IntN(8)
+			err = os.WriteFile(path, data, 0o600)
+		}
+		require.NoError(f.t, err)
+	}
+	f.cluster.startNodes(f.t, f.cluster.Nodes)
+	f.finishQuorumOutage(f.t, start)
 }
 
 // countDomainsByMarker searches the storage nodes' files for chunk markers, without parsing them.

@@ -12,7 +12,8 @@ import (
 
 // buildProbes returns tasks that run beside the writers. Each is the only writer of its
 // namespace and retries every request to a final result, so it can assert each reply at once.
-func (c *cluster) buildProbes(t *testing.T) (tasks []func(context.Context)) {
+func (w *workload) buildProbes(t *testing.T) (tasks []func(context.Context)) {
+	c := w.cluster
 	c.admin.requireStatus(t, 200, "PATCH", "/v1/cluster/settings", object{"purge.enabled": "true"})
 	owner := c.createUser(t)
 	revoked := c.createDevice(t, owner.user)
@@ -21,6 +22,8 @@ func (c *cluster) buildProbes(t *testing.T) (tasks []func(context.Context)) {
 	for name, runProbe := range map[string]func(context.Context, *testing.T){
 		"directory moves": c.probeDirectoryMoves,
 		"purges":          c.probePurges,
+		"erasure":         w.probeErasure,
+		"revocations":     c.probeRevocations,
 		"access":          func(ctx context.Context, t *testing.T) { c.probeAccess(ctx, t, owner, revoked) },
 	} {
 		tasks = append(tasks, func(ctx context.Context) { t.Run(name, func(t *testing.T) { runProbe(ctx, t) }) })
@@ -52,15 +55,6 @@ func (c *cluster) probeAccess(ctx context.Context, t *testing.T, owner, revoked 
 func (c *cluster) probePurges(ctx context.Context, t *testing.T) {
 	admin := c.newDevice(t, c.AdminToken)
 	id, prefix := admin.createNamespace(t, "purges")
-	saveFile := func(path, text string, headers ...string) int64 {
-		var reply response
-		waitUntil(t, "a save preceded the collection of its block", func() bool {
-			reply = admin.sendWithRetries(newRequest("PUT", prefix+"/files/"+path, text, headers...))
-			return reply.fields.Code != "missing_blocks"
-		})
-		require.True(t, isSuccess(reply.status), "%d %s", reply.status, reply.body)
-		return reply.fields.Revision
-	}
 	revisionsByPath := map[string][]int64{}
 	requirePurged := func(path string) {
 		admin.gatewayIndex.Add(1)
@@ -71,9 +65,9 @@ func (c *cluster) probePurges(ctx context.Context, t *testing.T) {
 	}
 	for ; ctx.Err() == nil; time.Sleep(5 * *writeInterval) {
 		path := fmt.Sprint("file-", len(revisionsByPath))
-		first := saveFile(path, id+path, "If-None-Match", "*")
+		first := admin.saveFile(t, prefix+"/files/"+path, id+path, "If-None-Match", "*")
 		admin.commitOperations(t, prefix, object{"op": "copy", "path": "copy-" + path, "source": path})
-		revisionsByPath[path] = []int64{first, saveFile(path, path+id, "If-Match", formatETag(first))}
+		revisionsByPath[path] = []int64{first, admin.saveFile(t, prefix+"/files/"+path, path+id, "If-Match", formatETag(first))}
 		admin.requireStatus(t, 200, "POST", prefix+"/purge", object{"path": path, "confirm": true})
 		requirePurged(path)
 	}
@@ -81,6 +75,17 @@ func (c *cluster) probePurges(ctx context.Context, t *testing.T) {
 		requirePurged(path)
 	}
 	t.Logf("%d purges", len(revisionsByPath))
+}
+
+// saveFile repeats a PUT whose blocks GC collected before the commit.
+func (d *device) saveFile(t *testing.T, path string, body any, headers ...string) (revision int64) {
+	var reply response
+	waitUntil(t, "a save preceded the collection of its block", func() bool {
+		reply = d.sendWithRetries(newRequest("PUT", path, body, headers...))
+		return reply.fields.Code != "missing_blocks"
+	})
+	require.True(t, isSuccess(reply.status), "%d %s", reply.status, reply.body)
+	return reply.fields.Revision
 }
 
 func (d *device) commitOperations(t *testing.T, prefix string, operations ...object) (seq int64) {

@@ -26,6 +26,17 @@ type record struct {
 	StorageOutages []interval
 	// DoubleFailures had two dead storage nodes and no other fault.
 	DoubleFailures []interval
+	// CompleteGCCycles reported no deferred partition and no skipped node.
+	CompleteGCCycles []interval
+	// StorageRollbacks are the times at which old disks, which may hold purged content, had been restored.
+	StorageRollbacks []time.Duration
+	Purges           []purgeRecord
+}
+
+// purgeRecord holds the chunk seed of a purged file and the time of the purge's acknowledgement.
+type purgeRecord struct {
+	Seed uint64
+	Time time.Duration
 }
 
 type interval struct{ Start, End time.Duration }

@@ -57,7 +57,7 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 		w.historyID = c.admin.requireStatus(t, 200, "GET", prefix, nil).fields.HistoryID
 	}
 	collector := c.newDevice(t, c.AdminToken)
-	writers := append(c.buildProbes(t), func(ctx context.Context) { w.runGC(ctx, collector) })
+	writers := append(w.buildProbes(t), func(ctx context.Context) { w.runGC(ctx, collector) })
 	var watchers []func(context.Context)
 	for index := range *writerCount {
 		author, random := c.createDevice(t, editor.user), rand.New(rand.NewPCG(*seed, uint64(index)))
@@ -75,8 +75,14 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 
 func (w *workload) runGC(ctx context.Context, collector *device) {
 	for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
-		if collector.sendOnce(newRequest("POST", "/v1/gc/runs", object{"grace_period": "0s"}), requestTimeout).status == 200 {
-			w.gcCycleCount.Add(1)
+		start := w.getTime()
+		reply := collector.sendOnce(newRequest("POST", "/v1/gc/runs", object{"grace_period": "0s"}), requestTimeout)
+		if reply.status != 200 {
+			continue
+		}
+		w.gcCycleCount.Add(1)
+		if reply.fields.DeferredPartitions == 0 && len(reply.fields.SkippedNodes) == 0 {
+			w.updateRecord(func(r *record) { r.CompleteGCCycles = append(r.CompleteGCCycles, interval{start, w.getTime()}) })
 		}
 	}
 }

@@ -1,0 +1,114 @@
+package independent
+
+import (
+	"context"
+	"os/signal"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// maxRevocationDelay is the bound of docs/guarantees.md for a gateway that did not confirm a revocation.
+	maxRevocationDelay = 5 * time.Second
+	// deviceQueueLength makes a device older than the partition in which it is revoked, so that every gateway has cached its token.
+	deviceQueueLength = 60
+)
+
+// TestRevocationsHoldInExistingCluster runs without the workload, so that partitions may remove the quorum of some groups.
+func TestRevocationsHoldInExistingCluster(t *testing.T) {
+	if *clusterPath == "" {
+		t.Skip("requires -cluster")
+	}
+	ctx, stopSignals := signal.NotifyContext(t.Context(), syscall.SIGTERM)
+	defer stopSignals()
+	ctx, cancel := context.WithTimeout(ctx, *loadDuration)
+	defer cancel()
+	loadCluster(t, *clusterPath).probeRevocations(ctx, t)
+}
+
+// listAcceptingGateways reads each path from each gateway concurrently, and returns the gateway of each 200 reply.
+func (d *device) listAcceptingGateways(paths []string) (gateways []string) {
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	for _, gateway := range d.gateways {
+		for _, path := range paths {
+			group.Go(func() {
+				if d.bindToGateway(gateway).sendOnce(newRequest("GET", path, nil), time.Second).status == 200 {
+					mutex.Lock()
+					defer mutex.Unlock()
+					gateways = append(gateways, gateway)
+				}
+			})
+		}
+	}
+	group.Wait()
+	return gateways
+}
+
+// probeRevocations requires that no gateway serves a device after the acknowledgement of its revocation.
+// It logs each acceptance within maxRevocationDelay, which is valid only for a gateway that was unreachable.
+func (c *cluster) probeRevocations(ctx context.Context, t *testing.T) {
+	owner := c.createUser(t)
+	var paths []string
+	for range *namespaceCount {
+		_, prefix := owner.createNamespace(t, "revocations")
+		paths = append(paths, prefix+"/journal")
+	}
+	var devices []*device
+	for range deviceQueueLength {
+		devices = append(devices, c.createDevice(t, owner.user))
+	}
+	var observers sync.WaitGroup
+	defer observers.Wait()
+	var revokedCount, unavailableCount, acceptedBeforeCount, acceptedUnconfirmedCount int
+	for ; ctx.Err() == nil && !t.Failed(); time.Sleep(10 * *writeInterval) {
+		target := devices[revokedCount]
+		acceptedBeforeCount += len(target.listAcceptingGateways(paths))
+		var reply, lastUnavailable response
+		waitUntil(t, "a revocation had a final result", func() bool {
+			reply = owner.sendOnce(newRequest("DELETE", "/v1/users/"+owner.user+"/devices/"+target.id, nil), requestTimeout)
+			if reply.status == 503 {
+				unavailableCount++
+				lastUnavailable = reply
+				acceptedUnconfirmedCount += len(target.listAcceptingGateways(paths))
+			}
+			return !isRetryable(reply.status)
+		})
+		acknowledgementTime := time.Now()
+		require.Equal(t, 204, reply.status, "%s", reply.body)
+		observers.Go(func() { target.assertRevoked(t, paths, acknowledgementTime) })
+		if lastUnavailable.status != 0 {
+			t.Logf("%s: 204 after %.400s", acknowledgementTime.Format(time.TimeOnly), lastUnavailable.body)
+		}
+		revokedCount++
+		owner.gatewayIndex.Add(1)
+		devices = append(devices, c.createDevice(t, owner.user))
+	}
+	observers.Wait()
+	for _, target := range devices[:revokedCount] {
+		target.assertStatuses(t, 401, []request{newRequest("GET", paths[0], nil)})
+		target.client.CloseIdleConnections()
+	}
+	require.Positive(t, acceptedBeforeCount)
+	t.Logf("%d revocations, %d replies with status 503; %d reads accepted before a revocation, %d after a 503",
+		revokedCount, unavailableCount, acceptedBeforeCount, acceptedUnconfirmedCount)
+}
+
+// assertRevoked polls every gateway for twice maxRevocationDelay from acknowledgementTime.
+func (d *device) assertRevoked(t *testing.T, paths []string, acknowledgementTime time.Time) {
+	defer d.client.CloseIdleConnections()
+	for delay := time.Since(acknowledgementTime); delay < 2*maxRevocationDelay; delay = time.Since(acknowledgementTime) {
+		if gateways := d.listAcceptingGateways(paths); len(gateways) > 0 {
+			t.Logf("%v accepted a device %s after its revocation at %s", gateways, delay, acknowledgementTime.Format(time.TimeOnly))
+			if *maxDelay > 0 {
+				assert.LessOrEqual(t, delay, maxRevocationDelay)
+			}
+		}
+		time.Sleep(10 * retryInterval)
+	}
+}
