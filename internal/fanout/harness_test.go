@@ -28,8 +28,9 @@ type harness struct {
 	t   *testing.T
 	hub *Hub
 
-	pageReplyDelay time.Duration
-	lastPurgeSeq   atomic.Uint64
+	pageReplyDelay      time.Duration
+	lastPurgeSeq        atomic.Uint64
+	arePageReadsBlocked atomic.Bool
 
 	mu            sync.Mutex
 	entries       map[api.NamespaceID][][]byte
@@ -57,7 +58,11 @@ func (h *harness) ReadHead(_ context.Context, user string, namespace api.Namespa
 	return shard.Head{Seq: uint64(len(entries)), LastPurgeSeq: h.lastPurgeSeq.Load()}, err
 }
 
-func (h *harness) ReadEntries(_ context.Context, user string, namespace api.NamespaceID, afterSeq uint64) ([][]byte, error) {
+func (h *harness) ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64) ([][]byte, error) {
+	if h.arePageReadsBlocked.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	entries, err := h.getJournal(user, namespace)
 	time.Sleep(h.pageReplyDelay)
 	return entries[afterSeq:min(len(entries), int(afterSeq)+testPageLength)], err

@@ -82,7 +82,7 @@ type Hub struct {
 	pageReads sync.WaitGroup
 
 	deliveriesPerSecond                      atomic.Int64
-	openCount                                atomic.Uint64
+	openCount, pageTimeoutCount              atomic.Uint64
 	streamCount, ringBytes                   atomic.Int64
 	deliveryCount, writeCount, pageReadCount atomic.Int64
 }

@@ -89,3 +89,25 @@ func TestStreamsReceiveTombstonesAfterAPurge(t *testing.T) {
 		})
 	}
 }
+
+func TestQueuedPageReadsEndWithTheFirstTimeoutInAOneWayPartition(t *testing.T) {
+	runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
+		const namespaceCount = 2 * maxPageReads / maxPageReadsPerTopic
+		var sinks []*recordingSink
+		h.arePageReadsBlocked.Store(true)
+		for namespace := api.NamespaceID(1); namespace <= namespaceCount; namespace++ {
+			for range 2 * maxPageReadsPerTopic {
+				sinks = append(sinks, h.watch("ana", CompactFrames, api.Cursor{Namespace: namespace}))
+			}
+			h.commit(namespace, 1)
+			h.hub.Publish(0, h.purgeFile(namespace))
+		}
+		h.advanceTime(testFeedTimeout + feedCheckInterval)
+		for index, sink := range sinks {
+			require.True(t, sink.getState().isClosed, "stream %d", index)
+		}
+
+		h.arePageReadsBlocked.Store(false)
+		h.watch("ana", CompactFrames, api.Cursor{Namespace: 1}).requireRange(t, 1, 0, 2)
+	})
+}

@@ -207,6 +207,7 @@ func (s *Stream) readEntries(subscription *subscription) []*entry {
 }
 
 func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
+	timeoutCount := s.hub.pageTimeoutCount.Load()
 	topic.pageSlots <- struct{}{}
 	defer func() { <-topic.pageSlots }()
 	purgeSeq := topic.purgeSeq.Load()
@@ -217,6 +218,10 @@ func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
 	}
 	s.hub.pageSlots <- struct{}{}
 	defer func() { <-s.hub.pageSlots }()
+	// A stream that was queued behind a read that timed out cannot afford a second timeout.
+	if s.hub.pageTimeoutCount.Load() != timeoutCount {
+		s.Close(errStaleFeed)
+	}
 	if s.closeReason.Load() != nil {
 		return nil
 	}
@@ -230,6 +235,7 @@ func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
 		return nil
 	case err != nil && ctx.Err() != nil:
 		// Heartbeats must not hold a device on a gateway that cannot send its entries.
+		s.hub.pageTimeoutCount.Add(1)
 		s.Close(errStaleFeed)
 		return nil
 	case err != nil:
