@@ -24,6 +24,10 @@ It imports nothing from this module. `test/independent/doc.go` has the commands.
 | A path and base revision never match another entry | Under faults, directories are swapped at two depths. Every older base of another file or directory must give 412 to a put, delete, move, copy or restore |
 | A purge is permanent, and copies keep their content | Under faults, each revision gives 410 at once and after the load, and a copy reads back |
 | Membership changes are linearizable | Under faults, every gateway refuses a viewer's writes, a member just removed, and a device revoked before the load |
+| A revocation is acknowledged only when it is enforced | Under faults, a device whose token every gateway has cached is revoked about once a second. Every gateway is polled for 10 s after the 204. An acceptance is logged, and fails the run after 5 s |
+| A stream that starts after a purge gets tombstones | Under faults, each gateway streams an entry before its purge and again after it |
+| `gc run` erases purged content unless it reports deferred partitions or skipped nodes | The storage files are searched for the markers of files purged before such a cycle |
+| Damaged `identity.json` and `credentials.pem` need no operator | On all nodes at once they are deleted, truncated or corrupted, and the whole cluster restarts |
 | Standbys cover two dead storage nodes | On one machine, writes that start during the failure finish within 3 s |
 | A retry adds no audit event; a foreign history ID is refused | `interface_test.go`, which also reuses the keys of members, links and invitations |
 | Status codes, ranges, cursors, exit codes, `cluster.json`, purge | `interface_test.go` |
@@ -40,7 +44,7 @@ A generic linearizability search is unnecessary, because the journal states the 
 reply against it. One process runs all devices, so all times come from one monotonic clock.
 Parsing segment files would check every block for P1, but it would copy the implementation's format. Markers need no format.
 
-`TestCheckerDetectsDoctoredRecords` alters a valid record in 23 ways. The short run was also pointed at a `-tags faults` build with `TESSERA_DEFECTS`:
+`TestCheckerDetectsDoctoredRecords` alters a valid record in 24 ways. The short run was also pointed at a `-tags faults` build with `TESSERA_DEFECTS`:
 
 | Defect | Result |
 |---|---|
@@ -50,10 +54,62 @@ Parsing segment files would check every block for P1, but it would copy the impl
 | `skip-restart-recovery` | Fails, but only because the cluster never becomes healthy after the stale majority |
 | `skip-gc-fence` | **Not detected.** A client cannot hold a commit between its pin and its proposal. `test/chaos` can |
 
-## Results on 35ab2f7
+## Results on 2d6e8e2
 
 One machine is an 8-core VM with 32 writers and 400 watchers. Several machines are five 4-core servers, each one domain with a metadata node,
-two storage nodes and a gateway, and an 8-core client with 48 writers and 600 watchers. Those runs share one cluster, in the order shown.
+two storage nodes and a gateway, and an 8-core client with 48 writers and 600 watchers. Those runs share one cluster, in this order:
+
+| Seed | Schedule |
+|---|---|
+| 2301 | Seven partitions of 20 to 30 s: three of two machines, one of one machine, one-way in each direction, and partial |
+| 2302 | On two machines at once: crash, pause, old disks, clocks 3 h ahead and behind, power loss (silent, and with connection resets), empty disks |
+| 2303 | Five power losses of all machines. Two follow damage to all 40 identity and credentials files; the second of those has skewed clocks and another power loss during startup. The last also empties two machines |
+| 2304 | One machine is destroyed and a second emptied at once. The replacement joins under load |
+
+| Machines | Seeds | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |
+|---|---|--:|--:|--:|--:|--:|---|
+| One | 2209 to 2211, 153 rounds | 72,837 | 17,519 | 28,201,475 | 64 | 1.6 s | Passed |
+| Several | 2301 | 40,907 | 10,988 | 24,544,200 | 18 | 3.3 s | Passed |
+| Several | 2302 | 37,279 | 11,080 | 22,367,400 | 19 | 4.1 s | Passed |
+| Several | 2303 | 30,771 | 9,296 | 18,204,412 | 14 | 2.9 s | Passed |
+| Several | 2304 | 15,775 | 4,318 | 9,465,000 | 9 | 1.7 s | Passed |
+
+The delay of 4.1 s occurred in a healthy cluster, 40 s after the last fault. Its cause is unknown, and may be in the client.
+
+**The project's own chaos test failed on this commit.** Each run is `tessera-bench chaos --duration 600s` on an 8-core VM.
+Failed requests exclude stream reconnections. They and the save p99 include the deliberate outages.
+
+| Seed | Faults | Revisions read back | Violations | Slowest delivery | Failed requests | Save p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| 107 | 138 | 169,976 | 0 | 4.8 s | 61 | 7.3 s |
+| 108 | 148 | 169,149 | 0 | 3.1 s | 45 | 4.4 s |
+| 109 | 128 | 168,642 | 0 | 2.7 s | 588 | 7.6 s |
+| 110 | 148 | 169,731 | 0 | 3.0 s | 93 | 4.9 s |
+| 111 | 141 | 169,391 | **21 of P7** | **6.1 s** | 19 | 6.6 s |
+| 112 | 141 | 170,492 | 0 | 3.5 s | 52 | 6.3 s |
+
+In seed 111, one domain with its gateway could receive but not send. `test/independent` missed this defect: it needs a purge in a watched
+namespace, and this client purges only in namespaces whose deliveries it does not time.
+
+**The new checks can fail.** On 35ab2f7, the first stream after a purge delivered the original entry, and the cluster never returned after the file damage.
+The first local run of the damage scenario timed out through a mistake in the test: it damaged the credentials once per node, but the nodes of `tessera up` share one file.
+
+**Revocation.** With five voters on five machines, no partition separates a shard's quorum from the control group's. A second cluster with three voters
+therefore ran during schedule 2301. Its 95 revocations got 12 replies with status 503, after which gateways still accepted 157 reads. They accepted none after a 204.
+In the main cluster, one gateway accepted a device 0.3 ms after the 204, in the second in which its partition ended; the documented limit is 5 s.
+
+A wrong assumption: one such probe is sufficient. It passed twice on 35ab2f7, which has the defect, probably because its one request at a time blocks at a gateway without the control group.
+Five probes, started 1 s apart and run through three partitions, all failed on 35ab2f7. Beside them, five passed on 2d6e8e2, with 125 revocations, 17 replies with status 503 and no acceptance after a 204.
+Two trials of one probe on 2d6e8e2 also passed, one of them without a partition. A third trial on 35ab2f7 was aborted, because its cluster did not bootstrap.
+
+**Erasure.** Under the continuous faults of one machine, only 9 of 64 GC cycles were complete, so the 15 disk scans made only 85 searches, all with seed 2210.
+On several machines, `gc run` followed schedules 2301, 2302 and 2304. The disks held 45, 3 and 27 markers of purged files before it, and none after it.
+
+**Audit log.** In the partial partition, gateways logged `audit record was not stored` for three purges. The check does not read the audit log under faults.
+
+## Results on 35ab2f7
+
+The machines and the load are as above. The runs on several machines share one cluster, in the order shown.
 No record violates P1 to P7 or an access rule.
 
 | Machines | Faults | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |

@@ -17,4 +17,5 @@
 //
 // "-run RevocationsHold -cluster FILE" only revokes devices. Use it on a cluster with
 // more metadata nodes than voters, where a partition can separate shards from the control group.
+// Start one instance per gateway, 1 s apart: a single one can block for a whole partition.
 package independent
