@@ -54,7 +54,7 @@ Parsing segment files would check every block for P1, but it would copy the impl
 | `skip-restart-recovery` | Fails, but only because the cluster never becomes healthy after the stale majority |
 | `skip-gc-fence` | **Not detected.** A client cannot hold a commit between its pin and its proposal. `test/chaos` can |
 
-## Results on 2d6e8e2
+## Results on fe2f68c
 
 One machine is an 8-core VM with 32 writers and 400 watchers. Several machines are five 4-core servers, each one domain with a metadata node,
 two storage nodes and a gateway, and an 8-core client with 48 writers and 600 watchers. Those runs share one cluster, in this order:
@@ -66,6 +66,50 @@ two storage nodes and a gateway, and an 8-core client with 48 writers and 600 wa
 | 2303 | Five power losses of all machines. Two follow damage to all 40 identity and credentials files; the second of those has skewed clocks and another power loss during startup. The last also empties two machines |
 | 2304 | One machine is destroyed and a second emptied at once. The replacement joins under load |
 
+Each run was made once. No record violates P1 to P7 or an access rule.
+
+| Machines | Seeds | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |
+|---|---|--:|--:|--:|--:|--:|---|
+| One | 2209 to 2211, 170 rounds | 93,920 | 19,447 | 36,477,442 | 67 | 1.6 s | Passed |
+| Several | 2301 | 39,951 | 11,004 | 23,970,600 | 18 | 3.6 s | Passed |
+| Several | 2302 | 42,531 | 12,143 | 25,518,600 | 24 | 3.2 s | Passed |
+| Several | 2303 | 34,057 | 9,743 | 20,046,053 | 15 | 2.0 s | Passed |
+| Several | 2304 | 14,613 | 3,997 | 8,767,800 | 10 | 1.6 s | Passed |
+
+| Check | Result |
+|---|---|
+| Bases of another entry, unauthorized requests | All 32,712 and 34,710 were refused |
+| Revocation under load | 987 devices; no gateway accepted one after the 204 |
+| Revocation with three voters (see below) | One probe during schedule 2301, then five through three partitions: 227 devices, 30 replies with status 503, no acceptance after a 204 |
+| Streams after a purge | All 5,761 that delivered the entry had its tombstone |
+| Erasure, one machine | 18 disk scans made 882 searches and found nothing. Only 8 of the 67 GC cycles were complete |
+| Erasure, several machines | After schedules 2301, 2302 and 2304 the disks held 3, 18 and 21 markers of purged files, and none after one `gc run` |
+| Damaged files | 18 rounds on one machine. On several, all 40 files were twice restored byte for byte, and the cluster was healthy 3 s after its start |
+
+**Open finding: the audit log can lose events.** In the partial partition, 5 of that run's 595 acknowledged purges got no audit event.
+Their gateways reached the shard but not the control leader, and logged `audit record was not stored` with the event. `tessera audit` still lacked them 7 minutes later.
+The node logs revealed this; the checker does not compare the audit log under faults.
+
+The project's own chaos test ran at the same time, as `tessera-bench chaos --duration 600s` on one 8-core VM per seed.
+Failed requests exclude stream reconnections. They and the save p99 include the deliberate outages.
+
+| Seed | Faults | Revisions read back | Violations | Slowest delivery | Failed requests | Save p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| 107 | 142 | 170,028 | 0 | 3.1 s | 19 | 6.9 s |
+| 108 | 140 | 168,930 | 0 | 3.1 s | 16 | 5.5 s |
+| 109 | 132 | 168,759 | 0 | 2.6 s | 55 | 6.6 s |
+| 110 | 140 | 169,954 | 0 | 3.0 s | 26 | 4.3 s |
+| 111 | 137 | 169,306 | 0 | 3.4 s | 3 | 6.8 s |
+| 112 | 141 | 169,977 | 0 | 3.1 s | 0 | 7.0 s |
+
+Not checked by `test/independent` on this commit: P7 with thousands of devices, above about 300 writes/s, or in a namespace with purges;
+the end of streams and transfers after a revocation under faults; `gateway.max_account_age`; the loss of both copies of an identity or credentials file;
+copies on disk at acknowledgement on several machines; full, slow and hung disks, packet loss, bit rot, files above 330 KiB, forced recovery, and everything marked "by hand".
+
+## Results on 2d6e8e2
+
+This commit precedes the fix of P7 in fe2f68c. The machines, seeds and schedules are the same.
+
 | Machines | Seeds | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |
 |---|---|--:|--:|--:|--:|--:|---|
 | One | 2209 to 2211, 153 rounds | 72,837 | 17,519 | 28,201,475 | 64 | 1.6 s | Passed |
@@ -76,8 +120,7 @@ two storage nodes and a gateway, and an 8-core client with 48 writers and 600 wa
 
 The delay of 4.1 s occurred in a healthy cluster, 40 s after the last fault. Its cause is unknown, and may be in the client.
 
-**The project's own chaos test failed on this commit.** Each run is `tessera-bench chaos --duration 600s` on an 8-core VM.
-Failed requests exclude stream reconnections. They and the save p99 include the deliberate outages.
+**The project's own chaos test failed on this commit.**
 
 | Seed | Faults | Revisions read back | Violations | Slowest delivery | Failed requests | Save p99 |
 |---|--:|--:|--:|--:|--:|--:|
@@ -105,7 +148,7 @@ Two trials of one probe on 2d6e8e2 also passed, one of them without a partition.
 **Erasure.** Under the continuous faults of one machine, only 9 of 64 GC cycles were complete, so the 15 disk scans made only 85 searches, all with seed 2210.
 On several machines, `gc run` followed schedules 2301, 2302 and 2304. The disks held 45, 3 and 27 markers of purged files before it, and none after it.
 
-**Audit log.** In the partial partition, gateways logged `audit record was not stored` for three purges. The check does not read the audit log under faults.
+**Audit log.** In the partial partition, gateways logged `audit record was not stored` for three purges.
 
 ## Results on 35ab2f7
 
