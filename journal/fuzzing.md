@@ -50,6 +50,7 @@ passed: 166 million inputs in 45 runs, and no failing input. 22 of the targets a
 | ticketkey | FuzzUnissuedTicketSelectsFullHandshake | c807df1 | 5,265,939 |
 
 The two segment targets also passed at dd6909c, before their parsers changed.
+The 14 targets of client, gateway, journal and rpc passed ten more minutes each at 2d6e8e2.
 
 ## Limits
 

@@ -27,3 +27,14 @@ Bytes in socket buffers and on devices cannot be recalled. Paths remain in tombs
 My first version advanced the topic to the purge ahead of the feed. One member's page then filled the ring with entries that followed another
 member's removal, before the feed had closed that member's stream. Three older schedules did the same, through the head read at a feed reset or at a topic's
 first subscription. A topic now skips only to a seq at or after which every subscriber was checked; `internal/fanout/removal_test.go` has all four.
+
+## Emptying the ring broke P7
+
+Chaos seed 111 at 2d6e8e2 had 21 late deliveries, of up to 6.1 s, while a gateway could receive but not send. Its feeds stayed confirmed, so heartbeats continued.
+I first suspected a second election, then the SDK's 3 s hedge. The delivery counts per second fit another cause: after a purge, streams need a journal read, which
+that gateway cannot make. A read times out after 3 s and closes its stream, but only eight run per namespace, and the timeout began when a read got its slot.
+The ninth stream therefore waited 6 s. Any lagging stream could do this before; purges made it common.
+
+A deadline that includes the queue would close healthy streams during a mass catch-up. Instead, one timeout closes every stream that was queued at that moment (fe2f68c).
+`TestQueuedPageReadsEndWithTheFirstTimeoutInAOneWayPartition` failed before that. The logs do not record page reads, so the link to seed 111 is inferred.
+The six seeds then had no violation, and the slowest delivery took 3.4 s.

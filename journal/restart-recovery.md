@@ -66,7 +66,7 @@ unbounded log, and a restarted leader won its election while still replaying.
 Commit 502897d passed seeds 1 to 100,000 with no violation, panic or failure to converge. They included 14.2 million commits,
 8.0 million reads, 540,035 rolled-back disks, 155,382 wiped disks, 656,391 membership changes, 4.3 million truncations,
 375,778 snapshots, 178,423 torn writes and 71,966 leaders that stepped down within their term.
-Commit cd4b438 passed seeds 100,001 to 220,000.
+Commit cd4b438 passed seeds 100,001 to 220,000, and 82d1959 seeds 1 to 100,000.
 
 ## Can the checks fail?
 
