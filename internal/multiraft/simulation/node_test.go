@@ -58,7 +58,11 @@ func (s *simulation) startNode(member *node) {
 	}, states, records)
 	started.protocol.Flush()
 	started.deliverPlacements()
-	started.scheduleTick(core.TickInterval * time.Duration(80+s.random.IntN(40)) / 100)
+	if s.hasExactClocks {
+		started.scheduleTick(core.TickInterval)
+	} else {
+		started.scheduleTick(core.TickInterval * time.Duration(80+s.random.IntN(40)) / 100)
+	}
 }
 
 // crashNode kills the process, and with isPowerLoss drops the page cache too.

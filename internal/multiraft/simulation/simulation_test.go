@@ -23,6 +23,8 @@ type options struct {
 	// anomalyRate is the probability of each of: loss, duplication, a long delay.
 	anomalyRate         float64
 	skipRestartRecovery bool
+	// hasExactClocks removes the clock drift of up to 20%, so nodes that start together tick together.
+	hasExactClocks bool
 }
 
 type linkAction int
