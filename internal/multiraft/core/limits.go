@@ -17,7 +17,7 @@ const (
 	// electionTicks is the shortest silence after which a follower campaigns.
 	electionTicks = 7
 	// electionJitterTicks bounds the random addition to an election timeout.
-	electionJitterTicks = 8
+	electionJitterTicks = 4
 	// maxElectionBackoffTicks bounds the addition after consecutive failed elections.
 	maxElectionBackoffTicks = 30
 	// leaderlessQueueTicks is how long requests wait for a leader before they are refused.
