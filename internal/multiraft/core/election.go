@@ -23,6 +23,7 @@ type election struct {
 	contactTick  int
 	campaignTick int
 	backoffTicks int
+	competitors  competitors
 	// transferTick is when this replica last requested leadership or was unfit for it.
 	transferTick int
 }
@@ -82,7 +83,7 @@ func (r *replica) observeElection(soft *raft.SoftState, previousTerm, previousVo
 	isNewTerm := r.log.term != previousTerm
 	if r.log.vote != raft.None && (isNewTerm || r.log.vote != previousVote) {
 		if r.log.vote == r.id {
-			r.scheduleElection(retryTicks) // a split vote is retried before the voters time out
+			r.scheduleCandidateRetry()
 		} else {
 			r.scheduleElection(electionTicks)
 		}

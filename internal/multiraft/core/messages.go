@@ -123,7 +123,10 @@ func (r *replica) handleRaftMessage(sender *remote, message *replicapb.Message) 
 		isAccepted = true
 	case raftpb.MsgSnap:
 		isAccepted = r.handleSnapshotOffer(sender, entryID{message.LogTerm, message.Index})
-	case raftpb.MsgPreVote, raftpb.MsgVote:
+	case raftpb.MsgVote:
+		r.recordCompetitor(message)
+		fallthrough
+	case raftpb.MsgPreVote:
 		if isAccepted = r.canAnswerVoteRequest(message); isAccepted {
 			r.prepareForVoteRequest(message)
 		}

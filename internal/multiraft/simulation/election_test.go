@@ -23,13 +23,17 @@ type failover struct {
 
 func crashLeader(s *simulation) { s.crashNode(s.nodes[nodeA], true) }
 
-var failovers = []failover{
+// leaderCrashes leave every survivor connected to the others.
+var leaderCrashes = []failover{
 	{"one of five dies", 5, crashLeader},
 	{"one of three dies", 3, crashLeader},
 	{"two of five die", 5, func(s *simulation) {
 		crashLeader(s)
 		s.crashNode(s.nodes[nodeE], true)
 	}},
+}
+
+var otherFailovers = []failover{
 	{"leader restarts", 5, func(s *simulation) { s.saveDisk(nodeA)() }},
 	{"leader receives nothing", 5, func(s *simulation) {
 		s.dropMessages(func(_, to int) bool { return to == nodeA })
@@ -66,9 +70,21 @@ func (f failover) measureOutage(t testing.TB, seed uint64, diskDelay time.Durati
 	return outage
 }
 
+func TestSplitVoteIsNotRepeated(t *testing.T) {
+	// The longest election timeout is 1 s, and each split vote adds at least 0.3 s.
+	const maxOutage = 1500 * time.Millisecond
+	for _, fault := range leaderCrashes {
+		t.Run(fault.name, func(t *testing.T) {
+			for seed := range *seedCount / 2 {
+				require.Less(t, fault.measureOutage(t, seed, time.Millisecond, true), maxOutage, "simulated time, seed %d", seed)
+			}
+		})
+	}
+}
+
 // BenchmarkFailover reports the distribution of outages in simulated time, with one seed per iteration.
 func BenchmarkFailover(b *testing.B) {
-	for _, fault := range failovers {
+	for _, fault := range slices.Concat(leaderCrashes, otherFailovers) {
 		for _, diskDelay := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond} {
 			for _, hasExactClocks := range []bool{true, false} {
 				b.Run(fmt.Sprintf("%s/fsync=%v/exact_clocks=%v", fault.name, diskDelay, hasExactClocks), func(b *testing.B) {
