@@ -27,10 +27,6 @@ var (
 // tokenPrefix lets secret scanners recognize a token.
 const tokenPrefix = "tsd_"
 
-// auditReplayWindow is well below the time after which a shard forgets an idempotency key and
-// executes the action again.
-const auditReplayWindow = 24 * time.Hour
-
 // Identity is an authenticated device.
 type Identity struct {
 	User            string
@@ -179,35 +175,6 @@ func (c *Client) RevokeDevice(ctx context.Context, actor Identity, user, deviceI
 	return c.executeAndRefresh(ctx, &controlpb.Command{
 		RevokeDevice: &Device{Id: deviceID, User: user}, AuditEvent: actor.NewEvent("device.revoke", user+"/"+deviceID, ""),
 	})
-}
-
-// AppendAudit appends event with the current time to the audit log, exactly once if it returns nil.
-func (c *Client) AppendAudit(ctx context.Context, event *AuditEvent) error {
-	_, err := c.executeCommand(ctx, &controlpb.Command{AuditEvent: event})
-	return err
-}
-
-// AppendAuditOnce is AppendAudit for an action that a shard records under idempotencyKey. A repeated
-// call within auditReplayWindow appends nothing.
-func (c *Client) AppendAuditOnce(ctx context.Context, idempotencyKey string, event *AuditEvent) error {
-	requestID := c.deriveSecret(idempotencyKey, "audit", event.DeviceId, event.Action, event.Target, event.Detail)
-	receipt, err := c.executeCommand(ctx, &controlpb.Command{RequestId: requestID, AuditEvent: event})
-	if err == nil && time.Since(time.UnixMilli(receipt.UnixMs)) > auditReplayWindow {
-		return c.AppendAudit(ctx, event)
-	}
-	return err
-}
-
-// ListAudit returns up to limit events whose seq exceeds after, oldest first.
-func (c *Client) ListAudit(ctx context.Context, after uint64, limit int) (events []*AuditEvent, hasMore bool, err error) {
-	var page controlpb.AuditPage
-	err = c.router.Call(ctx, GroupID, methodListAudit, &controlpb.AuditQuery{After: after, Limit: uint32(limit)}, &page)
-	return page.Events, page.HasMore, err
-}
-
-// NewEvent returns the audit event of an action of this device.
-func (i Identity) NewEvent(action, target, detail string) *AuditEvent {
-	return &AuditEvent{User: i.User, DeviceId: i.DeviceID, Action: action, Target: target, Detail: detail}
 }
 
 func (c *Client) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {

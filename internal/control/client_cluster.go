@@ -10,7 +10,12 @@ import (
 	"github.com/tessera-drive/tessera/internal/placement"
 )
 
-func (c *Client) updateMap(ctx context.Context, update *controlpb.MapUpdate) error {
+// updateMap commits update and events in one Raft entry.
+func (c *Client) updateMap(ctx context.Context, update *controlpb.MapUpdate, events ...*AuditEvent) error {
+	for _, event := range events {
+		event.Id, event.UnixMs = []byte(rand.Text()), time.Now().UnixMilli()
+	}
+	update.AuditEvents = events
 	return c.router.Call(ctx, GroupID, methodUpdateMap, update, nil)
 }
 
@@ -29,20 +34,21 @@ func (c *Client) AdvanceGCEpoch(ctx context.Context) (uint64, error) {
 }
 
 // UpdateSettings sets the given settings and keeps the others. An empty value restores the default.
-func (c *Client) UpdateSettings(ctx context.Context, values map[string]string) error {
+// The audit log receives events if and only if the change is committed, as in SetDraining and RemoveNode.
+func (c *Client) UpdateSettings(ctx context.Context, values map[string]string, events ...*AuditEvent) error {
 	update := &controlpb.MapUpdate_Settings{Settings: &controlpb.SettingsUpdate{Values: values}}
-	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update})
+	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // SetDraining starts or cancels the move of a node's partitions and groups to other nodes.
-func (c *Client) SetDraining(ctx context.Context, nodeID string, isDraining bool) error {
+func (c *Client) SetDraining(ctx context.Context, nodeID string, isDraining bool, events ...*AuditEvent) error {
 	update := &controlpb.MapUpdate_Drain{Drain: &controlpb.DrainUpdate{NodeId: nodeID, IsDraining: isDraining}}
-	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update})
+	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // RemoveNode declares a node destroyed. A node that is up must be drained first. Without force, a
 // node that may hold the last copy of a block is refused.
-func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool) error {
+func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, events ...*AuditEvent) error {
 	// The map holds only the desired voters; the survey also counts the actual ones.
 	for _, node := range c.RunSurvey(ctx).describeNodes() {
 		if node.ID == nodeID && node.State == placement.Up.String() && node.AssignmentCount > 0 {
@@ -50,7 +56,7 @@ func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool) erro
 		}
 	}
 	update := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force}}
-	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update})
+	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // StartNewHistory changes the history ID, suspends GC and returns the new ID. It returns once every

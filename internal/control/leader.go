@@ -30,8 +30,10 @@ type leader struct {
 
 type edit struct {
 	// apply must leave the draft unchanged if it returns an error.
-	apply  func(*draft) error
-	result chan error
+	apply func(*draft) error
+	// auditEvents are committed with the draft if apply returns nil.
+	auditEvents []*AuditEvent
+	result      chan error
 }
 
 func newLeader(term context.Context, service *Service, recoveryEpoch uint64) *leader {
@@ -93,11 +95,14 @@ func (l *leader) commitEdits(batch []*edit) {
 		for nodeID, state := range l.detector.findFailures(base, l.getPolicy()) {
 			next.updateNode(nodeID, func(node *Node) { node.State = state })
 		}
+		var auditEvents []*AuditEvent
 		for index, queued := range batch {
-			refusals[index] = queued.apply(next)
+			if refusals[index] = queued.apply(next); refusals[index] == nil {
+				auditEvents = append(auditEvents, queued.auditEvents...)
+			}
 		}
 		next.planAssignments()
-		err = l.proposeDelta(next.computeDelta(base))
+		err = l.proposeDelta(next.computeDelta(base), auditEvents)
 	}
 	for index, queued := range batch {
 		if err != nil {
@@ -107,14 +112,14 @@ func (l *leader) commitEdits(batch []*edit) {
 	}
 }
 
-func (l *leader) proposeDelta(delta *controlpb.MapDelta) error {
-	if delta == nil {
+func (l *leader) proposeDelta(delta *controlpb.MapDelta, auditEvents []*AuditEvent) error {
+	if delta == nil && len(auditEvents) == 0 {
 		return nil
 	}
-	if _, err := l.service.executeCommand(l.term, &controlpb.Command{MapDelta: delta}); err != nil {
+	if _, err := l.service.executeCommand(l.term, &controlpb.Command{MapDelta: delta, AuditEvents: auditEvents}); err != nil {
 		return err
 	}
-	for _, record := range delta.Nodes {
+	for _, record := range delta.GetNodes() {
 		node := decodeNode(record)
 		l.service.runtime.Logger.Info("node changed", "node_id", node.ID, "state", node.State.String(), "draining", node.IsDraining,
 			"full", node.IsFull, "map_version", delta.Version, "changed_partitions", len(delta.Partitions))
@@ -123,8 +128,8 @@ func (l *leader) proposeDelta(delta *controlpb.MapDelta) error {
 }
 
 // submitEdit returns once the effect of apply is committed.
-func (l *leader) submitEdit(ctx context.Context, queue chan<- *edit, apply func(*draft) error) error {
-	queued := &edit{apply: apply, result: make(chan error, 1)}
+func (l *leader) submitEdit(ctx context.Context, queue chan<- *edit, apply func(*draft) error, auditEvents ...*AuditEvent) error {
+	queued := &edit{apply: apply, auditEvents: auditEvents, result: make(chan error, 1)}
 	select {
 	case queue <- queued:
 	default:

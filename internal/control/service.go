@@ -210,7 +210,7 @@ func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*
 	if update.GetReports() != nil {
 		queue = current.reports
 	}
-	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *draft) error { return next.applyUpdate(update) })
+	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *draft) error { return next.applyUpdate(update) }, update.AuditEvents...)
 }
 
 func (s *Service) listAudit(ctx context.Context, query *controlpb.AuditQuery) (*controlpb.AuditPage, error) {

@@ -30,6 +30,7 @@ const (
 	prefixShareLink    = "sl" // namespace ID and link ID: ShareLink
 	keyAuditSeq        = "lv" // counter
 	prefixAuditEvent   = "le" // seq: AuditEvent
+	prefixAuditID      = "li" // ID of an event: its seq
 	prefixRequest      = "rq" // request ID of a successful command: Receipt
 )
 
@@ -149,11 +150,7 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 	if err != nil {
 		return err
 	}
-	if event := command.AuditEvent; event != nil {
-		event.Seq, event.UnixMs = readCounter(batch, keyAuditSeq)+1, command.UnixMs
-		writeCounter(batch, keyAuditSeq, event.Seq)
-		writeRecord(batch, formatNumberKey(prefixAuditEvent, event.Seq), event)
-	}
+	applyAuditEvents(batch, &command)
 	receipt := &controlpb.Receipt{UnixMs: command.UnixMs, RequestDigest: command.RequestDigest}
 	if command.RequestId != "" {
 		writeRecord(batch, prefixRequest+command.RequestId, receipt)

@@ -4,28 +4,27 @@ import (
 	"context"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/audit"
 )
 
-const auditTimeout = 5 * time.Second
+const auditTimeout = 15 * time.Second
 
-// recordAudit adds a completed action to the audit log. A retry executes the action again, and adds another record.
-func (g *Gateway) recordAudit(ctx context.Context, call *call, action, target, detail string) {
-	g.storeAuditEvent(ctx, "", call.identity.NewEvent(action, target, detail))
-}
-
-// recordAuditOnce is recordAudit for an action that a retry with the same idempotency key does not repeat.
-// The retry adds the record only if the first attempt did not.
-func (g *Gateway) recordAuditOnce(ctx context.Context, call *call, action, target, detail string) {
-	g.storeAuditEvent(ctx, call.getIdempotencyKey(), call.identity.NewEvent(action, target, detail))
-}
-
-// storeAuditEvent writes event to the node's log if the control group does not accept it, because its action cannot be undone.
-func (g *Gateway) storeAuditEvent(ctx context.Context, idempotencyKey string, event *control.AuditEvent) {
+// recordAudit appends the event of an action that is not one Raft entry. After an error, the caller must not acknowledge the action.
+func (g *Gateway) recordAudit(ctx context.Context, call *call, action, target, detail string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditTimeout)
 	defer cancel()
-	if err := g.control.AppendAuditOnce(ctx, idempotencyKey, event); err != nil {
-		g.runtime.Logger.Error("audit record was not stored", "error", err,
-			"user", event.User, "device", event.DeviceId, "action", event.Action, "target", event.Target, "detail", event.Detail)
+	if err := g.control.AppendAudit(ctx, call.identity.NewEvent(action, target, detail)); err != nil {
+		return api.NewProblem(api.CodeUnavailable, "the control group did not confirm the audit event %s of %q: %v", action, target, err)
+	}
+	return nil
+}
+
+// flushAuditOutbox makes an action in the call's namespace visible in the audit log before its acknowledgement.
+// A failure only delays the event, because the shard's leader also flushes the outbox.
+func (g *Gateway) flushAuditOutbox(ctx context.Context, call *call) {
+	relay, shardIndex := audit.Relay{Shards: g.shards, Log: g.control}, g.shards.GetShard(call.scope.Namespace)
+	if err := relay.FlushOutbox(ctx, shardIndex); err != nil {
+		g.runtime.Logger.Warn("audit outbox was not flushed; the shard's leader will retry", "shard", shardIndex, "error", err)
 	}
 }

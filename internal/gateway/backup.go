@@ -36,7 +36,9 @@ func (w backupWriter) Write(data []byte) (int, error) {
 
 func (g *Gateway) downloadBackup(ctx context.Context, call *call) error {
 	return g.maintenance.admitRun(call, &struct{}{}, func() error {
-		g.recordAudit(ctx, call, "cluster.backup", "cluster", "")
+		if err := g.recordAudit(ctx, call, "cluster.backup", "cluster", ""); err != nil {
+			return err
+		}
 		return backup.Write(ctx, backupWriter{call}, g.runtime.ClusterID, g.maintenance.pool, g.control)
 	})
 }

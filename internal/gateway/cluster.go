@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/settings"
 )
 
@@ -67,11 +68,12 @@ func (g *Gateway) updateSettings(ctx context.Context, call *call) error {
 	if err := call.readJSON(&values); err != nil {
 		return err
 	}
-	if err := g.control.UpdateSettings(ctx, values); err != nil {
-		return err
-	}
+	var events []*control.AuditEvent
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		g.recordAudit(ctx, call, "setting.update", key, cmp.Or(values[key], "default"))
+		events = append(events, call.identity.NewEvent("setting.update", key, cmp.Or(values[key], "default")))
+	}
+	if err := g.control.UpdateSettings(ctx, values, events...); err != nil {
+		return err
 	}
 	return g.listSettings(ctx, call)
 }
@@ -82,19 +84,19 @@ func (g *Gateway) updateNode(ctx context.Context, call *call) error {
 		return err
 	}
 	nodeID := call.request.PathValue("node")
-	if err := g.control.SetDraining(ctx, nodeID, request.IsDraining); err != nil {
+	event := call.identity.NewEvent("node.drain", nodeID, fmt.Sprintf("draining=%t", request.IsDraining))
+	if err := g.control.SetDraining(ctx, nodeID, request.IsDraining, event); err != nil {
 		return err
 	}
-	g.recordAudit(ctx, call, "node.drain", nodeID, fmt.Sprintf("draining=%t", request.IsDraining))
 	return call.writeNoContent()
 }
 
 func (g *Gateway) removeNode(ctx context.Context, call *call) error {
 	nodeID, force := call.request.PathValue("node"), call.request.URL.Query().Get("force") == "true"
-	if err := g.control.RemoveNode(ctx, nodeID, force); err != nil {
+	event := call.identity.NewEvent("node.remove", nodeID, fmt.Sprintf("force=%t", force))
+	if err := g.control.RemoveNode(ctx, nodeID, force, event); err != nil {
 		return err
 	}
-	g.recordAudit(ctx, call, "node.remove", nodeID, fmt.Sprintf("force=%t", force))
 	return call.writeNoContent()
 }
 
@@ -108,7 +110,7 @@ func (g *Gateway) forceRecover(ctx context.Context, call *call) error {
 	}
 	result, err := g.control.ForceRecover(ctx, request.Force)
 	if err == nil {
-		g.recordAudit(ctx, call, "cluster.force_recover", result.HistoryID, fmt.Sprintf("groups %v", result.Groups))
+		err = g.recordAudit(ctx, call, "cluster.force_recover", result.HistoryID, fmt.Sprintf("groups %v", result.Groups))
 	}
 	return call.writeResult(result, err)
 }

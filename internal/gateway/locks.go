@@ -42,7 +42,7 @@ func (g *Gateway) releaseLock(ctx context.Context, call *call) error {
 		return err
 	}
 	if released != nil && released.User != call.identity.User {
-		g.recordAuditOnce(ctx, call, "lock.break", call.scope.Namespace.String()+":"+path, "held by "+released.User)
+		g.flushAuditOutbox(ctx, call)
 	}
 	return call.writeNoContent()
 }

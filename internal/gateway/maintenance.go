@@ -57,17 +57,17 @@ func (g *Gateway) runGC(ctx context.Context, call *call) error {
 			return api.NewProblem(api.CodeInvalidState, "%v", err)
 		}
 		if err == nil {
-			g.recordAudit(ctx, call, "gc.run", fmt.Sprint("epoch ", report.Epoch), fmt.Sprint(report.TrashedCopies, " copies trashed"))
+			err = g.recordAudit(ctx, call, "gc.run", fmt.Sprint("epoch ", report.Epoch), fmt.Sprint(report.TrashedCopies, " copies trashed"))
 		}
 		return call.writeResult(report, err)
 	})
 }
 
 func (g *Gateway) resumeGC(ctx context.Context, call *call) error {
-	if err := g.control.UpdateSettings(ctx, map[string]string{control.GCSuspended.Key: "false"}); err != nil {
+	event := call.identity.NewEvent("gc.resume", "cluster", "")
+	if err := g.control.UpdateSettings(ctx, map[string]string{control.GCSuspended.Key: "false"}, event); err != nil {
 		return err
 	}
-	g.recordAudit(ctx, call, "gc.resume", "cluster", "")
 	return call.writeNoContent()
 }
 

@@ -139,7 +139,7 @@ func (g *Gateway) setMember(ctx context.Context, call *call) error {
 	if err := g.shards.SetMember(ctx, call.scope, member.User, member.Role); err != nil {
 		return err
 	}
-	g.recordAuditOnce(ctx, call, "namespace.share", call.scope.Namespace.String(), member.User+" as "+string(member.Role))
+	g.flushAuditOutbox(ctx, call)
 	return call.writeJSON(http.StatusOK, member)
 }
 
@@ -148,6 +148,6 @@ func (g *Gateway) removeMember(ctx context.Context, call *call) error {
 	if err := g.shards.RemoveMember(ctx, call.scope, user); err != nil {
 		return err
 	}
-	g.recordAuditOnce(ctx, call, "namespace.unshare", call.scope.Namespace.String(), user)
+	g.flushAuditOutbox(ctx, call)
 	return call.writeNoContent()
 }

@@ -34,7 +34,7 @@ func (g *Gateway) purgeFile(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	g.recordAuditOnce(ctx, call, "file.purge", call.scope.Namespace.String()+":"+request.Path, "file ID "+result.FileID.String())
+	g.flushAuditOutbox(ctx, call)
 	// After a failure, a retry or the next GC cycle continues the erasure.
 	if err := g.shards.FinishPurges(ctx, g.shards.GetShard(call.scope.Namespace)); err != nil {
 		return api.NewProblem(api.CodeUnavailable, "%q is purged, but some of its blocks are still referenced: %v", request.Path, err)

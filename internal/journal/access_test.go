@@ -36,7 +36,7 @@ func TestEveryNamespaceQueryRefusesNonMembers(t *testing.T) {
 	for queryType := range journalpb.Query_Type(len(journalpb.Query_Type_name)) {
 		switch queryType {
 		case journalpb.Query_UNSPECIFIED, journalpb.Query_LIST_NAMESPACES, journalpb.Query_PREVIEW_COMMIT,
-			journalpb.Query_LIST_REFERENCES, journalpb.Query_FIND_REVISIONS:
+			journalpb.Query_LIST_REFERENCES, journalpb.Query_FIND_REVISIONS, journalpb.Query_LIST_AUDIT_RECORDS:
 			continue
 		}
 		answer, err := f.transport.Query(f.ctx, 0, &journalpb.Query{Type: queryType, Namespace: uint64(f.owner.Namespace), User: "nina", Path: "f"})

@@ -33,6 +33,7 @@ const (
 	prefixIdempotency    = 'S' // generation, idempotency ID                  IdempotencyRecord
 	prefixHistory        = 'T' //                                             History
 	prefixPendingPurge   = 'U' // namespace, file ID                          first revision that is not erased
+	prefixAuditRecord    = 'V' // record number                               AuditRecord
 )
 
 const (

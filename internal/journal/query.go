@@ -28,6 +28,8 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 		reason = listReferences(state, query, answer)
 	case journalpb.Query_FIND_REVISIONS:
 		answer.BlockUses = findRevisions(state, journalpb.UnpackHashes(query.Hashes), getLimit(query, maxReferenceLimit))
+	case journalpb.Query_LIST_AUDIT_RECORDS:
+		answer.AuditRecords, answer.HasMore = listAuditRecords(state)
 	case journalpb.Query_PREVIEW_COMMIT:
 		reason = previewCommit(state, query.Command, answer)
 	default:

@@ -66,6 +66,9 @@ func (t *transaction) executeCommand() *journalpb.Result {
 	} else {
 		t.appendEntry()
 		t.result.Seq = t.head.GetSeq()
+		if t.isAudited() {
+			t.storeAuditRecord()
+		}
 	}
 	t.recordResult()
 	return t.result
@@ -73,7 +76,8 @@ func (t *transaction) executeCommand() *journalpb.Result {
 
 func (t *transaction) authorizeCommand() *refusal {
 	switch action := t.command.Action.(type) {
-	case *journalpb.Command_CreateNamespace, *journalpb.Command_RaiseFence, *journalpb.Command_ExpirePages, *journalpb.Command_AdvanceAge:
+	case *journalpb.Command_CreateNamespace, *journalpb.Command_RaiseFence, *journalpb.Command_ExpirePages, *journalpb.Command_AdvanceAge,
+		*journalpb.Command_DeleteAuditRecords:
 		return nil
 	case *journalpb.Command_Purge:
 		return t.loadHead()
@@ -111,6 +115,8 @@ func (t *transaction) executeAction() *refusal {
 		if t.shard.Age == action.AdvanceAge.ExpectedAge {
 			t.shard.Age++
 		}
+	case *journalpb.Command_DeleteAuditRecords:
+		t.deleteAuditRecords(action.DeleteAuditRecords.Ids)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func EstimateCost(command *journalpb.Command) int {
 	if command.GetExpirePages() != nil {
 		return maxRemovedPagesPerCommand * block.PageLength
 	}
-	cost := len(command.GetStagePage().GetBlocks()) / block.PackedRefSize
+	cost := len(command.GetStagePage().GetBlocks())/block.PackedRefSize + len(command.GetDeleteAuditRecords().GetIds())
 	for _, operation := range command.GetCommit().GetOperations() {
 		cost += costPerOperation + countRefs(operation)
 	}

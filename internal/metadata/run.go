@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/internal/audit"
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/diskhealth"
@@ -79,7 +80,11 @@ func (s *server) isControlLeader() bool {
 	return s.host.Group(control.GroupID).Status().Role == multiraft.RoleLeader
 }
 
-// runAfterRegistration reports readiness once the node has a map, and then runs periodic GC.
+func (s *server) isShardLeader(shardIndex int) bool {
+	return s.host.Group(multiraft.GroupID(shardIndex+1)).Status().Role == multiraft.RoleLeader
+}
+
+// runAfterRegistration reports readiness once the node has a map, and then runs periodic GC and the audit relay.
 func (s *server) runAfterRegistration(ctx context.Context) error {
 	if _, err := s.controlClient.WaitForChange(ctx, 0); err != nil {
 		return err
@@ -93,6 +98,11 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 	shards := shard.NewClient(pool, s.controlClient.Router(), func() shard.Cluster {
 		current := s.controlClient.Map()
 		return shard.Cluster{ShardCount: current.ShardCount(), HistoryID: current.HistoryID}
+	})
+	var relay sync.WaitGroup
+	defer relay.Wait()
+	relay.Go(func() {
+		audit.Relay{Shards: shards, Log: s.controlClient}.RunPeriodically(ctx, s.runtime.Logger, s.isShardLeader)
 	})
 	gc.Collector{Control: s.controlClient, Shards: shards, Pool: pool}.RunPeriodically(ctx, s.runtime, s.isControlLeader)
 	return nil

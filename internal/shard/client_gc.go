@@ -15,6 +15,7 @@ const (
 	// Commands for a whole shard use these namespace IDs to select their admission queue, so that purges cannot fill that of GC.
 	gcQueue    = 0
 	purgeQueue = 1
+	auditQueue = 2
 
 	expiryRetryDelay = 50 * time.Millisecond
 )

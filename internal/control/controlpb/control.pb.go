@@ -1155,13 +1155,15 @@ func (x *UserUpdate) GetIsDisabled() bool {
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Assigned by the state machine: 1, 2, 3 and so on.
-	Seq           uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	UnixMs        int64  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	DeviceId      string `protobuf:"bytes,4,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	Action        string `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
-	Target        string `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
-	Detail        string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	Seq      uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	UnixMs   int64  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	User     string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceId string `protobuf:"bytes,4,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	Action   string `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
+	Target   string `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
+	Detail   string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Identifies an element of audit_events across retries. The stored event omits it.
+	Id            []byte `protobuf:"bytes,8,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,13 @@ func (x *AuditEvent) GetDetail() string {
 	return ""
 }
 
+func (x *AuditEvent) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 // Command is one Raft entry of the control group. Its parts are applied in field order, and a
 // refused part skips the rest.
 type Command struct {
@@ -1270,6 +1279,8 @@ type Command struct {
 	AuditEvent *AuditEvent `protobuf:"bytes,15,opt,name=audit_event,json=auditEvent,proto3" json:"audit_event,omitempty"`
 	// Absent in version 1.
 	FormatVersion uint32 `protobuf:"varint,16,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// These keep their unix_ms. An event is skipped if one with its id was appended before.
+	AuditEvents   []*AuditEvent `protobuf:"bytes,17,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1411,13 @@ func (x *Command) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *Command) GetAuditEvents() []*AuditEvent {
+	if x != nil {
+		return x.AuditEvents
+	}
+	return nil
 }
 
 // Receipt is the result of a successful command.
@@ -2111,7 +2129,9 @@ type MapUpdate struct {
 	//	*MapUpdate_AdvanceGcEpoch
 	//	*MapUpdate_NewHistoryId
 	//	*MapUpdate_Reports
-	Update        isMapUpdate_Update `protobuf_oneof:"update"`
+	Update isMapUpdate_Update `protobuf_oneof:"update"`
+	// Appended in the Raft entry of the update, unless the update is refused.
+	AuditEvents   []*AuditEvent `protobuf:"bytes,7,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2203,6 +2223,13 @@ func (x *MapUpdate) GetReports() *ReportBatch {
 		if x, ok := x.Update.(*MapUpdate_Reports); ok {
 			return x.Reports
 		}
+	}
+	return nil
+}
+
+func (x *MapUpdate) GetAuditEvents() []*AuditEvent {
+	if x != nil {
+		return x.AuditEvents
 	}
 	return nil
 }
@@ -2907,7 +2934,7 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\vis_disabled\x18\x03 \x01(\bH\x01R\n" +
 	"isDisabled\x88\x01\x01B\x13\n" +
 	"\x11_is_administratorB\x0e\n" +
-	"\f_is_disabled\"\xb0\x01\n" +
+	"\f_is_disabled\"\xc0\x01\n" +
 	"\n" +
 	"AuditEvent\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x17\n" +
@@ -2916,7 +2943,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\tdevice_id\x18\x04 \x01(\tR\bdeviceId\x12\x16\n" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"\x83\x06\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\x12\x0e\n" +
+	"\x02id\x18\b \x01(\fR\x02id\"\xc3\x06\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -2936,7 +2964,8 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aunix_ms\x18\x0e \x01(\x03R\x06unixMs\x12<\n" +
 	"\vaudit_event\x18\x0f \x01(\v2\x1b.tessera.control.AuditEventR\n" +
 	"auditEvent\x12%\n" +
-	"\x0eformat_version\x18\x10 \x01(\rR\rformatVersion\"I\n" +
+	"\x0eformat_version\x18\x10 \x01(\rR\rformatVersion\x12>\n" +
+	"\faudit_events\x18\x11 \x03(\v2\x1b.tessera.control.AuditEventR\vauditEvents\"I\n" +
 	"\aReceipt\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\"\a\n" +
@@ -2994,14 +3023,15 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\aby_node\x18\x01 \x03(\v2(.tessera.control.NodeReports.ByNodeEntryR\x06byNode\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xe9\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xa9\x03\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
 	"\x06remove\x18\x03 \x01(\v2\x1d.tessera.control.RemoveUpdateH\x00R\x06remove\x12B\n" +
 	"\x10advance_gc_epoch\x18\x04 \x01(\v2\x16.tessera.control.EmptyH\x00R\x0eadvanceGcEpoch\x12&\n" +
 	"\x0enew_history_id\x18\x05 \x01(\tH\x00R\fnewHistoryId\x128\n" +
-	"\areports\x18\x06 \x01(\v2\x1c.tessera.control.ReportBatchH\x00R\areportsB\b\n" +
+	"\areports\x18\x06 \x01(\v2\x1c.tessera.control.ReportBatchH\x00R\areports\x12>\n" +
+	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
 	"\x06update\"\x90\x01\n" +
 	"\x0eSettingsUpdate\x12C\n" +
 	"\x06values\x18\x01 \x03(\v2+.tessera.control.SettingsUpdate.ValuesEntryR\x06values\x1a9\n" +
@@ -3121,28 +3151,30 @@ var file_internal_control_controlpb_control_proto_depIdxs = []int32{
 	9,  // 15: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
 	9,  // 16: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
 	14, // 17: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
-	5,  // 18: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	12, // 19: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	22, // 20: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	3,  // 21: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	18, // 22: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	21, // 23: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	21, // 24: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	37, // 25: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	28, // 26: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	29, // 27: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	30, // 28: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	17, // 29: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	23, // 30: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	38, // 31: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	14, // 32: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	33, // 33: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	25, // 34: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	14, // 18: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
+	5,  // 19: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	12, // 20: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	22, // 21: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	3,  // 22: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	18, // 23: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	21, // 24: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	21, // 25: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	37, // 26: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	28, // 27: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	29, // 28: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	30, // 29: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	17, // 30: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	23, // 31: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	14, // 32: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	38, // 33: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	14, // 34: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	33, // 35: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	25, // 36: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_controlpb_control_proto_init() }

@@ -113,6 +113,7 @@ type Command struct {
 	//	*Command_ExpirePages
 	//	*Command_AdvanceAge
 	//	*Command_SetHistory
+	//	*Command_DeleteAuditRecords
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// If set, the command is refused unless the shard's state belongs to this history.
 	HistoryId     string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -291,6 +292,15 @@ func (x *Command) GetSetHistory() *History {
 	return nil
 }
 
+func (x *Command) GetDeleteAuditRecords() *DeleteAuditRecords {
+	if x != nil {
+		if x, ok := x.Action.(*Command_DeleteAuditRecords); ok {
+			return x.DeleteAuditRecords
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetHistoryId() string {
 	if x != nil {
 		return x.HistoryId
@@ -346,6 +356,10 @@ type Command_SetHistory struct {
 	SetHistory *History `protobuf:"bytes,17,opt,name=set_history,json=setHistory,proto3,oneof"`
 }
 
+type Command_DeleteAuditRecords struct {
+	DeleteAuditRecords *DeleteAuditRecords `protobuf:"bytes,18,opt,name=delete_audit_records,json=deleteAuditRecords,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Action() {}
 
 func (*Command_StagePage) isCommand_Action() {}
@@ -367,6 +381,8 @@ func (*Command_ExpirePages) isCommand_Action() {}
 func (*Command_AdvanceAge) isCommand_Action() {}
 
 func (*Command_SetHistory) isCommand_Action() {}
+
+func (*Command_DeleteAuditRecords) isCommand_Action() {}
 
 // Pins describes the evidence that a gateway obtained for the blocks of a command.
 type Pins struct {
@@ -1062,6 +1078,122 @@ func (x *AdvanceAge) GetExpectedAge() uint64 {
 	return 0
 }
 
+// DeleteAuditRecords removes records that the control group has stored.
+// It ignores each ID that is not that of the oldest remaining record.
+type DeleteAuditRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           [][]byte               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteAuditRecords) Reset() {
+	*x = DeleteAuditRecords{}
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteAuditRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteAuditRecords) ProtoMessage() {}
+
+func (x *DeleteAuditRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteAuditRecords.ProtoReflect.Descriptor instead.
+func (*DeleteAuditRecords) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DeleteAuditRecords) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// AuditRecord is an accepted command whose event may not be in the audit log yet.
+type AuditRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique in the cluster, also across restores and forced recoveries.
+	Id            []byte   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	TimeUnixNano  int64    `protobuf:"fixed64,2,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // The leader's clock.
+	Command       *Command `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	Result        *Result  `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRecord) Reset() {
+	*x = AuditRecord{}
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRecord) ProtoMessage() {}
+
+func (x *AuditRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
+func (*AuditRecord) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AuditRecord) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *AuditRecord) GetTimeUnixNano() int64 {
+	if x != nil {
+		return x.TimeUnixNano
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *AuditRecord) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 // Result is the outcome of a Command.
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1078,7 +1210,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_journal_journalpb_command_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1222,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_command_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1235,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -1164,7 +1296,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_journal_journalpb_command_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1308,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_command_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1321,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Refusal) GetCode() string {
@@ -1252,7 +1384,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_journal_journalpb_command_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1396,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_command_proto_msgTypes[16]
+	mi := &file_internal_journal_journalpb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1409,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journalpb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IdempotencyRecord) GetRequestDigest() []byte {
@@ -1303,7 +1435,7 @@ const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\x9d\a\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xf9\a\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -1326,7 +1458,8 @@ const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	"\vadvance_age\x18\x0f \x01(\v2\x1e.tessera.journal.v1.AdvanceAgeH\x00R\n" +
 	"advanceAge\x12>\n" +
 	"\vset_history\x18\x11 \x01(\v2\x1b.tessera.journal.v1.HistoryH\x00R\n" +
-	"setHistory\x12\x1d\n" +
+	"setHistory\x12Z\n" +
+	"\x14delete_audit_records\x18\x12 \x01(\v2&.tessera.journal.v1.DeleteAuditRecordsH\x00R\x12deleteAuditRecords\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x10 \x01(\tR\thistoryIdB\b\n" +
 	"\x06action\"\x89\x01\n" +
@@ -1383,7 +1516,14 @@ const file_internal_journal_journalpb_command_proto_rawDesc = "" +
 	"\x10before_unix_nano\x18\x01 \x01(\x10R\x0ebeforeUnixNano\"/\n" +
 	"\n" +
 	"AdvanceAge\x12!\n" +
-	"\fexpected_age\x18\x01 \x01(\x04R\vexpectedAge\"\xd3\x01\n" +
+	"\fexpected_age\x18\x01 \x01(\x04R\vexpectedAge\"&\n" +
+	"\x12DeleteAuditRecords\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xae\x01\n" +
+	"\vAuditRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
+	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x125\n" +
+	"\acommand\x18\x03 \x01(\v2\x1b.tessera.journal.v1.CommandR\acommand\x122\n" +
+	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\"\xd3\x01\n" +
 	"\x06Result\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x19\n" +
@@ -1417,28 +1557,30 @@ func file_internal_journal_journalpb_command_proto_rawDescGZIP() []byte {
 	return file_internal_journal_journalpb_command_proto_rawDescData
 }
 
-var file_internal_journal_journalpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_journal_journalpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_journal_journalpb_command_proto_goTypes = []any{
-	(*Batch)(nil),             // 0: tessera.journal.v1.Batch
-	(*Command)(nil),           // 1: tessera.journal.v1.Command
-	(*Pins)(nil),              // 2: tessera.journal.v1.Pins
-	(*Commit)(nil),            // 3: tessera.journal.v1.Commit
-	(*Operation)(nil),         // 4: tessera.journal.v1.Operation
-	(*StagePage)(nil),         // 5: tessera.journal.v1.StagePage
-	(*CreateNamespace)(nil),   // 6: tessera.journal.v1.CreateNamespace
-	(*SetMember)(nil),         // 7: tessera.journal.v1.SetMember
-	(*AcquireLock)(nil),       // 8: tessera.journal.v1.AcquireLock
-	(*ReleaseLock)(nil),       // 9: tessera.journal.v1.ReleaseLock
-	(*Purge)(nil),             // 10: tessera.journal.v1.Purge
-	(*RaiseFence)(nil),        // 11: tessera.journal.v1.RaiseFence
-	(*ExpirePages)(nil),       // 12: tessera.journal.v1.ExpirePages
-	(*AdvanceAge)(nil),        // 13: tessera.journal.v1.AdvanceAge
-	(*Result)(nil),            // 14: tessera.journal.v1.Result
-	(*Refusal)(nil),           // 15: tessera.journal.v1.Refusal
-	(*IdempotencyRecord)(nil), // 16: tessera.journal.v1.IdempotencyRecord
-	(*History)(nil),           // 17: tessera.journal.v1.History
-	(*Attributes)(nil),        // 18: tessera.journal.v1.Attributes
-	(*Lock)(nil),              // 19: tessera.journal.v1.Lock
+	(*Batch)(nil),              // 0: tessera.journal.v1.Batch
+	(*Command)(nil),            // 1: tessera.journal.v1.Command
+	(*Pins)(nil),               // 2: tessera.journal.v1.Pins
+	(*Commit)(nil),             // 3: tessera.journal.v1.Commit
+	(*Operation)(nil),          // 4: tessera.journal.v1.Operation
+	(*StagePage)(nil),          // 5: tessera.journal.v1.StagePage
+	(*CreateNamespace)(nil),    // 6: tessera.journal.v1.CreateNamespace
+	(*SetMember)(nil),          // 7: tessera.journal.v1.SetMember
+	(*AcquireLock)(nil),        // 8: tessera.journal.v1.AcquireLock
+	(*ReleaseLock)(nil),        // 9: tessera.journal.v1.ReleaseLock
+	(*Purge)(nil),              // 10: tessera.journal.v1.Purge
+	(*RaiseFence)(nil),         // 11: tessera.journal.v1.RaiseFence
+	(*ExpirePages)(nil),        // 12: tessera.journal.v1.ExpirePages
+	(*AdvanceAge)(nil),         // 13: tessera.journal.v1.AdvanceAge
+	(*DeleteAuditRecords)(nil), // 14: tessera.journal.v1.DeleteAuditRecords
+	(*AuditRecord)(nil),        // 15: tessera.journal.v1.AuditRecord
+	(*Result)(nil),             // 16: tessera.journal.v1.Result
+	(*Refusal)(nil),            // 17: tessera.journal.v1.Refusal
+	(*IdempotencyRecord)(nil),  // 18: tessera.journal.v1.IdempotencyRecord
+	(*History)(nil),            // 19: tessera.journal.v1.History
+	(*Attributes)(nil),         // 20: tessera.journal.v1.Attributes
+	(*Lock)(nil),               // 21: tessera.journal.v1.Lock
 }
 var file_internal_journal_journalpb_command_proto_depIdxs = []int32{
 	3,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -1451,20 +1593,23 @@ var file_internal_journal_journalpb_command_proto_depIdxs = []int32{
 	11, // 7: tessera.journal.v1.Command.raise_fence:type_name -> tessera.journal.v1.RaiseFence
 	12, // 8: tessera.journal.v1.Command.expire_pages:type_name -> tessera.journal.v1.ExpirePages
 	13, // 9: tessera.journal.v1.Command.advance_age:type_name -> tessera.journal.v1.AdvanceAge
-	17, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
-	4,  // 11: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	2,  // 12: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	18, // 13: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	2,  // 14: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	15, // 15: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	19, // 16: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	19, // 17: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	14, // 18: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
+	14, // 11: tessera.journal.v1.Command.delete_audit_records:type_name -> tessera.journal.v1.DeleteAuditRecords
+	4,  // 12: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	2,  // 13: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	20, // 14: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	2,  // 15: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	1,  // 16: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
+	16, // 17: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
+	17, // 18: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	21, // 19: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	21, // 20: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	16, // 21: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_command_proto_init() }
@@ -1485,15 +1630,16 @@ func file_internal_journal_journalpb_command_proto_init() {
 		(*Command_ExpirePages)(nil),
 		(*Command_AdvanceAge)(nil),
 		(*Command_SetHistory)(nil),
+		(*Command_DeleteAuditRecords)(nil),
 	}
-	file_internal_journal_journalpb_command_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_journal_journalpb_command_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_command_proto_rawDesc), len(file_internal_journal_journalpb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,6 +43,7 @@ const (
 	Query_PREVIEW_COMMIT      Query_Type = 16
 	Query_LIST_REFERENCES     Query_Type = 17
 	Query_FIND_REVISIONS      Query_Type = 18
+	Query_LIST_AUDIT_RECORDS  Query_Type = 19
 )
 
 // Enum value maps for Query_Type.
@@ -67,6 +68,7 @@ var (
 		16: "PREVIEW_COMMIT",
 		17: "LIST_REFERENCES",
 		18: "FIND_REVISIONS",
+		19: "LIST_AUDIT_RECORDS",
 	}
 	Query_Type_value = map[string]int32{
 		"UNSPECIFIED":         0,
@@ -88,6 +90,7 @@ var (
 		"PREVIEW_COMMIT":      16,
 		"LIST_REFERENCES":     17,
 		"FIND_REVISIONS":      18,
+		"LIST_AUDIT_RECORDS":  19,
 	}
 )
 
@@ -294,8 +297,9 @@ type Answer struct {
 	BlockUses       []*BlockUse   `protobuf:"bytes,12,rep,name=block_uses,json=blockUses,proto3" json:"block_uses,omitempty"`
 	IsPageCommitted bool          `protobuf:"varint,13,opt,name=is_page_committed,json=isPageCommitted,proto3" json:"is_page_committed,omitempty"`
 	// For OPEN_FILE by a current path: the base revision that a write by that path must state.
-	PathRevision  uint64 `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
-	LastPurgeSeq  uint64 `protobuf:"varint,15,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // For GET_NAMESPACE; see Head.
+	PathRevision  uint64         `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
+	LastPurgeSeq  uint64         `protobuf:"varint,15,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // For GET_NAMESPACE; see Head.
+	AuditRecords  []*AuditRecord `protobuf:"bytes,16,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +437,13 @@ func (x *Answer) GetLastPurgeSeq() uint64 {
 		return x.LastPurgeSeq
 	}
 	return 0
+}
+
+func (x *Answer) GetAuditRecords() []*AuditRecord {
+	if x != nil {
+		return x.AuditRecords
+	}
+	return nil
 }
 
 // Membership is a user's role in a namespace.
@@ -662,7 +673,7 @@ var File_internal_journal_journalpb_query_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"&internal/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a(internal/journal/journalpb/command.proto\x1a&internal/journal/journalpb/state.proto\"\xa8\x06\n" +
+	"&internal/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a(internal/journal/journalpb/command.proto\x1a&internal/journal/journalpb/state.proto\"\xc0\x06\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -681,7 +692,7 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\tmin_fence\x18\r \x01(\x04R\bminFence\x125\n" +
 	"\acommand\x18\x0e \x01(\v2\x1b.tessera.journal.v1.CommandR\acommand\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x0f \x01(\tR\thistoryId\"\xde\x02\n" +
+	"history_id\x18\x0f \x01(\tR\thistoryId\"\xf6\x02\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -703,7 +714,8 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0eLIST_CONFLICTS\x10\x0f\x12\x12\n" +
 	"\x0ePREVIEW_COMMIT\x10\x10\x12\x13\n" +
 	"\x0fLIST_REFERENCES\x10\x11\x12\x12\n" +
-	"\x0eFIND_REVISIONS\x10\x12\"\x82\x05\n" +
+	"\x0eFIND_REVISIONS\x10\x12\x12\x16\n" +
+	"\x12LIST_AUDIT_RECORDS\x10\x13\"\xc8\x05\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -721,7 +733,8 @@ const file_internal_journal_journalpb_query_proto_rawDesc = "" +
 	"block_uses\x18\f \x03(\v2\x1c.tessera.journal.v1.BlockUseR\tblockUses\x12*\n" +
 	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\x12#\n" +
 	"\rpath_revision\x18\x0e \x01(\x04R\fpathRevision\x12$\n" +
-	"\x0elast_purge_seq\x18\x0f \x01(\x04R\flastPurgeSeq\"\x8b\x01\n" +
+	"\x0elast_purge_seq\x18\x0f \x01(\x04R\flastPurgeSeq\x12D\n" +
+	"\raudit_records\x18\x10 \x03(\v2\x1f.tessera.journal.v1.AuditRecordR\fauditRecords\"\x8b\x01\n" +
 	"\n" +
 	"Membership\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
@@ -767,7 +780,8 @@ var file_internal_journal_journalpb_query_proto_goTypes = []any{
 	(*Refusal)(nil),      // 7: tessera.journal.v1.Refusal
 	(*Lock)(nil),         // 8: tessera.journal.v1.Lock
 	(*Result)(nil),       // 9: tessera.journal.v1.Result
-	(*PagedContent)(nil), // 10: tessera.journal.v1.PagedContent
+	(*AuditRecord)(nil),  // 10: tessera.journal.v1.AuditRecord
+	(*PagedContent)(nil), // 11: tessera.journal.v1.PagedContent
 }
 var file_internal_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
@@ -778,12 +792,13 @@ var file_internal_journal_journalpb_query_proto_depIdxs = []int32{
 	8,  // 5: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
 	9,  // 6: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
 	5,  // 7: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	10, // 8: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 8: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	11, // 9: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_query_proto_init() }

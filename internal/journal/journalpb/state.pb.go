@@ -30,9 +30,12 @@ type ShardState struct {
 	// The number of elapsed age intervals, which expires idempotency records.
 	Age uint64 `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
 	// The number of applied batches that produced feed events.
-	FeedPosition  uint64 `protobuf:"varint,4,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeedPosition uint64 `protobuf:"varint,4,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`
+	// The audit outbox holds the records numbered from deleted_audit_count up to, but excluding, written_audit_count.
+	WrittenAuditCount uint64 `protobuf:"varint,5,opt,name=written_audit_count,json=writtenAuditCount,proto3" json:"written_audit_count,omitempty"`
+	DeletedAuditCount uint64 `protobuf:"varint,6,opt,name=deleted_audit_count,json=deletedAuditCount,proto3" json:"deleted_audit_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -89,6 +92,20 @@ func (x *ShardState) GetAge() uint64 {
 func (x *ShardState) GetFeedPosition() uint64 {
 	if x != nil {
 		return x.FeedPosition
+	}
+	return 0
+}
+
+func (x *ShardState) GetWrittenAuditCount() uint64 {
+	if x != nil {
+		return x.WrittenAuditCount
+	}
+	return 0
+}
+
+func (x *ShardState) GetDeletedAuditCount() uint64 {
+	if x != nil {
+		return x.DeletedAuditCount
 	}
 	return 0
 }
@@ -837,13 +854,15 @@ var File_internal_journal_journalpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\x80\x01\n" +
+	"&internal/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xe0\x01\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x04R\x03age\x12#\n" +
-	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\"a\n" +
+	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\x12.\n" +
+	"\x13written_audit_count\x18\x05 \x01(\x04R\x11writtenAuditCount\x12.\n" +
+	"\x13deleted_audit_count\x18\x06 \x01(\x04R\x11deletedAuditCount\"a\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +

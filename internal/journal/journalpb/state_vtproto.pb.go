@@ -50,6 +50,16 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletedAuditCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedAuditCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.WrittenAuditCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenAuditCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FeedPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedPosition))
 		i--
@@ -718,6 +728,12 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.FeedPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeedPosition))
 	}
+	if m.WrittenAuditCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenAuditCount))
+	}
+	if m.DeletedAuditCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedAuditCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1082,6 +1098,44 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeedPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenAuditCount", wireType)
+			}
+			m.WrittenAuditCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenAuditCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedAuditCount", wireType)
+			}
+			m.DeletedAuditCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedAuditCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2857,6 +2911,44 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeedPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenAuditCount", wireType)
+			}
+			m.WrittenAuditCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenAuditCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedAuditCount", wireType)
+			}
+			m.DeletedAuditCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedAuditCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
