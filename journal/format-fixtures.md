@@ -40,3 +40,6 @@ The replay stays, because otherwise detection depends on which replica leads.
 | The commit media type was matched by prefix | `.v10` was parsed as `.v1` |
 
 These came from reading the code. `TestNewerFormatIsRefusedAndUnchanged` runs the binary against each newer file.
+
+`ticket-keys` had no version either. A gateway replaces a file of another version instead of exiting: the file is a cache without a checksum,
+so one flipped bit would otherwise stop the gateway, and keeping the file would retain old secrets forever.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +23,8 @@ const (
 	methodImportTicketKeys rpc.Method = 710
 
 	// ticketKeyFileName lets sessions resume after a restart of all gateways. Losing the file costs only full handshakes.
-	ticketKeyFileName = "ticket-keys"
+	ticketKeyFileName      = "ticket-keys"
+	ticketKeyFormatVersion = 1
 	// ticketKeyResendInterval bounds how long a gateway lacks the keys that it missed during a partition.
 	ticketKeyResendInterval = 30 * time.Second
 	ticketKeySendTimeout    = time.Second
@@ -72,6 +74,9 @@ func (d *ticketKeyDistributor) loadKeys() error {
 	if err := list.UnmarshalVT(encoded); err != nil {
 		return err
 	}
+	if list.FormatVersion != ticketKeyFormatVersion {
+		return fmt.Errorf("the file has format version %d, and this release reads version %d", list.FormatVersion, ticketKeyFormatVersion)
+	}
 	d.runtime.TicketKeys.ImportKeys(&list)
 	return nil
 }
@@ -79,7 +84,9 @@ func (d *ticketKeyDistributor) loadKeys() error {
 func (d *ticketKeyDistributor) saveKeys() {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
-	encoded, err := d.runtime.TicketKeys.ExportKeys().MarshalVT()
+	list := d.runtime.TicketKeys.ExportKeys()
+	list.FormatVersion = ticketKeyFormatVersion
+	encoded, err := list.MarshalVT()
 	if err == nil && !bytes.Equal(encoded, d.savedContent) {
 		err = atomicfile.WriteBytes(d.getFilePath(), 0o600, encoded)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/simnet"
 	"github.com/tessera-drive/tessera/internal/ticketkey"
+	"github.com/tessera-drive/tessera/internal/ticketkey/ticketkeypb"
 )
 
 // ticketKeyCluster runs distributors on a fake clock and network. A gateway's ID is also its address.
@@ -168,5 +169,24 @@ func TestTLS12SessionsAreNotSharedAndACorruptKeyFileIsIgnored(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(first.DataDirectory, ticketKeyFileName), []byte("corrupt"), 0o600))
 		restarted := cluster.loadKeyFile(first)
 		require.True(t, cluster.createSession(restarted, tls.VersionTLS13)(restarted))
+	})
+}
+
+func TestKeyFileOfAnotherFormatVersionIsIgnored(t *testing.T) {
+	runTicketKeyCluster(t, func(t *testing.T, cluster *ticketKeyCluster) {
+		gateway := cluster.startGateway("first")
+		isResumedAt, path := cluster.createSession(gateway, tls.VersionTLS13), filepath.Join(gateway.DataDirectory, ticketKeyFileName)
+		encoded, err := os.ReadFile(path)
+		require.NoError(t, err)
+		var list ticketkeypb.KeyList
+		require.NoError(t, list.UnmarshalVT(encoded))
+		writtenVersion := list.FormatVersion
+		for _, list.FormatVersion = range []uint32{2, 1, 0} {
+			encoded, err = list.MarshalVT()
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, encoded, 0o600))
+			require.Equal(t, list.FormatVersion == 1, isResumedAt(cluster.loadKeyFile(gateway)), "format version %d", list.FormatVersion)
+		}
+		require.EqualValues(t, 1, writtenVersion)
 	})
 }

@@ -76,8 +76,10 @@ func (x *Key) GetCreatedUnixMs() int64 {
 
 // KeyList is the message between gateways, and the content of a gateway's key file.
 type KeyList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Set only in the key file. A message has the version of its RPC frame.
+	FormatVersion uint32 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *KeyList) GetKeys() []*Key {
 	return nil
 }
 
+func (x *KeyList) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 var File_internal_ticketkey_ticketkeypb_ticketkey_proto protoreflect.FileDescriptor
 
 const file_internal_ticketkey_ticketkeypb_ticketkey_proto_rawDesc = "" +
@@ -126,9 +135,10 @@ const file_internal_ticketkey_ticketkeypb_ticketkey_proto_rawDesc = "" +
 	".internal/ticketkey/ticketkeypb/ticketkey.proto\x12\x14tessera.ticketkey.v1\"E\n" +
 	"\x03Key\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\"8\n" +
+	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\"_\n" +
 	"\aKeyList\x12-\n" +
-	"\x04keys\x18\x01 \x03(\v2\x19.tessera.ticketkey.v1.KeyR\x04keysBAZ?github.com/tessera-drive/tessera/internal/ticketkey/ticketkeypbb\x06proto3"
+	"\x04keys\x18\x01 \x03(\v2\x19.tessera.ticketkey.v1.KeyR\x04keys\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersionBAZ?github.com/tessera-drive/tessera/internal/ticketkey/ticketkeypbb\x06proto3"
 
 var (
 	file_internal_ticketkey_ticketkeypb_ticketkey_proto_rawDescOnce sync.Once
