@@ -28,6 +28,9 @@ stream has priority. These three were measured together. Throughput above capaci
 A single first-in-first-out queue was wrong as well: 2,000 downloads in one namespace stood ahead of every other save.
 Namespaces now take turns.
 
+The fixed limit was shared only by namespace, so one user with slow uploads to 13 namespaces could hold all 4,096 requests. A user now gets
+at most three quarters. With half, one busy namespace would block the same user's other namespaces. Two such users can still fill a gateway.
+
 ## Cost
 
 A cluster whose requests take longer than the target even when idle is held to 128 requests at a time per gateway. The

@@ -123,6 +123,10 @@ func (g *Gateway) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 	}
 	namespace := call.request.PathValue("namespace")
 	if !route.isUnlimited {
+		if !g.userLimiter.TryAcquire(call.identity.User, 1) {
+			return errTooManyRequests
+		}
+		defer g.userLimiter.Release(call.identity.User, 1)
 		tenant := cmp.Or(namespace, call.identity.User)
 		if !g.requestLimiter.TryAcquire(tenant, 1) {
 			return errTooManyRequests

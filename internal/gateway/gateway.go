@@ -31,7 +31,7 @@ import (
 // Cluster settings.
 var (
 	MaxRequests = settings.Int("gateway.max_requests", 4096,
-		"Requests that one gateway processes at a time. One namespace gets at most half of them.")
+		"Requests that one gateway processes at a time. One namespace gets at most half of them, and one user three quarters.")
 	TargetLatency = settings.Duration("gateway.target_latency", 200*time.Millisecond,
 		"Mean request latency above which a gateway sheds load. Raise it if an idle cluster's saves take more than half of it.")
 	BufferSize = settings.Bytes("gateway.buffer_size", 1<<30,
@@ -58,6 +58,7 @@ type Gateway struct {
 	maintenance    *maintenance
 	gate           *admission.Gate
 	requestLimiter *admission.Limiter
+	userLimiter    *admission.Limiter
 	bufferLimiter  *admission.Limiter
 	// usersWithHome holds the names of users whose home namespace is known to exist.
 	usersWithHome sync.Map
@@ -106,7 +107,9 @@ func newGateway(runtime *node.Runtime) *Gateway {
 		listener:       httpstream.NewListener(runtime.HTTPListener, runtime.HTTPTLS, httpstream.GetDefaultConnectionLimit()),
 		gate:           admission.NewGate(func() time.Duration { return max(TargetLatency.Get(runtime.Settings), time.Millisecond) }),
 		requestLimiter: admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) }),
-		bufferLimiter:  admission.NewLimiter(func() int64 { return BufferSize.Get(runtime.Settings) }),
+		// One user gets half of this capacity, which is three quarters of MaxRequests.
+		userLimiter:   admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) * 3 / 2 }),
+		bufferLimiter: admission.NewLimiter(func() int64 { return BufferSize.Get(runtime.Settings) }),
 	}
 	g.blocks = chain.NewClient(runtime, g.control)
 	g.cache = blockcache.New(g.blocks.Read, func() int64 { return CacheSize.Get(runtime.Settings) })
