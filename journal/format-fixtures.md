@@ -15,8 +15,14 @@ The first fixture had five commits and 1,072 KB. It lacked most kinds of keys, a
 - **No expiry.** Links, sessions and invitations last 250 years, and periodic GC is off. With `go test -overlay` adding 100 years in `time.Now`, for the servers too, the test passed.
 - **No private key in the archive.** The test derives the certificates' key from a constant.
 
-Not in the fixture: an `AdvanceAge` entry (it needs 10 minutes), a forced recovery, the tombstone of a removed replica, a draining node, a backup value that
-spans chunks, and `bootstrap.json`. The list of protobuf fields covers all but the last.
+Added before the first release: `AdvanceAge` entries, a forced recovery, a drained metadata node with its tombstones, a backup value that spans chunks,
+`bootstrap.json`, and an audit outbox with one relayed and one unrelayed record. The counts above precede these additions.
+Outbox records are in the Raft logs and the backup but in no table, because they last only a second. No storage node is draining.
+
+Two findings from regenerating it:
+
+- The old fixture failed as soon as shards wrote audit records: a replica that replayed its log got another state hash. After a release, such a change needs a new version of Raft entries.
+- The writer no longer produced a direct write, because writes above 1 MiB had since moved to the page cache. The asserted shape caught it.
 
 ## Does the test detect a change?
 

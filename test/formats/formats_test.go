@@ -1,7 +1,7 @@
 // Package formats checks that data written by released versions still opens, and that newer data is refused.
 //
 // Each archive in testdata holds a killed cluster, its credentials without private keys, a metadata
-// backup, a killed sync client, a client profile, and the answers that the cluster gave.
+// backup, a bootstrap plan, a killed sync client, a client profile, and the answers that the cluster gave.
 // Never rewrite a released one; add one for each new format with
 //
 //	go test ./test/formats -run Write -write-fixture testdata/version-N.zip
@@ -91,6 +91,8 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	cluster.StartNodes(rebuilt)
 	cluster.WaitUntilHealthy()
 	replayExchanges(t, cluster, slices.Concat(recorded.Revisions, recorded.Queries, recorded.Continuations))
+	verifyDrainedNode(t, cluster)
+	verifyAuditOutbox(t, cluster)
 	verifyNodeCredentials(t, cluster)
 	verifySyncedDirectory(t, cluster)
 	// The collection uses the stored reference counts, and the reads after the restore check what it kept.
@@ -99,6 +101,8 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 
 	restoreBackup(t, cluster)
 	replayExchanges(t, cluster, recorded.Revisions)
+	verifyAuditOutbox(t, cluster)
+	verifyBootstrapPlan(t, cluster)
 }
 
 // deriveKey returns the key of every certificate in the fixtures, and its PEM block. It protects nothing.
@@ -144,7 +148,9 @@ func extractFixture(t *testing.T, path string) (directory string) {
 }
 
 func startCluster(t *testing.T, directory string, settings map[string]string) *testcluster.Cluster {
-	return testcluster.Start(t, localcluster.Options{Directory: directory, StorageNodeCount: 5, ShardCount: shardCount, PartitionCount: 16, Settings: settings})
+	return testcluster.Start(t, localcluster.Options{
+		Directory: directory, MetadataNodeCount: 4, VoterCount: 3, StorageNodeCount: 5, ShardCount: shardCount, PartitionCount: 16, Settings: settings,
+	})
 }
 
 func runCommand(t *testing.T, command *exec.Cmd) {
@@ -176,12 +182,17 @@ func listSeeds(cluster *testcluster.Cluster) (seeds []string) {
 	return seeds
 }
 
-// restoreBackup replaces the metadata of cluster by the backup in its directory.
-func restoreBackup(t *testing.T, cluster *testcluster.Cluster) {
+// startEmptyMetadataNodes kills every node, and then wipes and starts the metadata nodes.
+func startEmptyMetadataNodes(t *testing.T, cluster *testcluster.Cluster) {
 	require.NoError(t, localcluster.ForEachNode(cluster.Nodes, (*localcluster.Node).Kill))
 	for _, member := range cluster.ListNodes(node.RoleMetadata) {
 		require.NoError(t, errors.Join(member.Wipe(), member.Start()))
 	}
+}
+
+// restoreBackup replaces the metadata of cluster by the backup in its directory.
+func restoreBackup(t *testing.T, cluster *testcluster.Cluster) {
+	startEmptyMetadataNodes(t, cluster)
 	runCLI(t, cluster, "cluster", "restore", filepath.Join(cluster.Directory, authorityName), filepath.Join(cluster.Directory, backupName),
 		"--seeds", strings.Join(listSeeds(cluster), ","))
 	cluster.StartNodes(slices.Concat(cluster.ListNodes(node.RoleStorage), cluster.ListNodes(node.RoleGateway))...)

@@ -30,32 +30,36 @@ import (
 	"github.com/tessera-drive/tessera/internal/multiraft/wal"
 	"github.com/tessera-drive/tessera/internal/placement"
 	"github.com/tessera-drive/tessera/internal/segment"
+	"github.com/tessera-drive/tessera/internal/ticketkey/ticketkeypb"
 )
 
 // shapesByFixture lists what each archive must contain, as named by listShapes.
 var shapesByFixture = map[string][]string{
 	"version-1.zip": slices.Concat(
 		prefixWords("table key ", keyKindsOfVersion1+" \x00i"), // The last is the progress of a restore.
-		prefixWords("backup key ", keyKindsOfVersion1),
+		prefixWords("backup key ", keyKindsOfVersion1+" V"),
+		prefixWords("ShardState.", "fence age written_audit_count deleted_audit_count"),
 		prefixWords("client key ", "b c f i l m n v"),
 		prefixWords("Node.", "blocks attributes conflict_of incarnation parent_incarnation is_deleted is_purged"),
 		prefixWords("change of file: ", "create update delete move purge lock unlock break_lock"),
 		prefixWords("change of directory: ", "mkdir move delete"),
-		prefixWords("unapplied entry: ", "membership hash_check import"),
-		prefixWords("unapplied shard command: ", "commit stage_page create_namespace set_member acquire_lock release_lock purge raise_fence expire_pages set_history"),
+		prefixWords("unapplied entry: ", "membership hash_check import recovery_epoch"),
+		prefixWords("unapplied shard command: ", "commit stage_page create_namespace set_member acquire_lock release_lock purge raise_fence expire_pages set_history "+
+			"advance_age delete_audit_records"),
 		prefixWords("unapplied operation: ", "put symlink mkdir delete move copy restore resolve"),
 		prefixWords("unapplied control command: ", "map_delta create_user update_user create_device revoke_device create_invitation "+
-			"invitation_code_hash create_share_link revoke_share_link audit_event"),
+			"invitation_code_hash create_share_link revoke_share_link audit_event audit_events"),
 		[]string{
 			"change of symlink: create", "block list of several pages", "padded Raft log", "Raft log that follows a snapshot",
 			"Raft log with frames of an earlier generation", "sealed segment", "unsealed segment", "segment padded by a direct write",
-			"two standbys", "block on a standby", "ticket keys",
+			"two standbys", "block on a standby", "ticket-keys keys", "ticket-keys format_version", "History.recovery_epoch",
+			"membership of a forced recovery", "tombstone of a removed replica", "draining node", "backup value that spans chunks",
 		},
 	),
 }
 
 // keyKindsOfVersion1 are the key prefixes of packages journal and control.
-const keyKindsOfVersion1 = "A B C D E F G H I J K L M N O P Q R S T U mv mc mn mp av au ad ac an aa as ai sl lv le rq"
+const keyKindsOfVersion1 = "A B C D E F G H I J K L M N O P Q R S T U mv mc mn mp av au ad ac an aa as ai sl lv le li rq"
 
 func prefixWords(prefix, words string) (shapes []string) {
 	for word := range strings.FieldsSeq(words) {
@@ -99,8 +103,9 @@ func listShapes(t *testing.T, directory string) shapeSet {
 		shapes.addSegments(t, nodeDirectory, clusterMap)
 	}
 	visitDatabase(t, filepath.Join(directory, syncedName, ".tessera", "state"), func(key, _ []byte) { shapes["client key "+string(key[:1])] = true })
-	ticketKeys, _ := os.ReadFile(filepath.Join(directory, "nodes", "gateway-0", "ticket-keys"))
-	shapes.addIf(len(ticketKeys) > 0, "ticket keys")
+	ticketKeys, err := os.ReadFile(filepath.Join(directory, "nodes", "gateway-0", "ticket-keys"))
+	require.NoError(t, err)
+	shapes.addFields(t, "ticket-keys ", ticketKeys, new(ticketkeypb.KeyList))
 	return shapes
 }
 
@@ -137,11 +142,17 @@ func (s shapeSet) addTables(t *testing.T, directory string) map[uint32]uint64 {
 			if applied := new(replicapb.AppliedState); key[0] == 'g' {
 				require.NoError(t, applied.UnmarshalVT(value))
 				appliedIndexes[binary.BigEndian.Uint32(key[1:])] = applied.Index
+				s.addIf(applied.Membership.GetEpoch() > 0, "membership of a forced recovery")
+				s.addIf(applied.ReplicaId == 0 && applied.Membership != nil, "tombstone of a removed replica")
 			}
 			return
 		}
 		s["table key "+getKeyKind(key)] = true
 		switch key[0] {
+		case 'A':
+			s.addFields(t, "ShardState.", value, new(journalpb.ShardState))
+		case 'T':
+			s.addFields(t, "History.", value, new(journalpb.History))
 		case 'E', 'H':
 			s.addFields(t, "Node.", value, new(journalpb.Node))
 		case 'J':
@@ -201,6 +212,7 @@ func (s shapeSet) addEntry(t *testing.T, group uint32, entry *replicapb.Entry) {
 	default:
 		var batch journalpb.Batch
 		require.NoError(t, batch.UnmarshalVT(encoded))
+		s.addIf(batch.RecoveryEpoch > 0, "unapplied entry: recovery_epoch")
 		for _, encodedCommand := range batch.Commands {
 			var command journalpb.Command
 			s.addFields(t, "unapplied shard command: ", encodedCommand, &command)
@@ -217,6 +229,7 @@ func (s shapeSet) addBackup(t *testing.T, path string) *control.Map {
 	require.NoError(t, err)
 	controlState := kv.NewMemory()
 	_, err = backup.ReadFile(bytes.NewReader(content), func(chunk *backup.Chunk) error {
+		s.addIf(chunk.IsContinuation, "backup value that spans chunks")
 		for _, key := range chunk.Keys {
 			s["backup key "+getKeyKind(key)] = true
 		}
@@ -228,6 +241,9 @@ func (s shapeSet) addBackup(t *testing.T, path string) *control.Map {
 	require.NoError(t, err)
 	clusterMap, err := control.ReadStoredMap(controlState)
 	require.NoError(t, err)
+	for _, member := range clusterMap.Nodes {
+		s.addIf(member.IsDraining, "draining node")
+	}
 	return clusterMap
 }
 

@@ -28,7 +28,6 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 func TestNewerFormatIsRefusedAndUnchanged(t *testing.T) {
 	cluster := startCluster(t, extractFixture(t, filepath.Join("testdata", "version-1.zip")), nil)
-	runCLI(t, cluster, "init", filepath.Join(cluster.Directory, "plan"))
 	// checkRefusal changes the files that match pattern, and runs a command that must leave their directory unchanged.
 	checkRefusal := func(pattern string, raiseVersion func(t *testing.T, path string), arguments ...string) {
 		t.Run(pattern, func(t *testing.T) {
@@ -49,7 +48,7 @@ func TestNewerFormatIsRefusedAndUnchanged(t *testing.T) {
 		require.NoError(t, cluster.FindNode(nodeID).Kill())
 		return cluster.FindNode(nodeID).Command[1:]
 	}
-	checkRefusal("plan/bootstrap.json", raiseJSONVersion, "cluster", "bootstrap", "plan", "--seeds", listSeeds(cluster)[0])
+	checkRefusal(planName, raiseJSONVersion, "cluster", "bootstrap", authorityName, "--seeds", listSeeds(cluster)[0])
 	checkRefusal(syncedName+"/.tessera/binding.json", raiseJSONVersion, "sync", "admin", syncedName, "--once")
 	checkRefusal(configName+"/tessera/profile.json", raiseJSONVersion, "ls", "admin")
 	// A storage node opens its segments only after it has received the cluster map.

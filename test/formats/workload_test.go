@@ -17,7 +17,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/route"
 	"github.com/tessera-drive/tessera/internal/rpc"
 	"github.com/tessera-drive/tessera/internal/shard"
 	"github.com/tessera-drive/tessera/internal/testcluster"
@@ -145,10 +144,7 @@ func (w *workload) beginOperations() {
 	}
 
 	// The HTTP API allows neither such a long lifetime nor a purge without its erasure.
-	pool, err := w.NewPool()
-	require.NoError(t, err)
-	defer pool.Close()
-	router := route.New(pool, func(uint32) []string { return listSeeds(w.Cluster) })
+	router, shards := w.connectToGroups()
 	invitation, err := w.editor.CreateInvitation(ctx, w.name+"-editor", 0)
 	require.NoError(t, err)
 	codeHash := sha256.Sum256([]byte(invitation.Code))
@@ -161,9 +157,6 @@ func (w *workload) beginOperations() {
 	w.addContinuation(newSignIn("/v1/sign-in", invitation), "status", http.StatusCreated)
 
 	w.writeFile("not erased", 0, 13)
-	namespace, err := w.owner.GetNamespace(ctx, w.namespace)
-	require.NoError(t, err)
-	shards := shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: shardCount, HistoryID: namespace.HistoryID} })
 	_, err = shards.Purge(ctx, shard.Scope{Namespace: w.namespace, User: w.name + "-owner", Device: w.owner.ID}, "purge", "not erased")
 	require.NoError(t, err)
 }
@@ -181,16 +174,20 @@ func (w *workload) addContinuation(request exchange, responseKey string, expecte
 	w.Continuations = append(w.Continuations, request)
 }
 
-// writeLargeBlockToStandby kills a member of a block's partition and saves the block. Its size selects direct I/O.
-func (w *workload) writeLargeBlockToStandby() {
-	large := block.New(bytes.Repeat([]byte{'L'}, 5<<20))
+// writeLargeBlocks kills a member of the first block's partition, so that a standby receives that block.
+// The sizes select direct I/O, which needs several consecutive large blocks and excludes writes above 1 MiB.
+func (w *workload) writeLargeBlocks() {
 	partitions, err := w.Admin.ListPartitions(w.t.Context())
 	require.NoError(w.t, err)
-	require.NoError(w.t, w.FindNode(partitions[placement.FindPartition(large.Hash, len(partitions))].Members[0]).Kill())
-	_, err = w.owner.Commit(w.t.Context(), w.namespace, client.Commit{
-		Operations: []api.Operation{{Op: api.OpPut, Path: "large", Blocks: []api.BlockClaim{{Ref: large.Ref}}}}, Blocks: []block.Block{large},
-	})
-	require.NoError(w.t, err)
+	for index := range byte(8) {
+		large := block.New(bytes.Repeat([]byte{'A' + index}, 1<<20))
+		if index == 0 {
+			require.NoError(w.t, w.FindNode(partitions[placement.FindPartition(large.Hash, len(partitions))].Members[0]).Kill())
+		}
+		operation := api.Operation{Op: api.OpPut, Path: fmt.Sprint("large-", index), Blocks: []api.BlockClaim{{Ref: large.Ref}}}
+		_, err = w.owner.Commit(w.t.Context(), w.namespace, client.Commit{Operations: []api.Operation{operation}, Blocks: []block.Block{large}})
+		require.NoError(w.t, err)
+	}
 }
 
 // recordAnswers creates what users hold, such as links and idempotency keys, and records the answers to it.

@@ -66,6 +66,7 @@ func TestWriteFixture(t *testing.T) {
 		"sharing.max_link_lifetime": lifetime.String(), "web.session_lifetime": lifetime.String(),
 	})
 	writer := &fixtureWriter{Cluster: cluster, t: t, httpClient: newHTTPClient(t, cluster)}
+	writer.writeBootstrapPlan()
 	writer.writeSyncedDirectory()
 
 	// The first workload ends up in tables and sealed segments, the second only in Raft logs and unsealed segments.
@@ -74,17 +75,24 @@ func TestWriteFixture(t *testing.T) {
 	runCLI(t, cluster, "gc", "run", "--grace-period", "0s")
 	flushed.beginOperations()
 	flushed.recordAnswers()
+	writer.writeLargeEntry()
+	writer.advanceAge(0)
 	writer.restartNodes()
+	writer.advanceAge(1)
 	logged := writer.writeWorkload("logged")
 	logged.beginOperations()
-	logged.writeLargeBlockToStandby()
+	logged.writeLargeBlocks()
 	logged.recordAnswers()
 
-	runCLI(t, cluster, "cluster", "backup", filepath.Join(directory, backupName))
 	writer.recordNamespace(cluster.AdminToken, homeNamespace)
-	writer.recordQueries(cluster.AdminToken, http.StatusOK, "/v1/users", "/v1/audit")
+	auditPage, err := cluster.Admin.ReadAudit(t.Context(), 0, 0)
+	require.NoError(t, err)
+	// Omitting the last event keeps has_more constant when the log grows.
+	writer.recordQueries(cluster.AdminToken, http.StatusOK, "/v1/users", fmt.Sprint("/v1/audit?limit=", len(auditPage.Events)-1))
 	writer.ProtobufFields = listProtobufFields()
 	require.NoError(t, atomicfile.WriteJSON(filepath.Join(directory, recordingName), writer.recording))
+	writer.fillAuditOutbox()
+	runCLI(t, cluster, "cluster", "backup", filepath.Join(directory, backupName))
 	require.NoError(t, cluster.Kill())
 	writeArchive(t, directory)
 	verifyFixture(t, *fixturePath, shapesByFixture[filepath.Base(*fixturePath)])
@@ -121,6 +129,7 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 
 	runCLI(t, w.Cluster, "cluster", "backup", filepath.Join(w.Directory, backupName))
 	restoreBackup(t, w.Cluster)
+	w.drainNodeAndForceRecovery()
 	runCLI(t, w.Cluster, "gc", "resume")
 	runCLI(t, w.Cluster, "sync", "admin", root, "--once")
 	home.writeFile("job/cut.mov", first.Revision, 4*blockSize)

@@ -1,0 +1,142 @@
+package formats
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/route"
+	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/shard/shardpb"
+	"github.com/tessera-drive/tessera/internal/testcluster"
+)
+
+const (
+	drainedNodeID = "metadata-3"
+	planName      = authorityName + "/bootstrap.json"
+	// The audit outbox holds the removals of these users. The audit log has the first already.
+	relayedUser, unrelayedUser = "relayed", "unrelayed"
+	// methodExecuteShardCommand is shard.methodExecute.
+	methodExecuteShardCommand rpc.Method = 300
+)
+
+// connectToGroups returns clients that bypass the gateway.
+func (w *fixtureWriter) connectToGroups() (*route.Router, *shard.Client) {
+	pool, err := w.NewPool()
+	require.NoError(w.t, err)
+	w.t.Cleanup(pool.Close)
+	home, err := w.Admin.GetNamespace(w.t.Context(), homeNamespace)
+	require.NoError(w.t, err)
+	router := route.New(pool, func(uint32) []string { return listSeeds(w.Cluster) })
+	return router, shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: shardCount, HistoryID: home.HistoryID} })
+}
+
+// drainNodeAndForceRecovery leaves tombstones on drainedNodeID, and a recovery epoch in every group.
+func (w *fixtureWriter) drainNodeAndForceRecovery() {
+	runCLI(w.t, w.Cluster, "node", "drain", drainedNodeID, "--wait")
+	w.WaitUntilHealthy()
+	killed := []*localcluster.Node{w.FindNode("metadata-0"), w.FindNode("metadata-1")}
+	require.NoError(w.t, localcluster.ForEachNode(killed, (*localcluster.Node).Kill))
+	testcluster.WaitUntil(w.t, "no group has a leader", func() bool {
+		status, err := w.Admin.GetCluster(w.t.Context())
+		return err == nil && !slices.ContainsFunc(status.Groups, func(group api.Group) bool { return group.Leader != "" })
+	})
+	runCLI(w.t, w.Cluster, "cluster", "force-recover", "--yes")
+	w.StartNodes(killed...)
+	w.WaitUntilHealthy()
+}
+
+func verifyDrainedNode(t *testing.T, cluster *testcluster.Cluster) {
+	status, err := cluster.Admin.GetCluster(t.Context())
+	require.NoError(t, err)
+	draining := slices.DeleteFunc(status.Nodes, func(member api.Node) bool { return !member.IsDraining })
+	require.Len(t, draining, 1)
+	require.Equal(t, drainedNodeID, draining[0].ID)
+	require.Zero(t, draining[0].AssignmentCount)
+}
+
+// advanceAge sends the command that a leader proposes only after journal.AgeInterval.
+func (w *fixtureWriter) advanceAge(expectedAge uint64) {
+	router, _ := w.connectToGroups()
+	encoded, err := (&journalpb.Command{Action: &journalpb.Command_AdvanceAge{AdvanceAge: &journalpb.AdvanceAge{ExpectedAge: expectedAge}}}).MarshalVT()
+	require.NoError(w.t, err)
+	require.NoError(w.t, router.Call(w.t.Context(), 1, methodExecuteShardCommand, &shardpb.ExecuteRequest{Group: 1, Command: encoded}, nil))
+}
+
+// writeLargeEntry commits a journal entry that is larger than a backup chunk, and records a read of it.
+func (w *fixtureWriter) writeLargeEntry() {
+	namespace, operations := w.CreateNamespace(w.Admin, "large entry"), make([]api.Operation, 260)
+	for index := range operations {
+		operations[index] = api.Operation{Op: api.OpSymlink, Path: fmt.Sprint(index), Attributes: api.Attributes{Target: strings.Repeat("t", api.MaxPathBytes)}}
+	}
+	_, err := w.Admin.Apply(w.t.Context(), namespace, operations...)
+	require.NoError(w.t, err)
+	w.recordExchange(&w.Revisions, http.StatusOK, newExchange(w.AdminToken, http.MethodGet, formatNamespacePath(namespace)+"/journal?after=0", nil))
+	delete(w.Revisions[len(w.Revisions)-1].Response["json"].(map[string]any), "history_id") // A restore changes it.
+}
+
+// fillAuditOutbox returns just after a periodic flush, so its records remain for almost a second.
+// verifyFixture refuses an archive that was written too late to contain them.
+func (w *fixtureWriter) fillAuditOutbox() {
+	t, ctx := w.t, w.t.Context()
+	router, shards := w.connectToGroups()
+	listRecords := func() []*journalpb.AuditRecord {
+		records, _, err := shards.ListAuditRecords(ctx, shards.GetShard(homeNamespace))
+		require.NoError(t, err)
+		return records
+	}
+	scope := shard.Scope{Namespace: homeNamespace, User: "admin"}
+	require.NoError(t, shards.RemoveMember(ctx, scope, "flushed"))
+	testcluster.WaitUntil(t, "the audit outbox is empty", func() bool { return len(listRecords()) == 0 })
+	require.NoError(t, errors.Join(shards.RemoveMember(ctx, scope, relayedUser), shards.RemoveMember(ctx, scope, unrelayedUser)))
+	command := &controlpb.Command{AuditEvents: []*control.AuditEvent{{Id: listRecords()[0].Id, Detail: relayedUser}}}
+	require.NoError(t, router.Call(ctx, control.GroupID, methodExecuteControlCommand, command, nil))
+}
+
+func verifyAuditOutbox(t *testing.T, cluster *testcluster.Cluster) {
+	countsByDetail := map[string]int{}
+	testcluster.WaitUntil(t, "the audit log has the last record of the outbox", func() bool {
+		page, err := cluster.Admin.ReadAudit(t.Context(), 0, 0)
+		require.NoError(t, err)
+		clear(countsByDetail)
+		for _, event := range page.Events {
+			countsByDetail[event.Detail]++
+		}
+		return countsByDetail[unrelayedUser] > 0
+	})
+	require.Equal(t, []int{1, 1}, []int{countsByDetail[relayedUser], countsByDetail[unrelayedUser]})
+}
+
+func (w *fixtureWriter) writeBootstrapPlan() {
+	directory := filepath.Join(w.t.TempDir(), "plan")
+	runCLI(w.t, w.Cluster, "init", directory, "--storage-nodes", "5", "--shards", "1", "--voters", "3", "--partitions", "32", "--set", "purge.enabled=true")
+	require.NoError(w.t, os.Rename(filepath.Join(directory, filepath.Base(planName)), filepath.Join(w.Directory, planName)))
+}
+
+// verifyBootstrapPlan replaces the metadata of cluster by that of a new cluster.
+func verifyBootstrapPlan(t *testing.T, cluster *testcluster.Cluster) {
+	var expected, actual map[string]any
+	require.NoError(t, atomicfile.ReadJSON(filepath.Join(cluster.Directory, planName), &expected))
+	expected["bootstrapped"] = true
+	directory := filepath.Join(cluster.Directory, authorityName)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "admin-token"), []byte(cluster.AdminToken+"\n"), 0o600))
+	startEmptyMetadataNodes(t, cluster)
+	result := cluster.RunCLI("", "cluster", "bootstrap", directory, "--seeds", strings.Join(listSeeds(cluster), ","), "--json")
+	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &actual), result.Stderr)
+	requireJSONSubset(t, expected, actual, planName)
+}
