@@ -74,6 +74,7 @@ func startCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
 		cluster.startNode(index)
 		t.Cleanup(func() { cluster.nodes[index].stop() })
 	}
+	t.Cleanup(cluster.logStatusesOnFailure)
 	placements := make(map[multiraft.GroupID]multiraft.Placement)
 	for id := range multiraft.GroupID(groupCount) {
 		placements[id] = multiraft.Placement{Nodes: listPeers(cluster.nodes[:voterCount])}
@@ -83,6 +84,14 @@ func startCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
 	}
 	cluster.waitUntilConverged()
 	return cluster
+}
+
+func (c *testCluster) logStatusesOnFailure() {
+	for _, member := range c.nodes {
+		if c.t.Failed() && member.host != nil {
+			c.t.Logf("statuses of %s: %+v", member.NodeID, member.host.ListStatuses())
+		}
+	}
 }
 
 func listPeers(nodes []*testNode) (peers []multiraft.Peer) {
