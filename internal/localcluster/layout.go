@@ -52,9 +52,7 @@ func (c *Cluster) planLayout() error {
 	case c.options.DomainCount != 0 && c.options.DomainCount != c.DomainCount:
 		return fmt.Errorf("domain count is %d, but the cluster in %s has %d", c.options.DomainCount, c.Directory, c.DomainCount)
 	}
-	for _, start := range c.Ports.RangeStarts {
-		c.Ports.reserveRange(start) // checkPorts reports any real collision.
-	}
+	c.Ports.ReserveRanges() // checkPorts reports any real collision.
 	err = errors.Join(
 		c.planRole(node.RoleMetadata, c.options.MetadataNodeCount, DefaultMetadataNodeCount, minDomainCount),
 		c.planRole(node.RoleStorage, c.options.StorageNodeCount, DefaultStorageNodeCount, minDomainCount),

@@ -59,6 +59,13 @@ func (p *PortAllocator) reserveRange(start int) bool {
 	return err == nil
 }
 
+// ReserveRanges reserves each range in RangeStarts that no other allocator holds.
+func (p *PortAllocator) ReserveRanges() {
+	for _, start := range p.RangeStarts {
+		p.reserveRange(start)
+	}
+}
+
 // Release lets other clusters use the ports.
 func (p *PortAllocator) Release() {
 	for _, listener := range p.reservations {

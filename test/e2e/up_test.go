@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testcluster"
 )
@@ -25,7 +26,8 @@ func startDemo(t *testing.T, directory string) (*localcluster.Manifest, func()) 
 	require.NoError(t, os.RemoveAll(manifestPath))
 	command := localcluster.NewChildCommand(t.Context(), testcluster.BuildCommand(t, "tessera"),
 		"up", "--demo", "--dir", directory, "--port", "0", "--storage-nodes", "3", "--metadata-nodes", "3")
-	command.Stderr = os.Stderr
+	// By default the race detector delays the exit by 1 s, during which the ports are not reserved.
+	command.Env, command.Stderr = append(command.Environ(), "GORACE=atexit_sleep_ms=0"), os.Stderr
 	require.NoError(t, command.Start())
 	var manifest *localcluster.Manifest
 	testcluster.WaitUntil(t, "cluster.json and the synced directories exist", func() bool {
@@ -37,10 +39,21 @@ func startDemo(t *testing.T, directory string) (*localcluster.Manifest, func()) 
 	return manifest, func() {
 		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 		require.NoError(t, command.Wait())
+		reservePorts(t, directory)
 		for _, member := range manifest.Nodes {
 			require.False(t, member.IsRunning(), member.ID)
 		}
 	}
+}
+
+// reservePorts prevents concurrent tests from allocating the ports of the stopped cluster in directory.
+func reservePorts(t *testing.T, directory string) {
+	t.Helper()
+	var layout struct{ Ports localcluster.PortAllocator }
+	require.NoError(t, atomicfile.ReadJSON(filepath.Join(directory, "layout.json"), &layout))
+	require.NotEmpty(t, layout.Ports.RangeStarts)
+	layout.Ports.ReserveRanges()
+	t.Cleanup(layout.Ports.Release)
 }
 
 func waitForContents(t *testing.T, directory string, expected ...string) {
