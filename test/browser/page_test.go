@@ -103,12 +103,18 @@ func (p *page) openRoute(route string) {
 }
 
 // activateControl focuses the visible button or link whose label starts with label and presses
-// Enter, so every test also checks keyboard access.
+// Enter, so every test also checks keyboard access. It repeats both steps only if a live update
+// has removed the control from the document before the key arrived.
 func (p *page) activateControl(label string) {
 	p.t.Helper()
-	p.waitUntil(`[...document.querySelectorAll('button, a')].some((control) =>
-		(control.ariaLabel ?? control.textContent).startsWith(%q) && !control.ariaBusy && (control.focus(), document.activeElement === control))`, label)
-	p.runActions(chromedp.KeyEvent("\r"))
+	for isRemoved := true; isRemoved; {
+		p.waitUntil(`window.pendingControl = [...document.querySelectorAll('button, a')].find((control) =>
+			(control.ariaLabel ?? control.textContent).startsWith(%q) && !control.ariaBusy && (control.focus(), document.activeElement === control))`, label)
+		evaluateScript[bool](p, "pendingControl.addEventListener('click', () => { pendingControl = null; }, {once: true}), true")
+		p.runActions(chromedp.KeyEvent("\r"))
+		// The evaluation can fail if the control has started a navigation.
+		isRemoved, _ = chromedp.Run(p.ctx, chromedp.Evaluate[bool]("window.pendingControl?.isConnected === false"))
+	}
 }
 
 // submitField replaces the value of the input called name and presses Enter.
