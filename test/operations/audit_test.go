@@ -2,13 +2,18 @@ package operations
 
 import (
 	"context"
+	"errors"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/fault"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testcluster"
@@ -29,6 +34,17 @@ func startAuditFixture(t *testing.T, metadataNodeCount int) (f *fixture, groups 
 		return groups[0].Healthy && groups[1].Healthy && groups[0].Leader != groups[1].Leader
 	})
 	return f, groups
+}
+
+// partitionGatewayFromControlLeader returns once the partition is in effect.
+func (f *fixture) partitionGatewayFromControlLeader(leaderID string) {
+	require.NoError(f.t, f.FindNode("gateway-0").SetConditions(fault.Conditions{BlockedAddresses: []string{f.FindNode(leaderID).Address}}))
+	testcluster.WaitUntil(f.t, "a request that only the control leader can refuse times out", func() bool {
+		probeContext, cancel := context.WithTimeout(f.t.Context(), time.Second)
+		defer cancel()
+		require.Error(f.t, f.Admin.SetNodeDraining(probeContext, "absent", true))
+		return probeContext.Err() != nil
+	})
 }
 
 // requireAuditEvents waits for the events that follow afterSeq. Each element of expected has an action, a target and a detail.
@@ -53,13 +69,7 @@ func TestActionsOfPartitionedGatewayAreAuditedAfterItsDiskIsLost(t *testing.T) {
 	require.NoError(t, err)
 	lastSeq := len(runJSONCommand[[]api.AuditEvent](f, "audit"))
 
-	require.NoError(t, gateway.SetConditions(fault.Conditions{BlockedAddresses: []string{f.FindNode(groups[0].Leader).Address}}))
-	testcluster.WaitUntil(t, "a request that only the control leader can refuse times out", func() bool {
-		probeContext, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		require.Error(t, f.Admin.SetNodeDraining(probeContext, "absent", true))
-		return probeContext.Err() != nil
-	})
+	f.partitionGatewayFromControlLeader(groups[0].Leader)
 	require.NoError(t, f.Admin.SetMember(ctx, f.namespace, "ana", api.RoleEditor))
 	_, err = editor.Lock(ctx, f.namespace, "0")
 	require.NoError(t, err)
@@ -105,4 +115,28 @@ func TestMemberRemovalWithoutControlQuorumIsAuditedLater(t *testing.T) {
 
 	f.StartNodes(append(killed, f.FindNode("gateway-0"))...)
 	f.requireAuditEvents(len(events), [3]string{"namespace.unshare", f.namespace.String(), "ana"})
+}
+
+func TestBackupAndForcedRecoveryAreNotAcknowledgedWithoutAuditEvent(t *testing.T) {
+	f, groups := startAuditFixture(t, 3)
+	tlsConfig, err := client.LoadTLSConfig(f.CAFile)
+	require.NoError(t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}, Timeout: testcluster.Timeout} // The SDK would retry.
+	defer httpClient.CloseIdleConnections()
+	f.partitionGatewayFromControlLeader(groups[0].Leader)
+
+	for _, test := range []struct{ method, path, body, action string }{
+		{http.MethodPost, "/v1/cluster/force-recover", `{"accept_data_loss": true}`, "cluster.force_recover"},
+		{http.MethodGet, "/v1/cluster/backup", "", "cluster.backup"},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), test.method, f.Gateways[0]+test.path, strings.NewReader(test.body))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+f.AdminToken)
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		content, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, test.path)
+		require.Contains(t, string(content), "audit event "+test.action)
+	}
 }
