@@ -28,6 +28,8 @@ Two findings from regenerating it:
 
 Of 17 incompatible one-line changes (12 key prefixes, two MAC labels, the log's magic, the certificate name and the cookie name), it detected 16.
 It misses a changed prefix of staged pages, which would only keep those pages forever.
+It also detects changes to the prefixes of audit records and audit IDs, a field name of `bootstrap.json`, the joining of backup chunks and the effect of `AdvanceAge`.
+The last passed until the test compared the ages themselves.
 
 Wrong guess: five prefix changes seemed to pass, and I blamed the replica that rebuilds its state from its log. For four of them the cause was Go's test cache,
 which does not see the server binary that the test builds; use `-count 1`. The commit that added a second replay without that replica gives the wrong cause.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/control"
 	"github.com/tessera-drive/tessera/internal/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/journal/journalpb"
@@ -76,6 +78,23 @@ func (w *fixtureWriter) advanceAge(expectedAge uint64) {
 	encoded, err := (&journalpb.Command{Action: &journalpb.Command_AdvanceAge{AdvanceAge: &journalpb.AdvanceAge{ExpectedAge: expectedAge}}}).MarshalVT()
 	require.NoError(w.t, err)
 	require.NoError(w.t, router.Call(w.t.Context(), 1, methodExecuteShardCommand, &shardpb.ExecuteRequest{Group: 1, Command: encoded}, nil))
+}
+
+// verifyShardAges reads a new backup, because no request reports an age.
+func verifyShardAges(t *testing.T, cluster *testcluster.Cluster) {
+	agesByGroup := map[uint32]uint64{}
+	require.NoError(t, cluster.Admin.DownloadBackup(t.Context(), func(file io.Reader) error {
+		_, err := backup.ReadFile(file, func(chunk *backup.Chunk) error {
+			if len(chunk.Keys) > 0 && string(chunk.Keys[0]) == "A" {
+				var state journalpb.ShardState
+				require.NoError(t, state.UnmarshalVT(chunk.Values[0]))
+				agesByGroup[chunk.Group] = state.Age
+			}
+			return nil
+		})
+		return err
+	}))
+	require.Equal(t, map[uint32]uint64{1: 2, 2: 0}, agesByGroup)
 }
 
 // writeLargeEntry commits a journal entry that is larger than a backup chunk, and records a read of it.

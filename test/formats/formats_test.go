@@ -92,6 +92,7 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	cluster.WaitUntilHealthy()
 	replayExchanges(t, cluster, slices.Concat(recorded.Revisions, recorded.Queries, recorded.Continuations))
 	verifyDrainedNode(t, cluster)
+	verifyShardAges(t, cluster)
 	verifyAuditOutbox(t, cluster)
 	verifyNodeCredentials(t, cluster)
 	verifySyncedDirectory(t, cluster)
