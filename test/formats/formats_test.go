@@ -16,17 +16,18 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -55,10 +56,16 @@ const privateKeyPlaceholder = "(the key of the fixtures)\n"
 var homeNamespace = api.DeriveHomeNamespaceID("admin")
 
 // TestMain excludes the runs of other checkouts, because the ports of a fixture are fixed.
+// The lock is also a port, because runs with different temporary directories would not share a lock file.
 func TestMain(m *testing.M) {
-	lock := flock.New(filepath.Join(os.TempDir(), fmt.Sprintf("tessera-format-fixtures-%d.lock", os.Getuid())))
-	if err := lock.Lock(); err != nil {
-		log.Fatalf("lock %s: %v", lock.Path(), err)
+	const lockAddress = "127.0.0.1:10112"
+	lock, err := net.Listen("tcp", lockAddress)
+	for deadline := time.Now().Add(15 * time.Minute); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+		lock, err = net.Listen("tcp", lockAddress)
+	}
+	if err != nil {
+		log.Fatalf("lock the ports of the fixtures: %v", err)
 	}
 	defer lock.Close()
 	m.Run()
