@@ -83,3 +83,16 @@ and one surviving record keeps a whole segment on a disk that has no room to cop
 
 No safety rule changed. `TestGCRunRemovesPurgedContentThatAHandoffPinsDuringTheCycle` failed in both runs before the change.
 The unchanged full-cluster test then passed 240 of 240 runs on 2 cores of a busy machine.
+
+### One repetition was not enough
+
+That test later failed in 2 of 16 runs on 14 saturated cores, and in 6 of 32 with random stalls of up to 0.9 s added to RPC frames and 1.2 s to fsync.
+The report named the deferred partitions, so the answer was right. A hedged write is acknowledged while other copies are still in flight. If one reaches a standby
+after the cycle has started its epoch, the standby keeps it for one more pass, and its handoff then pins the members for another. Repetitions started only
+within 5 s, and each waits for the grace period, so a grace period of 5 s or more allowed one.
+
+A cycle now repeats at least three times if partitions remain deferred. In the first 35 runs afterwards, the five that logged a late write were exactly the five
+that needed a second repetition. The cost is up to two more grace periods, and only for an incomplete cycle.
+
+Left: a late write to a member is not reported if no handoff of its partition runs during the cycle. That copy remains until the next cycle. It was not observed.
+Stamping a write with the gateway's epoch would prevent it, but changes the fence protocol.

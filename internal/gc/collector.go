@@ -24,6 +24,9 @@ const (
 	maxGraceWait = time.Minute
 	// Deferred partitions are collected again every repeatDelay, for up to repeatTimeout.
 	repeatDelay, repeatTimeout = 250 * time.Millisecond, 5 * time.Second
+	// minRepeatCount repetitions may exceed repeatTimeout, because each waits for the grace period. After a late
+	// write to a standby, one sweeps the standby, one can overlap its last handoff, and one sweeps the members.
+	minRepeatCount = 3
 	// controlTimeout bounds the requests to the control group that start a cycle.
 	controlTimeout   = 15 * time.Second
 	scheduleInterval = time.Second
@@ -104,13 +107,25 @@ func (c Collector) runCycle(ctx context.Context, gracePeriod time.Duration) (api
 	}
 	report, err := cycle.Run(ctx)
 	// After a grace period that is too long to wait for, deferred garbage is left to the next cycle.
-	deadline := time.Now().Add(repeatTimeout)
-	for err == nil && gracePeriod <= maxGraceWait && report.DeferredPartitions > 0 && time.Now().Before(deadline) {
-		if err = wait.Sleep(ctx, repeatDelay); err != nil {
-			break
+	if err != nil || gracePeriod > maxGraceWait {
+		return report, err
+	}
+	return repeatWhileDeferred(ctx, report, func() (api.GCReport, error) {
+		_, epoch, err := c.selectEpoch(ctx, gracePeriod)
+		if err != nil {
+			return api.GCReport{}, err
 		}
-		if _, epoch, err = c.selectEpoch(ctx, gracePeriod); err == nil {
-			report, err = cycle.Repeat(ctx, epoch)
+		return cycle.Repeat(ctx, epoch)
+	})
+}
+
+// repeatWhileDeferred calls repeatCycle while the latest report has deferred partitions, until both
+// minRepeatCount and repeatTimeout are reached. It returns the latest report.
+func repeatWhileDeferred(ctx context.Context, report api.GCReport, repeatCycle func() (api.GCReport, error)) (_ api.GCReport, err error) {
+	deadline := time.Now().Add(repeatTimeout)
+	for count := 0; err == nil && report.DeferredPartitions > 0 && (count < minRepeatCount || time.Now().Before(deadline)); count++ {
+		if err = wait.Sleep(ctx, repeatDelay); err == nil {
+			report, err = repeatCycle()
 		}
 	}
 	return report, err
