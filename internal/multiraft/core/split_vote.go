@@ -27,6 +27,8 @@ func (r *replica) recordCompetitor(request *replicapb.Message) {
 	known.hasPrecedence = known.hasPrecedence || remote.isAfter(local) || remote == local && request.From < r.id
 	if r.election.state == raft.StateCandidate {
 		r.scheduleCandidateRetry()
+	} else {
+		r.scheduleElection(electionTicks) // the retry of a lost PreVote would tie with the candidate's
 	}
 }
 

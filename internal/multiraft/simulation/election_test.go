@@ -73,6 +73,8 @@ func (f failover) measureOutage(t testing.TB, seed uint64, diskDelay time.Durati
 func TestSplitVoteIsNotRepeated(t *testing.T) {
 	// The longest election timeout is 1 s, and each split vote adds at least 0.3 s.
 	const maxOutage = 1500 * time.Millisecond
+	// With this seed a third replica loses its PreVote during the split vote.
+	require.Less(t, leaderCrashes[0].measureOutage(t, 2373, time.Millisecond, true), maxOutage)
 	for _, fault := range leaderCrashes {
 		t.Run(fault.name, func(t *testing.T) {
 			for seed := range *seedCount / 2 {
