@@ -20,6 +20,9 @@ bearer token gains two comparisons (empty header, session expiry) and no allocat
   The base is the revision that this browser last downloaded. That still fails if the user downloads the newer revision to look at it and then uploads
   the older edit, so a file with an mtime before the download causes a prompt. An older edit that is saved again after that download has a newer mtime,
   so downloading a second revision also causes one. The cost is a prompt for an edit of that second download, which looks the same.
+- **Keeping the focus only in unchanged rows.** A save by someone else replaced the focused row, and the next key went to the body. With 600 ms between focus
+  and Enter, "upload after two downloads" failed. A retry in the test (00f42ef) only hid this, and was reverted. The focus now moves to the row with the same ID.
+  Conflict cards still lose it, because their buttons commit at once against versions that the user has not yet seen.
 - **Sessions counted as ordinary devices.** The last administrator could revoke the only token and be locked out when the session expired. They have their own counter.
 - **Page tokens passed through a share link.** A token contains a seq, so a visitor could list deleted names. The gateway signs them.
 - **`SameSite` alone against CSRF.** It treats other ports and sibling subdomains as the same site.

@@ -25,6 +25,7 @@ func TestWebInterface(t *testing.T) {
 	cluster := testcluster.Start(t, options)
 	f := fixture{cluster, provider, cluster.CreateDevice("alice", "laptop"), cluster.CreateDevice("bob", "laptop")}
 	t.Run("a folder updates live and across a gateway restart", f.testLiveUpdates)
+	t.Run("a live update keeps the keyboard focus", f.testFocusDuringLiveUpdates)
 	t.Run("a large folder loads on scrolling", f.testLargeFolder)
 	t.Run("files are uploaded and organized", f.testUpload)
 	t.Run("a stale upload becomes a resolvable conflict", f.testConflicts)

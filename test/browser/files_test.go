@@ -44,6 +44,22 @@ func (f fixture) testLiveUpdates(t *testing.T) {
 	p.waitForText("After restart.txt")
 }
 
+func (f fixture) testFocusDuringLiveUpdates(t *testing.T) {
+	const focusedLabelScript = "document.activeElement.ariaLabel ?? document.activeElement.tagName"
+	p := f.openProject(t, "Focus")
+	revision := p.writeRemoteFile("scene.txt", 0, "draft")
+	p.focusControl("Details of scene.txt")
+	revision = p.writeRemoteFile("scene.txt", revision, "edited by bob")
+	p.waitForText("13\u00a0B")
+	require.Equal(t, "Details of scene.txt", evaluateScript[string](p.page, focusedLabelScript))
+
+	_, err := p.bob.Apply(t.Context(), p.namespace,
+		api.Operation{Op: api.OpDelete, Path: "scene.txt", BaseRevision: revision}, api.Operation{Op: api.OpPut, Path: "other.txt"})
+	require.NoError(t, err)
+	p.waitForText("other.txt")
+	require.Equal(t, "BODY", evaluateScript[string](p.page, focusedLabelScript), "the focus must not move to another file")
+}
+
 func (f fixture) testLargeFolder(t *testing.T) {
 	p := f.openProject(t, "Frames")
 	operations := make([]api.Operation, 4000)

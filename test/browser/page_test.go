@@ -102,19 +102,18 @@ func (p *page) openRoute(route string) {
 	p.waitUntil("!previousMain.isConnected")
 }
 
-// activateControl focuses the visible button or link whose label starts with label and presses
-// Enter, so every test also checks keyboard access. It repeats both steps only if a live update
-// has removed the control from the document before the key arrived.
+// focusControl focuses the visible button or link whose label starts with label.
+func (p *page) focusControl(label string) {
+	p.t.Helper()
+	p.waitUntil(`[...document.querySelectorAll('button, a')].some((control) =>
+		(control.ariaLabel ?? control.textContent).startsWith(%q) && !control.ariaBusy && (control.focus(), document.activeElement === control))`, label)
+}
+
+// activateControl calls focusControl and presses Enter, so every test also checks keyboard access.
 func (p *page) activateControl(label string) {
 	p.t.Helper()
-	for isRemoved := true; isRemoved; {
-		p.waitUntil(`window.pendingControl = [...document.querySelectorAll('button, a')].find((control) =>
-			(control.ariaLabel ?? control.textContent).startsWith(%q) && !control.ariaBusy && (control.focus(), document.activeElement === control))`, label)
-		evaluateScript[bool](p, "pendingControl.addEventListener('click', () => { pendingControl = null; }, {once: true}), true")
-		p.runActions(chromedp.KeyEvent("\r"))
-		// The evaluation can fail if the control has started a navigation.
-		isRemoved, _ = chromedp.Run(p.ctx, chromedp.Evaluate[bool]("window.pendingControl?.isConnected === false"))
-	}
+	p.focusControl(label)
+	p.runActions(chromedp.KeyEvent("\r"))
 }
 
 // submitField replaces the value of the input called name and presses Enter.

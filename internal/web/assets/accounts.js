@@ -47,6 +47,7 @@ export function createUsersView() {
   const table = createTable({
     headings: ['Name', 'Created', ''],
     load: listUsers,
+    getID: (user) => user.name,
     renderCells: (user) => [
       createRow(
         createElement('a', {href: `#/devices/${encodeURIComponent(user.name)}`}, user.name),

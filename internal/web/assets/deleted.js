@@ -25,6 +25,7 @@ export function createDeletedView({namespace, canEdit}) {
     headings: ['Path', 'Deleted', 'By', ''],
     emptyText: 'No deleted files.',
     load: (count) => readListing(count, (paging) => readNamespace(namespace, 'deleted', paging)),
+    getID: (file) => file.file_id,
     renderCells: (file) => [
       createElement('span.name', {}, createFileLabel(file.path, file.kind)),
       formatTime(file.time),

@@ -91,22 +91,38 @@ export function createBreadcrumbs(rootRoute, rootName, path) {
     [rootName, ...names].map((name, depth) => createElement('a', {href: `${rootRoute}/${encodePath(names.slice(0, depth).join('/'))}`}, name)));
 }
 
-/** Returns a function that makes container display a list of items. An unchanged item keeps its element, and so the focus. */
-export function createListRenderer(container, renderItem) {
-  let elementsByKey = new Map();
+const listControls = (element) => [...element.querySelectorAll('a, button')];
+
+/** Focuses the control of replacement that has the index of control in original, or the first one if their counts differ. */
+function transferFocus(control, original, replacement) {
+  const [originalControls, controls] = [original, replacement].map(listControls);
+  controls[controls.length === originalControls.length ? originalControls.indexOf(control) : 0]?.focus({preventScroll: true});
+}
+
+/**
+ * Returns a function that makes container display a list of items. An unchanged item keeps its element, and
+ * so the focus. With getID, the focus also moves to the new element of a changed item that has the same ID.
+ */
+export function createListRenderer(container, renderItem, getID = JSON.stringify) {
+  let rowsByKey = new Map();
   return (items) => {
-    const previous = elementsByKey;
-    elementsByKey = new Map(items.map((item) => {
+    const previous = rowsByKey;
+    const focusedControl = document.activeElement;
+    rowsByKey = new Map(items.map((item) => {
       const key = JSON.stringify(item);
-      return [key, previous.get(key) ?? renderItem(item)];
+      return [key, previous.get(key) ?? {id: getID(item), element: renderItem(item)}];
     }));
-    for (const [key, element] of previous) {
-      if (!elementsByKey.has(key)) element.remove();
+    let removedFocusedRow;
+    for (const [key, row] of previous) {
+      if (rowsByKey.has(key)) continue;
+      if (row.element.contains(focusedControl)) removedFocusedRow = row;
+      row.element.remove();
     }
     let next = container.firstChild;
-    for (const element of elementsByKey.values()) {
+    for (const {id, element} of rowsByKey.values()) {
       if (element === next) next = next.nextSibling;
       else container.insertBefore(element, next);
+      if (removedFocusedRow && id === removedFocusedRow.id) transferFocus(focusedControl, removedFocusedRow.element, element);
     }
   };
 }

@@ -31,6 +31,7 @@ export function createFilesView({namespace, path, signal, canEdit}) {
       const holderByFile = new Map(locks?.map((lock) => [lock.file_id, lock.user]));
       return {...listing, items: listing.items.map((file) => ({...file, lockHolder: holderByFile.get(file.file_id)}))};
     },
+    getID: (file) => file.file_id,
     renderCells(file) {
       const name = getBaseName(file.path);
       const label = createFileLabel(name, file.kind);

@@ -24,6 +24,7 @@ export function createLinksView({namespace}) {
     headings: ['Shared path', 'Created by', 'Expires', ''],
     emptyText: 'No share links. Open the details of a file or folder to create one.',
     load: async () => ({items: (await readNamespace(namespace, 'links')).links}),
+    getID: (link) => link.id,
     renderCells: (link) => [
       link.path || 'All files',
       link.user,

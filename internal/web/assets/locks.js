@@ -17,6 +17,7 @@ export function createLocksView({namespace}) {
     headings: ['Path', 'Locked by', 'Since', ''],
     emptyText: 'No locked files. Open a file to lock it.',
     load: async () => ({items: (await readNamespace(namespace, 'locks')).locks}),
+    getID: (lock) => lock.file_id,
     renderCells: (lock) => [createElement('span.name', {}, createFileLabel(lock.path)), lock.user, formatTime(lock.time), createRow(createUnlockButton(namespace, lock))],
   });
   return {content: [table.element], refresh: table.refresh};

@@ -21,6 +21,7 @@ export function createMembersView({namespace}) {
   const table = createTable({
     headings: ['User', 'Role', ''],
     load: async () => ({items: (await readNamespace(namespace, 'members')).members}),
+    getID: (member) => member.user,
     renderCells: (member) => [
       member.user,
       LABEL_BY_ROLE[member.role],

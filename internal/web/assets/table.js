@@ -4,9 +4,10 @@ const PAGE_LENGTH = 200;
 
 /**
  * Returns a table that grows as the user scrolls. load(count) resolves to {items, hasMore} for the
- * first count items, and renderCells(item) returns one cell for each heading.
+ * first count items, and renderCells(item) returns one cell for each heading. A table whose items
+ * can change passes getID(item), so that a row keeps the focus.
  */
-export function createTable({headings, emptyText, load, renderCells}) {
+export function createTable({headings, emptyText, load, getID, renderCells}) {
   let rowLimit = PAGE_LENGTH;
   let startedLoadCount = 0;
   let displayedLoadNumber = 0;
@@ -15,7 +16,7 @@ export function createTable({headings, emptyText, load, renderCells}) {
     createElement('thead', {}, createElement('tr', {}, headings.map((heading) => createElement('th', {scope: 'col', 'aria-label': heading || 'Actions'}, heading)))),
     body);
   const placeholder = createElement('p', {}, 'Loading…');
-  const renderRows = createListRenderer(body, (item) => createElement('tr', {}, renderCells(item).map((cell) => createElement('td', {}, cell))));
+  const renderRows = createListRenderer(body, (item) => createElement('tr', {}, renderCells(item).map((cell) => createElement('td', {}, cell))), getID);
   const moreButton = createButton('Show more', () => {
     rowLimit += Math.max(PAGE_LENGTH, Math.floor(rowLimit / 2));
     return refresh();
