@@ -12,6 +12,23 @@ Each of the six deliberate defects needed something that a plain "kill nodes, th
 | No GC fence | A commit must stay between pin and apply for a whole cycle | First attempt: pause each gateway for about 1 s. **Not detected**: only commits already in flight are held. Second: block only the gateway's traffic to the metadata nodes for 1.0 to 1.4 s, while another gateway runs GC. Two such delays lost 37 blocks. A longer delay does not help, because the device then retries elsewhere with fresh pins. With the race detector on two busy cores no cycle fits, so the test skips this case below 8 CPUs |
 | No base check, dropped event | Nothing | Journal replay; the cursor check |
 
+### Margins of detection
+
+`TestDeliberateDefectIsDetected` with the race detector, on 14 cores shared with three to nine other test packages. No run missed its defect.
+
+| Defect | Runs | Detected in | Violations of the expected promise | Duration of the case |
+|---|--:|---|---|---|
+| `skip-fsync` | 20 | Round 1 | 12 to 52 | 26 to 32 s |
+| `acknowledge-two-copies` | 20 | Warm-up | 39 to 60 | 4 to 6 s |
+| `skip-base-check` | 20 | Round 1 | 28 to 39 | 10 to 14 s |
+| `skip-gc-fence` | 20 | Round 2 (12 runs) or 3 (8), of about 30 that fit in the timeout | 17 to 88 | 33 to 45 s |
+| `skip-restart-recovery` | 21 | Round 1 | 3, one in each namespace | 196 to 199 s; 34 to 37 s in the 18 runs with a recovery timeout of 20 s |
+| `drop-watch-event` | 20 | Warm-up | 5 or 10 | 4 to 36 s |
+
+The long case is not slow detection. In an inspected run, devices reported the lost entries 5 s into the round. The two paused voters have committed entries that
+the new leaders lack, and never catch up, so the cluster stays at three of five voters. The run then waits for the whole recovery timeout of 180 s before it verifies.
+Ending that wait at the first violation was not built: verifying an unhealthy cluster can report violations that are only missing repairs or timeouts.
+
 ## Bugs in the checker
 
 - **False P3.** In overloaded runs, a device deleted a file, timed out, deleted it again at a newer base and timed out again. Both
