@@ -21,24 +21,29 @@ go test ./internal/multiraft/simulation -run '^$' -bench Failover -benchtime 200
 Simulated seconds from the fault to the next commit: median, maximum, and how many of 2,000 seeds reached the 2 s election budget.
 All nodes tick together unless stated. Fsync times are exponential, with the given mean.
 
-| Fault | Fsync | Before | Jitter of 8 ticks (20fda85, reverted) | Tie-break (da5eefb) |
-|---|--:|---|---|---|
-| Leader of five dies, drifting clocks | 1 ms | 0.64, 1.26, 0 | 0.70, 1.36, 0 | 0.64, 1.16, 0 |
-| Leader of five dies | 1 ms | 0.74, 2.34, 5 | 0.84, 2.64, 8 | 0.74, 1.34, 0 |
-| | 20 ms | 0.84, 2.72, 6 | 0.90, 2.70, 6 | 0.84, 1.40, 0 |
-| | 100 ms | 1.24, 3.16, 48 | 1.28, 3.86, 73 | 1.24, 2.28, 23 |
-| Leader of three dies | 1 ms | 0.82, 2.24, 3 | 0.94, 2.74, 25 | 0.82, 1.34, 0 |
-| Leader and another of five die | 1 ms | 0.74, 2.24, 4 | 0.84, 2.74, 15 | 0.74, 1.34, 0 |
-| Leader dies, two survivors cannot reach each other | 1 ms | 0.74, 2.34, 3 | 0.84, 2.44, 4 | 0.74, 1.82, 0 |
-| Leader sends but receives nothing | 1 ms | 1.34, 3.02, 52 | 1.44, 3.24, 85 | 1.34, 2.14, 1 |
-| | 100 ms | 1.92, 3.70, 742 | 1.98, 4.32, 972 | 1.92, 3.16, 741 |
-| Leader restarts | 100 ms | 0.72, 3.28, 4 | 0.72, 2.50, 5 | 0.74, 1.90, 0 |
+| Fault | Fsync | Before | Jitter of 8 ticks (20fda85, reverted) | Tie-break (da5eefb) | Also others wait (a4b76bd) |
+|---|--:|---|---|---|---|
+| Leader of five dies, drifting clocks | 1 ms | 0.64, 1.26, 0 | 0.70, 1.36, 0 | 0.64, 1.16, 0 | 0.64, 1.32, 0 |
+| Leader of five dies | 1 ms | 0.74, 2.34, 5 | 0.84, 2.64, 8 | 0.74, 1.34, 0 | 0.74, 1.34, 0 |
+| | 20 ms | 0.84, 2.72, 6 | 0.90, 2.70, 6 | 0.84, 1.40, 0 | 0.84, 1.40, 0 |
+| | 100 ms | 1.24, 3.16, 48 | 1.28, 3.86, 73 | 1.24, 2.28, 23 | 1.22, 2.28, 17 |
+| Leader of three dies | 1 ms | 0.82, 2.24, 3 | 0.94, 2.74, 25 | 0.82, 1.34, 0 | 0.82, 1.34, 0 |
+| Leader and another of five die | 1 ms | 0.74, 2.24, 4 | 0.84, 2.74, 15 | 0.74, 1.34, 0 | 0.74, 1.34, 0 |
+| Leader dies, two survivors cannot reach each other | 1 ms | 0.74, 2.34, 3 | 0.84, 2.44, 4 | 0.74, 1.82, 0 | 0.74, 1.74, 0 |
+| Leader sends but receives nothing | 1 ms | 1.34, 3.02, 52 | 1.44, 3.24, 85 | 1.34, 2.14, 1 | 1.34, 1.94, 0 |
+| | 100 ms | 1.92, 3.70, 742 | 1.98, 4.32, 972 | 1.92, 3.16, 741 | 1.90, 3.26, 684 |
+| Leader restarts | 100 ms | 0.72, 3.28, 4 | 0.72, 2.50, 5 | 0.74, 1.90, 0 | 0.72, 2.34, 3 |
 
 More jitter makes ties rarer, but lengthens each round by more than that gains.
 
 With the tie-break, candidates compare the vote requests that they receive from each other. The one with the most up-to-date log, then
 the lowest ID, retries after exactly 3 ticks, and the others wait like voters. A candidate that hears no competitor keeps the
 random timeout. Only timers change, so the safety argument and the wire format are unaffected.
+
+I took that for complete after 2,000 seeds. Seed 2373 tied twice: a third replica had lost its PreVote, kept its short retry timeout, and
+campaigned together with the winner. Now every replica that sees a vote request and is no candidate waits like a voter (last column).
+`TestSplitVoteIsNotRepeated` then held its 1.5 s on 50,000 seeds of each fault. With drifting clocks and 100 ms fsyncs, the last two columns do not
+differ: 33 and 38 of 30,000 seeds reached 2 s.
 
 The feed test, with its limit unchanged, then passed 2,400 of 2,400 runs. The slowest of its 19,200 failovers took 1.7 s, delivery included.
 
