@@ -45,7 +45,7 @@ campaigned together with the winner. Now every replica that sees a vote request 
 `TestSplitVoteIsNotRepeated` then held its 1.5 s on 50,000 seeds of each fault. With drifting clocks and 100 ms fsyncs, the last two columns do not
 differ: 33 and 38 of 30,000 seeds reached 2 s.
 
-The feed test, with its limit unchanged, then passed 2,400 of 2,400 runs. The slowest of its 19,200 failovers took 1.7 s, delivery included.
+The feed test, with its limit unchanged, then passed 2,400 of 2,400 runs. The slowest of its 19,200 failovers took 1.6 s, delivery included.
 
 ## Left
 
