@@ -16,7 +16,7 @@ It imports nothing from this module. `test/independent/doc.go` has the commands.
 | P4. No revision is replaced, and all stay retrievable | Acknowledged writes and journal entries match one to one. Each is read by path and seq after the last fault |
 | P5. One order, no gaps, no cursor regression | Each watcher receives 1, 2, 3 and so on across reconnections. The order respects real time |
 | P6. No acknowledged commit is lost | Every acknowledged or delivered entry is in the final journal, unchanged |
-| P7. Delivery within 5 s | Time from the first moment at which any device knew of the entry, with `-max-delay 5s`. Deliberate quorum loss is exempt |
+| P7. Delivery within 5 s | Time from the first moment at which any device knew of the entry, with `-max-delay 5s`. Deliberate quorum loss is exempt. Every watcher also follows a namespace with up to two purges a second |
 | Reads are linearizable | Each current read returns a revision that was current during the request |
 | A 4xx changes nothing; a retry returns the original result | 5% of writes get a timeout of 0 to 20 ms and are resolved only after the load. 10% are repeated then |
 | GC with zero grace and trash periods is safe | Cycles run throughout, and one save in eight reuses the content of a refused write |
@@ -29,13 +29,15 @@ It imports nothing from this module. `test/independent/doc.go` has the commands.
 | `gc run` erases purged content unless it reports deferred partitions or skipped nodes | The storage files are searched for the markers of files purged before such a cycle |
 | Damaged `identity.json` and `credentials.pem` need no operator | On all nodes at once they are deleted, truncated or corrupted, and the whole cluster restarts |
 | Standbys cover two dead storage nodes | On one machine, writes that start during the failure finish within 3 s |
+| Every acknowledged action is in the audit log exactly once | Under faults, the client records each creation of a user, device or link, revocation, member change, broken lock, purge, setting and GC cycle. The final log must hold exactly those events, and member events in their order. One probe cancels each first attempt after 0 to 20 ms and retries at another gateway. Only an attempt with an unknown outcome and no key may add an event |
 | A retry adds no audit event; a foreign history ID is refused | `interface_test.go`, which also reuses the keys of members, links and invitations |
 | Status codes, ranges, cursors, exit codes, `cluster.json`, purge | `interface_test.go` |
 | Roles, revocation, share links; a hash grants nothing | `access_test.go`, on each gateway |
 | Sync loses no save, shows conflicts, obeys locks and holds mass deletions | By hand, below |
 | Deployment, runbook, backup and restore, Debian package | By hand, below |
 
-Not checked here: the browser interface, OpenID Connect, the 7-day retention of keys, failed fsyncs, size limits, throughput targets,
+Not checked here: the browser interface and its keyboard focus, the shares of `gateway.max_requests` per user and namespace, the election times other than through P7,
+the number of repetitions in a GC cycle, audit events of node changes, backups and forced recovery, OpenID Connect, the 7-day retention of keys, failed fsyncs, size limits, throughput targets,
 and the systemd units (the machine had no running systemd).
 
 ## Design
@@ -44,7 +46,7 @@ A generic linearizability search is unnecessary, because the journal states the 
 reply against it. One process runs all devices, so all times come from one monotonic clock.
 Parsing segment files would check every block for P1, but it would copy the implementation's format. Markers need no format.
 
-`TestCheckerDetectsDoctoredRecords` alters a valid record in 24 ways. The short run was also pointed at a `-tags faults` build with `TESSERA_DEFECTS`:
+`TestCheckerDetectsDoctoredRecords` alters a valid record in 30 ways. The short run was also pointed at a `-tags faults` build with `TESSERA_DEFECTS`:
 
 | Defect | Result |
 |---|---|

@@ -54,6 +54,12 @@ func checkRecord(r *record, maxDelay time.Duration) *checker {
 			observed: slices.Repeat([]time.Duration{math.MaxInt64}, len(entries)),
 		}
 	}
+	entryCount := len(r.PurgeNamespaceTimes)
+	c.models[r.PurgeNamespace] = &namespaceModel{
+		writes:   make([]*writeRecord, entryCount),
+		digests:  make([]uint64, entryCount),
+		observed: slices.Clone(r.PurgeNamespaceTimes),
+	}
 	c.checkOutcomes()
 	for namespace := range r.Journals {
 		c.replayJournal(namespace)
@@ -63,6 +69,7 @@ func checkRecord(r *record, maxDelay time.Duration) *checker {
 	c.checkReads()
 	c.checkCopies()
 	c.checkErasure()
+	c.checkAuditLog()
 	if maxDelay > 0 {
 		c.checkStandbyLatency()
 	}

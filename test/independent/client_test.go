@@ -31,6 +31,7 @@ type device struct {
 	gateways        []string
 	gatewayIndex    atomic.Int64
 	client          *http.Client
+	observeReply    func(request, response) // Optional; called after each attempt.
 }
 
 type request struct {
@@ -51,7 +52,7 @@ type response struct {
 // responseFields is the union of the JSON fields that the tests read.
 type responseFields struct {
 	ID, Name, Token, Code string
-	Revision, Seq         int64
+	Revision, Seq, Epoch  int64
 	FileID                string `json:"file_id"`
 	CurrentRevision       *int64 `json:"current_revision"`
 	HistoryID             string `json:"history_id"`
@@ -61,8 +62,11 @@ type responseFields struct {
 	Healthy, Damaged      bool
 	Tokens                []string
 	Namespace, Page       string
-	Events                []json.RawMessage
 	Entries               []journalEntry
+	Events                []struct {
+		auditEvent
+		Seq int64
+	}
 }
 
 // newRequest encodes body as JSON unless it is nil, a string or a byte slice.
@@ -107,7 +111,7 @@ func (c *cluster) newDevice(t *testing.T, token string) *device {
 		HTTP2:             &http.HTTP2Config{SendPingTimeout: 2 * time.Second},
 	}
 	t.Cleanup(transport.CloseIdleConnections)
-	result := &device{token: token, gateways: c.Gateways, client: &http.Client{Transport: transport}}
+	result := &device{token: token, gateways: c.Gateways, client: &http.Client{Transport: transport}, observeReply: c.observeReply}
 	result.gatewayIndex.Store(index / 2)
 	return result
 }
@@ -116,7 +120,7 @@ func (d *device) getGateway() string {
 	return d.gateways[int(d.gatewayIndex.Load())%len(d.gateways)]
 }
 
-// bindToGateway returns a device with the same token and connections that never fails over.
+// bindToGateway returns a device with the same token and connections that never fails over and has no observeReply.
 func (d *device) bindToGateway(gateway string) *device {
 	return &device{token: d.token, gateways: []string{gateway}, client: d.client}
 }
@@ -153,6 +157,9 @@ func (d *device) sendOnce(r request, timeout time.Duration) response {
 	}
 	if isRetryable(result.status) {
 		d.gatewayIndex.Add(1)
+	}
+	if d.observeReply != nil {
+		d.observeReply(r, result)
 	}
 	return result
 }

@@ -20,8 +20,9 @@ type cluster struct {
 	AdminToken string `json:"admin_token"`
 	Nodes      []*node
 
-	admin     *device
-	directory string
+	admin        *device
+	directory    string
+	observeReply func(request, response) // Copied to each new device.
 }
 
 type node struct {

@@ -12,6 +12,7 @@
 // admin_token of cluster.json. SIGTERM ends the load early and starts the checks.
 // Send SIGUSR1 before a deliberate loss of quorum and SIGUSR2 after restarting the
 // nodes: P7 is exempt until every gateway serves again. The run sets purge.enabled.
+// No other client may cause audit events during the run.
 // With gc.trash_period=0s, a later "tessera gc run" must leave no storage file
 // that contains "independent:PURG".
 //

@@ -1,13 +1,15 @@
 package independent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// buildValidRecord has two saves of one file, a conflict, a current read, and a read of each revision.
+// buildValidRecord has two saves of one file, a conflict, a current read, a read of each revision,
+// two member changes, and one entry in the namespace with purges.
 func buildValidRecord() *record {
 	newInterval := func(start time.Duration) interval { return interval{start * time.Second, (start + 1) * time.Second} }
 	newWrite := func(base int64, hash string, outcome attempt) *writeRecord {
@@ -18,6 +20,7 @@ func buildValidRecord() *record {
 		{Seq: 1, Device: "d", Changes: []change{{Op: "create", Path: "f", Size: 30}}},
 		{Seq: 2, Device: "d", Changes: []change{{Op: "update", Path: "f", Size: 30}}},
 	}
+	share, unshare := auditEvent{"namespace.share", "n", "u as viewer"}, auditEvent{"namespace.unshare", "n", "u"}
 	return &record{
 		Writes: []*writeRecord{
 			newWrite(0, "first", attempt{interval: newInterval(1), Status: 201, Revision: 1}),
@@ -32,10 +35,15 @@ func buildValidRecord() *record {
 		Deliveries: map[string][]delivery{"w": {
 			{"n", 1, entries[0].computeDigest(), 2 * time.Second},
 			{"n", 2, entries[1].computeDigest(), 4 * time.Second},
+			{"p", 1, 0, 4 * time.Second},
 		}},
-		Journals:      map[string][]journalEntry{"n": entries},
-		DiskScans:     []diskScan{{8 * time.Second, map[uint64]int{0: 3, 1: 3}}},
-		ReadBackStart: 9 * time.Second,
+		Journals:            map[string][]journalEntry{"n": entries},
+		DiskScans:           []diskScan{{8 * time.Second, map[uint64]int{0: 3, 1: 3}}},
+		ReadBackStart:       9 * time.Second,
+		PurgeNamespace:      "p",
+		PurgeNamespaceTimes: []time.Duration{3 * time.Second},
+		AuditedActions:      []auditedAction{{share, true}, {unshare, true}},
+		AuditLog:            []auditEvent{share, unshare},
 	}
 }
 
@@ -64,6 +72,14 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		{"divergent delivery", "P6", func(r *record) { r.Deliveries["w"][0].Digest++ }},
 		{"late delivery", "P7", func(r *record) { r.Deliveries["w"][1].Time = 10 * time.Second }},
 		{"no delivery", "P7", func(r *record) { r.Deliveries["w"] = nil }},
+		{"late delivery of a purge", "P7", func(r *record) { r.Deliveries["w"][2].Time = 10 * time.Second }},
+		{"no delivery of a purge", "P7", func(r *record) { r.Deliveries["w"] = r.Deliveries["w"][:2] }},
+		{"lost audit event", "audit", func(r *record) {
+			r.AuditedActions = append(r.AuditedActions, auditedAction{auditEvent{"file.purge", "p:f", ""}, true})
+		}},
+		{"duplicate audit event", "audit", func(r *record) { r.AuditLog = append(r.AuditLog, r.AuditLog[1]) }},
+		{"audit event of a refused action", "audit", func(r *record) { r.AuditLog = append(r.AuditLog, auditEvent{"file.purge", "n:f", ""}) }},
+		{"reordered audit events", "audit", func(r *record) { slices.Reverse(r.AuditLog) }},
 		{"slow save after two failures", "standbys", func(r *record) {
 			r.DoubleFailures, r.Writes[1].Attempts[0].End = []interval{{0, time.Minute}}, 7*time.Second
 		}},

@@ -17,10 +17,10 @@ import (
 const purgedSeedPrefix = 0x50555247 << 32
 
 // probeErasure purges files whose entries the gateways have cached, and requires tombstones in
-// each stream that starts afterwards. It records the purges for checkErasure.
+// each stream that starts afterwards. It records the purges for checkErasure and checkDeliveries.
 func (w *workload) probeErasure(ctx context.Context, t *testing.T) {
 	admin := w.cluster.newDevice(t, w.cluster.AdminToken)
-	id, prefix := admin.createNamespace(t, "erasure")
+	id, prefix := w.record.PurgeNamespace, "/v1/namespaces/"+w.record.PurgeNamespace
 	var subscribers []func(context.Context)
 	for _, gateway := range admin.gateways {
 		subscribers = append(subscribers, func(ctx context.Context) {
@@ -35,6 +35,7 @@ func (w *workload) probeErasure(ctx context.Context, t *testing.T) {
 	for ; ctx.Err() == nil && !t.Failed(); time.Sleep(5 * *writeInterval) {
 		path, marker := fmt.Sprint("file-", purgeCount), purgedSeedPrefix|uint64(rand.Uint32())
 		seq := admin.saveFile(t, prefix+"/files/"+path, content{[]uint64{marker}, 4096}.generateBytes(), "If-None-Match", "*")
+		saveTime := w.getTime()
 		admin.streamEntryFromEachGateway(ctx, id, seq, func(string, journalEntry) {})
 		admin.requireStatus(t, 200, "POST", prefix+"/purge", object{"path": path, "confirm": true})
 		purge := purgeRecord{marker, w.getTime()}
@@ -45,7 +46,10 @@ func (w *workload) probeErasure(ctx context.Context, t *testing.T) {
 				tombstoneCount.Add(1)
 			}
 		})
-		w.updateRecord(func(r *record) { r.Purges = append(r.Purges, purge) })
+		w.updateRecord(func(r *record) {
+			r.Purges = append(r.Purges, purge)
+			r.PurgeNamespaceTimes = append(r.PurgeNamespaceTimes, saveTime, purge.Time)
+		})
 		purgeCount++
 		admin.gatewayIndex.Add(1)
 	}

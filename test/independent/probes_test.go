@@ -23,6 +23,7 @@ func (w *workload) buildProbes(t *testing.T) (tasks []func(context.Context)) {
 		"directory moves": c.probeDirectoryMoves,
 		"purges":          c.probePurges,
 		"erasure":         w.probeErasure,
+		"audited retries": c.probeAuditedRetries,
 		"revocations":     c.probeRevocations,
 		"access":          func(ctx context.Context, t *testing.T) { c.probeAccess(ctx, t, owner, revoked) },
 	} {

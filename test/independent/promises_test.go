@@ -123,6 +123,17 @@ func (w *workload) reportResults(t *testing.T) {
 	t.Logf("start %s; writes by status %v; attempts %v; reads %v; GC cycles %d; violations %v",
 		w.record.StartTime.Format(time.TimeOnly), outcomeCounts, attemptCounts, readCounts, w.gcCycleCount.Load(), violationCounts)
 	t.Logf("%d complete GC cycles; %d disk scans with %d searches for purged content", len(w.record.CompleteGCCycles), len(w.record.DiskScans), result.erasureCount)
+	actionCounts := map[string]int{}
+	for _, action := range w.record.AuditedActions {
+		if action.IsAcknowledged {
+			actionCounts[action.Action]++
+		}
+	}
+	eventCounts := map[string]int{}
+	for _, event := range w.record.AuditLog {
+		eventCounts[event.Action]++
+	}
+	t.Logf("acknowledged actions %v; audit events %v", actionCounts, eventCounts)
 	var timeline []string
 	for step := time.Duration(0); step < w.record.ReadBackStart; step += timelineStep {
 		timeline = append(timeline, fmt.Sprintf("%.0f:%d:%.1f", step.Seconds(), commitCounts[step], result.maxDelays[step].Seconds()))

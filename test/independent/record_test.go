@@ -31,6 +31,12 @@ type record struct {
 	// StorageRollbacks are the times at which old disks, which may hold purged content, had been restored.
 	StorageRollbacks []time.Duration
 	Purges           []purgeRecord
+	// PurgeNamespace is watched but not replayed, because purges rewrite its entries.
+	PurgeNamespace string
+	// PurgeNamespaceTimes holds the time of the acknowledgement of each of its entries, by seq-1.
+	PurgeNamespaceTimes []time.Duration
+	AuditedActions      []auditedAction
+	AuditLog            []auditEvent // The events since StartTime, read after the last fault.
 }
 
 // purgeRecord holds the chunk seed of a purged file and the time of the purge's acknowledgement.

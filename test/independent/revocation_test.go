@@ -70,8 +70,12 @@ func (c *cluster) probeRevocations(ctx context.Context, t *testing.T) {
 		target := devices[revokedCount]
 		acceptedBeforeCount += len(target.listAcceptingGateways(paths))
 		var reply, lastUnavailable response
+		var headers []string
+		if revokedCount%2 == 1 {
+			headers = []string{"Idempotency-Key", target.id}
+		}
 		waitUntil(t, "a revocation had a final result", func() bool {
-			reply = owner.sendOnce(newRequest("DELETE", "/v1/users/"+owner.user+"/devices/"+target.id, nil), requestTimeout)
+			reply = owner.sendOnce(newRequest("DELETE", "/v1/users/"+owner.user+"/devices/"+target.id, nil, headers...), requestTimeout)
 			if reply.status == 503 {
 				unavailableCount++
 				lastUnavailable = reply

@@ -47,12 +47,15 @@ func (w *workload) runWatcher(ctx context.Context, watcher *device) {
 	cursors := map[string]int64{}
 	for ctx.Err() == nil {
 		query := url.Values{}
-		for _, namespace := range w.namespaces {
+		for _, namespace := range w.watchedNamespaces {
 			query.Add("cursor", fmt.Sprintf("%s:%d:%s", namespace, cursors[namespace], w.historyID))
 		}
 		watcher.readEvents(ctx, query.Encode(), silenceTimeout, func(_ string, data responseFields) {
 			for _, entry := range data.Entries {
 				received := delivery{data.Namespace, entry.Seq, entry.computeDigest(), w.getTime()}
+				if data.Namespace == w.record.PurgeNamespace {
+					received.Digest = 0 // The entry or its tombstone is valid.
+				}
 				cursors[data.Namespace] = entry.Seq
 				w.updateRecord(func(r *record) { r.Deliveries[watcher.id] = append(r.Deliveries[watcher.id], received) })
 			}

@@ -12,10 +12,12 @@ import (
 
 // workload runs writers, watchers and GC cycles against a cluster.
 type workload struct {
-	cluster    *cluster
-	namespaces []string
-	historyID  string
-	authors    map[string]*device
+	cluster           *cluster
+	namespaces        []string
+	watchedNamespaces []string // namespaces and record.PurgeNamespace.
+	historyID         string
+	authors           map[string]*device
+	initialAuditSeq   int64
 
 	stopWriters, stopWatchers func()
 	gcCycleCount              atomic.Int64
@@ -48,14 +50,17 @@ func startTasks(t *testing.T, tasks []func(context.Context)) (stop func()) {
 func startWorkload(t *testing.T, c *cluster) *workload {
 	w := &workload{cluster: c, authors: map[string]*device{}}
 	w.record = record{StartTime: time.Now(), Deliveries: map[string][]delivery{}, Journals: map[string][]journalEntry{}}
+	_, w.initialAuditSeq = c.readAuditLog(t, 0)
+	c.observeReply, c.admin.observeReply = w.recordAuditedAction, w.recordAuditedAction
 	editor, viewer := c.createUser(t), c.createUser(t)
-	for range *namespaceCount {
+	for range *namespaceCount + 1 {
 		id, prefix := c.admin.createNamespace(t, "independent")
-		w.namespaces = append(w.namespaces, id)
+		w.watchedNamespaces = append(w.watchedNamespaces, id)
 		c.admin.requireStatus(t, 200, "PUT", prefix+"/members/"+editor.user, object{"role": "editor"})
 		c.admin.requireStatus(t, 200, "PUT", prefix+"/members/"+viewer.user, object{"role": "viewer"})
 		w.historyID = c.admin.requireStatus(t, 200, "GET", prefix, nil).fields.HistoryID
 	}
+	w.namespaces, w.record.PurgeNamespace = w.watchedNamespaces[1:], w.watchedNamespaces[0]
 	collector := c.newDevice(t, c.AdminToken)
 	writers := append(w.buildProbes(t), func(ctx context.Context) { w.runGC(ctx, collector) })
 	var watchers []func(context.Context)
@@ -99,7 +104,7 @@ func (w *workload) waitForSaves(t *testing.T, count int) {
 // finishQuorumOutage exempts from P7 the time from start until every gateway serves every namespace.
 func (w *workload) finishQuorumOutage(t *testing.T, start time.Duration) {
 	reader := w.cluster.newDevice(t, w.cluster.AdminToken)
-	for _, namespace := range w.namespaces {
+	for _, namespace := range w.watchedNamespaces {
 		reader.waitForStatus(t, 200, "/v1/namespaces/"+namespace)
 	}
 	outage := interval{start, w.getTime()}
@@ -132,7 +137,7 @@ func (w *workload) finishLoad(t *testing.T) {
 	runInParallel(w.record.Writes, func(index int, write *writeRecord) bool {
 		return (write.getOutcome().Status != 0 && index%10 != 0) || w.attemptWrite(write, requestTimeout)
 	})
-	entryCount := 0
+	entryCount := len(w.record.PurgeNamespaceTimes)
 	for _, namespace := range w.namespaces {
 		w.record.Journals[namespace] = w.cluster.admin.readJournal(t, namespace)
 		entryCount += len(w.record.Journals[namespace])
@@ -147,6 +152,7 @@ func (w *workload) finishLoad(t *testing.T) {
 		})
 	}
 	w.stopWatchers()
+	w.recordAuditLog(t)
 }
 
 func (w *workload) readEveryRevision() {
