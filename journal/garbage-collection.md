@@ -96,3 +96,18 @@ that needed a second repetition. The cost is up to two more grace periods, and o
 
 Left: a late write to a member is not reported if no handoff of its partition runs during the cycle. That copy remains until the next cycle. It was not observed.
 Stamping a write with the gateway's epoch would prevent it, but changes the fence protocol.
+
+## Garbage that the report missed
+
+The independent check (seed 3209) found purged content in one domain after a `gc run` that had deferred and skipped nothing. Two emptied domains were being
+repaired during that cycle. The logs do not show which path the copy took, so I wrote a property test: under random faults, a cycle that reports completion leaves no garbage.
+
+| Path | Change | Violations in 20,000 seeds with only this change missing |
+|---|---|--:|
+| A repair lists a block before the source's mark, and stores it after its own | Repairs that overlap a mark defer the partition, like handoffs | 1,271 |
+| A restart restores trashed or dropped copies after the sweep, or on a node that is no longer a holder | After compaction, each node lists the partitions that it holds without a sweep | 69 |
+| A node restarts between mark and sweep | A sweep without a mark defers the partition | 1 |
+
+Without all three, 1,434 seeds fail. With them, none of 100,000 does, and the share of complete cycles in this simulation falls from 56% to 53%.
+My first version counted a deferred sweep as a sweep, and failed 4 of 20,000 seeds: the node was no longer a holder in the repetition.
+What is trashed does not change. The earlier tests had only scripted the paths that I had thought of.

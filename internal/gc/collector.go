@@ -8,7 +8,9 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/gc/gcpb"
 	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/placement"
 	"github.com/tessera-drive/tessera/internal/references"
 	"github.com/tessera-drive/tessera/internal/repair"
 	"github.com/tessera-drive/tessera/internal/rpc"
@@ -47,7 +49,11 @@ type Collector struct {
 // default because it can leave purged content on the disks. See journal/garbage-collection.md.
 func (c Collector) CollectAndCompact(ctx context.Context, gracePeriod time.Duration, isQuick bool) (api.GCReport, error) {
 	startTime := time.Now()
-	report, err := c.runCycle(ctx, gracePeriod)
+	cycle, err := c.newCycle(ctx, gracePeriod)
+	if err != nil {
+		return api.GCReport{}, err
+	}
+	report, err := c.runCycle(ctx, cycle, gracePeriod)
 	if err != nil {
 		return report, err
 	}
@@ -55,17 +61,20 @@ func (c Collector) CollectAndCompact(ctx context.Context, gracePeriod time.Durat
 	var mu sync.Mutex
 	for _, storageNode := range c.Control.Map().ListNodes(control.RoleStorage) {
 		requests.Go(func() {
-			response, err := c.getHolder(storageNode.ID).reclaimSpace(ctx, isQuick)
+			response, err := c.getHolder(storageNode.ID).reclaimSpace(ctx, &gcpb.ReclaimRequest{IsQuick: isQuick, FirstEpoch: cycle.firstEpoch})
 			mu.Lock()
 			defer mu.Unlock()
 			report.ReclaimedBytes += response.GetReclaimedBytes()
+			for _, partition := range response.GetUnsweptPartitions() {
+				cycle.deferred[placement.PartitionID(partition)] = true
+			}
 			if err != nil {
 				report.SkippedNodes[storageNode.ID] = err.Error()
 			}
 		})
 	}
 	requests.Wait()
-	report.DurationSeconds = time.Since(startTime).Seconds()
+	report.DeferredPartitions, report.DurationSeconds = len(cycle.deferred), time.Since(startTime).Seconds()
 	return report, ctx.Err()
 }
 
@@ -82,7 +91,11 @@ func (c Collector) RunPeriodically(ctx context.Context, runtime *node.Runtime, i
 		if !isDue || interval == 0 || len(clusterMap.Table) == 0 || clusterMap.GCSuspended || !isLeader() {
 			continue
 		}
-		report, err := c.runCycle(ctx, gracePeriod)
+		var report api.GCReport
+		cycle, err := c.newCycle(ctx, gracePeriod)
+		if err == nil {
+			report, err = c.runCycle(ctx, cycle, gracePeriod)
+		}
 		if err != nil {
 			retryTime = time.Now().Add(min(interval, retryDelay))
 			runtime.Logger.Warn("GC cycle aborted", "error", err)
@@ -94,17 +107,20 @@ func (c Collector) RunPeriodically(ctx context.Context, runtime *node.Runtime, i
 	}
 }
 
-func (c Collector) runCycle(ctx context.Context, gracePeriod time.Duration) (api.GCReport, error) {
+func (c Collector) newCycle(ctx context.Context, gracePeriod time.Duration) (*Cycle, error) {
 	historyID, epoch, err := c.selectEpoch(ctx, gracePeriod)
 	if err != nil {
-		return api.GCReport{}, err
+		return nil, err
 	}
 	workerCount := min(max(len(c.Control.Map().ListNodes(control.RoleStorage)), minWorkerCount), maxWorkerCount)
-	cycle := &Cycle{
+	return &Cycle{
 		HistoryID: historyID, Epoch: epoch, ExpirePagesBefore: time.Now().Add(-gracePeriod),
 		GetMap: c.Control.Map, Shards: c.Shards, GetHolder: func(nodeID string) Holder { return c.getHolder(nodeID) },
 		WorkerCount: workerCount, PageLength: references.DefaultPageLength, WindowLength: references.DefaultWindowLength,
-	}
+	}, nil
+}
+
+func (c Collector) runCycle(ctx context.Context, cycle *Cycle, gracePeriod time.Duration) (api.GCReport, error) {
 	report, err := cycle.Run(ctx)
 	// After a grace period that is too long to wait for, deferred garbage is left to the next cycle.
 	if err != nil || gracePeriod > maxGraceWait {

@@ -46,8 +46,9 @@ type Cycle struct {
 	PageLength        int
 	WindowLength      int
 
-	mu     sync.Mutex
-	report api.GCReport
+	mu         sync.Mutex
+	report     api.GCReport
+	firstEpoch uint64
 	// deferred holds the partitions in which the last pass may have left garbage.
 	deferred map[placement.PartitionID]bool
 }
@@ -55,7 +56,7 @@ type Cycle struct {
 // Run executes the cycle. A shard that fails aborts it. A storage node that fails is skipped from
 // then on and keeps its garbage until the next cycle.
 func (c *Cycle) Run(ctx context.Context) (api.GCReport, error) {
-	c.report = api.GCReport{SkippedNodes: map[string]string{}}
+	c.report, c.firstEpoch = api.GCReport{SkippedNodes: map[string]string{}}, c.Epoch
 	return c.runPass(ctx, nil)
 }
 

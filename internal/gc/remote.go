@@ -28,6 +28,6 @@ func (h remoteHolder) Sweep(ctx context.Context, scope *gcpb.Scope) (*gcpb.Sweep
 	return repair.Call[gcpb.SweepResponse](ctx, h.Endpoint, methodSweep, scope, repair.CallTimeout)
 }
 
-func (h remoteHolder) reclaimSpace(ctx context.Context, isQuick bool) (*gcpb.ReclaimResponse, error) {
-	return repair.Call[gcpb.ReclaimResponse](ctx, h.Endpoint, methodReclaim, &gcpb.ReclaimRequest{IsQuick: isQuick}, reclaimTimeout)
+func (h remoteHolder) reclaimSpace(ctx context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+	return repair.Call[gcpb.ReclaimResponse](ctx, h.Endpoint, methodReclaim, request, reclaimTimeout)
 }

@@ -25,6 +25,11 @@ type unmarkedSet struct {
 	epochs map[block.Hash]uint64
 }
 
+type sweepResult struct {
+	epoch      uint64
+	isDeferred bool
+}
+
 // Sweeper is the storage node's side of a cycle. A block is condemned while it is unmarked and both
 // its stamp and its partition's minimum stamp are below the epoch of the mark.
 type Sweeper struct {
@@ -35,13 +40,16 @@ type Sweeper struct {
 	startEpoch uint64
 	// damageEpochs bounds, by partition, the stamps that were lost with quarantined copies.
 	damageEpochs []atomic.Uint64
-	handOffs     handOffTracker
+	// handOffs observes every new epoch, because a handoff pins. repairs observes only marks, which cover every earlier copy.
+	handOffs, repairs transferTracker
 
 	// mu makes the check of a partition's minimum stamp and the trashing that follows atomic with
 	// respect to ListBlocks. A reconciliation at a new version therefore counts no block that a
 	// sweep admitted under the old version then trashes.
 	mu       sync.RWMutex
 	unmarked map[placement.PartitionID]unmarkedSet
+	// lastSweeps covers only this process.
+	lastSweeps map[placement.PartitionID]sweepResult
 }
 
 // NewSweeper returns the sweeper of store. getMap must return a map that was read linearizably
@@ -50,7 +58,9 @@ func NewSweeper(store *segment.Store, getMap func() *control.Map, getTime func()
 	return &Sweeper{
 		store: store, getMap: getMap, getTime: getTime, startEpoch: getMap().GCEpoch,
 		damageEpochs: make([]atomic.Uint64, len(getMap().Table)), unmarked: map[placement.PartitionID]unmarkedSet{},
-		handOffs: handOffTracker{states: map[placement.PartitionID]handOffState{}},
+		handOffs:   transferTracker{states: map[placement.PartitionID]transferState{}},
+		repairs:    transferTracker{states: map[placement.PartitionID]transferState{}},
+		lastSweeps: map[placement.PartitionID]sweepResult{},
 	}
 }
 
@@ -66,6 +76,7 @@ func (s *Sweeper) Mark(_ context.Context, request *gcpb.MarkRequest) (*gcpb.Mark
 		return nil, err
 	}
 	s.handOffs.observeEpoch(scope.Epoch)
+	s.repairs.observeEpoch(scope.Epoch)
 	unmarked := slices.DeleteFunc(s.store.List(partition), func(stored segment.Info) bool {
 		return stored.Stamp >= scope.Epoch || !window.Covers(stored.Hash) || window.Contains(stored.Hash)
 	})
@@ -107,7 +118,7 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	defer s.mu.Unlock()
 	set := s.unmarked[partition]
 	if set.historyID != scope.HistoryId {
-		return &gcpb.SweepResponse{}, nil
+		return &gcpb.SweepResponse{IsDeferred: true}, nil // A restart or another cycle has discarded the mark.
 	}
 	minimumStamp, trashedCount := s.getMinimumStamp(partition), 0
 	isProtected := minimumStamp >= scope.Epoch && len(set.epochs) > 0
@@ -120,9 +131,33 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	if len(set.epochs) == 0 {
 		delete(s.unmarked, partition)
 	}
-	return &gcpb.SweepResponse{
-		TrashedCopies: uint64(trashedCount), IsDeferred: isProtected || s.handOffs.hasRunSince(partition, scope.Epoch),
-	}, nil
+	isDeferred := isProtected || s.handOffs.hasRunSince(partition, scope.Epoch) || s.repairs.hasRunSince(partition, scope.Epoch)
+	s.lastSweeps[partition] = sweepResult{scope.Epoch, isDeferred}
+	return &gcpb.SweepResponse{TrashedCopies: uint64(trashedCount), IsDeferred: isDeferred}, nil
+}
+
+// ListUnsweptPartitions returns the partitions whose blocks this node holds, or has handed off since epoch, without
+// a complete sweep of epoch or later. A restart restores trashed and dropped copies, also on a former holder.
+func (s *Sweeper) ListUnsweptPartitions(epoch uint64) (partitions []uint32) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, entry := range s.getMap().Table {
+		last := s.lastSweeps[entry.ID]
+		if last.epoch >= epoch && !last.isDeferred {
+			continue
+		}
+		// The repetition after a deferred sweep covers the handoffs before its own epoch.
+		if s.store.Count(entry.ID) > 0 || s.handOffs.hasRunSince(entry.ID, max(epoch, last.epoch+1)) {
+			partitions = append(partitions, uint32(entry.ID))
+		}
+	}
+	return partitions
+}
+
+// TrackRepair records that this node lists and copies other holders' blocks of partition until finish is called.
+func (s *Sweeper) TrackRepair(partition placement.PartitionID) (finish func()) {
+	s.repairs.addRunningCount(partition, 1)
+	return func() { s.repairs.addRunningCount(partition, -1) }
 }
 
 // TrackHandOff records that this node sends or adopts blocks of partition until finish is called.

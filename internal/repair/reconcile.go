@@ -58,6 +58,9 @@ func (r *Replica) reconcile(ctx context.Context, partition placement.PartitionID
 	if union.backlog.ByteCount > maxBytes {
 		return errLargeDifference
 	}
+	if len(union.sources) > 0 {
+		defer r.config.TrackRepair(partition)()
+	}
 	groups, err := union.findMissing(ctx, local)
 	if err != nil {
 		return err

@@ -69,6 +69,8 @@ type Config struct {
 	ListBlocks func(placement.PartitionID) (retained, condemned block.List)
 	// TrackHandOff tells GC that this node sends or adopts blocks of a partition until finish is called.
 	TrackHandOff func(placement.PartitionID) (finish func())
+	// TrackRepair tells GC that this node lists and copies blocks of a partition until finish is called.
+	TrackRepair func(placement.PartitionID) (finish func())
 }
 
 // Backlog is an amount of data that remains to be copied.

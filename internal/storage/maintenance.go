@@ -51,7 +51,7 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler)
 	service := repair.NewService(m.runtime, m.control, repair.Config{
 		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion,
-		ListBlocks: sweeper.ListBlocks, TrackHandOff: sweeper.TrackHandOff,
+		ListBlocks: sweeper.ListBlocks, TrackHandOff: sweeper.TrackHandOff, TrackRepair: sweeper.TrackRepair,
 	})
 	probe := repair.NewDelayProbe(m.runtime, m.control.Map)
 	fsck.Inspector{Store: store, Replica: service.Replica}.Register(m.runtime.Server)

@@ -76,7 +76,7 @@ func (n *storageNode) restart(next *vfs.MemFS) {
 	started.Replica = repair.NewReplica(repair.Config{
 		NodeID: n.ID, Store: n.store, Cluster: started, Throttle: started,
 		GetPeer:        func(nodeID string) repair.Peer { return w.getNode(nodeID) },
-		WaitForVersion: chain.NewGuard(n.ID, started).WaitForVersion, ListBlocks: started.ListBlocks, TrackHandOff: started.TrackHandOff,
+		WaitForVersion: chain.NewGuard(n.ID, started).WaitForVersion, ListBlocks: started.ListBlocks, TrackHandOff: started.TrackHandOff, TrackRepair: started.TrackRepair,
 	})
 	started.Inspector = fsck.Inspector{Store: n.store, Replica: started.Replica}
 	n.running = started

@@ -191,7 +191,7 @@ func (*MarkResponse) Descriptor() ([]byte, []int) {
 type SweepResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TrashedCopies uint64                 `protobuf:"varint,1,opt,name=trashed_copies,json=trashedCopies,proto3" json:"trashed_copies,omitempty"`
-	// A handoff or a change of holders may have protected garbage from this epoch.
+	// A handoff, a repair or a change of holders may have protected garbage from this epoch.
 	IsDeferred    bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -244,7 +244,9 @@ func (x *SweepResponse) GetIsDeferred() bool {
 type ReclaimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Apply the threshold of periodic compaction instead of rewriting every segment with dead bytes.
-	IsQuick       bool `protobuf:"varint,1,opt,name=is_quick,json=isQuick,proto3" json:"is_quick,omitempty"`
+	IsQuick bool `protobuf:"varint,1,opt,name=is_quick,json=isQuick,proto3" json:"is_quick,omitempty"`
+	// The epoch of the cycle's first pass.
+	FirstEpoch    uint64 `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,11 +288,20 @@ func (x *ReclaimRequest) GetIsQuick() bool {
 	return false
 }
 
+func (x *ReclaimRequest) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
 type ReclaimResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ReclaimedBytes uint64                 `protobuf:"varint,1,opt,name=reclaimed_bytes,json=reclaimedBytes,proto3" json:"reclaimed_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Partitions in which the node has blocks that the cycle did not sweep.
+	UnsweptPartitions []uint32 `protobuf:"varint,2,rep,packed,name=unswept_partitions,json=unsweptPartitions,proto3" json:"unswept_partitions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReclaimResponse) Reset() {
@@ -330,6 +341,13 @@ func (x *ReclaimResponse) GetReclaimedBytes() uint64 {
 	return 0
 }
 
+func (x *ReclaimResponse) GetUnsweptPartitions() []uint32 {
+	if x != nil {
+		return x.UnsweptPartitions
+	}
+	return nil
+}
+
 var File_internal_gc_gcpb_gc_proto protoreflect.FileDescriptor
 
 const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
@@ -350,11 +368,14 @@ const file_internal_gc_gcpb_gc_proto_rawDesc = "" +
 	"\rSweepResponse\x12%\n" +
 	"\x0etrashed_copies\x18\x01 \x01(\x04R\rtrashedCopies\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"+\n" +
+	"isDeferred\"L\n" +
 	"\x0eReclaimRequest\x12\x19\n" +
-	"\bis_quick\x18\x01 \x01(\bR\aisQuick\":\n" +
+	"\bis_quick\x18\x01 \x01(\bR\aisQuick\x12\x1f\n" +
+	"\vfirst_epoch\x18\x02 \x01(\x04R\n" +
+	"firstEpoch\"i\n" +
 	"\x0fReclaimResponse\x12'\n" +
-	"\x0freclaimed_bytes\x18\x01 \x01(\x04R\x0ereclaimedBytesB3Z1github.com/tessera-drive/tessera/internal/gc/gcpbb\x06proto3"
+	"\x0freclaimed_bytes\x18\x01 \x01(\x04R\x0ereclaimedBytes\x12-\n" +
+	"\x12unswept_partitions\x18\x02 \x03(\rR\x11unsweptPartitionsB3Z1github.com/tessera-drive/tessera/internal/gc/gcpbb\x06proto3"
 
 var (
 	file_internal_gc_gcpb_gc_proto_rawDescOnce sync.Once

@@ -1,0 +1,40 @@
+package gc
+
+import (
+	"sync"
+
+	"github.com/tessera-drive/tessera/internal/placement"
+)
+
+// transferTracker records the epochs in which transfers between nodes ran. They treat garbage like any
+// other block, so a cycle that overlaps one can leave garbage. Safety does not depend on this record.
+type transferTracker struct {
+	mu          sync.Mutex
+	newestEpoch uint64
+	states      map[placement.PartitionID]transferState
+}
+
+type transferState struct {
+	runningCount int
+	// epoch is the value of newestEpoch when a transfer last began or ended.
+	epoch uint64
+}
+
+func (t *transferTracker) observeEpoch(epoch uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.newestEpoch = max(t.newestEpoch, epoch)
+}
+
+func (t *transferTracker) addRunningCount(partition placement.PartitionID, delta int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.states[partition] = transferState{runningCount: t.states[partition].runningCount + delta, epoch: t.newestEpoch}
+}
+
+func (t *transferTracker) hasRunSince(partition placement.PartitionID, epoch uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state := t.states[partition]
+	return state.runningCount > 0 || state.epoch >= epoch
+}
