@@ -36,5 +36,5 @@ func (t *transferTracker) hasRunSince(partition placement.PartitionID, epoch uin
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	state := t.states[partition]
-	return state.runningCount > 0 || state.epoch >= epoch
+	return epoch > 0 && (state.runningCount > 0 || state.epoch >= epoch) // No stamp is below epoch 0.
 }

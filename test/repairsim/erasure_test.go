@@ -78,3 +78,12 @@ func TestCycleThatReportsCompletionLeavesNoGarbage(t *testing.T) {
 	require.Greater(t, completeCount, *seedCount/3)
 	t.Logf("%d of %d cycles were complete", completeCount, *seedCount)
 }
+
+// A cluster that is younger than a long grace period collects epoch 0.
+func TestCycleOfEpochZeroDefersNothing(t *testing.T) {
+	cycle := newScenario(t).newCycle()
+	cycle.Epoch = 0
+	report, err := cycle.Run(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, report.DeferredPartitions)
+}
