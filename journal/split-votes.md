@@ -47,6 +47,20 @@ differ: 33 and 38 of 30,000 seeds reached 2 s.
 
 The feed test, with its limit unchanged, then passed 2,400 of 2,400 runs. The slowest of its 19,200 failovers took 1.6 s, delivery included.
 
+## Under load
+
+1539901 against the code with this change and the audit outbox, alternately on one 32-core VM. No difference is shown; the host dominates.
+
+| `scripts/benchmark-workload` | Before | After |
+|---|---|---|
+| `peak` (01c1830): save p99, ms | 1,114; 516; 485 | 1,012; 623; 1,204, with 6 failed saves |
+| `failover` (01c1830): slowest delivery, s | 5.5, with 54 late; 3.4; 2.8 | 2.4; 4.6; 3.9 |
+| `peak` (588be37), 25 minutes later: save p99, ms | 204; 96; 270 | 150; 199; 236 |
+| CPU seconds that the host withheld in those runs | 131; 74; 175 | 88; 119; 159 |
+| Server CPU ms per save in those runs | 1.85; 1.83; 1.83 | 1.85; 1.84; 1.84 |
+
+In the last six runs, the p99 has the same order as the withheld time. I did not record that time for the earlier ones.
+
 ## Left
 
 - A leader that receives nothing steps down after 0.7 to 1.4 s, because etcd raft checks its quorum once per period. With a split vote
