@@ -56,18 +56,105 @@ Parsing segment files would check every block for P1, but it would copy the impl
 | `skip-restart-recovery` | Fails, but only because the cluster never becomes healthy after the stale majority |
 | `skip-gc-fence` | **Not detected.** A client cannot hold a commit between its pin and its proposal. `test/chaos` can |
 
-## Results on fe2f68c
+## Results on 588be37
 
 One machine is an 8-core VM with 32 writers and 400 watchers. Several machines are five 4-core servers, each one domain with a metadata node,
 two storage nodes and a gateway, and an 8-core client with 48 writers and 600 watchers. Those runs share one cluster, in this order:
 
 | Seed | Schedule |
 |---|---|
-| 2301 | Seven partitions of 20 to 30 s: three of two machines, one of one machine, one-way in each direction, and partial |
-| 2302 | On two machines at once: crash, pause, old disks, clocks 3 h ahead and behind, power loss (silent, and with connection resets), empty disks |
-| 2303 | Five power losses of all machines. Two follow damage to all 40 identity and credentials files; the second of those has skewed clocks and another power loss during startup. The last also empties two machines |
-| 2304 | One machine is destroyed and a second emptied at once. The replacement joins under load |
+| 3301 | Seven partitions of 20 to 30 s: three of two machines, one of one machine, one-way in each direction, and partial |
+| 3302 | On two machines at once: crash, pause, old disks, clocks 3 h ahead and behind, power loss (silent, and with connection resets), empty disks |
+| 3303 | Five power losses of all machines. Two follow damage to all 40 identity and credentials files; the second of those has skewed clocks and another power loss during startup. The last also empties two machines |
+| 3304 | 20% packet loss on one machine and a 30 IOPS disk on another, for 75 s each, 60 s of it together |
+| 3305 | One machine is destroyed and a second emptied at once. The replacement joins under load |
 
+That cluster has 256 partitions, 64 KiB blocks and `repair.out_delay=15s`. Each run was made once, with `-max-delay 5s`. No record has a violation.
+
+| Machines | Seeds | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |
+|---|---|--:|--:|--:|--:|--:|---|
+| One | 3209 to 3214, 378 rounds | 174,676 | 42,235 | 68,843,321 | 129 | 3.0 s | Passed |
+| Several | 3301 | 32,949 | 9,702 | 20,043,000 | 6 | 2.8 s | Passed |
+| Several | 3302 | 38,914 | 11,765 | 23,647,200 | 14 | 3.9 s | Passed |
+| Several | 3303 | 28,556 | 8,569 | 16,830,200 | 10 | 1.8 s | Passed |
+| Several | 3304 | 17,746 | 5,561 | 10,772,400 | 2 | 2.0 s | Passed |
+| Several | 3305 | 17,971 | 5,151 | 10,920,600 | 5 | 1.6 s | Passed |
+
+The delay of 3.9 s occurred 12 to 22 s after two machines restarted with empty disks, not at a failover. Its cause is unknown, and may be in the client.
+
+| Check | Result |
+|---|---|
+| Audit log | Each of 32,623 acknowledged actions, 5,157 of them purges, had exactly one event. There was no other event |
+| Bases of another entry, unauthorized requests | All 42,677 and 38,705 were refused |
+| Revocation under load | 1,807 devices; no gateway accepted one after the 204 |
+| Streams after a purge | All 7,084 that delivered the entry had its tombstone |
+| Erasure, one machine | 40 disk scans made 870 searches and found nothing. Only 7 of the 129 GC cycles were complete, so this is weak evidence for the fix of the failure below |
+| Erasure, several machines | After schedules 3301, 3302 and 3305 the disks held 27, 87 and 189 markers of purged files, and none after one `gc run` |
+| Damaged files | 39 rounds on one machine. On several, all 40 files were twice restored byte for byte |
+
+The project's own chaos test ran at the same time, as `tessera-bench chaos --duration 600s` on one 8-core VM per seed.
+Failed requests exclude stream reconnections. They and the save p99 include the deliberate outages.
+
+| Seed | Faults | Revisions read back | Violations | Slowest delivery | Failed requests | Save p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| 107 | 131 | 169,305 | 0 | 3.4 s | 1,040 | 8.7 s |
+| 108 | 133 | 168,753 | 0 | 3.2 s | 43 | 6.9 s |
+| 109 | 129 | 168,710 | 0 | 2.3 s | 63 | 6.8 s |
+| 110 | 138 | 169,763 | 0 | 2.8 s | 16 | 4.5 s |
+| 111 | 134 | 168,525 | 0 | 3.8 s | 728 | 8.2 s |
+| 112 | 137 | 170,299 | 0 | 3.2 s | 16 | 6.3 s |
+
+**Unexplained: more requests fail.** The totals are 119 on fe2f68c, 675 on 01c1830 and 1,906 here, of which all but 9 fell in deliberate outages.
+Seeds 107 and 111 were short of CPU time (the generator's scheduling delay had a p99 of 227 and 119 ms), but so was seed 108 (126 ms).
+The VMs differ in speed and the commits were not alternated on one VM, so a regression is not excluded.
+
+**The audit check can fail.** On fe2f68c, with 2-core VMs, 6 writers and two partial partitions of 30 s, it reported the loss of 5 of 142 purge events and of two member events.
+A first attempt never started its load, because the script reused the directory of a cluster that was already bootstrapped.
+The check of deliveries beside purges has failed only on doctored records.
+
+Not checked by `test/independent` on this commit: P7 with thousands of devices or above about 300 writes/s; revocation with three voters;
+the end of streams and transfers after a revocation under faults; `gateway.max_account_age`; the loss of both copies of an identity or credentials file;
+copies on disk at acknowledgement on several machines; full and hung disks, bit rot, files above 330 KiB, forced recovery, and everything marked "by hand".
+
+## Results on 01c1830
+
+The machines, seeds and schedules are the same. No record violates P1 to P7, an access rule or the audit promise. **One run violates erasure.**
+
+| Machines | Seeds | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |
+|---|---|--:|--:|--:|--:|--:|---|
+| One | 3209, 59 rounds | 32,609 | 7,763 | 12,897,773 | 24 | 1.9 s | **Failed** |
+| One | 3210 and 3211, 132 rounds | 62,120 | 14,435 | 24,504,914 | 45 | 1.7 s | Passed |
+| Several | 3301 | 35,644 | 9,780 | 21,667,200 | 10 | 3.4 s | Passed |
+| Several | 3302 | 37,184 | 10,845 | 22,633,200 | 15 | 3.6 s | Passed |
+| Several | 3303 | 29,395 | 9,213 | 17,477,959 | 7 | 2.7 s | Passed |
+| Several | 3304 | 17,983 | 5,535 | 10,895,400 | 3 | 3.1 s | Passed |
+| Several | 3305 | 17,914 | 5,159 | 10,892,400 | 6 | 1.7 s | Passed |
+
+**A GC cycle that reported completion left purged content.** With seed 3209, a purge was acknowledged at 117.0 s. Two domains were rolled back at 126 s, two were emptied at 132 s,
+and repair ran until 139 s. A `gc run` from 136.5 to 147.2 s reported no deferred partition and no skipped node, but at 148.1 s one domain still held the marker.
+It was the only hit of 521 searches, and was gone at the end of the run. 59c59fe reports such partitions as deferred; see [garbage-collection.md](garbage-collection.md).
+
+**A false alarm.** With seed 3301, 7 s after a one-way partition, a storage node logged `a read restored a block from the trash`; trash reads have a critical alert.
+In the record, that block belongs only to a commit that had been refused 26 s earlier, so no client read it.
+The code was not changed for it. The message did not recur on several machines with 588be37.
+
+The audit logs held each of 22,864 acknowledged actions, 3,575 of them purges, exactly once.
+
+| Chaos seed | Faults | Revisions read back | Violations | Slowest delivery | Failed requests | Save p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| 107 | 127 | 170,040 | 0 | 3.8 s | 367 | 8.1 s |
+| 108 | 143 | 168,603 | 0 | 3.4 s | 114 | 5.2 s |
+| 109 | 140 | 168,386 | 0 | 2.7 s | 76 | 6.4 s |
+| 110 | 138 | 170,154 | 0 | 2.7 s | 71 | 4.5 s |
+| 111 | 137 | 170,049 | 0 | 3.8 s | 9 | 6.9 s |
+| 112 | 141 | 169,699 | 0 | 3.3 s | 38 | 6.4 s |
+
+With the checks of the audit log and of deliveries beside purges, the package passed 10 times out of 10 with `-race`, three of them on two cores.
+The short run also passes on fe2f68c, which loses audit events: one machine has no partitions.
+
+## Results on fe2f68c
+
+The machines are the same. Seeds 2301 to 2303 follow schedules 3301 to 3303, and 2304 follows 3305.
 Each run was made once. No record violates P1 to P7 or an access rule.
 
 | Machines | Seeds | Acknowledged | Conflicts | Timed deliveries | GC cycles | Longest delay | Result |
@@ -88,12 +175,11 @@ Each run was made once. No record violates P1 to P7 or an access rule.
 | Erasure, several machines | After schedules 2301, 2302 and 2304 the disks held 3, 18 and 21 markers of purged files, and none after one `gc run` |
 | Damaged files | 18 rounds on one machine. On several, all 40 files were twice restored byte for byte, and the cluster was healthy 3 s after its start |
 
-**Open finding: the audit log can lose events.** In the partial partition, 5 of that run's 595 acknowledged purges got no audit event.
+**The audit log lost events; this is fixed in 01c1830.** In the partial partition, 5 of that run's 595 acknowledged purges got no audit event.
 Their gateways reached the shard but not the control leader, and logged `audit record was not stored` with the event. `tessera audit` still lacked them 7 minutes later.
-The node logs revealed this; the checker does not compare the audit log under faults.
+The node logs revealed this; the checker did not yet compare the audit log under faults.
 
-The project's own chaos test ran at the same time, as `tessera-bench chaos --duration 600s` on one 8-core VM per seed.
-Failed requests exclude stream reconnections. They and the save p99 include the deliberate outages.
+The project's own chaos test:
 
 | Seed | Faults | Revisions read back | Violations | Slowest delivery | Failed requests | Save p99 |
 |---|--:|--:|--:|--:|--:|--:|
