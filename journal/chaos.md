@@ -99,3 +99,18 @@ the counts above are lower bounds. Workload, seeds and the 8-core VMs are unchan
 |---|---|--:|
 | 5cb0634 | 135, 136, 127, 138, 128, 141 | 0 |
 | 35ab2f7 | 144, 140, 136, 143, 131, 140 | 0 |
+
+## More timeouts during outages (open)
+
+The hour of chaos had 119 failed requests on fe2f68c, 675 on 01c1830 and 1,906 on 588be37, each on other VMs. I guessed that the VMs differed.
+`chaos --duration 60s --scenarios power-loss,stale-majority` on 8 cores of one machine, in alternating pairs of about 18,000 saves each, shows a small real difference:
+
+| Seed | 107 | 108 | 109 | 110 | 111 | 112 |
+|---|--:|--:|--:|--:|--:|--:|
+| Failed requests, 1539901 | 3, then 0 | 1 | 4 | 5 | 3, then 1 | 1, then 3 |
+| 588be37 | 14 | 2 | 4 | 8 | 22 | 11 |
+| 588be37 without its additional GC repetitions | 4 | | | | 7 | 4 |
+
+In the inspected runs nearly all are saves that reach their 10 s timeout during an outage. The save p99 was 7.0 to 7.4 s in every run, and none had a violation.
+In the Raft simulation, both commits recover from a restart of all voters and from a paused majority within 60 ms of each other (median, p99 and maximum of 3,000 seeds).
+The GC repetitions may explain a part. The audit relay and the per-user limit were not measured separately.
