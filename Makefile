@@ -1,24 +1,44 @@
-VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.1.0)
+VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.2.0)
 CPU_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A multi-process test runs about ten processes under the race detector.
-CLUSTER_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
+TEST_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
+# A package of such tests uses two to three cores on average.
+PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 3) / 4 )))
+# On two cores, these tests take over an hour with the race detector.
+CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
+# These start first, so that none of them runs alone at the end.
+SLOW_PACKAGES := $(addprefix ./test/,chaos independent repair storage httpapi sync e2e access)
+# Each seed runs on one thread, so the race detector would only add time and memory.
+SIMULATIONS := ./internal/raft/simulation ./test/repairsim
 
-.PHONY: build test test-browser lint cross-compile dist generate clean
+list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list -tags faults $(1)))
+
+.PHONY: build test test-units test-simulations test-clusters test-browser lint cross-compile dist generate clean
 
 build:
 	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
-test:
-	go test -race -tags faults -timeout 60m $$(go list -tags faults ./... | grep -v /test/)
-	go test -race -tags faults -timeout 60m -count 1 -p $(CLUSTER_PARALLELISM) -parallel $(CLUSTER_PARALLELISM) ./test/...
+test: test-units test-simulations test-clusters
+
+test-units:
+	@go test -race -tags faults -timeout 60m $(call list_packages,./...,./test/... $(SIMULATIONS))
+
+test-simulations:
+	go test -tags faults -timeout 60m $(SIMULATIONS)
+
+test-clusters:
+	@go test $(CLUSTER_RACE_FLAG) -tags faults -timeout 60m -count 1 -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) \
+		$(call list_packages,$(SLOW_PACKAGES) ./test/...,$(SIMULATIONS))
 
 # Requires chromium on PATH.
 test-browser:
 	go test -tags browser -count 1 ./test/browser
 
+# Requires golangci-lint and npm on PATH.
 lint:
 	go vet ./...
 	golangci-lint run --build-tags faults,browser ./...
+	scripts/lint-web
 
 cross-compile:
 	GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/tessera

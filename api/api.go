@@ -52,10 +52,6 @@ const (
 	// MediaTypeListing in an Accept header selects a wire.Listing from the children and tree endpoints.
 	MediaTypeListing = "application/vnd.tessera.listing.v1"
 
-	// ProtocolHintWatch in a client's ALPN list gives the handshake of a watch stream
-	// priority at a busy gateway. A gateway never selects it.
-	ProtocolHintWatch = "tessera-watch"
-
 	// HeaderIdempotencyKey makes a retried request return the original result.
 	HeaderIdempotencyKey = "Idempotency-Key"
 	// HeaderHistoryID on the response of a watch stream names the history of its entries. On a PUT or

@@ -1,4 +1,19 @@
 package api
 
+import "time"
+
 // MediaTypeBackup is the type of the response to GET /v1/cluster/backup: a file for "tessera cluster restore".
 const MediaTypeBackup = "application/vnd.tessera.backup.v1"
+
+// BackupPlan describes a backup whose groups are downloaded separately.
+type BackupPlan struct {
+	BackupID  string `json:"backup_id"`
+	ClusterID string `json:"cluster_id"`
+	HistoryID string `json:"history_id"`
+	// StartTime is by the cluster's clock. The backup has every commit acknowledged before it.
+	StartTime time.Time `json:"start_time"`
+	// GroupCount counts the shards and the control group, which is group 0 and must be downloaded last.
+	GroupCount int `json:"group_count"`
+	// ParallelCount is the number of downloads that keeps every metadata node busy.
+	ParallelCount int `json:"parallel_count"`
+}

@@ -2,18 +2,20 @@ package api
 
 // Cluster is the reply to GET /v1/cluster.
 type Cluster struct {
-	// Healthy is true when every partition has three reconciled live members and every group has all its voters.
+	// Healthy is true when every partition has three complete copies on reconciled live members and every group has all its voters.
 	Healthy bool `json:"healthy"`
 	// IsStale is true if the control group did not answer, so nodes and partitions are as last known.
-	IsStale    bool             `json:"is_stale"`
-	HistoryID  string           `json:"history_id"`
-	MapVersion uint64           `json:"map_version"`
-	GCEpoch    uint64           `json:"gc_epoch"`
-	Alarms     []Alarm          `json:"alarms"`
-	Partitions PartitionSummary `json:"partitions"`
-	Repair     RepairProgress   `json:"repair"`
-	Groups     []Group          `json:"groups"`
-	Nodes      []Node           `json:"nodes"`
+	IsStale    bool              `json:"is_stale"`
+	HistoryID  string            `json:"history_id"`
+	MapVersion uint64            `json:"map_version"`
+	GCEpoch    uint64            `json:"gc_epoch"`
+	Alarms     []Alarm           `json:"alarms"`
+	Partitions PartitionSummary  `json:"partitions"`
+	Repair     RepairProgress    `json:"repair"`
+	Rebalance  RebalanceProgress `json:"rebalance"`
+	Capacity   Capacity          `json:"capacity"`
+	Groups     []Group           `json:"groups"`
+	Nodes      []Node            `json:"nodes"`
 }
 
 // AlarmKind classifies an Alarm.
@@ -21,15 +23,23 @@ type AlarmKind string
 
 // Alarm kinds.
 const (
-	AlarmNoQuorum     AlarmKind = "no_quorum"
-	AlarmNoTable      AlarmKind = "no_table"
-	AlarmMassFailure  AlarmKind = "mass_failure"
-	AlarmLastCopy     AlarmKind = "last_copy"
-	AlarmUnwritable   AlarmKind = "unwritable"
-	AlarmDiskFull     AlarmKind = "disk_full"
-	AlarmNodeFault    AlarmKind = "node_fault"
-	AlarmReplicaFault AlarmKind = "replica_fault"
-	AlarmGCSuspended  AlarmKind = "gc_suspended"
+	AlarmNoQuorum        AlarmKind = "no_quorum"
+	AlarmNoTable         AlarmKind = "no_table"
+	AlarmMassFailure     AlarmKind = "mass_failure"
+	AlarmLastCopy        AlarmKind = "last_copy"
+	AlarmLostBlocks      AlarmKind = "lost_blocks"
+	AlarmUncheckedBlocks AlarmKind = "unchecked_blocks"
+	AlarmIncomplete      AlarmKind = "incomplete"
+	AlarmUnwritable      AlarmKind = "unwritable"
+	AlarmDiskFull        AlarmKind = "disk_full"
+	AlarmNearlyFull      AlarmKind = "nearly_full"
+	AlarmUnplaced        AlarmKind = "unplaced"
+	AlarmMapChangeFailed AlarmKind = "map_change_failed"
+	AlarmMissingVoter    AlarmKind = "missing_voter"
+	AlarmNodeFault       AlarmKind = "node_fault"
+	AlarmReplicaFault    AlarmKind = "replica_fault"
+	AlarmSlowNode        AlarmKind = "slow_node"
+	AlarmGCSuspended     AlarmKind = "gc_suspended"
 )
 
 // Alarm is a condition that needs an operator's attention.
@@ -42,12 +52,14 @@ type Alarm struct {
 type PartitionSummary struct {
 	Total   int `json:"total"`
 	Healthy int `json:"healthy"`
-	// Reconciling partitions have three live members, not all of them reconciled.
+	// Reconciling partitions have three live members and three copies, which the members have yet to compare.
 	Reconciling int `json:"reconciling"`
-	// Degraded partitions have two live members.
+	// Degraded partitions have two complete copies, or a member that is down.
 	Degraded int `json:"degraded"`
-	// Critical partitions have at most one live member.
+	// Critical partitions have at most one complete copy.
 	Critical int `json:"critical"`
+	// Incomplete partitions are critical ones whose live holders may lack an acknowledged block.
+	Incomplete int `json:"incomplete"`
 	// Unwritable partitions have writable nodes in fewer than three failure domains.
 	Unwritable int `json:"unwritable"`
 }
@@ -59,6 +71,31 @@ type RepairProgress struct {
 	BytesPerSecond float64 `json:"bytes_per_s"`
 	// RemainingSeconds is an estimate. It is absent without a backlog or a measured rate.
 	RemainingSeconds float64 `json:"remaining_s,omitempty"`
+}
+
+// RebalanceProgress describes the planned moves of partitions: drains, growth and relief of nearly full disks.
+type RebalanceProgress struct {
+	// MovingPartitions are being copied to an incoming holder.
+	MovingPartitions int `json:"moving_partitions"`
+	// ReleasingPartitions have a live former member that has yet to drop its copies.
+	ReleasingPartitions int `json:"releasing_partitions"`
+	// PendingBytes estimates what the incoming holders have yet to copy.
+	PendingBytes uint64 `json:"pending_bytes"`
+	// RemainingSeconds is an estimate. It is absent without pending bytes or a measured rate.
+	RemainingSeconds float64 `json:"remaining_s,omitempty"`
+}
+
+// Capacity describes the disks of the storage nodes that are up.
+type Capacity struct {
+	UsedBytes     uint64 `json:"used_bytes"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	// WritableBytes is the amount of new content whose three copies fit in distinct failure domains.
+	WritableBytes uint64 `json:"writable_bytes"`
+	// FullestNode has the highest ratio of used bytes to capacity, which is FullestFill.
+	FullestNode string  `json:"fullest_node,omitempty"`
+	FullestFill float64 `json:"fullest_fill"`
+	// SecondsUntilFull estimates the time until saves are refused. It is absent without measured growth.
+	SecondsUntilFull float64 `json:"until_full_s,omitempty"`
 }
 
 // Group is the state of a Raft group: 0 is the control group and the others are journal shards.
@@ -88,6 +125,8 @@ type Node struct {
 	State      string `json:"state"`
 	IsDraining bool   `json:"is_draining"`
 	IsFull     bool   `json:"is_full"`
+	// IsOpening is true while a storage node reads its disk after a start. It is not replaced meanwhile.
+	IsOpening bool `json:"is_opening,omitempty"`
 	// AssignmentCount is the number of partitions held or groups joined. A drain ends at 0.
 	AssignmentCount int    `json:"assignment_count"`
 	UsedBytes       uint64 `json:"used_bytes"`
@@ -118,6 +157,9 @@ type Partition struct {
 	Standbys      []string `json:"standbys,omitempty"`
 	FormerMembers []string `json:"former_members,omitempty"`
 	Reconciled    []string `json:"reconciled,omitempty"`
+	// Incoming copies the partition, and then replaces the member Outgoing.
+	Incoming string `json:"incoming,omitempty"`
+	Outgoing string `json:"outgoing,omitempty"`
 }
 
 // PartitionList is the reply to GET /v1/cluster/partitions.

@@ -24,6 +24,8 @@ const (
 	OpRestore Op = "restore"
 	// OpResolve clears the target's ConflictOf, as a new revision.
 	OpResolve Op = "resolve"
+	// OpCheck changes nothing. The commit conflicts unless the target exists with BaseRevision.
+	OpCheck Op = "check"
 )
 
 // Operation is one step of a commit. Steps run in order, and each sees the
@@ -75,6 +77,9 @@ type CommitRequest struct {
 	Operations []Operation `json:"operations"`
 	// HistoryID, if set, refuses the commit unless the base revisions belong to the current history.
 	HistoryID string `json:"history_id,omitempty"`
+	// KeepLogs states that the caller maintains the logs of databases: the siblings with DatabaseLogSuffixes. Otherwise a put,
+	// copy, move or restore that replaces a database also deletes the earlier version's logs, unless the commit writes them.
+	KeepLogs bool `json:"keep_logs,omitempty"`
 }
 
 // FileResult identifies the revision that an operation produced.

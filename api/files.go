@@ -97,13 +97,15 @@ type Conflict struct {
 	Original FileInfo `json:"original"`
 }
 
-// ConflictList holds every unresolved conflict of a namespace.
+// ConflictList is one page of the unresolved conflicts of a namespace.
 type ConflictList struct {
-	Conflicts []Conflict `json:"conflicts"`
+	Conflicts     []Conflict `json:"conflicts"`
+	NextPageToken string     `json:"next_page_token,omitempty"`
 }
 
-// PurgeRequest asks to erase every revision of the file that is, or last was, at Path.
+// PurgeRequest asks to erase every revision of one file. It has a FileID, or a Path that only one file has had.
 type PurgeRequest struct {
-	Path        string `json:"path"`
+	Path        string `json:"path,omitempty"`
+	FileID      FileID `json:"file_id,omitzero"`
 	IsConfirmed bool   `json:"confirm"`
 }

@@ -42,6 +42,8 @@ type SignInRequest struct {
 type CreateShareLinkRequest struct {
 	// Path is empty for the whole namespace.
 	Path string `json:"path,omitempty"`
+	// FileID selects the entry wherever it now is; Path is then ignored.
+	FileID FileID `json:"file_id,omitzero"`
 	// LifetimeSeconds is 0 for DefaultLinkLifetime.
 	LifetimeSeconds int64 `json:"lifetime_s,omitempty"`
 }
@@ -52,10 +54,12 @@ type ShareLink struct {
 	ID     string `json:"id"`
 	User   string `json:"user"`
 	FileID FileID `json:"file_id"`
-	// Path is the path at creation.
+	// Path is the current path, or the path at creation if the entry is deleted.
 	Path      string    `json:"path"`
 	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// InactiveReason says why the link does not work now. It is empty for a link that works.
+	InactiveReason string `json:"inactive_reason,omitempty"`
 	// Token is present only in the reply that creates the link.
 	Token string `json:"token,omitempty"`
 }

@@ -36,18 +36,20 @@ type FsckRequest struct {
 
 // FsckReport is the result of checking every referenced block against the disks.
 type FsckReport struct {
-	// Damaged is true if a block is lost or under-replicated, or if a copy was corrupt.
+	// Damaged is true if a block is lost, unreachable or under-replicated, or if a copy was corrupt.
 	Damaged       bool   `json:"damaged"`
 	CheckedBlocks uint64 `json:"checked_blocks"`
-	// LostBlocks have no valid copy on any reachable node.
+	// LostBlocks have no valid copy on any of their holders, which have all answered.
 	LostBlocks uint64 `json:"lost_blocks"`
+	// UnreachableBlocks have no valid copy on the holders that answered, and a holder that did not.
+	UnreachableBlocks uint64 `json:"unreachable_blocks"`
 	// UnderReplicatedBlocks have valid copies in one or two failure domains.
 	UnderReplicatedBlocks uint64 `json:"under_replicated_blocks"`
 	// CorruptCopies failed verification during this check and were quarantined.
 	CorruptCopies uint64 `json:"corrupt_copies"`
 	// CopiesByDomain counts the valid copies in each failure domain.
 	CopiesByDomain map[string]uint64 `json:"copies_by_domain"`
-	// SkippedNodes maps each unreachable holder to the reason. Its copies are not counted.
+	// SkippedNodes maps each holder that did not answer at some time to the reason.
 	SkippedNodes map[string]string `json:"skipped_nodes"`
 	// Blocks lists the damaged blocks, those with the fewest valid copies first.
 	Blocks []FsckBlock `json:"blocks"`
@@ -62,6 +64,8 @@ type FsckBlock struct {
 	ValidCopies   []FsckCopy     `json:"valid_copies"`
 	CorruptCopies []FsckCopy     `json:"corrupt_copies"`
 	Revisions     []FsckRevision `json:"revisions"`
+	// UnreachableNodes are the holders that did not answer.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 }
 
 // FsckCopy is the location of one copy.

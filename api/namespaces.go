@@ -1,6 +1,10 @@
 package api
 
-import "github.com/tessera-drive/tessera/block"
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+)
 
 // Role is a member's level of access to a namespace.
 type Role string
@@ -22,6 +26,10 @@ type Identity struct {
 	IsAdministrator bool           `json:"administrator"`
 	HomeNamespace   NamespaceID    `json:"home_namespace"`
 	Chunking        block.Chunking `json:"chunking"`
+	// Gateways are the URLs of the cluster's gateways, in order.
+	Gateways []string `json:"gateways,omitempty"`
+	// Time is the cluster's time, to which journal times and expiries refer.
+	Time time.Time `json:"time"`
 }
 
 // CreateNamespaceRequest names a new namespace. Names need not be unique.
@@ -36,12 +44,39 @@ type Namespace struct {
 	Role      Role        `json:"role"`
 	Seq       Seq         `json:"seq"` // The end of the journal.
 	HistoryID string      `json:"history_id"`
+
+	// The remaining fields are set only in a NamespaceList.
+
+	// JoinedAt is when the caller became a member. It is zero if that was before format version 2.
+	JoinedAt  time.Time `json:"joined_at,omitzero"`
+	IsCreator bool      `json:"creator,omitempty"`
+	// FirstCommitAt is when the caller first committed as a member. It is zero for the creator.
+	FirstCommitAt time.Time `json:"first_commit_at,omitzero"`
+	// IsUnavailable reports that the shard has no quorum, and that the other fields may be out of date.
+	IsUnavailable bool `json:"unavailable,omitempty"`
 }
 
 // NamespaceList holds every namespace of which the caller is a member.
 type NamespaceList struct {
 	Namespaces []Namespace `json:"namespaces"`
+	// IsStale reports that some shard of a partial list has no quorum.
+	IsStale bool `json:"stale,omitempty"`
+	// IsIncomplete reports that no replica of such a shard answered, so that its namespaces are absent.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 }
+
+// SetMemberRequest is the body of PUT NS/members/{user}.
+type SetMemberRequest struct {
+	// User is optional, and must equal the user in the path.
+	User string `json:"user,omitempty"`
+	// Role is nil to keep the role of a member, and to make another user an editor.
+	Role *Role `json:"role,omitempty"`
+	// ExpectedRole, if set, must be the user's current role, or NoRole for a user who is not a member. It requires Role.
+	ExpectedRole Role `json:"expected_role,omitempty"`
+}
+
+// NoRole is the SetMemberRequest.ExpectedRole of a user who is not a member.
+const NoRole Role = "none"
 
 // Member is one user's role in a namespace. Changing it takes no Seq.
 type Member struct {

@@ -6,8 +6,8 @@ info:
   description: |
     A 4xx status means that the attempt changed nothing. After a 5xx status or a lost connection the
     outcome is unknown, and a retry with the same `Idempotency-Key` returns the original result.
-    Readers ignore unknown fields and unknown values of `op`. Limits are in docs/http-api.md.
-    `updateUser`, `createInvitation` and `createShareLink` refuse unknown fields.
+    Readers ignore unknown fields and unknown values of `op`. Limits are in docs/contributors/http-api.md.
+    A request with an unknown or repeated field or query parameter gets 400.
 servers:
   - url: https://127.0.0.1:7400
 security:
@@ -19,7 +19,7 @@ paths:
       operationId: getIdentity
       tags: [Accounts]
       summary: Describe the caller
-      description: "Answered without the metadata service, so it also serves as a liveness probe."
+      description: "Answered from the gateway's cache, so it also serves as a liveness probe. A gateway that has been isolated for 4 s answers 503."
       responses:
         "200":
           description: OK
@@ -32,6 +32,11 @@ paths:
       operationId: listNamespaces
       tags: [Namespaces]
       summary: List the caller's namespaces
+      parameters:
+        - name: partial
+          in: query
+          description: Answer without the shards that have no quorum, instead of with 503.
+          schema: {type: boolean}
       responses:
         "200":
           description: OK
@@ -103,7 +108,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {$ref: "#/components/schemas/Member"}}
+          application/json: {schema: {$ref: "#/components/schemas/SetMemberRequest"}}
       responses:
         "200":
           description: OK
@@ -185,6 +190,8 @@ paths:
         - $ref: "#/components/parameters/if_match"
         - $ref: "#/components/parameters/if_none_match"
         - $ref: "#/components/parameters/conflict_of"
+        - {name: parent_id, in: query, description: Makes the path relative to this directory., schema: {$ref: "#/components/schemas/FileID"}}
+        - {name: file_id, in: query, description: Replaces this file wherever it is. The path is ignored., schema: {$ref: "#/components/schemas/FileID"}}
       requestBody:
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
@@ -343,6 +350,38 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/losses:
+    get:
+      operationId: getLossStatus
+      tags: [Blocks]
+      summary: Learn whether the cluster has lost blocks
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LossStatus"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/lost-ranges:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listLostRanges
+      tags: [Blocks]
+      summary: List the lost blocks of the current files
+      description: Uploading the bytes of a range restores its block. Pass the fields of `next` to get the following page.
+      parameters:
+        - {name: file_id, in: query, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/LostRanges"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/blocks/fetch:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -411,6 +450,31 @@ paths:
         "409": {$ref: "#/components/responses/InvalidState"}
         "410": {$ref: "#/components/responses/Purged"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/range:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: readRange
+      tags: [Blocks]
+      summary: Read a byte range of a revision
+      description: "The gateway verifies the blocks of the range, so a random read needs neither the block list nor a whole block."
+      parameters:
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/revision"
+        - {name: content_id, in: query, required: true, description: "The revision's content ID. Another gives 404.", schema: {type: string}}
+        - {name: start, in: query, description: Offset of the first byte., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: end, in: query, required: true, description: "Offset after the last byte, at most the file's size.", schema: {type: integer, format: int64, minimum: 1}}
+      responses:
+        "200":
+          description: The bytes
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "410": {$ref: "#/components/responses/Purged"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/stat:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -464,8 +528,10 @@ paths:
       operationId: listTree
       tags: [Listings]
       summary: "List every entry, parents first"
-      description: "A new device reads all pages and then watches from the listing's `seq`."
+      description: "The order is depth first. `path` or `file_id` selects the entries beneath one directory. A new device reads all pages and then watches from the listing's `seq`."
       parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
         - $ref: "#/components/parameters/seq"
         - $ref: "#/components/parameters/page_token"
         - $ref: "#/components/parameters/limit"
@@ -527,6 +593,10 @@ paths:
       operationId: listConflicts
       tags: [Listings]
       summary: List unresolved conflicts
+      description: "Without `limit`, a page has up to 10,000 conflicts."
+      parameters:
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
       responses:
         "200":
           description: OK
@@ -599,6 +669,19 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/channel:
+    get:
+      operationId: openChannel
+      tags: [Journal]
+      summary: Open a device channel
+      description: >-
+        Upgrades to a WebSocket with the subprotocol `tessera.channel.v1`, which carries a device's small requests
+        and its subscriptions. The Go SDK uses it. docs/contributors/channel.md describes the frames.
+      responses:
+        "101": {description: Switching Protocols}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/locks:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -624,6 +707,7 @@ paths:
       summary: Lock a file
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
+        - {name: file_id, in: query, description: The file at the path must have this ID., schema: {$ref: "#/components/schemas/FileID"}}
       responses:
         "200":
           description: OK
@@ -633,6 +717,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "423": {$ref: "#/components/responses/Locked"}
         "default": {$ref: "#/components/responses/Failure"}
     delete:
@@ -642,7 +727,10 @@ paths:
       description: "With `force`, an owner breaks another user's lock, which the journal and the audit log record."
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
+        - {name: file_id, in: query, description: The file at the path must have this ID., schema: {$ref: "#/components/schemas/FileID"}}
         - $ref: "#/components/parameters/force"
+        - {name: holder, in: query, description: The lock must belong to this user., schema: {type: string}}
+        - {name: time, in: query, description: The lock must have this time., schema: {type: string, format: date-time}}
       responses:
         "204":
           description: No content
@@ -650,6 +738,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "423": {$ref: "#/components/responses/Locked"}
         "default": {$ref: "#/components/responses/Failure"}
   /v1/users:
@@ -698,7 +787,7 @@ paths:
       operationId: updateUser
       tags: [Accounts]
       summary: "Disable, enable, promote or demote a user"
-      description: Administrators only.
+      description: "Administrators only. Enabling a user restores devices, but no browser session, invitation or share link."
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
       requestBody:
@@ -764,7 +853,7 @@ paths:
       summary: Revoke a device
       description: >-
         For that user and administrators. The device's watch streams end.
-        503 can mean that the revocation is stored but not confirmed; see docs/guarantees.md.
+        503 can mean that the revocation is stored but not confirmed; see docs/operators/guarantees.md.
       responses:
         "204":
           description: No content
@@ -1103,12 +1192,49 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/nodes/{node}/destroyed:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: removeDestroyedNode
+      tags: [Operation]
+      summary: Remove a stopped node whose disk is lost, without a quorum
+      description: Administrators only. Groups whose restarted voters wait only for this node resume, and the history ID stays.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/RemoveDestroyedNodeRequest"}}
+      responses:
+        "204":
+          description: No content
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/nodes/{node}/import:
+    parameters:
+      - $ref: "#/components/parameters/node"
+    post:
+      operationId: importNode
+      tags: [Operation]
+      summary: Import the disk of a removed storage node
+      description: Administrators only. The node can then start again, and drains.
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/cluster/force-recover:
     post:
       operationId: forceRecover
       tags: [Operation]
       summary: Recover groups that have lost their quorum
-      description: Administrators only. Changes the history ID.
+      description: Administrators only, and only the operator's token while the control group has no quorum. Changes the history ID.
       requestBody:
         required: true
         content:
@@ -1136,6 +1262,39 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/backup/plan:
+    get:
+      operationId: planBackup
+      tags: [Operation]
+      summary: Describe a new backup, whose groups are downloaded separately
+      description: Administrators only.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/BackupPlan"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/backup/groups/{group}:
+    parameters:
+      - {name: group, in: path, required: true, schema: {type: integer}}
+    get:
+      operationId: downloadBackupGroup
+      tags: [Operation]
+      summary: Download the Zstandard frame of one group of a backup
+      description: Administrators only. `history_id` is required, and is that of the plan.
+      parameters:
+        - $ref: "#/components/parameters/history_id"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/vnd.tessera.backup.v1: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/gc/runs:
     post:
       operationId: runGC
@@ -1154,6 +1313,47 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      tags: [Operation]
+      summary: List the running and recent GC cycles and checks
+      description: Administrators only.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/JobList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/jobs/{job}:
+    parameters:
+      - {name: job, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getJob
+      tags: [Operation]
+      summary: Read a job, with its report once it has succeeded
+      description: Administrators only.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Job"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: cancelJob
+      tags: [Operation]
+      summary: Stop a job
+      description: Administrators only.
+      responses:
+        "204":
+          description: No content
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "default": {$ref: "#/components/responses/Failure"}
   /v1/gc/resume:
     post:
@@ -1401,8 +1601,9 @@ components:
     Seq: {type: integer, format: int64, minimum: 0, description: A position in a journal. A revision is the seq of a commit.}
     AlarmKind:
       type: string
-      enum: [no_quorum, no_table, mass_failure, last_copy, unwritable, disk_full, node_fault, replica_fault,
-        gc_suspended]
+      enum: [no_quorum, no_table, mass_failure, last_copy, incomplete, unwritable, disk_full, nearly_full, unplaced,
+        map_change_failed, missing_voter, node_fault,
+        replica_fault, lost_blocks, unchecked_blocks, slow_node, gc_suspended]
     Op:
       type: string
       description: >-
@@ -1410,8 +1611,8 @@ components:
         succeeds if the directory exists. `delete` includes everything beneath a directory. `move` needs an
         unoccupied `destination`. `copy` takes `source` as of `source_revision` (0 is current). `restore` gives
         the target its state at `source_revision`, and undeletes it if `base_revision` is 0. `resolve` clears
-        `conflict_of`.
-      enum: [put, symlink, mkdir, delete, move, copy, restore, resolve]
+        `conflict_of`. `check` changes nothing, and conflicts unless the target exists with `base_revision`.
+      enum: [put, symlink, mkdir, delete, move, copy, restore, resolve, check]
     Kind:
       type: string
       enum: [file, directory, symlink]
@@ -1427,7 +1628,25 @@ components:
       enum: [invalid_request, invalid_path, invalid_block, unauthenticated, forbidden, not_found,
         namespace_not_found, method_not_allowed, already_exists, invalid_state, future_cursor, history_mismatch,
         missing_blocks, purged, conflict, too_large, range_not_satisfiable, idempotency_key_reused, locked,
-        precondition_required, overloaded, internal, unavailable, storage_full]
+        precondition_required, overloaded, internal, block_lost, unavailable, storage_full]
+    BackupPlan:
+      description: Describes a backup whose groups are downloaded separately.
+      type: object
+      required: [backup_id, cluster_id, history_id, start_time, group_count, parallel_count]
+      properties:
+        backup_id: {type: string}
+        cluster_id: {type: string}
+        history_id: {type: string}
+        start_time:
+          description: By the cluster's clock. The backup has every commit acknowledged before it.
+          type: string
+          format: date-time
+        group_count:
+          description: Counts the shards and the control group, which is group 0 and must be downloaded last.
+          type: integer
+        parallel_count:
+          description: The number of downloads that keeps every metadata node busy.
+          type: integer
     BlockClaim:
       description: >-
         References a block in a commit or page. A hash alone grants nothing: the request must carry the block's
@@ -1482,8 +1701,8 @@ components:
     Cluster:
       description: The reply to GET /v1/cluster.
       type: object
-      required: [healthy, is_stale, history_id, map_version, gc_epoch, alarms, partitions, repair, groups,
-        nodes]
+      required: [healthy, is_stale, history_id, map_version, gc_epoch, alarms, partitions, repair, rebalance,
+        capacity, groups, nodes]
       properties:
         healthy:
           description: >-
@@ -1498,6 +1717,8 @@ components:
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
         partitions: {$ref: "#/components/schemas/PartitionSummary"}
         repair: {$ref: "#/components/schemas/RepairProgress"}
+        rebalance: {$ref: "#/components/schemas/RebalanceProgress"}
+        capacity: {$ref: "#/components/schemas/Capacity"}
         groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Alarm:
@@ -1510,18 +1731,21 @@ components:
     PartitionSummary:
       description: "Counts partitions. `healthy`, `reconciling`, `degraded` and `critical` add up to `total`."
       type: object
-      required: [total, healthy, reconciling, degraded, critical, unwritable]
+      required: [total, healthy, reconciling, degraded, critical, incomplete, unwritable]
       properties:
         total: {type: integer}
         healthy: {type: integer}
         reconciling:
-          description: "`reconciling` partitions have three live members, not all of them reconciled."
+          description: "`reconciling` partitions have three live members and three copies, which the members have yet to compare."
           type: integer
         degraded:
-          description: "`degraded` partitions have two live members."
+          description: "`degraded` partitions have two complete copies, or a member that is down."
           type: integer
         critical:
-          description: "`critical` partitions have at most one live member."
+          description: "`critical` partitions have at most one complete copy."
+          type: integer
+        incomplete:
+          description: "`incomplete` partitions are critical ones whose live holders may lack an acknowledged block."
           type: integer
         unwritable:
           description: "`unwritable` partitions have writable nodes in fewer than three failure domains."
@@ -1536,6 +1760,42 @@ components:
         bytes_per_s: {type: number}
         remaining_s:
           description: An estimate. It is absent without a backlog or a measured rate.
+          type: number
+    RebalanceProgress:
+      description: "The planned moves of partitions: drains, growth and relief of nearly full disks."
+      type: object
+      required: [moving_partitions, releasing_partitions, pending_bytes]
+      properties:
+        moving_partitions:
+          description: Partitions that are being copied to an incoming holder.
+          type: integer
+        releasing_partitions:
+          description: Partitions with a live former member that has yet to drop its copies.
+          type: integer
+        pending_bytes:
+          description: An estimate of what the incoming holders have yet to copy.
+          type: integer
+          format: int64
+        remaining_s:
+          description: An estimate. It is absent without pending bytes or a measured rate.
+          type: number
+    Capacity:
+      description: The disks of the storage nodes that are up.
+      type: object
+      required: [used_bytes, capacity_bytes, writable_bytes, fullest_fill]
+      properties:
+        used_bytes: {type: integer, format: int64}
+        capacity_bytes: {type: integer, format: int64}
+        writable_bytes:
+          description: The amount of new content whose three copies fit in distinct failure domains.
+          type: integer
+          format: int64
+        fullest_node: {type: string}
+        fullest_fill:
+          description: The used share of the capacity of `fullest_node`, from 0 to 1.
+          type: number
+        until_full_s:
+          description: An estimate of the time until saves are refused. It is absent without measured growth.
           type: number
     Group:
       description: "The state of a Raft group: 0 is the control group and the others are journal shards."
@@ -1576,12 +1836,20 @@ components:
           type: string
         is_draining: {type: boolean}
         is_full: {type: boolean}
+        is_opening:
+          description: True while a storage node reads its disk after a start. It is not replaced meanwhile.
+          type: boolean
         assignment_count:
           description: The number of partitions held or groups joined. A drain ends at 0.
           type: integer
         used_bytes: {type: integer, format: int64}
         capacity_bytes: {type: integer, format: int64}
         block_count: {type: integer, format: int64}
+    RemoveDestroyedNodeRequest:
+      description: "The body of POST /v1/cluster/nodes/{node}/destroyed."
+      type: object
+      properties:
+        force: {type: boolean, description: Also remove a storage node that may hold the last copy of a block.}
     UpdateNodeRequest:
       description: "The body of PATCH /v1/cluster/nodes/{id}."
       type: object
@@ -1599,6 +1867,10 @@ components:
         standbys: {type: array, items: {type: string}}
         former_members: {type: array, items: {type: string}}
         reconciled: {type: array, items: {type: string}}
+        incoming:
+          description: The node that copies the partition, and then replaces the member `outgoing`.
+          type: string
+        outgoing: {type: string}
     PartitionList:
       description: The reply to GET /v1/cluster/partitions.
       type: object
@@ -1695,6 +1967,12 @@ components:
           description: >-
             `history_id`, if set, refuses the commit unless the base revisions belong to the current history.
           type: string
+        keep_logs:
+          description: >-
+            States that the caller maintains the `-wal`, `-journal` and `.wal` files of databases. Otherwise a put,
+            copy, move or restore that replaces a SQLite or DuckDB database also deletes the earlier version's
+            logs, unless the commit writes them.
+          type: boolean
     FileResult:
       description: Identifies the revision that an operation produced.
       type: object
@@ -1811,16 +2089,18 @@ components:
           description: "Has `op` `delete` if it is deleted, as when an edit outlived a concurrent delete."
           allOf: [{$ref: "#/components/schemas/FileInfo"}]
     ConflictList:
-      description: Holds every unresolved conflict of a namespace.
+      description: One page of the unresolved conflicts of a namespace.
       type: object
       required: [conflicts]
       properties:
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+        next_page_token: {type: string}
     PurgeRequest:
-      description: "Asks to erase every revision of the file that is, or last was, at `path`."
+      description: "Asks to erase every revision of one file. It has a `file_id`, or a `path` that only one file has had."
       type: object
-      required: [path, confirm]
+      required: [confirm]
       properties:
+        file_id: {$ref: "#/components/schemas/FileID"}
         path: {type: string}
         confirm: {type: boolean}
     Change:
@@ -1858,6 +2138,29 @@ components:
       properties:
         namespace: {$ref: "#/components/schemas/NamespaceID"}
         entries: {type: array, items: {$ref: "#/components/schemas/JournalEntry"}}
+    Job:
+      description: A garbage collection cycle or an fsck. It continues without its caller, and across leader changes.
+      type: object
+      required: [id, kind, state, started_at, done_partitions, total_partitions]
+      properties:
+        id: {type: string}
+        kind: {type: string, enum: [gc, fsck]}
+        state: {type: string, enum: [running, succeeded, failed, cancelled]}
+        started_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time}
+        done_partitions: {type: integer}
+        total_partitions: {type: integer}
+        error: {type: string}
+        gc_report: {$ref: "#/components/schemas/GCReport"}
+        fsck_report: {$ref: "#/components/schemas/FsckReport"}
+    JobList:
+      description: The running jobs and those that ended recently, oldest first.
+      type: object
+      required: [jobs]
+      properties:
+        jobs:
+          type: array
+          items: {$ref: "#/components/schemas/Job"}
     GCRequest:
       description: The body of POST /v1/gc/runs.
       type: object
@@ -1898,7 +2201,7 @@ components:
     FsckReport:
       description: The result of checking every referenced block against the disks.
       type: object
-      required: [damaged, checked_blocks, lost_blocks, under_replicated_blocks, corrupt_copies,
+      required: [damaged, checked_blocks, lost_blocks, unreachable_blocks, under_replicated_blocks, corrupt_copies,
         copies_by_domain, skipped_nodes, blocks, truncated, duration_s]
       properties:
         damaged:
@@ -1906,7 +2209,11 @@ components:
           type: boolean
         checked_blocks: {type: integer, format: int64}
         lost_blocks:
-          description: "`lost_blocks` have no valid copy on any reachable node."
+          description: "`lost_blocks` have no valid copy on any of their holders, which have all answered."
+          type: integer
+          format: int64
+        unreachable_blocks:
+          description: "`unreachable_blocks` have no valid copy on the holders that answered, and a holder that did not."
           type: integer
           format: int64
         under_replicated_blocks:
@@ -1942,6 +2249,37 @@ components:
         valid_copies: {type: array, items: {$ref: "#/components/schemas/FsckCopy"}}
         corrupt_copies: {type: array, items: {$ref: "#/components/schemas/FsckCopy"}}
         revisions: {type: array, items: {$ref: "#/components/schemas/FsckRevision"}}
+        unreachable_nodes: {type: array, items: {type: string}}
+    LossStatus:
+      type: object
+      required: [version]
+      properties:
+        version:
+          description: "`version` is 0 while the cluster knows of no lost block. It changes with the set of lost blocks."
+          type: integer
+          format: int64
+    FilePosition:
+      type: object
+      required: [file_id, offset]
+      properties:
+        file_id: {type: string}
+        offset: {type: integer, format: int64}
+    LostRange:
+      type: object
+      required: [file_id, offset, path, hash, size]
+      properties:
+        file_id: {type: string}
+        offset: {type: integer, format: int64}
+        path: {type: string}
+        hash: {type: string}
+        size: {type: integer}
+    LostRanges:
+      description: A page before the last may be empty.
+      type: object
+      required: [ranges]
+      properties:
+        ranges: {type: array, items: {$ref: "#/components/schemas/LostRange"}}
+        next: {$ref: "#/components/schemas/FilePosition"}
     FsckCopy:
       description: The location of one copy.
       type: object
@@ -1962,7 +2300,7 @@ components:
     Identity:
       description: "Describes the caller, and the cluster settings that a device needs."
       type: object
-      required: [user, device, device_name, administrator, home_namespace, chunking]
+      required: [user, device, device_name, administrator, home_namespace, chunking, time]
       properties:
         user: {type: string}
         device:
@@ -1972,8 +2310,16 @@ components:
         administrator: {type: boolean}
         home_namespace: {$ref: "#/components/schemas/NamespaceID"}
         chunking: {$ref: "#/components/schemas/Chunking"}
+        gateways:
+          description: The URLs of the cluster's gateways, in order.
+          type: array
+          items: {type: string}
+        time:
+          description: The cluster's time, to which journal times and expiries refer.
+          type: string
+          format: date-time
     CreateNamespaceRequest:
-      description: Names a new namespace. Names need not be unique.
+      description: Names a new namespace. Names need not be unique. A blank or space-padded name, a control character and the form of an ID are refused.
       type: object
       required: [name]
       properties:
@@ -1990,12 +2336,34 @@ components:
           description: The end of the journal.
           allOf: [{$ref: "#/components/schemas/Seq"}]
         history_id: {type: string}
+        joined_at:
+          description: In a list, when the caller became a member. Absent if that was before format version 2.
+          type: string
+          format: date-time
+        first_commit_at:
+          description: In a list, when the caller first committed as a member. Absent for the creator.
+          type: string
+          format: date-time
+        creator: {type: boolean, description: "In a list, whether the caller created the namespace."}
+        unavailable: {type: boolean, description: "In a partial list, the shard has no quorum, and the other fields may be out of date."}
     NamespaceList:
       description: Holds every namespace of which the caller is a member.
       type: object
       required: [namespaces]
       properties:
         namespaces: {type: array, items: {$ref: "#/components/schemas/Namespace"}}
+        stale: {type: boolean, description: "With `partial`, some shard has no quorum."}
+        incomplete: {type: boolean, description: "With `partial`, no replica of some shard answered, so its namespaces are absent."}
+    SetMemberRequest:
+      description: "Without `role`, a member keeps the current role and another user becomes an editor."
+      type: object
+      properties:
+        user: {type: string, description: "If present, it must equal the user in the path."}
+        role: {$ref: "#/components/schemas/Role"}
+        expected_role:
+          type: string
+          enum: [owner, editor, viewer, none]
+          description: "Requires `role`. The reply is 409 unless this is the user's current role; `none` means no member."
     Member:
       description: "One user's role in a namespace. Changing it takes no `seq`."
       type: object
@@ -2028,6 +2396,10 @@ components:
           description: "`missing_blocks` and `missing_pages` accompany `missing_blocks`."
           type: array
           items: {$ref: "#/components/schemas/Hash"}
+        file_ids:
+          description: "Accompanies `invalid_state` for a purge of a path that several files have had."
+          type: array
+          items: {$ref: "#/components/schemas/FileID"}
         missing_pages: {type: array, items: {$ref: "#/components/schemas/Hash"}}
         lock:
           description: "Accompanies `locked`."
@@ -2045,6 +2417,7 @@ components:
       properties:
         is_administrator: {type: boolean}
         is_disabled: {type: boolean}
+        unlink_oidc: {type: boolean, description: Lets the next OpenID Connect subject with the user's name sign in as the user.}
     User:
       description: An account. Its name is immutable.
       type: object
@@ -2115,13 +2488,14 @@ components:
         code: {type: string}
         device_name: {type: string}
     CreateShareLinkRequest:
-      description: An empty path is the root. The lifetime is at most `sharing.max_link_lifetime`.
+      description: An empty path is the root. The lifetime is at most `sharing.max_link_lifetime`. `file_id` takes precedence over `path`.
       type: object
       properties:
         path: {type: string}
+        file_id: {$ref: "#/components/schemas/FileID"}
         lifetime_s: {type: integer, format: int64, minimum: 0, description: Seconds until it expires. The default is 7 days.}
     ShareLink:
-      description: A read-only link. It follows its file across moves; path is the path at creation.
+      description: A read-only link. It follows its file across moves. For a deleted file, path is the path at creation.
       type: object
       required: [id, user, file_id, path, created_at, expires_at]
       properties:
@@ -2131,6 +2505,7 @@ components:
         path: {type: string}
         created_at: {type: string, format: date-time}
         expires_at: {type: string, format: date-time}
+        inactive_reason: {type: string, description: Why the link does not work now. Absent if it works.}
         token: {type: string, description: Present only in the reply that creates it.}
     ShareLinkList:
       description: Oldest first.

@@ -35,6 +35,7 @@ const (
 	CodePreconditionRequired Code = "precondition_required"
 	CodeOverloaded           Code = "overloaded"
 	CodeInternal             Code = "internal"
+	CodeBlockLost            Code = "block_lost" // No copy exists, so a retry does not help.
 	CodeUnavailable          Code = "unavailable"
 	CodeStorageFull          Code = "storage_full"
 )
@@ -62,6 +63,7 @@ var statusByCode = map[Code]int{
 	CodePreconditionRequired: http.StatusPreconditionRequired,
 	CodeOverloaded:           http.StatusTooManyRequests,
 	CodeInternal:             http.StatusInternalServerError,
+	CodeBlockLost:            http.StatusInternalServerError,
 	CodeUnavailable:          http.StatusServiceUnavailable,
 	CodeStorageFull:          http.StatusInsufficientStorage,
 }
@@ -79,6 +81,8 @@ type Problem struct {
 	// MissingBlocks and MissingPages accompany CodeMissingBlocks.
 	MissingBlocks []block.Hash `json:"missing_blocks,omitempty"`
 	MissingPages  []block.Hash `json:"missing_pages,omitempty"`
+	// FileIDs accompanies CodeInvalidState for a purge of a path that several files have had.
+	FileIDs []FileID `json:"file_ids,omitempty"`
 	// Lock accompanies CodeLocked.
 	Lock *Lock `json:"lock,omitempty"`
 }

@@ -20,6 +20,8 @@ type CreateUserRequest struct {
 type UpdateUserRequest struct {
 	IsAdministrator *bool `json:"is_administrator,omitempty"`
 	IsDisabled      *bool `json:"is_disabled,omitempty"`
+	// UnlinkOIDC lets the next OpenID Connect subject with the user's name sign in as the user.
+	UnlinkOIDC bool `json:"unlink_oidc,omitempty"`
 }
 
 // User is an account. Its name is immutable.

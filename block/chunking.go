@@ -45,6 +45,22 @@ func (c Chunking) Validate() error {
 	return nil
 }
 
+// GetMaxBlockSize returns the size of the largest block that c produces.
+func (c Chunking) GetMaxBlockSize() int {
+	if c.Chunker == ContentDefined {
+		return 2 * c.BlockSize
+	}
+	return c.BlockSize
+}
+
+// GetSplitBufferSize returns the memory that Split holds for a long input.
+func (c Chunking) GetSplitBufferSize() int {
+	if c.Chunker == ContentDefined {
+		return 2 * c.GetMaxBlockSize() // The library reads ahead by one block.
+	}
+	return c.BlockSize
+}
+
 // Split yields the bytes of each block of reader, which are valid until the
 // next iteration. It ends after the first error. Only io.EOF counts as the end
 // of input: io.ErrUnexpectedEOF from reader is an error. sizeHint is the
@@ -67,12 +83,22 @@ func (c Chunking) Split(reader io.Reader, sizeHint int64) iter.Seq2[[]byte, erro
 
 // SplitBytes returns the hashed blocks of data, which alias data.
 func (c Chunking) SplitBytes(data []byte) ([]Block, error) {
+	parts, err := c.CutBytes(data)
+	blocks := make([]Block, len(parts))
+	for index, part := range parts {
+		blocks[index] = New(part)
+	}
+	return blocks, err
+}
+
+// CutBytes is SplitBytes without hashing.
+func (c Chunking) CutBytes(data []byte) ([][]byte, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	blocks := make([]Block, 0, len(data)/c.BlockSize+1)
+	blocks := make([][]byte, 0, len(data)/c.BlockSize+1)
 	cut := func(size int) {
-		blocks = append(blocks, New(data[:size:size]))
+		blocks = append(blocks, data[:size:size])
 		data = data[size:]
 	}
 	if c.Chunker == ContentDefined && len(data) > c.BlockSize {
@@ -95,7 +121,7 @@ func (c Chunking) newBlockReader(reader io.Reader, sizeHint int64) (func() ([]by
 		return nil, err
 	}
 	if c.Chunker == ContentDefined {
-		options := &chunkers.ChunkerOpts{MinSize: c.BlockSize / 2, NormalSize: c.BlockSize, MaxSize: 2 * c.BlockSize}
+		options := &chunkers.ChunkerOpts{MinSize: c.BlockSize / 2, NormalSize: c.BlockSize, MaxSize: c.GetMaxBlockSize()}
 		chunker, err := chunkers.NewChunker(contentDefinedAlgorithm, reader, options)
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package block
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -54,4 +55,16 @@ func (c Chunking) hashSection(ctx context.Context, section *io.SectionReader) (L
 		list = append(list, New(data).Ref)
 	}
 	return list, nil
+}
+
+// Matches reports whether source starts with the bytes of l. It reads up to the first block that differs.
+func (l List) Matches(ctx context.Context, source io.Reader) (bool, error) {
+	var data []byte
+	for _, ref := range l {
+		data = slices.Grow(data[:0], int(ref.Size))[:ref.Size]
+		if _, err := io.ReadFull(source, data); err != nil || ctx.Err() != nil || Sum(data) != ref.Hash {
+			return false, errors.Join(err, ctx.Err())
+		}
+	}
+	return true, nil
 }

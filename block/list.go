@@ -72,6 +72,22 @@ func (l List) Size() int64 {
 // Pages splits l into pages of PageLength references. Only the last may be shorter.
 func (l List) Pages() iter.Seq[List] { return slices.Chunk(l, PageLength) }
 
+// SplitBySize yields consecutive parts of l. Each ends when it reaches targetSize bytes or PageLength blocks.
+func (l List) SplitBySize(targetSize int64) iter.Seq[List] {
+	return func(yield func(List) bool) {
+		start, size := 0, int64(0)
+		for index, ref := range l {
+			size += int64(ref.Size)
+			if end := index + 1; size >= targetSize || end-start == PageLength || end == len(l) {
+				if !yield(l[start:end]) {
+					return
+				}
+				start, size = end, 0
+			}
+		}
+	}
+}
+
 // PageHash returns the address of l as a staged page: the hash of its packed form.
 func (l List) PageHash() Hash { return Sum(l.Pack()) }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 )
 
 func appendBlockFrames(body [][]byte, blocks []block.Block) [][]byte {
@@ -19,15 +19,25 @@ func appendBlockFrames(body [][]byte, blocks []block.Block) [][]byte {
 	return body
 }
 
-// UploadBlocks stores blocks in one request and returns an upload token for each.
+// UploadBlocks stores blocks and returns an upload token for each. It makes one request, unless that is too large for a proxy.
 func (c *Client) UploadBlocks(ctx context.Context, namespace api.NamespaceID, blocks []block.Block) ([]string, error) {
 	call := newNamespaceRequest(http.MethodPost, namespace, "/blocks", nil)
 	call.contentType, call.body = api.MediaTypeBlocks, appendBlockFrames(nil, blocks)
-	result, err := callJSON[api.UploadResult](ctx, c, call, nil)
-	if err == nil && len(result.Tokens) != len(blocks) {
-		err = fmt.Errorf("gateway returned %d upload tokens for %d blocks", len(result.Tokens), len(blocks))
+	if len(blocks) <= 1 || !c.isLikelyRefused(call.getBodySize()) {
+		result, err := callJSON[api.UploadResult](ctx, c, call, nil)
+		if err == nil && len(result.Tokens) != len(blocks) {
+			err = fmt.Errorf("gateway returned %d upload tokens for %d blocks", len(result.Tokens), len(blocks))
+		}
+		if len(blocks) <= 1 || api.GetCode(err) != api.CodeTooLarge || !c.isLikelyRefused(call.getBodySize()) {
+			return result.Tokens, err
+		}
 	}
-	return result.Tokens, err
+	firstTokens, err := c.UploadBlocks(ctx, namespace, blocks[:len(blocks)/2])
+	if err != nil {
+		return nil, err
+	}
+	lastTokens, err := c.UploadBlocks(ctx, namespace, blocks[len(blocks)/2:])
+	return append(firstTokens, lastTokens...), err
 }
 
 // FindMissingBlocks returns, in one request, the blocks that the namespace does not reference.
@@ -48,6 +58,34 @@ func (c *Client) StagePage(ctx context.Context, namespace api.NamespaceID, claim
 // calls receive once for each index, in order, with verified bytes that are
 // valid only during the call.
 func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error {
+	pushed := c.pushed.takeBlocks(ctx, refs)
+	var missing block.List
+	for index, ref := range refs {
+		if pushed[index] == nil {
+			missing = append(missing, ref)
+		}
+	}
+	nextIndex := 0
+	receivePushed := func() (err error) {
+		for ; err == nil && pushed[nextIndex] != nil; nextIndex++ {
+			err = receive(nextIndex, pushed[nextIndex])
+		}
+		return err
+	}
+	if err := receivePushed(); err != nil {
+		return err
+	}
+	return c.requestBlocks(ctx, namespace, missing, func(data []byte) error {
+		if err := receive(nextIndex, data); err != nil {
+			return err
+		}
+		nextIndex++
+		return receivePushed()
+	})
+}
+
+// requestBlocks calls receive with the verified bytes of each of refs, in order.
+func (c *Client) requestBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(data []byte) error) error {
 	for nextIndex := 0; nextIndex < len(refs); {
 		call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/fetch", nil)
 		call.responseSize = refs[nextIndex:].Size()
@@ -62,7 +100,7 @@ func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, ref
 				} else if err != nil {
 					return err
 				}
-				if err := receive(nextIndex, data); err != nil {
+				if err := receive(data); err != nil {
 					return permanentError{err}
 				}
 				bufferpool.Put(data)

@@ -4,6 +4,8 @@
 // answer, its context ends, or Config.RetryTimeout passes. Requests that change
 // state carry an idempotency key, so a retry is applied at most once. A refusal
 // is returned as an *api.Problem; see api.GetCode.
+//
+// Watches and small requests share one connection, the device channel. Large transfers use plain HTTP.
 package client
 
 import (
@@ -14,17 +16,21 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/netio"
+	"github.com/tessera-drive/tessera/internal/base/flow"
+	"github.com/tessera-drive/tessera/internal/base/loopback"
 )
 
 // DefaultRetryTimeout is the default of Config.RetryTimeout.
@@ -42,24 +48,44 @@ type Config struct {
 	RetryTimeout time.Duration
 	// Chunking saves one request if the caller already knows the cluster's setting.
 	Chunking block.Chunking
+	// OnGatewaysChanged, if set, makes the client follow the cluster's gateways. When GetIdentity finds that they
+	// have changed, the client uses them and passes them to it. It is not called behind a proxy or load balancer.
+	OnGatewaysChanged func(gateways []string)
 	// DialContext replaces the TCP dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client acts as one device. It is safe for concurrent use.
 type Client struct {
-	baseURLs      []*url.URL
-	successors    []int // The index that follows each gateway in a failover.
+	// linkBaseURL is the first configured gateway.
+	linkBaseURL *url.URL
+	// baseURLs are the gateways in the order of failover, a random cycle that spreads the devices of a failed one.
+	baseURLs      atomic.Pointer[[]*url.URL]
+	hasToken      bool
+	transport     *http.Transport
 	authorization string
 	retryTimeout  time.Duration
 	tlsConfig     *tls.Config
 	dialContext   func(ctx context.Context, network, address string) (net.Conn, error)
 
+	// uploads and downloads schedule the block requests of all calls.
+	uploads, downloads flow.Window
+
+	onGatewaysChanged func(gateways []string)
+	// refusedBodySize is the smallest request body that a proxy has refused, or 0.
+	refusedBodySize atomic.Int64
+
+	pushed  pushedBlocks
 	session sessionCache
 	gateway atomic.Pointer[gateway]
-	// lastFailedGateway is the last one whose watch stream ended.
+	// lastFailedGateway is the last one whose channel ended.
 	lastFailedGateway atomic.Pointer[gateway]
-	chunking          atomic.Pointer[block.Chunking]
+	// switchLimiter paces the departures from gateways that still respond.
+	switchLimiter *rate.Limiter
+	chunking      atomic.Pointer[block.Chunking]
+
+	searchMutex sync.Mutex
+	search      *channelSearch // nil unless one is running
 }
 
 // New validates config and returns a client without connecting.
@@ -69,10 +95,13 @@ func New(config Config) (*Client, error) {
 	}
 	client := &Client{
 		authorization: "Bearer " + strings.TrimSpace(config.Token),
-		successors:    chooseSuccessors(len(config.Gateways)),
+		hasToken:      strings.TrimSpace(config.Token) != "",
+		switchLimiter: rate.NewLimiter(rate.Every(switchInterval), switchBurst),
 		retryTimeout:  cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
 		tlsConfig:     config.TLS,
 		dialContext:   config.DialContext,
+
+		onGatewaysChanged: config.OnGatewaysChanged,
 	}
 	if strings.ContainsFunc(client.authorization, unicode.IsControl) {
 		return nil, errors.New("token contains a control character")
@@ -80,22 +109,28 @@ func New(config Config) (*Client, error) {
 	if client.dialContext == nil {
 		client.dialContext = new(net.Dialer).DialContext
 	}
-	for _, text := range config.Gateways {
-		baseURL, err := parseGatewayURL(text)
-		if err != nil {
+	baseURLs := make([]*url.URL, len(config.Gateways))
+	for index, text := range config.Gateways {
+		var err error
+		if baseURLs[index], err = parseGatewayURL(text); err != nil {
 			return nil, err
 		}
-		client.baseURLs = append(client.baseURLs, baseURL)
 	}
-	client.gateway.Store(client.newGateway(rand.N(len(client.baseURLs))))
+	client.linkBaseURL, client.transport = baseURLs[0], client.newTransport()
+	client.setGateways(baseURLs)
+	client.gateway.Store(client.newGateway(baseURLs[0]))
 	if config.Chunking != (block.Chunking{}) {
 		client.chunking.Store(new(config.Chunking))
 	}
 	return client, nil
 }
 
-// Close closes idle connections. Calls in flight end with their contexts.
-func (c *Client) Close() { c.gateway.Load().pool.closeUnused() }
+// Close closes each connection as soon as it is idle. Calls in flight end with their contexts.
+func (c *Client) Close() {
+	c.cancelSearch()
+	c.gateway.Load().retireChannel()
+	c.transport.CloseIdleConnections()
+}
 
 // LoadTLSConfig returns a configuration that trusts the certificates in caFile,
 // or the system's roots if caFile is empty.
@@ -120,7 +155,7 @@ func parseGatewayURL(text string) (*url.URL, error) {
 	if err != nil || baseURL.Host == "" || baseURL.Scheme != "https" && baseURL.Scheme != "http" {
 		return nil, fmt.Errorf("gateway URL %q does not have the form https://HOST[:PORT]", text)
 	}
-	if baseURL.Scheme == "http" && !netio.IsLoopback(baseURL.Hostname()) {
+	if baseURL.Scheme == "http" && !loopback.ContainsHost(baseURL.Hostname()) {
 		return nil, fmt.Errorf("gateway URL %q would send the token unencrypted; use https", text)
 	}
 	return baseURL, nil

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"sync/atomic"
 	"testing"
 
@@ -16,21 +17,45 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
 )
 
 // connectToHandlers returns a client that prefers the first of the fake gateways.
 func connectToHandlers(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	config := Config{Token: "token"}
 	for _, handler := range handlers {
-		server := httptest.NewServer(handler)
+		server := httptest.NewServer(refuseChannel(handler))
 		t.Cleanup(server.Close)
 		config.Gateways = append(config.Gateways, server.URL)
 	}
 	sdk, err := New(config)
 	require.NoError(t, err)
 	t.Cleanup(sdk.Close)
-	sdk.gateway.Store(sdk.newGateway(0))
+	orderGateways(t, sdk, config.Gateways)
 	return sdk
+}
+
+// orderGateways makes sdk start at the first of gatewayURLs and fail over in their order.
+func orderGateways(t *testing.T, sdk *Client, gatewayURLs []string) {
+	baseURLs := make([]*url.URL, len(gatewayURLs))
+	for index, text := range gatewayURLs {
+		var err error
+		baseURLs[index], err = parseGatewayURL(text)
+		require.NoError(t, err)
+	}
+	sdk.baseURLs.Store(&baseURLs)
+	sdk.gateway.Store(sdk.newGateway(baseURLs[0]))
+}
+
+// refuseChannel makes handler a gateway of the previous release.
+func refuseChannel(handler http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == devicewire.Path {
+			http.NotFound(response, request)
+			return
+		}
+		handler(response, request)
+	}
 }
 
 func stallRequest(_ http.ResponseWriter, request *http.Request) {
@@ -67,25 +92,23 @@ func TestClientKeepsOneGatewayOnceAllHaveRefused(t *testing.T) {
 		visited[sdk.gateway.Load()] = true
 		sdk.avoidGateway(sdk.gateway.Load(), refusal)
 	}
-	require.Len(t, visited, 3)
+	require.Len(t, visited, 1+switchBurst)
 	held := sdk.gateway.Load()
 	sdk.avoidGateway(held, io.EOF)
 	require.NotSame(t, held, sdk.gateway.Load())
 }
 
 func TestFailoverSkipsTheGatewayThatJustWentSilent(t *testing.T) {
-	sdk := connectToHandlers(t, newWatchHandler(t, 1), newWatchHandler(t, 1), newWatchHandler(t, 1))
-	silent, errComplete := sdk.gateway.Load(), errors.New("replaced")
-	require.ErrorIs(t, sdk.Watch(t.Context(), []api.Cursor{{Namespace: 1}}, WatchHandler{OnFrames: func([]wire.EntryFrame) error {
-		if sdk.gateway.Load() != silent {
-			return errComplete
-		}
-		return nil
-	}}), errComplete)
-	silent.received.record()
+	sdk := connectToHandlers(t, http.NotFound, http.NotFound, http.NotFound)
+	silent, ended := sdk.gateway.Load(), &channel{}
+	ended.received.record()
+	ended.isRetired.Store(true)
+	silent.channel.Store(ended)
+	sdk.lastFailedGateway.Store(silent)
+	sdk.gateway.Store(sdk.newSuccessor(silent))
 	for range 6 {
 		sdk.avoidGateway(sdk.gateway.Load(), io.EOF)
-		require.NotEqual(t, silent.index, sdk.gateway.Load().index)
+		require.NotEqual(t, silent.baseURL, sdk.gateway.Load().baseURL)
 	}
 }
 

@@ -51,6 +51,12 @@ func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool) erro
 	return err
 }
 
+// ImportNode lets a removed storage node start again, so that it hands off the blocks on its disk.
+func (c *Client) ImportNode(ctx context.Context, nodeID string) error {
+	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodPost, path: clusterPath + "/nodes/" + nodeID + "/import"}, nil)
+	return err
+}
+
 // ForceRecover rebuilds the groups that have lost their quorum from the replicas that survive.
 func (c *Client) ForceRecover(ctx context.Context, options api.ForceRecoverRequest) (api.ForceRecoverResult, error) {
 	call := request{method: http.MethodPost, path: clusterPath + "/force-recover", isLongRunning: true}

@@ -20,6 +20,8 @@ type Commit struct {
 	HistoryID string
 	// IdempotencyKey is generated if it is empty.
 	IdempotencyKey string
+	// KeepLogs states that the caller maintains the logs of databases; see api.CommitRequest.
+	KeepLogs bool
 }
 
 // Commit returns once commit is durable or has been refused.
@@ -33,7 +35,7 @@ func (c *Client) Commit(ctx context.Context, namespace api.NamespaceID, commit C
 			}
 		}
 	}
-	encoded, err := json.Marshal(api.CommitRequest{Operations: commit.Operations, HistoryID: commit.HistoryID})
+	encoded, err := json.Marshal(api.CommitRequest{Operations: commit.Operations, HistoryID: commit.HistoryID, KeepLogs: commit.KeepLogs})
 	if err != nil {
 		return api.CommitResult{}, err
 	}
@@ -49,8 +51,15 @@ func (c *Client) Apply(ctx context.Context, namespace api.NamespaceID, operation
 }
 
 // Purge irreversibly erases every revision of the file at path. It requires an
-// administrator and the purge.enabled setting.
+// administrator and the purge.enabled setting. If the path has held another file that
+// is not purged, the problem has api.CodeInvalidState and FileIDs; see PurgeByID.
 func (c *Client) Purge(ctx context.Context, namespace api.NamespaceID, path string) (api.FileResult, error) {
 	call := newNamespaceRequest(http.MethodPost, namespace, "/purge", nil)
 	return callJSON[api.FileResult](ctx, c, call, api.PurgeRequest{Path: path, IsConfirmed: true})
+}
+
+// PurgeByID is Purge for the file with fileID, wherever it is or was.
+func (c *Client) PurgeByID(ctx context.Context, namespace api.NamespaceID, fileID api.FileID) (api.FileResult, error) {
+	call := newNamespaceRequest(http.MethodPost, namespace, "/purge", nil)
+	return callJSON[api.FileResult](ctx, c, call, api.PurgeRequest{FileID: fileID, IsConfirmed: true})
 }

@@ -2,8 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
-	"os"
+	"math"
 	"path"
 
 	"github.com/tessera-drive/tessera/api"
@@ -11,39 +12,210 @@ import (
 
 // Copy copies the file or directory tree at source to destination.Path.
 // destination.Seq is the base revision of a file to replace, or 0. Within a
-// namespace no data is transferred. Between namespaces each file passes through
-// a temporary file, because a namespace accepts only bytes that it was sent.
+// namespace no data is transferred. Between namespaces the bytes pass through
+// this device, because a namespace accepts only bytes that it was sent.
+//
+// A new directory that takes several commits is built under a staging name and then renamed.
+// An existing directory receives the entries that it lacks. Repeating an interrupted call resumes it.
 func (c *Client) Copy(ctx context.Context, source, destination Location) (TreeResult, error) {
+	state, err := c.newTreeCopy(ctx, source, destination, false)
+	if err != nil {
+		return TreeResult{}, err
+	}
+	err = state.copyRoot(ctx)
+	return state.result, err
+}
+
+// treeCopy is the state of one Copy, or of one Move between namespaces.
+type treeCopy struct {
+	client              *Client
+	source, destination Location
+	root                api.FileInfo // of the source
+	isMove              bool
+	user                string
+	// destinationSeq is the seq at which the destination is compared with the source.
+	destinationSeq api.Seq
+	// ownedSeq is the last seq at which an earlier attempt wrote. Revisions of user up to it may be replaced.
+	ownedSeq api.Seq
+	// stagingID is the staging directory of an earlier attempt, or 0.
+	stagingID api.FileID
+	// trees lists the source and the destination while the steps are planned.
+	trees  treePair
+	steps  []copyStep
+	result TreeResult
+}
+
+// copyStep is one operation at the destination. For api.OpPut, the content of source is still to be transferred.
+type copyStep struct {
+	operation api.Operation
+	source    api.FileInfo
+}
+
+func (c *Client) newTreeCopy(ctx context.Context, source, destination Location, isMove bool) (*treeCopy, error) {
 	if source.Seq == 0 {
 		namespace, err := c.GetNamespace(ctx, source.Namespace)
 		if err != nil {
-			return TreeResult{}, err
+			return nil, err
 		}
 		source.Seq = namespace.Seq
 	}
 	root, err := c.statLocation(ctx, source)
 	if err != nil {
-		return TreeResult{}, err
+		return nil, err
 	}
-	state := treeCopy{client: c, source: source, destination: destination}
-	if err = state.copyEntry(ctx, root, destination.Path, destination.Seq); err == nil {
-		err = state.commitBatch(ctx)
+	identity, err := c.GetIdentity(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil && state.result.OperationCount > 0 {
-		err = fmt.Errorf("copy stopped after %d entries: %w", state.result.OperationCount, err)
-	}
-	return state.result, err
+	namespace, err := c.GetNamespace(ctx, destination.Namespace)
+	return &treeCopy{
+		client: c, source: source, destination: destination, root: root, isMove: isMove, user: identity.User, destinationSeq: namespace.Seq,
+	}, err
 }
 
-type treeCopy struct {
-	client              *Client
-	source, destination Location
-	batch               []api.Operation
-	result              TreeResult
+// getStagingName is the same for each attempt of one copy or move, on any device.
+func (t *treeCopy) getStagingName() string {
+	digest := sha256.Sum256(fmt.Appendln(nil,
+		t.user, t.isMove, t.source.Namespace, t.root.FileID, t.root.Revision, api.FoldName(path.Base(t.destination.Path))))
+	return fmt.Sprintf("incomplete-copy-%x", digest[:8])
 }
 
-func (t *treeCopy) copyEntry(ctx context.Context, file api.FileInfo, destinationPath string, baseRevision api.Seq) error {
-	operation := api.Operation{Path: destinationPath, BaseRevision: baseRevision}
+// findDestination returns the entry at a path of the destination namespace, or the zero value.
+func (t *treeCopy) findDestination(ctx context.Context, entryPath string) (api.FileInfo, error) {
+	return t.client.findLocation(ctx, Location{t.destination.Namespace, entryPath, t.destinationSeq})
+}
+
+func (t *treeCopy) copyRoot(ctx context.Context) error {
+	existing, err := t.findDestination(ctx, t.destination.Path)
+	switch {
+	case err != nil:
+		return err
+	case t.root.Kind != api.KindDirectory:
+		if t.isMove && isSameEntry(t.root, existing) {
+			return nil
+		}
+		t.addStep(t.root, api.Operation{Path: t.destination.Path, BaseRevision: t.destination.Seq})
+		return t.commitSteps(ctx, 0)
+	case existing.FileID == 0:
+		return t.createDirectory(ctx)
+	}
+	if t.ownedSeq, err = t.findRenameSeq(ctx, existing); err != nil {
+		return err
+	}
+	if err := t.planTree(ctx, existing, t.planEntry); err != nil {
+		return err
+	}
+	return t.commitSteps(ctx, existing.FileID)
+}
+
+// createDirectory copies the tree to a path that is unoccupied.
+func (t *treeCopy) createDirectory(ctx context.Context) error {
+	stagingPath := path.Join(path.Dir(t.destination.Path), t.getStagingName())
+	staging, err := t.findDestination(ctx, stagingPath)
+	if err != nil {
+		return err
+	}
+	t.stagingID, t.ownedSeq = staging.FileID, math.MaxInt64
+	if err := t.planTree(ctx, staging, t.planChildren); err != nil {
+		return err
+	}
+	if staging.FileID == 0 && t.source.Namespace == t.destination.Namespace && len(t.steps) < treeBatchLength {
+		operations := []api.Operation{{Op: api.OpMkdir, Path: t.destination.Path}}
+		for _, step := range t.steps {
+			step.operation.Path = path.Join(t.destination.Path, step.operation.Path)
+			operations = append(operations, step.operation)
+		}
+		if err := t.commit(ctx, Commit{Operations: operations}); api.GetCode(err) != api.CodeTooLarge {
+			return err
+		}
+	}
+	created, err := t.client.Apply(ctx, t.destination.Namespace, api.Operation{Op: api.OpMkdir, Path: stagingPath})
+	if err != nil {
+		return err
+	}
+	directory := created.Files[0]
+	if staging.FileID != 0 && directory.FileID != staging.FileID {
+		return api.NewProblem(api.CodeConflict, "%q was moved or deleted during the copy", stagingPath)
+	}
+	if err := t.commitSteps(ctx, directory.FileID); err != nil {
+		return fmt.Errorf("the partial copy is in %q, and repeating the request resumes it: %w", stagingPath, err)
+	}
+	rename := api.Operation{Op: api.OpMove, FileID: directory.FileID, BaseRevision: directory.Revision, Destination: t.destination.Path}
+	return t.commit(ctx, Commit{Operations: []api.Operation{rename}})
+}
+
+// findRenameSeq returns the seq at which an earlier attempt of this move gave directory its final name, or 0.
+func (t *treeCopy) findRenameSeq(ctx context.Context, directory api.FileInfo) (api.Seq, error) {
+	if !t.isMove || directory.Kind != api.KindDirectory || directory.FileID == api.RootID {
+		return 0, nil
+	}
+	var laterRevision api.Seq
+	for revision, err := range t.client.List(ctx, t.destination.Namespace, History, Query{FileID: directory.FileID}) {
+		if err != nil {
+			return 0, err
+		}
+		if path.Base(revision.Path) == t.getStagingName() {
+			return laterRevision, nil
+		}
+		laterRevision = revision.Revision
+	}
+	return 0, nil
+}
+
+func isSameEntry(a, b api.FileInfo) bool {
+	return a.Kind == b.Kind && hasSameContent(a, b) && a.ModifiedTime.Equal(b.ModifiedTime)
+}
+
+// isOwned reports whether an earlier attempt wrote existing.
+func (t *treeCopy) isOwned(existing api.FileInfo) bool {
+	return existing.User == t.user && existing.Revision <= t.ownedSeq
+}
+
+// planTree calls planRoot with the two roots, while their listings are open.
+func (t *treeCopy) planTree(ctx context.Context, existing api.FileInfo, planRoot func(file, existing api.FileInfo, relativePath string) error) error {
+	t.trees = treePair{t.client.openTree(ctx, t.source.Namespace, t.root, t.source.Seq), t.client.openTree(ctx, t.destination.Namespace, existing, t.destinationSeq)}
+	defer t.trees.close()
+	return planRoot(t.root, existing, "")
+}
+
+// planEntry adds the steps that copy file over existing, which is zero if absent.
+func (t *treeCopy) planEntry(file, existing api.FileInfo, relativePath string) error {
+	switch {
+	case existing.FileID == 0:
+		t.addStep(file, api.Operation{Path: relativePath})
+	case file.Kind == api.KindDirectory && existing.Kind == api.KindDirectory, isSameEntry(file, existing):
+	case !t.isOwned(existing):
+		conflict := api.NewProblem(api.CodeConflict, "%q exists with revision %d, and differs from %q", existing.Path, existing.Revision, file.Path)
+		conflict.CurrentRevision = &existing.Revision
+		return conflict
+	default:
+		t.addDeletion(existing)
+		return t.planEntry(file, api.FileInfo{}, relativePath)
+	}
+	if file.Kind != api.KindDirectory {
+		return nil
+	}
+	return t.planChildren(file, existing, relativePath)
+}
+
+func (t *treeCopy) planChildren(directory, existing api.FileInfo, relativePath string) error {
+	return t.trees.forEachChild(directory, existing, func(child, existingChild api.FileInfo) error {
+		// The staging directory is listed if the destination is within the source.
+		if child.FileID != 0 && (t.source.Namespace != t.destination.Namespace || child.FileID != t.stagingID) {
+			return t.planEntry(child, existingChild, path.Join(relativePath, path.Base(child.Path)))
+		}
+		if existingChild.FileID != 0 && t.isOwned(existingChild) {
+			t.addDeletion(existingChild) // The source has lost it since the earlier attempt.
+		}
+		return nil
+	})
+}
+
+func (t *treeCopy) addDeletion(existing api.FileInfo) {
+	t.steps = append(t.steps, copyStep{operation: api.NewDeleteOperation(existing, min(t.ownedSeq, t.destinationSeq))})
+}
+
+func (t *treeCopy) addStep(file api.FileInfo, operation api.Operation) {
 	switch {
 	case file.Kind == api.KindDirectory:
 		operation.Op = api.OpMkdir
@@ -52,52 +224,7 @@ func (t *treeCopy) copyEntry(ctx context.Context, file api.FileInfo, destination
 	case file.Kind == api.KindSymlink:
 		operation.Op, operation.Attributes = api.OpSymlink, file.Attributes
 	default:
-		content, err := t.transferContent(ctx, file)
-		if err != nil {
-			return err
-		}
-		operation.Op, operation.Attributes, operation.Blocks, operation.Pages = api.OpPut, file.Attributes, content.Blocks, content.Pages
+		operation.Op, operation.Attributes = api.OpPut, file.Attributes
 	}
-	if t.batch = append(t.batch, operation); len(t.batch) == treeBatchLength || len(operation.Blocks)+len(operation.Pages) > api.MaxRefsPerCommit/treeBatchLength/2 {
-		if err := t.commitBatch(ctx); err != nil {
-			return err
-		}
-	}
-	if file.Kind != api.KindDirectory {
-		return nil
-	}
-	return t.client.forEachChild(ctx, Location{t.source.Namespace, file.Path, t.source.Seq}, func(child api.FileInfo) error {
-		return t.copyEntry(ctx, child, path.Join(destinationPath, path.Base(child.Path)), 0)
-	})
-}
-
-func (t *treeCopy) transferContent(ctx context.Context, file api.FileInfo) (Content, error) {
-	list, err := t.client.GetBlockList(ctx, t.source.Namespace, file)
-	if err != nil {
-		return Content{}, err
-	}
-	spool, err := os.CreateTemp("", "tessera-copy-*")
-	if err != nil {
-		return Content{}, err
-	}
-	defer os.Remove(spool.Name())
-	defer spool.Close()
-	file.Blocks = list
-	if err := t.client.Download(ctx, t.source.Namespace, file, spool); err != nil {
-		return Content{}, err
-	}
-	return t.client.UploadContent(ctx, t.destination.Namespace, list, spool, nil)
-}
-
-func (t *treeCopy) commitBatch(ctx context.Context) error {
-	if len(t.batch) == 0 {
-		return nil
-	}
-	result, err := t.client.Apply(ctx, t.destination.Namespace, t.batch...)
-	if err != nil {
-		return err
-	}
-	t.result = TreeResult{Revision: result.Seq, OperationCount: t.result.OperationCount + len(t.batch)}
-	t.batch = nil
-	return nil
+	t.steps = append(t.steps, copyStep{operation, file})
 }

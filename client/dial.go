@@ -6,25 +6,59 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
+	"net/url"
 	"sync/atomic"
+	"time"
 
-	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/netio"
+	"github.com/tessera-drive/tessera/internal/base/netio"
+)
+
+const (
+	maxIdleConnections = 32
+	// idleTimeout closes an unused channel or HTTP connection. It is below the 60 s of common proxies.
+	idleTimeout = 20 * time.Second
 )
 
 var (
-	requestProtocols = []string{"http/1.1"}
-	watchProtocols   = []string{"http/1.1", api.ProtocolHintWatch}
-	defaultPorts     = map[string]string{"http": "80", "https": "443"}
+	defaultPorts = map[string]string{"http": "80", "https": "443"}
 
 	errNotResumed = errors.New("gateway did not resume the TLS session")
 )
 
-// dialOptions configures the TLS handshake of one dial.
-type dialOptions struct {
-	protocols []string
-	// beforeHandshake, if set, is called after each TCP handshake and delays the TLS handshake until it returns.
-	beforeHandshake func()
+func getHostPort(target *url.URL) string {
+	return net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPorts[target.Scheme]))
+}
+
+// dialTarget is a context value, through which a dial of http.Transport learns its purpose.
+type dialTarget struct {
+	baseURL *url.URL
+	// socket is the last connection that was dialed.
+	socket atomic.Pointer[netio.Conn]
+}
+
+type dialTargetKey struct{}
+
+// newTransport returns a transport that uses the proxy that HTTPS_PROXY and NO_PROXY select. It speaks only
+// HTTP/1.1, because parallel transfers need their own congestion windows, and the channel needs Upgrade.
+func (c *Client) newTransport() *http.Transport {
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: c.dialSocket, DialTLSContext: c.dialFirstHop,
+		TLSClientConfig: c.tlsConfig.Clone(), TLSHandshakeTimeout: progressTimeout, Protocols: new(http.Protocols),
+		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
+	}
+	transport.Protocols.SetHTTP1(true)
+	return transport
+}
+
+func (c *Client) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := c.dialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	socket := netio.NewConn(conn)
+	ctx.Value(dialTargetKey{}).(*dialTarget).socket.Store(socket)
+	return socket, nil
 }
 
 // sessionCache holds a client's latest TLS session. The gateways of a cluster
@@ -45,25 +79,27 @@ func (c *sessionCache) Put(_ string, session *tls.ClientSessionState) {
 	}
 }
 
-// dial resumes the client's session if it has one, and otherwise or after a refusal makes a full handshake.
-func (g *gateway) dial(ctx context.Context, options dialOptions) (*connection, error) {
+// dialFirstHop makes a TLS connection to a proxy or a gateway. With a gateway, it resumes the
+// client's session if it has one, and otherwise or after a refusal makes a full handshake.
+func (c *Client) dialFirstHop(ctx context.Context, _, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	if g.baseURL.Scheme != "https" {
-		return g.openConnection(ctx, nil, nil)
+	baseURL := ctx.Value(dialTargetKey{}).(*dialTarget).baseURL
+	if proxyURL, _ := http.ProxyFromEnvironment(&http.Request{URL: baseURL}); proxyURL != nil { // The transport has checked the error.
+		return c.dialTLS(ctx, address, &tls.Config{ServerName: proxyURL.Hostname()})
 	}
-	config := cmp.Or(g.client.tlsConfig, &tls.Config{}).Clone()
-	config.ServerName = cmp.Or(config.ServerName, g.baseURL.Hostname())
-	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = options.protocols, &g.client.session, true
-	if session := g.client.session.latest.Load(); session != nil {
-		resumed, err := g.openConnection(ctx, newResumptionConfig(config), options.beforeHandshake)
+	config := cmp.Or(c.tlsConfig, &tls.Config{}).Clone()
+	config.ServerName = cmp.Or(config.ServerName, baseURL.Hostname())
+	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = []string{"http/1.1"}, &c.session, true
+	if session := c.session.latest.Load(); session != nil {
+		resumed, err := c.dialTLS(ctx, address, newResumptionConfig(config))
 		operationError, _ := errors.AsType[*net.OpError](err)
 		if isAlert := operationError != nil && operationError.Op == "remote error"; !isAlert && !errors.Is(err, errNotResumed) {
 			return resumed, err
 		}
-		g.client.session.latest.CompareAndSwap(session, nil)
+		c.session.latest.CompareAndSwap(session, nil)
 	}
-	return g.openConnection(ctx, config, options.beforeHandshake)
+	return c.dialTLS(ctx, address, config)
 }
 
 // newResumptionConfig returns a configuration whose handshake fails unless it resumes a session.
@@ -90,26 +126,15 @@ func newResumptionConfig(full *tls.Config) *tls.Config {
 	return config
 }
 
-func (g *gateway) openConnection(ctx context.Context, config *tls.Config, beforeHandshake func()) (*connection, error) {
-	conn, err := g.client.dialContext(ctx, "tcp", net.JoinHostPort(g.baseURL.Hostname(), cmp.Or(g.baseURL.Port(), defaultPorts[g.baseURL.Scheme])))
+func (c *Client) dialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	socket, err := c.dialSocket(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	g.hasConnected.Store(true)
-	socket := netio.NewConn(conn)
-	dialed := &connection{gateway: g, socket: socket, stream: socket}
-	defer dialed.progress.record()
-	if config == nil {
-		return dialed, nil
-	}
-	if beforeHandshake != nil {
-		beforeHandshake()
-	}
 	stream := tls.Client(socket, config)
 	if err := stream.HandshakeContext(ctx); err != nil {
-		dialed.close()
+		socket.Close()
 		return nil, err
 	}
-	dialed.stream = stream
-	return dialed, nil
+	return stream, nil
 }

@@ -21,14 +21,14 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
-	"github.com/tessera-drive/tessera/internal/pki"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
 )
 
 // startTLSGateway returns the URL of a fake gateway with a certificate from authority.
 func startTLSGateway(t *testing.T, authority *pki.Credentials, hostname string, ticketKey byte, handler http.HandlerFunc) string {
-	credentials, err := authority.IssueNodeCredentials("gateway", []string{hostname})
+	credentials, err := authority.IssueNodeCredentials("gateway-0", "gateway", []string{hostname})
 	require.NoError(t, err)
-	server := httptest.NewUnstartedServer(handler)
+	server := httptest.NewUnstartedServer(refuseChannel(handler))
 	server.TLS = &tls.Config{Certificates: []tls.Certificate{credentials.TLSCertificate()}}
 	server.TLS.SetSessionTicketKeys([][32]byte{{ticketKey}})
 	server.StartTLS()
@@ -53,17 +53,18 @@ func TestSessionResumesOnlyAtGatewaysWithTheTicketKey(t *testing.T) {
 		}
 		return nil
 	}
-	sdk, err := New(Config{Token: "token", TLS: &tls.Config{RootCAs: roots, VerifyPeerCertificate: requireChain}, Gateways: []string{
+	gatewayURLs := []string{
 		startGateway(trusted, "127.0.0.1", 1), startGateway(trusted, "localhost", 1),
 		startGateway(trusted, "127.0.0.1", 2), startGateway(untrusted, "127.0.0.1", 3),
-	}})
+	}
+	sdk, err := New(Config{Token: "token", TLS: &tls.Config{RootCAs: roots, VerifyPeerCertificate: requireChain}, Gateways: gatewayURLs})
 	require.NoError(t, err)
 	sendRequest := func(gatewayIndex int) error {
 		defer sdk.Close()
-		sdk.gateway.Store(sdk.newGateway(gatewayIndex))
+		orderGateways(t, sdk, gatewayURLs[gatewayIndex:])
 		// One attempt, because a call would fail over from the untrusted gateway.
-		single := attempt{gateway: sdk.gateway.Load(), call: &request{method: http.MethodGet, path: "/v1/me"}}
-		return single.run(t.Context(), func(*http.Response) error { return nil })
+		single := attempt{client: sdk, gateway: sdk.gateway.Load(), call: &request{method: http.MethodGet, path: "/v1/me"}}
+		return single.runOverHTTP(t.Context(), func(*http.Response) error { return nil })
 	}
 	for index, isResumptionExpected := range []bool{false, true, false} {
 		require.NoError(t, sendRequest(index))
@@ -78,12 +79,12 @@ func TestSessionResumesOnlyAtGatewaysWithTheTicketKey(t *testing.T) {
 func TestDialContextReceivesANumericPort(t *testing.T) {
 	for gatewayURL, expected := range map[string]string{"https://localhost": "localhost:443", "http://[::1]": "[::1]:80", "https://localhost:8443": "localhost:8443"} {
 		var dialedAddress string
-		sdk, err := New(Config{Gateways: []string{gatewayURL}, DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+		sdk, err := New(Config{Token: "token", Gateways: []string{gatewayURL}, DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 			dialedAddress = address
 			return nil, net.ErrClosed
 		}})
 		require.NoError(t, err)
-		_, err = sdk.gateway.Load().dial(t.Context(), dialOptions{})
+		_, _, err = sdk.connect(t.Context(), true)
 		require.ErrorIs(t, err, net.ErrClosed)
 		require.Equal(t, expected, dialedAddress)
 	}
@@ -111,11 +112,11 @@ func TestUntrustedCertificateIsFinalOnlyIfNoGatewayRemains(t *testing.T) {
 		},
 	} {
 		callGateways := func(lastURL string) error {
-			sdk, err := New(Config{TLS: &tls.Config{RootCAs: roots}, Gateways: []string{untrustedURL, untrustedURL, lastURL}, RetryTimeout: time.Hour})
+			gatewayURLs := []string{untrustedURL, untrustedURL, lastURL}
+			sdk, err := New(Config{Token: "token", TLS: &tls.Config{RootCAs: roots}, Gateways: gatewayURLs, RetryTimeout: time.Hour})
 			require.NoError(t, err)
 			defer sdk.Close()
-			sdk.successors = []int{1, 2, 0}
-			sdk.gateway.Store(sdk.newGateway(0))
+			orderGateways(t, sdk, gatewayURLs)
 			return call(sdk)
 		}
 		assert.ErrorIs(t, callGateways(trustedURL), errComplete, name)

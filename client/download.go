@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/flow"
 )
 
 // Download writes the content of file, a result of Stat or a listing, to output.
@@ -25,7 +26,11 @@ func (c *Client) Download(ctx context.Context, namespace api.NamespaceID, file a
 	group.SetLimit(parallelBatchCount)
 	lastWritten := make(chan struct{})
 	close(lastWritten)
-	for batch := range splitBySize(list, batchSize) {
+	transferSize := file.Size
+	for batch := range list.SplitBySize(batchSize) {
+		// The size grows with each batch, so that the batches are scheduled in the order of output.
+		transferSize += batch.Size()
+		ctx := flow.WithTransferSize(ctx, transferSize)
 		previousWritten, written := lastWritten, make(chan struct{})
 		lastWritten = written
 		group.Go(func() error {

@@ -1,140 +1,101 @@
 package client
 
 import (
-	"context"
-	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"sync/atomic"
+	"net/url"
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/wait"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
 )
 
-// A request has no fixed timeout, because a slow link or a large commit is not
-// a failure. It is abandoned when its gateway misses the heartbeats of a watch
-// stream, or, without a stream, is silent and also fails a probe.
 const (
-	watchdogDelay    = 400 * time.Millisecond
-	watchdogInterval = 100 * time.Millisecond
-	silenceTimeout   = time.Second
-	// The probe timeout doubles with each attempt, which adapts it to slow links.
-	initialProbeTimeout = 700 * time.Millisecond
-	maxTimeoutDoublings = 4
-	// progressTimeout abandons a connection that is stuck although its gateway answers others.
-	progressTimeout      = time.Minute
 	failedGatewayBackoff = 8 * time.Second
-	// When all gateways, or more than outageGatewayCount, fail in a row, the cause is behind them. The
-	// client then retries on one connection, because a TLS handshake per retry would delay the recovery.
-	outageGatewayCount = 4
-	outageHoldTime     = 2 * time.Second
-	outageRetryDelay   = 300 * time.Millisecond
+	// When several gateways refuse in a row, the cause is behind them. The client then
+	// retries on one connection, because a TLS handshake per retry would delay the recovery.
+	switchBurst      = 3
+	switchInterval   = 2 * time.Second
+	outageRetryDelay = 300 * time.Millisecond
 )
 
-var processStart = time.Now()
-
-// activityClock records the last occurrence of an event on the monotonic clock.
-type activityClock struct{ elapsed atomic.Int64 }
-
-func (a *activityClock) record() int64 {
-	elapsed := int64(time.Since(processStart))
-	a.elapsed.Store(elapsed)
-	return elapsed
+// setGateways shuffles baseURLs and makes them the candidates of later failovers.
+func (c *Client) setGateways(baseURLs []*url.URL) {
+	rand.Shuffle(len(baseURLs), func(left, right int) { baseURLs[left], baseURLs[right] = baseURLs[right], baseURLs[left] })
+	c.baseURLs.Store(&baseURLs)
 }
 
-func (a *activityClock) getIdleTime() time.Duration {
-	return time.Since(processStart) - time.Duration(a.elapsed.Load())
+// isAtFault reports whether another gateway may do better. The first failure at a
+// gateway with heartbeats is retried without the cost of a new connection.
+func (g *gateway) isAtFault(err error, attemptIndex int) bool {
+	return api.GetCode(err) != api.CodeOverloaded && (attemptIndex > 0 || !g.isWatched())
 }
 
-// avoidGateway moves new requests to another gateway. The random order spreads the devices of a failed one.
-// A gateway that still answers is kept until its holdUntil.
+// avoidGateway moves to the next gateway, unless that would fail in the same way.
+// One that still responds is left only as often as switchLimiter permits.
 func (c *Client) avoidGateway(failed *gateway, cause error) {
-	if c.gateway.Load() == failed && (api.GetCode(cause) == "" || !failed.isHeld()) {
-		c.switchGateway(failed, c.newSuccessor(failed))
+	active := failed.getChannel()
+	if active != nil && active.isOutageShared.Load() && api.GetCode(cause) == api.CodeUnavailable {
+		return
+	}
+	isResponding := api.GetCode(cause) != "" || active != nil
+	if c.gateway.Load() != failed || isResponding && !c.switchLimiter.Allow() {
+		return
+	}
+	if c.gateway.CompareAndSwap(failed, c.newSuccessor(failed)) {
+		failed.retireChannel()
 	}
 }
 
-// skipUntrustedGateway avoids failed if cause is its certificate. It then reports whether a gateway
-// remains that has not failed since the last success, so that a wrong CA fails without a delay.
-func (c *Client) skipUntrustedGateway(failed *gateway, cause error) (shouldRetry bool) {
-	if !isUntrusted(cause) {
-		return false
+// newReplacement returns the gateway that request names, if the client knows it, and otherwise the successor. request may be nil.
+func (c *Client) newReplacement(previous *gateway, request *devicewire.GoAway) *gateway {
+	baseURLs := *c.baseURLs.Load()
+	index := slices.IndexFunc(baseURLs, func(baseURL *url.URL) bool { return request != nil && baseURL.String() == request.URL })
+	if index < 0 || baseURLs[index] == previous.baseURL {
+		return c.newSuccessor(previous)
 	}
-	c.avoidGateway(failed, cause)
-	return failed.hasServed.Load() || failed.failedPredecessorCount < len(c.baseURLs)-1
+	return c.newGateway(baseURLs[index])
 }
-
-func (g *gateway) isHeld() bool { return !g.hasServed.Load() && time.Now().Before(g.holdUntil) }
 
 func (c *Client) newSuccessor(previous *gateway) *gateway {
-	index := c.successors[previous.index]
-	// Returning to a gateway whose stream has just failed would cost another timeout, or a hold.
-	if failed := c.lastFailedGateway.Load(); failed != nil && failed.index == index &&
-		len(c.baseURLs) > 2 && failed.received.getIdleTime() < failedGatewayBackoff {
-		index = c.successors[index]
+	baseURLs := *c.baseURLs.Load()
+	index := slices.Index(baseURLs, previous.baseURL) + 1
+	// Returning to a gateway that has just failed would cost another timeout.
+	if failed := c.lastFailedGateway.Load(); failed != nil && failed.baseURL == baseURLs[index%len(baseURLs)] &&
+		len(baseURLs) > 2 && failed.channel.Load().received.getIdleTime() < failedGatewayBackoff {
+		index++
 	}
-	successor := c.newGateway(index)
-	if successor.failedPredecessorCount = 1; !previous.hasServed.Load() {
-		successor.failedPredecessorCount += previous.failedPredecessorCount
-	}
-	if successor.failedPredecessorCount >= min(len(c.baseURLs)-1, outageGatewayCount) {
-		successor.holdUntil = time.Now().Add(outageHoldTime + rand.N(outageHoldTime/2))
+	successor := c.newGateway(baseURLs[index%len(baseURLs)])
+	if successor.baseURL == previous.baseURL && previous.isProxied.Load() {
+		successor.isProxied.Store(true)
+		successor.lacksChannel.Store(previous.lacksChannel.Load())
 	}
 	return successor
 }
 
-// switchGateway makes replacement the gateway in use, unless failed has already been replaced.
-func (c *Client) switchGateway(failed, replacement *gateway) {
-	if c.gateway.CompareAndSwap(failed, replacement) {
-		failed.pool.retire()
-	} else {
-		replacement.pool.retire()
+// followGateways ignores advertised unless it includes the gateway in use. Otherwise the device
+// reaches the cluster by another name, and may be unable to reach the advertised ones.
+func (c *Client) followGateways(advertised []string) {
+	if c.onGatewaysChanged == nil || !slices.Contains(advertised, c.gateway.Load().baseURL.String()) {
+		return
 	}
-}
-
-// chooseSuccessors returns, for each of count gateways, the index that follows it in a random cycle.
-func chooseSuccessors(count int) []int {
-	order, successors := rand.Perm(count), make([]int, count)
-	for position, index := range order {
-		successors[index] = order[(position+1)%count]
-	}
-	return successors
-}
-
-// runWatchdog cancels the attempt if its gateway or connection stops responding.
-func (a *attempt) runWatchdog(ctx context.Context, cancel context.CancelCauseFunc, probeTimeout time.Duration) {
-	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, a.gateway.getWatchdogInterval()) {
-		switch active := a.connection.Load(); {
-		case active != nil && !a.call.isLongRunning && active.progress.getIdleTime() > progressTimeout:
-			cancel(fmt.Errorf("%w: no data transferred for %s", errUnresponsive, progressTimeout))
-		case a.gateway.received.getIdleTime() < silenceTimeout:
-		case a.gateway.isSilent.Load():
-			cancel(fmt.Errorf("%w: its watch stream received no heartbeat", errUnresponsive))
-		case a.gateway.watchCount.Load() == 0 && !a.gateway.probe(probeTimeout):
-			cancel(fmt.Errorf("%w: no response to a probe within %s", errUnresponsive, probeTimeout))
+	known, hasChanged := *c.baseURLs.Load(), false
+	var baseURLs []*url.URL
+	var validTexts []string
+	for _, text := range advertised {
+		baseURL, err := parseGatewayURL(text)
+		if err != nil {
+			continue
 		}
+		if index := slices.IndexFunc(known, func(other *url.URL) bool { return *other == *baseURL }); index >= 0 {
+			baseURL = known[index]
+		} else {
+			hasChanged = true
+		}
+		baseURLs, validTexts = append(baseURLs, baseURL), append(validTexts, text)
 	}
-}
-
-// getWatchdogInterval is short only around the time at which a silent gateway is replaced.
-func (g *gateway) getWatchdogInterval() time.Duration {
-	idleTime := g.received.getIdleTime()
-	return min(max(silenceTimeout-idleTime, watchdogInterval, (idleTime-heartbeatTimeout)/4), silenceTimeout)
-}
-
-// probe reports whether the gateway sends anything within timeout.
-func (g *gateway) probe(timeout time.Duration) bool {
-	// Any response counts, so the result of the request is irrelevant.
-	_, _, _ = g.probes.Do("", func() (any, error) { return nil, g.sendProbe(timeout) })
-	return g.received.getIdleTime() < silenceTimeout
-}
-
-func (g *gateway) sendProbe(timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	g.pool.setProbing(true)
-	defer g.pool.setProbing(false)
-	probe := attempt{gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}
-	return probe.run(ctx, func(*http.Response) error { return nil })
+	if hasChanged || len(baseURLs) != len(known) {
+		c.setGateways(baseURLs)
+		c.onGatewaysChanged(validTexts)
+	}
 }

@@ -1,16 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"net/url"
+	"slices"
 	"testing"
-	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
-	"github.com/tessera-drive/tessera/internal/netio"
+	"github.com/tessera-drive/tessera/internal/base/loopback"
 )
 
 // FuzzParseGatewayURL only parses; it opens no connection.
@@ -26,7 +25,7 @@ func FuzzParseGatewayURL(f *testing.F) {
 		// Links are formatted from this string, so it must not name another host.
 		if formatted, err := url.Parse(baseURL.String() + "/v1/me"); err == nil {
 			require.Equal(t, baseURL.Host, formatted.Host)
-			require.True(t, formatted.Scheme == "https" || netio.IsLoopback(formatted.Hostname()))
+			require.True(t, formatted.Scheme == "https" || loopback.ContainsHost(formatted.Hostname()))
 		}
 	})
 }
@@ -35,7 +34,7 @@ func FuzzInvitationURLRoundTrips(f *testing.F) {
 	const gatewayURL = "https://drive.example"
 	baseURL, err := parseGatewayURL(gatewayURL)
 	require.NoError(f, err)
-	formatter := &Client{baseURLs: []*url.URL{baseURL}}
+	formatter := &Client{linkBaseURL: baseURL}
 	f.Add(formatter.FormatInvitationURL(api.Invitation{User: "ana 100%", Code: "SECRET-MAC"}))
 	f.Fuzz(func(t *testing.T, link string) {
 		_, expected, err := ParseInvitationURL(link)
@@ -53,16 +52,22 @@ func FuzzWatchStreamDeliversNoGap(f *testing.F) {
 	f.Add(wire.EntryFrame{Namespace: 1, Seq: 2}.AppendTo(wire.EntryFrame{Namespace: 1, Seq: 1, Encoded: []byte{8, 1}}.AppendTo([]byte(wire.HeartbeatFrame))))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		lastSeqs := map[api.NamespaceID]api.Seq{}
-		reader := &watch{cursors: map[api.NamespaceID]*api.Cursor{1: {Namespace: 1}, 2: {Namespace: 2}}}
+		reader, cursors := &Watcher{}, map[api.NamespaceID]*api.Cursor{1: {Namespace: 1}, 2: {Namespace: 2}}
 		reader.handler.OnEntries = func(api.WatchEvent) error { return nil }
 		reader.handler.OnFrames = func(frames []wire.EntryFrame) error {
 			for _, frame := range frames {
 				lastSeqs[frame.Namespace]++
-				require.Contains(t, reader.cursors, frame.Namespace)
+				require.Contains(t, cursors, frame.Namespace)
 				require.Equal(t, lastSeqs[frame.Namespace], frame.Seq)
 			}
 			return nil
 		}
-		require.Error(t, reader.readStream(iotest.HalfReader(bytes.NewReader(stream))))
+		var remainder []byte
+		for data := range slices.Chunk(stream, 13) {
+			var err error
+			if remainder, err = reader.deliverData(remainder, data, func(namespace api.NamespaceID) *api.Cursor { return cursors[namespace] }); err != nil {
+				return
+			}
+		}
 	})
 }

@@ -1,10 +1,9 @@
 package client
 
 import (
+	"fmt"
 	"net/url"
-	"strconv"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -14,48 +13,50 @@ import (
 // gateway is the state of the gateway in use. A failover replaces it.
 type gateway struct {
 	client  *Client
-	index   int
 	baseURL *url.URL
-	pool    connectionPool
+	channel atomic.Pointer[channel]
+	// lacksChannel is set if the gateway is too old for a channel, or a proxy does not pass Upgrade.
+	lacksChannel atomic.Bool
+	// isProxied is set if a reverse proxy has responded. Each HTTP request may then reach another gateway.
+	isProxied atomic.Bool
 
-	received activityClock
+	// progress is the last time at which an HTTP request moved bytes.
+	progress activityClock
 	probes   singleflight.Group
-	// While a watch uses the gateway its timeouts replace probes, and set isSilent.
-	watchCount atomic.Int32
-	isSilent   atomic.Bool
-	// hasConnected is set by the first established TCP connection.
-	hasConnected atomic.Bool
-
-	// hasServed is set by a successful response other than to a probe.
-	hasServed              atomic.Bool
-	failedPredecessorCount int
-	holdUntil              time.Time
+	// isSilent is set when the channel is abandoned for its silence.
+	isSilent atomic.Bool
 }
 
-func (c *Client) newGateway(index int) *gateway {
-	target := &gateway{client: c, index: index, baseURL: c.baseURLs[index]}
-	target.pool.dial = target.dial
+func (c *Client) newGateway(baseURL *url.URL) *gateway {
+	target := &gateway{client: c, baseURL: baseURL}
+	target.lacksChannel.Store(!c.hasToken)
 	return target
 }
 
-// appendRequestHeader appends the request line and header fields of call, whose values must be validated.
-func (g *gateway) appendRequestHeader(buffer []byte, call *request, contentLength int) []byte {
-	target := url.URL{Path: g.baseURL.Path + call.path, RawQuery: call.query.Encode()}
-	buffer = appendStrings(buffer, call.method, " ", target.RequestURI(), " HTTP/1.1\r\n")
-	for _, field := range [...][2]string{
-		{"Host", g.baseURL.Host}, {"Authorization", g.client.authorization}, {"Content-Length", strconv.Itoa(contentLength)},
-		{"Content-Type", call.contentType}, {"Accept", call.accept}, {api.HeaderIdempotencyKey, call.idempotencyKey},
-	} {
-		if field[1] != "" {
-			buffer = appendStrings(buffer, field[0], ": ", field[1], "\r\n")
-		}
+// getChannel returns the channel if it accepts new streams, or nil.
+func (g *gateway) getChannel() *channel {
+	if active := g.channel.Load(); active != nil && !active.isRetired.Load() {
+		return active
 	}
-	return append(buffer, "\r\n"...)
+	return nil
 }
 
-func appendStrings(buffer []byte, texts ...string) []byte {
-	for _, text := range texts {
-		buffer = append(buffer, text...)
+// isWatched reports whether heartbeats show that the gateway runs and reaches a quorum.
+func (g *gateway) isWatched() bool {
+	active := g.getChannel()
+	return active != nil && active.hasSubscriptions()
+}
+
+func (g *gateway) retireChannel() {
+	if active := g.channel.Load(); active != nil {
+		active.retire()
 	}
-	return buffer
+}
+
+// wrapError adds the URL to an error of the transport.
+func (g *gateway) wrapError(err error) error {
+	if err == nil || api.GetCode(err) != "" {
+		return err
+	}
+	return fmt.Errorf("gateway %s: %w", g.baseURL, err)
 }

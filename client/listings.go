@@ -16,7 +16,7 @@ type ListingKind string
 const (
 	// Children lists the directory at Query.Path, by name.
 	Children ListingKind = "children"
-	// Tree lists the whole namespace, parents first.
+	// Tree lists everything beneath the directory at Query.Path, depth first and by name.
 	Tree ListingKind = "tree"
 	// Deleted lists deleted entries, newest first.
 	Deleted ListingKind = "deleted"
@@ -83,8 +83,16 @@ func (c *Client) FindSeq(ctx context.Context, namespace api.NamespaceID, instant
 	return result.Seq, err
 }
 
-// ListConflicts returns the unresolved conflicts of a namespace.
+// ListConflicts returns every unresolved conflict of a namespace.
 func (c *Client) ListConflicts(ctx context.Context, namespace api.NamespaceID) ([]api.Conflict, error) {
-	list, err := callJSON[api.ConflictList](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/conflicts", nil), nil)
-	return list.Conflicts, err
+	conflicts := []api.Conflict{}
+	for query := (Query{}); ; {
+		page, err := callJSON[api.ConflictList](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/conflicts", query.encode("seq")), nil)
+		if err != nil {
+			return nil, err
+		}
+		if conflicts, query.PageToken = append(conflicts, page.Conflicts...), page.NextPageToken; query.PageToken == "" {
+			return conflicts, nil
+		}
+	}
 }

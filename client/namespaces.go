@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 
@@ -20,6 +21,7 @@ func (c *Client) GetIdentity(ctx context.Context) (api.Identity, error) {
 	identity, err := callJSON[api.Identity](ctx, c, request{method: http.MethodGet, path: "/v1/me"}, nil)
 	if err == nil {
 		c.chunking.Store(new(identity.Chunking))
+		c.followGateways(identity.Gateways)
 	}
 	return identity, err
 }
@@ -49,31 +51,32 @@ func (c *Client) ListNamespaces(ctx context.Context) ([]api.Namespace, error) {
 	return list.Namespaces, err
 }
 
-// ResolveNamespace returns the namespace with the given ID, or else the only one with that name.
+// ListAvailableNamespaces is ListNamespaces that also answers while some shards have no quorum.
+func (c *Client) ListAvailableNamespaces(ctx context.Context) (api.NamespaceList, error) {
+	return callJSON[api.NamespaceList](ctx, c, request{method: http.MethodGet, path: namespacesPath, query: url.Values{"partial": {"true"}}}, nil)
+}
+
+// ResolveNamespace returns the namespace with the given ID, or else the one that api.NamespaceList.SelectByName selects.
 func (c *Client) ResolveNamespace(ctx context.Context, idOrName string) (api.Namespace, error) {
 	if id, err := api.ParseNamespaceID(idOrName); err == nil {
 		if namespace, err := c.GetNamespace(ctx, id); api.GetCode(err) != api.CodeNamespaceNotFound {
 			return namespace, err
 		}
 	}
-	namespaces, err := c.ListNamespaces(ctx)
+	list, err := c.ListAvailableNamespaces(ctx)
 	if err != nil {
 		return api.Namespace{}, err
 	}
-	var match api.Namespace
-	var matchingIDs []api.NamespaceID
-	for _, namespace := range namespaces {
-		if namespace.Name == idOrName {
-			match, matchingIDs = namespace, append(matchingIDs, namespace.ID)
-		}
+	namespace, err := list.SelectByName(idOrName)
+	if api.GetCode(err) != api.CodeUnavailable {
+		return namespace, err
 	}
-	switch len(matchingIDs) {
-	case 0:
-		return match, api.NewProblem(api.CodeNamespaceNotFound, "you are not a member of a namespace with the ID or name %q", idOrName)
-	case 1:
-		return match, nil
+	// The complete list waits for an election.
+	namespaces, listError := c.ListNamespaces(ctx)
+	if listError != nil {
+		return api.Namespace{}, errors.Join(listError, err)
 	}
-	return api.Namespace{}, api.NewProblem(api.CodeInvalidRequest, "namespace name %q is ambiguous; use one of the IDs %v", idOrName, matchingIDs)
+	return api.NamespaceList{Namespaces: namespaces}.SelectByName(idOrName)
 }
 
 // ListMembers returns the members of a namespace.
@@ -86,6 +89,11 @@ func (c *Client) ListMembers(ctx context.Context, namespace api.NamespaceID) ([]
 func (c *Client) SetMember(ctx context.Context, namespace api.NamespaceID, user string, role api.Role) error {
 	_, err := callJSON[struct{}](ctx, c, newNamespaceRequest(http.MethodPut, namespace, "/members/"+user, nil), api.Member{Role: role})
 	return err
+}
+
+// AddMember makes user an editor of a namespace, unless user is a member already. It returns the resulting role.
+func (c *Client) AddMember(ctx context.Context, namespace api.NamespaceID, user string) (api.Member, error) {
+	return callJSON[api.Member](ctx, c, newNamespaceRequest(http.MethodPut, namespace, "/members/"+user, nil), api.SetMemberRequest{})
 }
 
 // RemoveMember ends user's access to a namespace.

@@ -18,7 +18,9 @@ import (
 	"unicode"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/wait"
+	"github.com/tessera-drive/tessera/internal/base/flow"
+	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 )
 
 const (
@@ -26,8 +28,6 @@ const (
 	initialRetryDelay     = 20 * time.Millisecond
 	maxRetryDelay         = 500 * time.Millisecond
 	maxImmediateFailovers = 2
-	bulkRequestSize       = 1 << 20
-	maxDrainBytes         = 4 << 10
 )
 
 var errUnresponsive = errors.New("gateway is unresponsive")
@@ -99,151 +99,133 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 	}
 	var deadline time.Time
 	isOutcomeUnknown := false
-	for index, overloadCount := 0, 0; ; index++ {
-		current := &attempt{gateway: c.gateway.Load(), call: &call}
-		err := current.runMonitored(ctx, index, readResponse)
+	for index, overloadCount, untrustedCount := 0, 0, 0; ; index++ {
+		current := &attempt{client: c, call: &call, index: index}
+		queueTime := time.Now()
+		err := c.scheduleAttempt(ctx, &call, func(scheduled *flow.Request) error {
+			current.scheduled = scheduled
+			return current.run(ctx, readResponse)
+		})
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
-		if err == nil {
-			current.gateway.hasServed.Store(true)
-		}
-		if err == nil || ctx.Err() != nil || !isRetryable(err) && !c.skipUntrustedGateway(current.gateway, err) {
+		if err == nil || ctx.Err() != nil || !c.shouldRetry(err, &untrustedCount) {
 			return err
 		}
-		if current.gateway.isAtFault(err, index) {
+		if current.gateway != nil && current.gateway.isAtFault(err, index) {
 			c.avoidGateway(current.gateway, err)
 		}
 		if api.GetCode(err) == api.CodeOverloaded {
-			current.gateway.pool.recordOverload()
 			current.retryAfter <<= min(overloadCount, maxOverloadDoublings)
 			overloadCount++
 		} else if index < maxImmediateFailovers {
 			current.retryAfter = 0
 		}
-		isOutcomeUnknown = isOutcomeUnknown || current.wasResent || api.GetCode(err) != api.CodeOverloaded
+		isOutcomeUnknown = isOutcomeUnknown || current.sendCount.Load() > 1 || current.sendCount.Load() == 1 && api.GetCode(err) != api.CodeOverloaded
 		if isOutcomeUnknown && api.GetCode(err) == api.CodeOverloaded {
 			// A final 429 would tell the caller that nothing changed.
 			err = api.NewProblem(api.CodeUnavailable, "an earlier attempt may have been applied, and its retry was refused: %v", err)
 		}
 		if index == 0 {
 			deadline = time.Now().Add(c.retryTimeout)
+		} else if call.isBulk() && api.GetCode(err) == "" && current.sendCount.Load() > 0 && !errors.Is(err, errUnresponsive) {
+			deadline = deadline.Add(time.Since(queueTime)) // The attempt was moving bytes, or waiting for others that were.
 		}
-		delay := computeRetryDelay(index, current.retryAfter)
-		if time.Until(deadline) < delay {
+		if !current.waitForRetry(ctx, deadline) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
+			}
 			return err
 		}
-		if wait.Sleep(ctx, delay) != nil {
-			return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
-		}
 	}
+}
+
+// waitForRetry reports whether the next attempt may start, which must be before deadline and the end of ctx.
+func (a *attempt) waitForRetry(ctx context.Context, deadline time.Time) bool {
+	if a.deferringChannel != nil {
+		return time.Now().Before(deadline) && a.deferringChannel.waitForGrant(ctx, deadline)
+	}
+	delay := computeRetryDelay(a.index, a.retryAfter)
+	return time.Until(deadline) >= delay && wait.Sleep(ctx, delay) == nil
 }
 
 // attempt is one try of a request at one gateway.
 type attempt struct {
+	client *Client
+	call   *request
+	index  int
+	// gateway is nil if no channel could be opened.
 	gateway    *gateway
-	call       *request
-	connection atomic.Pointer[connection]
 	retryAfter time.Duration // From a refusal.
-	// isWatch leaves the connection of a successful response to the caller.
-	isWatch bool
-	// beforeHandshake is the dialOptions.beforeHandshake of a watch.
-	beforeHandshake func()
-	// wasResent is set if a reused connection gave no response. The gateway may have applied that request.
-	wasResent bool
+	// deferringChannel is set if the retry needs a grant on that channel.
+	deferringChannel *channel
+	// sendCount exceeds 1 if a reused connection gave no response. The gateway may have applied that request.
+	sendCount atomic.Int32
+	// scheduled is nil unless the attempt is a block transfer that has waited for the link.
+	scheduled *flow.Request
 }
 
-// runMonitored is run under the watchdog that detects an unresponsive gateway.
-func (a *attempt) runMonitored(ctx context.Context, attemptIndex int, readResponse func(*http.Response) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	probeTimeout := initialProbeTimeout << min(attemptIndex, maxTimeoutDoublings)
-	defer time.AfterFunc(watchdogDelay, func() { a.runWatchdog(ctx, cancel, probeTimeout) }).Stop()
-	return a.run(ctx, readResponse)
-}
-
-// acquireConnection returns a connection for which the caller must call connectionPool.release.
-func (a *attempt) acquireConnection(ctx context.Context) (*connection, error) {
-	if a.isWatch {
-		// Once the gateway serves requests, taking their connection would add a handshake to the next save.
-		return a.gateway.pool.acquireForWatch(ctx, !a.gateway.hasServed.Load(), a.beforeHandshake)
-	}
-	isBulk := int64(a.call.getBodySize())+a.call.responseSize >= bulkRequestSize
-	return a.gateway.pool.acquire(ctx, isBulk, a.gateway.watchCount.Load() > 0)
-}
-
+// run uses the channel if the request fits it, and the gateway has one for this device.
 func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) error) error {
-	for ctx.Err() == nil {
-		active, err := a.acquireConnection(ctx)
-		isReused, hasResponse := false, false
-		if err == nil {
-			isReused, active.wasUsed = active.wasUsed || active.progress.getIdleTime() > dialDelay, true
-			hasResponse, err = a.sendRequest(ctx, active, readResponse)
+	handleResponse := func(response *http.Response) error {
+		if response.StatusCode < http.StatusMultipleChoices {
+			return readResponse(response)
 		}
-		switch {
-		case err == nil || api.GetCode(err) != "":
+		a.retryAfter = parseRetryAfter(response.Header.Get("Retry-After"))
+		return a.client.readProblem(response, a.call.getBodySize())
+	}
+	if head, cost := a.call.encodeHead(); head != nil {
+		target, active, err := a.client.connect(ctx, true)
+		if active != nil {
+			if a.gateway, err = target, errDeferred; a.index > 0 || !active.isDeferring(a.call.getScope()) {
+				a.sendCount.Store(1)
+				err = active.roundTrip(ctx, a.call, head, cost, handleResponse)
+			}
+			if errors.Is(err, errDeferred) {
+				a.deferringChannel = active
+			}
+			return target.wrapError(err)
+		}
+		if err != nil && api.GetCode(err) != api.CodeUnauthenticated { // The endpoint may be public.
 			return err
-		case ctx.Err() != nil:
-		case isReused && !hasResponse: // The gateway had closed the idle connection.
-			a.wasResent = true
-		default:
-			return fmt.Errorf("gateway %s: %w", a.gateway.baseURL, err)
 		}
 	}
-	return fmt.Errorf("gateway %s: %w", a.gateway.baseURL, context.Cause(ctx))
+	a.gateway = a.client.gateway.Load()
+	return a.gateway.wrapError(a.runOverHTTP(ctx, handleResponse))
 }
 
-// sendRequest sends the request on active, which it then releases or closes.
-func (a *attempt) sendRequest(ctx context.Context, active *connection, readResponse func(*http.Response) error) (hasResponse bool, err error) {
-	var reusable *connection
-	defer func() { a.gateway.pool.release(reusable) }()
-	active.progress.record()
-	a.connection.Store(active)
-	stopCancellation := context.AfterFunc(ctx, active.close)
-	response, err := active.roundTrip(a.call)
-	if err == nil && response.StatusCode < http.StatusMultipleChoices {
-		err = readResponse(response)
-	}
-	if err != nil {
-		stopCancellation()
-		active.close()
-		return response != nil, err
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		err = a.readProblem(response)
-	} else if a.isWatch {
-		stopCancellation() // If it is too late, the first read fails.
-		return true, nil
-	}
-	if active.finishResponse(response, stopCancellation) {
-		reusable = active
-	}
-	return true, err
+func parseRetryAfter(text string) time.Duration {
+	seconds, _ := strconv.Atoi(text)
+	return time.Duration(seconds) * time.Second
 }
 
-func (a *attempt) readProblem(response *http.Response) error {
+// readProblem returns the refusal of a request with bodySize bytes.
+func (c *Client) readProblem(response *http.Response, bodySize int) *api.Problem {
 	problem := new(api.Problem)
-	if json.NewDecoder(response.Body).Decode(problem) != nil || problem.Code == "" {
-		problem = api.NewProblem(api.CodeInternal, "response has status %s and no problem document", response.Status)
+	isProblem := json.NewDecoder(response.Body).Decode(problem) == nil && problem.Code != ""
+	if !isProblem && response.StatusCode == http.StatusRequestEntityTooLarge {
+		problem = c.recordProxyRefusal(bodySize)
+	} else if !isProblem {
+		problem = api.NewProblem(api.CodeInternal, "response has status %d %s and no problem document", response.StatusCode, http.StatusText(response.StatusCode))
 	}
 	problem.Status = response.StatusCode
-	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-	a.retryAfter = time.Duration(seconds) * time.Second
 	return problem
 }
 
-// isAtFault reports whether another gateway may do better. Heartbeats show that this one
-// reaches a quorum, so its first refusal is retried without the cost of a new connection.
-func (g *gateway) isAtFault(err error, attemptIndex int) bool {
-	code := api.GetCode(err)
-	return code == "" || code != api.CodeOverloaded && (attemptIndex > 0 || g.watchCount.Load() == 0)
+// shouldRetry tolerates fewer untrusted certificates than there are gateways, so that a wrong CA fails without a delay.
+func (c *Client) shouldRetry(err error, untrustedCount *int) bool {
+	if !isUntrusted(err) {
+		return isRetryable(err)
+	}
+	*untrustedCount++
+	return *untrustedCount < len(*c.baseURLs.Load())
 }
 
 func isRetryable(err error) bool {
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		// A proxy may send 408 on an idle connection, where the next request reads it.
 		return problem.Status == http.StatusTooManyRequests || problem.Status == http.StatusRequestTimeout ||
-			problem.Status >= http.StatusInternalServerError && problem.Code != api.CodeStorageFull
+			problem.Status >= http.StatusInternalServerError && problem.Code != api.CodeStorageFull && problem.Code != api.CodeBlockLost
 	}
 	return !isUntrusted(err)
 }
@@ -255,5 +237,5 @@ func isUntrusted(err error) bool {
 
 // computeRetryDelay returns an exponential backoff with jitter, of at least retryAfter.
 func computeRetryDelay(attemptIndex int, retryAfter time.Duration) time.Duration {
-	return retryAfter + rand.N(max(retryAfter/2, min(initialRetryDelay<<min(attemptIndex, 16), maxRetryDelay)))
+	return retryAfter + rand.N(max(retryAfter/2, retry.Backoff{Initial: initialRetryDelay, Max: maxRetryDelay}.GetDelay(attemptIndex)))
 }

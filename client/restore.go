@@ -8,40 +8,116 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 )
 
+// After this many entries of a batch turn out to be moved, its remaining entries are copied too.
+const maxMovedEntryRetries = 16
+
+// RestoreAction is what a restore does at one path.
+type RestoreAction string
+
+// Actions of a restore.
 const (
-	// A copy or restore of at most this many entries is one atomic commit.
-	treeBatchLength = 1024
-	// After this many entries of a batch turn out to be moved, its remaining entries are copied too.
-	maxMovedEntryRetries = 16
+	// RestoreDelete deletes an entry that was added later, with everything beneath it.
+	RestoreDelete RestoreAction = "delete"
+	// RestoreRevert gives an existing file its earlier content.
+	RestoreRevert RestoreAction = "revert"
+	// RestoreUndelete recreates an entry that was deleted or moved away.
+	RestoreUndelete RestoreAction = "undelete"
 )
 
-// Location is a path in a namespace as of Seq. An empty path is the root.
-type Location struct {
-	Namespace api.NamespaceID
-	Path      string
-	Seq       api.Seq
+// RestoreChange is one step of a RestorePlan.
+type RestoreChange struct {
+	Action RestoreAction `json:"action"`
+	Path   string        `json:"path"`
+	Kind   api.Kind      `json:"kind"`
+
+	operation api.Operation
 }
 
-// TreeResult summarizes a Copy or Restore.
-type TreeResult struct {
-	// Revision is the Seq of the last commit, or 0 if nothing had to change.
-	Revision       api.Seq `json:"revision"`
-	OperationCount int     `json:"operation_count"`
+// RestorePlan is the preview of a restore.
+type RestorePlan struct {
+	// Changes starts with the deletions, so that an entry moved within the tree is undeleted at its old path with its file ID.
+	Changes []RestoreChange `json:"changes"`
+	// Locks are those of other users that prevent changes.
+	Locks []api.Lock `json:"locks"`
+
+	client              *Client
+	namespace           api.NamespaceID
+	historyID           string
+	pastSeq, currentSeq api.Seq
+	restorations        []RestoreChange
+	trees               treePair
 }
 
-func (c *Client) statLocation(ctx context.Context, location Location) (api.FileInfo, error) {
-	if location.Path == "" {
-		return api.FileInfo{FileState: api.FileState{FileID: api.RootID, Kind: api.KindDirectory}}, nil
+// Restore is PlanRestore followed by RestorePlan.Apply.
+func (c *Client) Restore(ctx context.Context, past Location) (TreeResult, error) {
+	plan, err := c.PlanRestore(ctx, past)
+	if err != nil {
+		return TreeResult{}, err
 	}
-	return c.Stat(ctx, location.Namespace, Query{Path: location.Path, Seq: location.Seq})
+	return plan.Apply(ctx)
 }
 
-func (c *Client) forEachChild(ctx context.Context, directory Location, visit func(api.FileInfo) error) error {
-	for child, err := range c.List(ctx, directory.Namespace, Children, Query{Path: directory.Path, Seq: directory.Seq, Limit: api.MaxListLimit}) {
-		if err == nil {
-			err = visit(child)
+// PlanRestore lists the changes that return the file or directory tree at past.Path to its state at past.Seq. It changes nothing.
+func (c *Client) PlanRestore(ctx context.Context, past Location) (*RestorePlan, error) {
+	namespace, err := c.GetNamespace(ctx, past.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	pastRoot, err := c.statLocation(ctx, past)
+	if err != nil {
+		return nil, err
+	}
+	currentRoot, err := c.findLocation(ctx, Location{Namespace: past.Namespace, Path: past.Path, Seq: namespace.Seq})
+	if err != nil {
+		return nil, err
+	}
+	plan := &RestorePlan{
+		Changes: []RestoreChange{}, client: c, namespace: past.Namespace, historyID: namespace.HistoryID, pastSeq: past.Seq, currentSeq: namespace.Seq,
+	}
+	plan.trees = treePair{c.openTree(ctx, past.Namespace, pastRoot, past.Seq), c.openTree(ctx, past.Namespace, currentRoot, namespace.Seq)}
+	defer plan.trees.close()
+	if err := plan.compareEntries(pastRoot, currentRoot); err != nil {
+		return nil, err
+	}
+	if pastRoot.Kind == api.KindFile {
+		if err := plan.compareCompanions(ctx, pastRoot.Path); err != nil {
+			return nil, err
+		}
+	}
+	plan.Changes, plan.restorations = append(plan.Changes, plan.restorations...), nil
+	return plan, plan.updateLocks(ctx)
+}
+
+func (p *RestorePlan) updateLocks(ctx context.Context) (err error) {
+	isChanged := make(map[string]bool, len(p.Changes))
+	for _, change := range p.Changes {
+		isChanged[api.FoldName(change.Path)] = true
+	}
+	p.Locks, err = p.client.listBlockingLocks(ctx, p.namespace, isChanged)
+	return err
+}
+
+func (p *RestorePlan) addDeletion(current api.FileInfo) {
+	p.Changes = append(p.Changes, RestoreChange{RestoreDelete, current.Path, current.Kind, api.NewDeleteOperation(current, p.currentSeq)})
+}
+
+// compareCompanions restores the files that are valid only with the file at primaryPath. A later write-ahead log would corrupt a restored database.
+func (p *RestorePlan) compareCompanions(ctx context.Context, primaryPath string) error {
+	for _, name := range companions.ListCompanionNames(path.Base(primaryPath)) {
+		companionPath := path.Join(path.Dir(primaryPath), name)
+		if len(name) > api.MaxNameBytes || len(companionPath) > api.MaxPathBytes {
+			continue
+		}
+		past, pastError := p.client.findLocation(ctx, Location{p.namespace, companionPath, p.pastSeq})
+		current, currentError := p.client.findLocation(ctx, Location{p.namespace, companionPath, p.currentSeq})
+		err := errors.Join(pastError, currentError)
+		if err == nil && past.Kind == api.KindFile && current.Kind != api.KindDirectory {
+			err = p.compareEntries(past, current)
+		} else if err == nil && current.Kind == api.KindFile {
+			p.addDeletion(current)
 		}
 		if err != nil {
 			return err
@@ -50,108 +126,107 @@ func (c *Client) forEachChild(ctx context.Context, directory Location, visit fun
 	return nil
 }
 
-// Restore returns the file or directory tree at past.Path to its state at
-// past.Seq, by adding revisions. It deletes entries that were added since. If it
-// fails midway, for example on a concurrent edit, calling it again completes it.
-func (c *Client) Restore(ctx context.Context, past Location) (result TreeResult, err error) {
-	namespace, err := c.GetNamespace(ctx, past.Namespace)
-	if err != nil {
-		return result, err
-	}
-	pastRoot, err := c.statLocation(ctx, past)
-	if err != nil {
-		return result, err
-	}
-	currentRoot, err := c.statLocation(ctx, Location{Namespace: past.Namespace, Path: past.Path, Seq: namespace.Seq})
-	if err != nil && api.GetCode(err) != api.CodeNotFound && api.GetCode(err) != api.CodePurged {
-		return result, err
-	}
-	plan := restorePlan{
-		client: c, namespace: past.Namespace, historyID: namespace.HistoryID,
-		pastSeq: past.Seq, currentSeq: namespace.Seq, isDirectory: map[string]bool{},
-	}
-	if err := plan.compareEntries(ctx, pastRoot, currentRoot); err != nil {
-		return result, err
-	}
-	// Deletions come first, so that an entry moved within the tree is undeleted at its old path with its file ID.
-	for batch := range slices.Chunk(slices.Concat(plan.deletions, plan.restorations), treeBatchLength) {
-		if result.Revision, err = plan.commitBatch(ctx, batch); err != nil {
-			return result, fmt.Errorf("restore stopped after %d operations: %w", result.OperationCount, err)
-		}
-		result.OperationCount += len(batch)
-	}
-	return result, nil
-}
-
-type restorePlan struct {
-	client                  *Client
-	namespace               api.NamespaceID
-	historyID               string
-	pastSeq, currentSeq     api.Seq
-	deletions, restorations []api.Operation
-	isDirectory             map[string]bool // By path at pastSeq.
-}
-
-// compareEntries plans the operations that turn current, which is zero if absent, into past.
-func (p *restorePlan) compareEntries(ctx context.Context, past, current api.FileInfo) error {
+// compareEntries plans the changes that turn current, which is zero if absent, into past.
+func (p *RestorePlan) compareEntries(past, current api.FileInfo) error {
 	if current.FileID != 0 && current.Kind != past.Kind {
-		p.deletions = append(p.deletions, api.NewDeleteOperation(current, p.currentSeq))
+		p.addDeletion(current)
 		current = api.FileInfo{}
 	}
-	isUnchanged := current.ContentID == past.ContentID && current.IsExecutable == past.IsExecutable && current.Target == past.Target
-	if current.FileID == 0 || (!isUnchanged && past.Kind != api.KindDirectory) {
-		operation := api.Operation{Op: api.OpRestore, FileID: current.FileID, Path: past.Path, BaseRevision: current.Revision, SourceRevision: p.pastSeq}
-		if current.FileID != 0 && current.FileID != past.FileID {
+	operation := api.Operation{Op: api.OpRestore, FileID: current.FileID, Path: past.Path, BaseRevision: current.Revision, SourceRevision: p.pastSeq}
+	if current.FileID == 0 {
+		p.restorations = append(p.restorations, RestoreChange{RestoreUndelete, past.Path, past.Kind, operation})
+	} else if past.Kind != api.KindDirectory && !hasSameContent(past, current) {
+		if current.FileID != past.FileID {
 			// A restore would prefer the past state of current, which was at another path.
 			operation.Op, operation.Source = api.OpCopy, past.Path
 		}
-		p.restorations = append(p.restorations, operation)
+		p.restorations = append(p.restorations, RestoreChange{RestoreRevert, past.Path, past.Kind, operation})
 	}
 	if past.Kind != api.KindDirectory {
 		return nil
 	}
-	p.isDirectory[past.Path] = true
-	currentByName := map[string]api.FileInfo{}
-	if current.FileID != 0 {
-		err := p.client.forEachChild(ctx, Location{p.namespace, current.Path, p.currentSeq}, func(child api.FileInfo) error {
-			currentByName[api.FoldName(path.Base(child.Path))] = child
+	return p.trees.forEachChild(past, current, func(pastChild, currentChild api.FileInfo) error {
+		if pastChild.FileID == 0 {
+			p.addDeletion(currentChild)
 			return nil
-		})
-		if err != nil {
+		}
+		return p.compareEntries(pastChild, currentChild)
+	})
+}
+
+// CheckLocks returns a problem with api.CodeLocked if the plan has Locks.
+func (p *RestorePlan) CheckLocks() error { return refuseLocks(p.Locks) }
+
+// Apply makes the changes by adding revisions. If the plan has Locks, it changes nothing. It skips an
+// entry that was edited, locked or purged after the plan was made, completes the rest, and then returns
+// an error that names each skipped entry. After any failure, another restore makes the remaining changes.
+func (p *RestorePlan) Apply(ctx context.Context) (TreeResult, error) {
+	if err := p.CheckLocks(); err != nil {
+		return TreeResult{}, err
+	}
+	run := restoreRun{plan: p}
+	for batch := range slices.Chunk(p.Changes, treeBatchLength) {
+		if err := run.commitBatch(ctx, slices.Clone(batch)); err != nil {
+			return run.result, fmt.Errorf("restore stopped after %d of %d changes, and repeating it continues: %w", run.result.OperationCount, len(p.Changes), err)
+		}
+		reportTreeProgress(ctx, run.result.OperationCount+len(run.skips), len(p.Changes))
+	}
+	if len(run.skips) > 0 {
+		return run.result, fmt.Errorf("restore made %d changes and skipped %d:\n%w", run.result.OperationCount, len(run.skips), errors.Join(run.skips...))
+	}
+	return run.result, nil
+}
+
+// restoreRun is the state of one RestorePlan.Apply.
+type restoreRun struct {
+	plan   *RestorePlan
+	result TreeResult
+	skips  []error
+}
+
+// commitBatch commits batch, which it modifies. It splits a batch that exceeds a limit of one commit.
+func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) error {
+	for retryCount := 0; len(batch) > 0; retryCount++ {
+		commit := Commit{HistoryID: r.plan.historyID, KeepLogs: true} // The plan includes the logs, possibly in another commit.
+		for _, change := range batch {
+			commit.Operations = append(commit.Operations, change.operation)
+		}
+		result, err := r.plan.client.Commit(ctx, r.plan.namespace, commit)
+		if err == nil {
+			r.result = TreeResult{Revision: result.Seq, OperationCount: r.result.OperationCount + len(batch)}
+			return nil
+		}
+		if half := len(batch) / 2; api.GetCode(err) == api.CodeTooLarge && half > 0 {
+			if err := r.commitBatch(ctx, batch[:half]); err != nil {
+				return err
+			}
+			return r.commitBatch(ctx, batch[half:])
+		}
+		problem, isProblem := errors.AsType[*api.Problem](err)
+		if !isProblem || problem.OperationIndex == nil || !slices.Contains([]api.Code{api.CodeConflict, api.CodeLocked, api.CodePurged}, problem.Code) {
 			return err
 		}
-	}
-	err := p.client.forEachChild(ctx, Location{p.namespace, past.Path, p.pastSeq}, func(child api.FileInfo) error {
-		name := api.FoldName(path.Base(child.Path))
-		defer delete(currentByName, name)
-		return p.compareEntries(ctx, child, currentByName[name])
-	})
-	for _, added := range currentByName {
-		p.deletions = append(p.deletions, api.NewDeleteOperation(added, p.currentSeq))
-	}
-	return err
-}
-
-// commitBatch commits batch. An entry that was moved out of the tree cannot be undeleted, so it is copied.
-func (p *restorePlan) commitBatch(ctx context.Context, batch []api.Operation) (api.Seq, error) {
-	for retryCount := 0; ; retryCount++ {
-		result, err := p.client.Commit(ctx, p.namespace, Commit{Operations: batch, HistoryID: p.historyID})
-		problem, isProblem := errors.AsType[*api.Problem](err)
-		if !isProblem || problem.Code != api.CodeConflict || problem.OperationIndex == nil || !p.convertUndeleteToCopy(&batch[*problem.OperationIndex]) {
-			return result.Seq, err
+		refusedIndex := *problem.OperationIndex
+		if problem.Code != api.CodeConflict || !batch[refusedIndex].convertUndeleteToCopy() {
+			r.skips = append(r.skips, fmt.Errorf("skipped %q: %w", batch[refusedIndex].Path, problem))
+			batch = slices.Delete(batch, refusedIndex, refusedIndex+1)
+			continue
 		}
-		for index := *problem.OperationIndex; retryCount >= maxMovedEntryRetries && index < len(batch); index++ {
-			p.convertUndeleteToCopy(&batch[index])
+		for index := refusedIndex; retryCount >= maxMovedEntryRetries && index < len(batch); index++ {
+			batch[index].convertUndeleteToCopy()
 		}
 	}
+	return nil
 }
 
-func (p *restorePlan) convertUndeleteToCopy(operation *api.Operation) bool {
-	isUndelete := operation.Op == api.OpRestore && operation.BaseRevision == 0
-	if isUndelete && p.isDirectory[operation.Path] {
+// convertUndeleteToCopy is for an entry that was moved out of the tree, and so cannot be undeleted.
+func (c *RestoreChange) convertUndeleteToCopy() (wasUndelete bool) {
+	operation := &c.operation
+	wasUndelete = operation.Op == api.OpRestore && operation.BaseRevision == 0
+	if wasUndelete && c.Kind == api.KindDirectory {
 		operation.Op, operation.SourceRevision = api.OpMkdir, 0
-	} else if isUndelete {
+	} else if wasUndelete {
 		operation.Op, operation.Source = api.OpCopy, operation.Path
 	}
-	return isUndelete
+	return wasUndelete
 }

@@ -5,17 +5,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"iter"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/flow"
+	"github.com/tessera-drive/tessera/internal/base/readat"
 )
 
 const (
@@ -24,10 +26,9 @@ const (
 
 	batchSize          = 4 << 20
 	parallelBatchCount = 12
-	// An interrupted upload repeats the checkpoints in flight. They overlap, so that the link does not idle between them.
-	parallelCheckpointCount = 3
-	checkpointSize          = 64 << 20
-	parallelPageCount       = 4
+	// An interrupted upload repeats the requests in flight and those of the last checkpointInterval.
+	checkpointInterval = time.Second
+	parallelPageCount  = 4
 	// Garbage collection can remove uploaded blocks before their commit, which then uploads them again.
 	maxUploadRounds = 8
 )
@@ -51,6 +52,8 @@ type SaveRequest struct {
 	Size   int64
 	// IdempotencyKey is generated if it is empty.
 	IdempotencyKey string
+	// KeepLogs states that the logs beside Path belong to Source. Otherwise a database replaces them; see api.CommitRequest.
+	KeepLogs bool
 	// OnProgress, if set, is called concurrently with each count of bytes uploaded or skipped.
 	OnProgress func(byteCount int64)
 }
@@ -69,12 +72,16 @@ func (c *Client) Save(ctx context.Context, namespace api.NamespaceID, save SaveR
 		Operations:     []api.Operation{{Op: api.OpPut, Path: save.Path, BaseRevision: save.BaseRevision, Attributes: save.Attributes}},
 		HistoryID:      save.HistoryID,
 		IdempotencyKey: cmp.Or(save.IdempotencyKey, NewIdempotencyKey()),
+		KeepLogs:       save.KeepLogs,
 	}
 	saveFile := c.saveLargeFile
 	if save.Size <= SingleRequestSize && save.Size <= int64(chunking.BlockSize)*block.PageLength/2 {
 		saveFile = c.saveSmallFile
 	}
 	result, err := saveFile(ctx, namespace, save, chunking, commit)
+	if api.GetCode(err) == api.CodeTooLarge && save.Size <= SingleRequestSize {
+		result, err = c.saveLargeFile(ctx, namespace, save, chunking, commit) // Its requests adapt to a proxy's limit.
+	}
 	if err != nil {
 		return api.FileResult{}, err
 	}
@@ -88,7 +95,7 @@ func (c *Client) WriteFile(ctx context.Context, namespace api.NamespaceID, path 
 
 func (c *Client) saveSmallFile(ctx context.Context, namespace api.NamespaceID, save SaveRequest, chunking block.Chunking, commit Commit) (result api.CommitResult, err error) {
 	data := make([]byte, save.Size)
-	if err := readFullAt(save.Source, data, 0); err != nil {
+	if err := readat.ReadFull(save.Source, data, 0); err != nil {
 		return result, err
 	}
 	if commit.Blocks, err = chunking.SplitBytes(data); err != nil {
@@ -101,12 +108,19 @@ func (c *Client) saveSmallFile(ctx context.Context, namespace api.NamespaceID, s
 }
 
 func (c *Client) saveLargeFile(ctx context.Context, namespace api.NamespaceID, save SaveRequest, chunking block.Chunking, commit Commit) (result api.CommitResult, err error) {
-	list, err := chunking.HashFile(ctx, save.Source, save.Size)
-	if err != nil {
-		return result, err
+	var list block.List
+	if save.BaseRevision != 0 || chunking.Chunker != block.Fixed || save.Size <= maxSectionSize {
+		if list, err = c.hashRevision(ctx, namespace, save, chunking); err != nil {
+			return result, err
+		}
 	}
-	err = retryMissingBlocks(func(reportedHashes []block.Hash) error {
-		content, err := c.RepeatUpload(ctx, namespace, list, save.Source, save.OnProgress, reportedHashes)
+	err = retryMissingBlocks(func(reportedHashes []block.Hash) (err error) {
+		var content Content
+		if list == nil && save.Size > 0 {
+			list, content, err = c.uploadSections(ctx, namespace, save, chunking)
+		} else {
+			content, err = c.RepeatUpload(ctx, namespace, list, save.Source, save.OnProgress, reportedHashes)
+		}
 		if err != nil {
 			return err
 		}
@@ -142,10 +156,8 @@ func (c *Client) UploadContent(ctx context.Context, namespace api.NamespaceID, l
 // RepeatUpload is UploadContent that also sends forcedHashes, the MissingBlocks of
 // a refused commit. The namespace may reference a block whose copies are all corrupt.
 func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(byteCount int64), forcedHashes []block.Hash) (Content, error) {
-	if onProgress == nil {
-		onProgress = func(int64) {}
-	}
-	transfer := upload{client: c, namespace: namespace, source: source, onProgress: onProgress, slots: semaphore.NewWeighted(parallelBatchCount)}
+	ctx = flow.WithTransferSize(ctx, list.Size())
+	transfer := c.newUpload(namespace, source, onProgress)
 	if len(list) <= block.PageLength {
 		claims, err := transfer.uploadPage(ctx, list, 0, forcedHashes)
 		return Content{Blocks: claims}, err
@@ -176,30 +188,20 @@ type upload struct {
 	source     io.ReaderAt
 	onProgress func(byteCount int64)
 	slots      *semaphore.Weighted
+
+	mutex              sync.Mutex
+	lastCheckpointTime time.Time
 }
 
-// uploadPage uploads the page that starts at offset in the source. A page of
-// large blocks stages checkpoints, so that a later call finds their blocks.
-func (u *upload) uploadPage(ctx context.Context, page block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCheckpointCount)
-	claims, nextIndex, nextOffset := make([]api.BlockClaim, len(page)), 0, offset
-	for checkpoint := range splitBySize(page, checkpointSize) {
-		index, offset := nextIndex, nextOffset
-		nextIndex, nextOffset = index+len(checkpoint), offset+checkpoint.Size()
-		group.Go(func() error {
-			checkpointClaims, err := u.uploadMissingBlocks(ctx, checkpoint, offset, forcedHashes)
-			if err == nil && len(checkpoint) < len(page) {
-				_, err = u.client.StagePage(ctx, u.namespace, checkpointClaims)
-			}
-			copy(claims[index:], checkpointClaims)
-			return err
-		})
+func (c *Client) newUpload(namespace api.NamespaceID, source io.ReaderAt, onProgress func(byteCount int64)) *upload {
+	if onProgress == nil {
+		onProgress = func(int64) {}
 	}
-	return claims, group.Wait()
+	return &upload{lastCheckpointTime: time.Now(), client: c, namespace: namespace, source: source, onProgress: onProgress, slots: semaphore.NewWeighted(parallelBatchCount)}
 }
 
-func (u *upload) uploadMissingBlocks(ctx context.Context, refs block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
+// uploadPage uploads the missing blocks of the page that starts at offset in the source.
+func (u *upload) uploadPage(ctx context.Context, refs block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
 	missingHashes, err := u.client.FindMissingBlocks(ctx, u.namespace, refs)
 	if err != nil {
 		return nil, err
@@ -217,11 +219,22 @@ func (u *upload) uploadMissingBlocks(ctx context.Context, refs block.List, offse
 	}
 	u.onProgress(refs.Size() - distinctRefs.Size())
 
-	group, ctx := errgroup.WithContext(ctx)
-	for batch := range splitBySize(distinctRefs, batchSize) {
-		group.Go(func() error { return u.uploadBatch(ctx, batch, missing) })
+	var unstaged []api.BlockClaim
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelBatchCount)
+	for batch := range distinctRefs.SplitBySize(batchSize) {
+		group.Go(func() error {
+			claims, err := u.uploadBatch(groupContext, batch, missing)
+			if err == nil {
+				u.stageCheckpoint(ctx, u.takeDueClaims(&unstaged, claims))
+			}
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
+		if _, isSourceError := errors.AsType[sourceError](err); isSourceError {
+			u.stageCheckpoint(ctx, unstaged) // The next version of the file probably shares blocks.
+		}
 		return nil, err
 	}
 	claims := make([]api.BlockClaim, len(refs))
@@ -234,56 +247,56 @@ func (u *upload) uploadMissingBlocks(ctx context.Context, refs block.List, offse
 	return claims, nil
 }
 
+// takeDueClaims adds claims to unstaged, and empties and returns it once in each checkpointInterval.
+func (u *upload) takeDueClaims(unstaged *[]api.BlockClaim, claims []api.BlockClaim) (due []api.BlockClaim) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if *unstaged = append(*unstaged, claims...); time.Since(u.lastCheckpointTime) >= checkpointInterval {
+		due, *unstaged, u.lastCheckpointTime = *unstaged, nil, time.Now()
+	}
+	return due
+}
+
+// stageCheckpoint makes the namespace reference uploaded blocks, so that a later call need not send them.
+func (u *upload) stageCheckpoint(ctx context.Context, claims []api.BlockClaim) {
+	if len(claims) > 0 {
+		_, _ = u.client.StagePage(ctx, u.namespace, claims) // The upload does not depend on it.
+	}
+}
+
+// sourceError is a failure to read the file that is being uploaded.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
+
 type missingBlock struct {
 	offset int64
 	token  string
 }
 
 // uploadBatch uploads batch in one request and stores the tokens in missing.
-func (u *upload) uploadBatch(ctx context.Context, batch block.List, missing map[block.Hash]*missingBlock) error {
+func (u *upload) uploadBatch(ctx context.Context, batch block.List, missing map[block.Hash]*missingBlock) (claims []api.BlockClaim, err error) {
 	if err := u.slots.Acquire(ctx, 1); err != nil {
-		return err
+		return nil, err
 	}
 	defer u.slots.Release(1)
 	buffer := bufferpool.Get(int(batch.Size()))
 	blocks, unused := make([]block.Block, len(batch)), buffer
 	for index, ref := range batch {
 		blocks[index], unused = block.Block{Ref: ref, Data: unused[:ref.Size]}, unused[ref.Size:]
-		if err := readFullAt(u.source, blocks[index].Data, missing[ref.Hash].offset); err != nil {
-			return err
+		if err := readat.ReadFull(u.source, blocks[index].Data, missing[ref.Hash].offset); err != nil {
+			return nil, sourceError{err}
 		}
 	}
 	tokens, err := u.client.UploadBlocks(ctx, u.namespace, blocks)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	bufferpool.Put(buffer)
 	for index, ref := range batch {
 		missing[ref.Hash].token = tokens[index]
+		claims = append(claims, api.BlockClaim{Ref: ref, Token: tokens[index]})
 	}
 	u.onProgress(batch.Size())
-	return nil
-}
-
-func readFullAt(source io.ReaderAt, buffer []byte, offset int64) error {
-	if count, err := source.ReadAt(buffer, offset); count < len(buffer) {
-		return fmt.Errorf("read %d bytes at offset %d: %w", len(buffer), offset, err)
-	}
-	return nil
-}
-
-// splitBySize yields consecutive parts of list. Each ends when it reaches targetSize bytes or block.PageLength blocks.
-func splitBySize(list block.List, targetSize int64) iter.Seq[block.List] {
-	return func(yield func(block.List) bool) {
-		start, size := 0, int64(0)
-		for index, ref := range list {
-			size += int64(ref.Size)
-			if end := index + 1; size >= targetSize || end-start == block.PageLength || end == len(list) {
-				if !yield(list[start:end]) {
-					return
-				}
-				start, size = end, 0
-			}
-		}
-	}
+	return claims, nil
 }

@@ -5,43 +5,37 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"net/http"
 	"net/url"
-	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
-	"github.com/tessera-drive/tessera/internal/wait"
-)
-
-const (
-	// A gateway sends a heartbeat at least every second.
-	heartbeatTimeout = 1500 * time.Millisecond
-	maxStreamSilence = 4500 * time.Millisecond
-	// A deadline also passes while this process is stalled, so a timed-out read is repeated briefly.
-	readGracePeriod        = 100 * time.Millisecond
-	initialWatchBufferSize = 1 << 10
-	// The buffer grows past this size only for a frame that needs it.
-	preferredWatchBufferSize = 128 << 10
+	"github.com/tessera-drive/tessera/internal/base/wait"
 )
 
 // ErrOutOfOrder ends a watch whose stream skipped or repeated an entry.
 var ErrOutOfOrder = errors.New("watch stream is out of order")
 
-var errSilentStream = fmt.Errorf("%w: watch stream received no heartbeat for %s", errUnresponsive, heartbeatTimeout)
-
-// WatchHandler receives a watch stream on the goroutine that called Watch.
+// WatchHandler receives a watch stream on the goroutine that called Watch or Watcher.Run.
 // Every field is optional. An error from a function ends the watch.
 type WatchHandler struct {
 	// OnEntries receives the next entries of one namespace.
 	OnEntries func(event api.WatchEvent) error
 	// OnFrames receives the same entries without the cost of decoding. frames is valid only during the call.
 	OnFrames func(frames []wire.EntryFrame) error
-	// OnConnectionChange receives nil when a stream starts, and the cause when a stream or a connection attempt fails.
+	// OnConnectionChange receives nil once every namespace is subscribed, and the cause when a subscription or a connection attempt fails.
 	OnConnectionChange func(err error)
+	// OnRefusal receives the reason why the server refuses the cursor of namespace, which is then no
+	// longer watched. The other namespaces continue. Without OnRefusal, the refusal ends the watch.
+	OnRefusal func(namespace api.NamespaceID, err error)
+	// WillDownload declares that the device downloads every new revision. The gateway may then send the
+	// blocks of a small one after its entry, and FetchBlocks needs no request for them.
+	WillDownload bool
 }
 
 // Watch delivers every entry after cursors exactly once, in journal order,
@@ -49,176 +43,227 @@ type WatchHandler struct {
 // when ctx ends, the handler fails, the server refuses a cursor or the token, or
 // a certificate is untrusted and every other gateway has failed too.
 func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchHandler) error {
-	state := &watch{ctx: ctx, client: c, handler: handler, cursors: make(map[api.NamespaceID]*api.Cursor, len(cursors))}
-	for _, cursor := range cursors {
-		state.cursors[cursor.Namespace] = &cursor
+	if len(cursors) == 0 {
+		return api.NewProblem(api.CodeInvalidRequest, "the watch has no cursor")
 	}
-	defer func() {
-		if state.replacement != nil {
-			state.replacement.closeStream()
+	watcher := c.NewWatcher(handler)
+	for _, cursor := range cursors {
+		watcher.Add(cursor)
+	}
+	return watcher.Run(ctx)
+}
+
+// Watcher is a Watch whose namespaces can change while it runs. Add and Remove are safe for concurrent use, also in the handler.
+type Watcher struct {
+	client  *Client
+	handler WatchHandler
+	// signal wakes Run after any event.
+	signal chan struct{}
+	frames []wire.EntryFrame // Owned by Run.
+
+	mutex         sync.Mutex
+	subscriptions map[api.NamespaceID]*subscription
+	// changed holds the subscriptions that Run must look at, each at most once.
+	changed []*subscription
+}
+
+// subscription is the state of one namespace across connections. Run owns the fields without a comment.
+type subscription struct {
+	isRemoved atomic.Bool
+	// Watcher.mutex guards these. isStarted is set once Run has seen the subscription, and so the end of its predecessor.
+	isQueued, isStarted bool
+
+	cursor       api.Cursor
+	stream       *channelStream
+	remainder    []byte
+	failureCount int
+	retryTime    time.Time
+}
+
+// NewWatcher returns a watcher without namespaces.
+func (c *Client) NewWatcher(handler WatchHandler) *Watcher {
+	return &Watcher{client: c, handler: handler, signal: make(chan struct{}, 1), subscriptions: map[api.NamespaceID]*subscription{}}
+}
+
+// Add watches the namespace of cursor from that position, in place of any earlier one. See IsCurrent.
+func (w *Watcher) Add(cursor api.Cursor) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.removeLocked(w.subscriptions[cursor.Namespace])
+	w.subscriptions[cursor.Namespace] = &subscription{cursor: cursor}
+	w.enqueueLocked(w.subscriptions[cursor.Namespace])
+}
+
+// Remove stops watching namespace. See IsCurrent.
+func (w *Watcher) Remove(namespace api.NamespaceID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.removeLocked(w.subscriptions[namespace])
+}
+
+// IsCurrent is for the handler. It is false if Add or Remove has changed namespace since the entries were received.
+func (w *Watcher) IsCurrent(namespace api.NamespaceID) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.subscriptions[namespace] != nil && w.subscriptions[namespace].isStarted
+}
+
+func (w *Watcher) removeLocked(removed *subscription) {
+	if removed != nil && !removed.isRemoved.Swap(true) {
+		delete(w.subscriptions, removed.cursor.Namespace)
+		w.enqueueLocked(removed)
+	}
+}
+
+func (w *Watcher) enqueue(changed *subscription) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.enqueueLocked(changed)
+}
+
+func (w *Watcher) enqueueLocked(changed *subscription) {
+	if !changed.isQueued {
+		changed.isQueued, w.changed = true, append(w.changed, changed)
+	}
+	w.wake()
+}
+
+func (w *Watcher) wake() {
+	wait.SendSignal(w.signal)
+}
+
+// takeChanged returns the changed subscriptions, and reuses spare for the next ones.
+func (w *Watcher) takeChanged(spare []*subscription) (changed []*subscription) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	changed, w.changed = w.changed, spare[:0]
+	for _, current := range changed {
+		current.isQueued, current.isStarted = false, true
+	}
+	return changed
+}
+
+func (w *Watcher) hasChanges() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.changed) > 0
+}
+
+// takeAll returns every subscription, and forgets the changes so far.
+func (w *Watcher) takeAll() []*subscription {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	all := slices.Collect(maps.Values(w.subscriptions))
+	for _, current := range all {
+		current.isQueued, current.isStarted = false, true
+	}
+	w.changed = nil
+	return all
+}
+
+// Run delivers entries, and returns in the same cases as Watch. After it has returned, it may be called again.
+func (w *Watcher) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, w.wake)()
+	for failureCount, untrustedCount := 0, 0; ctx.Err() == nil; {
+		if len(w.takeAll()) == 0 {
+			<-w.signal
+			continue
 		}
-	}()
-	for shortStreamCount := 0; ; shortStreamCount++ {
-		stream, err := state.openStream(ctx)
-		if err == nil {
-			err = state.consumeStream(ctx, stream)
+		target, active, err := w.client.connect(ctx, false)
+		startTime := time.Now()
+		if active != nil {
+			err = (&channelWatch{Watcher: w, channel: active}).run(ctx)
+		} else if err == nil {
+			err = w.watchOverHTTP(ctx, target, failureCount)
 		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
-		if ctx.Err() != nil || !isRetryable(err) {
-			return cmp.Or(ctx.Err(), err)
+		if time.Since(startTime) > 2*heartbeatTimeout {
+			failureCount, untrustedCount = 0, 0
 		}
-		state.reportConnection(err)
-		c.lastFailedGateway.Store(stream.gateway)
-		c.avoidGateway(stream.gateway, err)
-		if time.Since(stream.startTime) > heartbeatTimeout {
-			shortStreamCount = 0
+		if err == nil || ctx.Err() != nil {
+			continue
 		}
-		if err := wait.Sleep(ctx, computeRetryDelay(shortStreamCount, 0)); err != nil {
+		if !w.client.shouldRetry(err, &untrustedCount) {
 			return err
 		}
+		if target != nil {
+			err = target.wrapError(err)
+			w.client.avoidGateway(target, err)
+		}
+		w.reportConnection(err)
+		_ = wait.Sleep(ctx, computeRetryDelay(failureCount, 0)) // The loop checks ctx.
+		failureCount++
 	}
+	return ctx.Err()
 }
 
-// watch is the state of a Watch call across its streams.
-type watch struct {
-	ctx     context.Context
-	client  *Client
-	handler WatchHandler
-	cursors map[api.NamespaceID]*api.Cursor
-	// replacement was opened at the current cursors while the previous stream was silent.
-	replacement *streamAttempt
-}
-
-func (w *watch) reportConnection(err error) {
+func (w *Watcher) reportConnection(err error) {
 	if w.handler.OnConnectionChange != nil {
 		w.handler.OnConnectionChange(err)
 	}
 }
 
-func (w *watch) newRequest() *request {
+// handleRefusal returns a permanentError unless the handler accepts the loss of one namespace.
+func (w *Watcher) handleRefusal(refused *subscription, refusal error) error {
+	if w.handler.OnRefusal == nil || api.GetCode(refusal) == api.CodeUnauthenticated {
+		return permanentError{refusal}
+	}
+	w.mutex.Lock()
+	wasRemoved := refused.isRemoved.Load()
+	w.removeLocked(refused)
+	w.mutex.Unlock()
+	if !wasRemoved {
+		w.handler.OnRefusal(refused.cursor.Namespace, refusal)
+	}
+	return nil
+}
+
+func newWatchRequest(subscriptions ...*subscription) *request {
 	call := &request{method: http.MethodGet, path: "/v1/watch", query: url.Values{}, accept: api.MediaTypeWatch}
-	for _, cursor := range w.cursors {
-		call.query.Add("cursor", cursor.String())
+	for _, current := range subscriptions {
+		call.query.Add("cursor", current.cursor.String())
 	}
 	return call
 }
 
-func (w *watch) openStream(ctx context.Context) (stream *streamAttempt, err error) {
-	if stream, w.replacement = w.replacement, nil; stream != nil {
-		return stream, nil
-	}
-	search := streamSearch{client: w.client, call: w.newRequest(), hedgeDelay: hedgeDelay, onFailure: w.reportConnection}
-	return search.findStream(ctx, nil)
+// adoptHistoryID makes a reconnection detect a restore in between.
+func (s *subscription) adoptHistoryID(historyID string) {
+	s.cursor.HistoryID = cmp.Or(s.cursor.HistoryID, historyID)
 }
 
-// consumeStream delivers the entries of stream until it fails.
-func (w *watch) consumeStream(ctx context.Context, stream *streamAttempt) error {
-	defer stream.closeStream()
-	defer context.AfterFunc(ctx, stream.closeStream)()
-	stream.gateway.watchCount.Add(1)
-	defer stream.gateway.watchCount.Add(-1)
-	stream.gateway.hasServed.Store(true)
-	stream.connection.Load().watch = w
-	// Adopting the history ID makes a reconnection detect a restore in between.
-	for _, cursor := range w.cursors {
-		cursor.HistoryID = cmp.Or(cursor.HistoryID, stream.response.Header.Get(api.HeaderHistoryID))
+// deliverData delivers the complete frames of remainder and data, and returns the rest. getCursor returns nil for
+// an unexpected namespace. A gap or a repeated entry is a server bug, so it ends the watch instead of being retried unnoticed.
+func (w *Watcher) deliverData(remainder, data []byte, getCursor func(api.NamespaceID) *api.Cursor) ([]byte, error) {
+	if len(remainder) > 0 {
+		data = append(remainder, data...)
 	}
-	w.reportConnection(nil)
-	return fmt.Errorf("gateway %s: %w", stream.gateway.baseURL, w.readStream(stream.response.Body))
-}
-
-// readConnection abandons a silent stream only once another has started. When all gateways are merely slow, the stream survives.
-func (w *watch) readConnection(active *connection, buffer []byte) (int, error) {
-	for _, timeout := range [...]time.Duration{heartbeatTimeout - readGracePeriod, readGracePeriod} {
-		if count, err := active.readWithin(buffer, timeout); count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return count, err
-		}
+	frames, consumed, err := wire.ParseFrames(w.frames[:0], data)
+	defer clear(frames)
+	if w.frames = frames; err != nil {
+		return nil, err
 	}
-	return w.readDuringSearch(active, buffer)
-}
-
-// readDuringSearch races a read of the silent connection against the start of a replacement.
-func (w *watch) readDuringSearch(silent *connection, buffer []byte) (count int, err error) {
-	ctx, cancel := context.WithCancel(w.ctx)
-	defer cancel()
-	var reader sync.WaitGroup
-	reader.Go(func() {
-		if count, _ = silent.readWithin(buffer, maxStreamSilence-heartbeatTimeout); count > 0 {
-			cancel()
-		} else {
-			silent.gateway.isSilent.Store(true)
-			w.client.avoidGateway(silent.gateway, errSilentStream)
-		}
-	})
-	hasReportedFailure := false
-	search := streamSearch{client: w.client, call: w.newRequest(), hedgeDelay: hedgeDelayAfterSilence, onFailure: func(err error) {
-		hasReportedFailure = true
-		w.reportConnection(err)
-	}}
-	w.replacement, err = search.findStream(ctx, silent.gateway)
-	isAbandoned := w.replacement != nil || ctx.Err() == nil
-	if isAbandoned {
-		silent.close()
-	}
-	if reader.Wait(); isAbandoned || count == 0 {
-		return 0, cmp.Or(err, errSilentStream)
-	}
-	if hasReportedFailure {
-		w.reportConnection(nil)
-	}
-	return count, nil
-}
-
-func (w *watch) readStream(body io.Reader) error {
-	buffer, length := make([]byte, initialWatchBufferSize), 0
-	var frames []wire.EntryFrame
-	for {
-		count, readError := body.Read(buffer[length:])
-		if w.replacement != nil {
-			return errSilentStream // The replacement repeats whatever this read has returned.
-		}
-		length += count
-		parsed, consumed, err := wire.ParseFrames(frames[:0], buffer[:length])
-		if frames = parsed; err == nil && len(frames) > 0 {
-			err = w.deliverFrames(frames)
-		}
-		if err = cmp.Or(err, readError); err != nil {
-			return err
-		}
-		remainder := buffer[consumed:length]
-		if length == len(buffer) && (consumed == 0 || length < preferredWatchBufferSize) {
-			buffer = make([]byte, 2*length)
-		}
-		length = copy(buffer, remainder)
-	}
-}
-
-// deliverFrames advances the cursors and calls the handler. A gap or a repeated
-// entry is a server bug, so it ends the watch instead of being retried unnoticed.
-func (w *watch) deliverFrames(frames []wire.EntryFrame) error {
-	var cursor *api.Cursor
 	for _, frame := range frames {
-		if cursor == nil || cursor.Namespace != frame.Namespace {
-			cursor = w.cursors[frame.Namespace]
-		}
+		cursor := getCursor(frame.Namespace)
 		if cursor == nil || frame.Seq != cursor.Seq+1 {
-			return permanentError{fmt.Errorf("%w: received %s:%d after cursor %v", ErrOutOfOrder, frame.Namespace, frame.Seq, cursor)}
+			return nil, permanentError{fmt.Errorf("%w: received %s:%d after cursor %v", ErrOutOfOrder, frame.Namespace, frame.Seq, cursor)}
 		}
 		cursor.Seq = frame.Seq
 	}
-	var err error
-	if w.handler.OnFrames != nil {
+	if len(frames) > 0 && w.handler.OnFrames != nil {
 		err = w.handler.OnFrames(frames)
 	}
 	if err == nil && w.handler.OnEntries != nil {
 		err = deliverEntries(frames, w.handler.OnEntries)
 	}
 	if err != nil {
-		return permanentError{err}
+		return nil, permanentError{err}
 	}
-	return nil
+	if consumed == 0 && len(remainder) > 0 {
+		return data, nil
+	}
+	return append([]byte(nil), data[consumed:]...), nil
 }
 
 func deliverEntries(frames []wire.EntryFrame, onEntries func(api.WatchEvent) error) error {

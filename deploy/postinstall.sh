@@ -5,3 +5,5 @@ getent passwd tessera >/dev/null ||
   useradd --system --user-group --home-dir /var/lib/tessera --shell /usr/sbin/nologin tessera
 chown root:tessera /etc/tessera
 chmod 750 /etc/tessera
+# An upgrade may have changed the units.
+[ ! -d /run/systemd/system ] || systemctl daemon-reload

@@ -46,7 +46,7 @@ The runtime's monitor thread, which profiles do not show, took a further sixth o
 | Change (quiet, `small-write`) | Storage CPU ms per save | Kept |
 |---|---|---|
 | None | 0.75, 0.78, 0.79 | |
-| Raw system calls on sockets (`internal/netio`) | 0.69, 0.70, 0.68 | Yes |
+| Raw system calls on sockets (`internal/base/netio`) | 0.69, 0.70, 0.68 | Yes |
 | Raw, and a timer slack of 0.5 ms | 0.64, 0.64, 0.63 | No: it was set from outside the process |
 | Raw, and `GOMAXPROCS=1` | 0.53, 0.51, 0.50 | No: it caps a node at one core |
 | Raw, one processor, parallel writes, 10 ms sync interval | 0.26, 0.25, 0.25 | As `--cpus` and settings |

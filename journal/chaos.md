@@ -100,7 +100,7 @@ the counts above are lower bounds. Workload, seeds and the 8-core VMs are unchan
 | 5cb0634 | 135, 136, 127, 138, 128, 141 | 0 |
 | 35ab2f7 | 144, 140, 136, 143, 131, 140 | 0 |
 
-## More timeouts during outages (open)
+## More timeouts during outages
 
 The hour of chaos had 119 failed requests on fe2f68c, 675 on 01c1830 and 1,906 on 588be37, each on other VMs. I guessed that the VMs differed.
 `chaos --duration 60s --scenarios power-loss,stale-majority` on 8 cores of one machine, in alternating pairs of about 18,000 saves each, shows a small real difference:
@@ -114,3 +114,24 @@ The hour of chaos had 119 failed requests on fe2f68c, 675 on 01c1830 and 1,906 o
 In the inspected runs nearly all are saves that reach their 10 s timeout during an outage. The save p99 was 7.0 to 7.4 s in every run, and none had a violation.
 In the Raft simulation, both commits recover from a restart of all voters and from a paused majority within 60 ms of each other (median, p99 and maximum of 3,000 seeds).
 The GC repetitions may explain a part. The audit relay and the per-user limit were not measured separately.
+
+### The cause is the speed of the machine
+
+That conclusion was wrong, and the first guess was right. The two commits of the extreme hours ran in alternation on one 8-core VM.
+`taskset` then left them five cores, which is within the factor of two by which those VMs differ. Cells are failed requests.
+
+| Run | Cores | fe2f68c (119 in its hour) | 588be37 (1,906 in its hour) |
+|---|--:|--:|--:|
+| 60 s of `power-loss,stale-majority`, seeds 107, 111 and 112 | 8 | 0, 2, 0 | 2, 0, 0 |
+| The same | 5 | 2, 118, 244 | 1, 82, 0 |
+| 600 s of all scenarios, seed 107 | 8 | 43 (19 in its hour) | 25 |
+
+The older commit fails at least as many requests on the same machine, and either fails a hundred times as many on a slower one.
+
+The count is that sensitive because it is a threshold. A save fails after 10 s, and `stale-majority` removes the quorum for 6 s. The election, the reconnection of
+3,938 devices and the 1,800 waiting saves then take CPU time on the machine that also runs the devices. On eight cores the p99.9 of saves was 7.7 to 8.2 s, and
+on five 9.0 s or more. Past 10 s, each further second fails about 300 saves. The margin also shrinks during a run: the time until `healthy` after a power loss grew
+from about 5 s to about 10 s within 600 s, in both commits.
+
+The hour on 2d6e8e2, which precedes fe2f68c, had already shown this with 858 failed requests ([independent-check.md](independent-check.md)).
+The small difference in the first table did not repeat. To compare commits, use the p99.9 of saves on one machine, and not this count.

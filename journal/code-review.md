@@ -15,7 +15,7 @@ The contracts of etcd raft, Pebble and fsnotify were applied from prior knowledg
 | Availability | A write got 507 in the seconds before the control group replaced full standbys | `TestWriteToAFullPartitionIsRetriedWhileTheMapHasWritableDomains` |
 | Wrong answer | An interrupted forced recovery could leave the control group truncated under the old history ID | `TestForcedRecoveryChangesTheHistoryIDWithoutARequest` |
 | Durability | A running node with a dead disk kept sending heartbeats, so its blocks stayed at two copies | `TestRunningNodeWithFailedDiskIsReplacedAndReturnsWhenTheDiskRecovers` |
-| Resources | With kqueue the watcher would keep all descriptors after `EMFILE`, leaving none for polling. Not run on macOS | `TestDescriptorExhaustionReleasesAllWatches` |
+| Resources | With kqueue the watcher would keep all descriptors after `EMFILE`, leaving none for polling. Not run on macOS | None: the kqueue watcher was later replaced by polling |
 | Resources | Direct responses chose their TLS record size before parsing `Content-Length`, so the limit never applied. The effect on CPU is not measured | `TestDirectResponseOfOneBlockUsesSmallRecords` * |
 | Resources | A state record with a distant parent ID grew the node table one slot at a time, to 2 GiB | `TestLoadingADistantNodeIDGrowsTheTableOnce`, `TestParentIDAboveTheStoredLimitIsCorruption` |
 | Wrong answer | A browser's conflict copy took two commits, so closing the tab between them left it out of the conflict list. `PUT` now takes `conflict_of` | `TestPutCreatesAConflictCopyInOneCommit`, `TestWebInterface` |
@@ -60,7 +60,7 @@ Running the shard tests with `GOMAXPROCS(1)` keeps their assertions and schedule
 They explore fewer interleavings; only the multi-process tests run that code in parallel.
 
 `deadcode` found three unreachable functions, which are removed. The 200 largest duplicates outside generated code are
-import lists, declarations and other runs of equal shape. Two copies of a cancellable sleep became `internal/wait`.
+import lists, declarations and other runs of equal shape. Two copies of a cancellable sleep became `internal/base/wait`.
 
 ## Fuzzing
 

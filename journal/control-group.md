@@ -40,7 +40,7 @@ CPU is the whole process, so it includes repair and Raft.
 | A node is killed: healthy again | 6.5 s, of which 6 are the two delays; 13 map versions; 49 ms of CPU per storage node |
 | Nodes wrongly marked down | 0 |
 
-`go test -bench PlanNodeLoss ./internal/placement`: 33 ms at 400 nodes and 614 ms at 4,000. A plan
+`go test -bench PlanNodeLoss ./internal/cluster/placement`: 33 ms at 400 nodes and 614 ms at 4,000. A plan
 runs only when a node changes, and reports do not trigger one.
 
 `go test -run '^$' -bench . -benchtime 1x ./test/operations` creates 100,000 records with 256 requests in flight:

@@ -82,3 +82,7 @@ remains with devices on their own processors was not measured.
 
 `BenchmarkPopularFile` (2,000 new connections download one 8 MiB file) takes 2.9, 2.0 and 1.9 s and reads each block from storage once.
 The slowest save of another user meanwhile was 367, 186 and 381 ms.
+
+## Later
+
+[The device channel](device-channel.md) has replaced the direct HTTP path, parking, and the SDK's own pool and dial policy. Their code is at 596f63c.

@@ -4,7 +4,8 @@
 
 The other fault tests were written with the implementation and share its SDK, so they can share its wrong assumptions.
 `test/independent` was written from the README, `docs/` and `api/openapi.yaml`, without reading the code or its tests.
-It imports nothing from this module. `test/independent/doc.go` has the commands.
+Its HTTP part imports nothing from this module. Later parts use the SDK, the CLI and the fault injection of a `-tags faults` build.
+`test/independent/doc.go` has the commands.
 
 ## What the product promises
 
@@ -55,6 +56,106 @@ Parsing segment files would check every block for P1, but it would copy the impl
 | `drop-watch-event` | 306 of P5 |
 | `skip-restart-recovery` | Fails, but only because the cluster never becomes healthy after the stale majority |
 | `skip-gc-fence` | **Not detected.** A client cannot hold a commit between its pin and its proposal. `test/chaos` can |
+
+## The channel, sync, the mount and jobs
+
+Half of the writers and watchers use the SDK, and their records pass through the same checker. The cluster is first aged with `tessera-bench fill`,
+and has a small Raft log and archive, so that replicas catch up from both the archive and snapshots.
+
+| Claim | Check |
+|---|---|
+| P1 to P7 and idempotency hold on the channel | As above. One save in 400 is too large for the channel. One watcher asks for pushed blocks and reads every revision |
+| A filtered feed loses no entry (P5, P7) | A watcher adds a new namespace within 10 ms of its first commit, without reconnecting |
+| An open channel meets the bounds for removals and revocations | Its watch ends with the right code. It gets no entry and no reply from after the removal, or from 5 s after the revocation |
+| A directory shows only whole saves (P2) | An application on each client reads a shared document and saves unique content later, in place or by rename. Every read and every revision is one of these saves |
+| The base is what was read (P3) | Each revision of a document descends from the one that it replaces, unless its client was stopped between the read and the save |
+| No durable save is lost (P4) | Each fsynced save, or one that descends from it, is a revision of the document or of a conflict copy |
+| `status --wait` means acknowledged; absence is no deletion (I10) | The head that is read after exit status 0 covers every earlier save. No document is deleted or moved |
+| A directory never goes back (P5); a mount follows within 5 s (P7) | Each client polls the size of a file that grows with each revision |
+| `fsync` on a mount survives a crash; all directories converge | Each client changes a tree of its own (writes at offsets, holes, truncations, renames of files and directories, removals) and compares it with a model. At the end every client must show every model |
+| A job survives its caller and its leader, and reports no false loss | An `fsck` request is cut off after 200 ms. The job must succeed with no lost block |
+
+New faults: one-way, two-way and partial partitions; slow disks and links; simulated power loss of a minority and of all nodes; full disks and failed fsyncs; bit rot in any file;
+replacement of a storage or metadata node with a power loss during the drain; clients that are killed or paused, also while their commits are unanswered; a slow or one-way client link.
+
+**P7 in CI.** The bound was off by default, because a busy machine fails it. A goroutine now repeats a sleep of 20 ms and an fsync, and a delay excludes each round that ended over 30 ms late.
+No injected fault delays that goroutine. Under `-race` on two cores of a machine with a load average above 100, it found 37 s of stalls in 171 s, and the longest remaining delay was 1.2 s.
+It does not see a node that is starved while the test process is not.
+
+### Results
+
+Seeds 1, 11 and 21 ran on the code of 45a92e0, and seeds 31 to 33 on ced31ff, three at a time on one loaded 32-core machine, with 2,000 to 100,000 earlier revisions.
+Their 115 fault rounds gave no violation.
+
+| Checked operations | HTTP | Channel | Sync | Mount |
+|---|--:|--:|--:|--:|
+| P1 | 10,294 | 7,359 |  |  |
+| P2 | 55,093 | 103,455 | 2,996 | 1,891 |
+| P3 | 25,377 | 21,220 | 1,848 | 1,325 |
+| P4 | 21,774 | 18,143 | 2,996 | 1,859 |
+| P5 | 234,694 | 234,694 | 20,550 | 15,317 |
+| P6 | 21,774 | 18,143 |  |  |
+| P7 | 233,514 | 233,492 |  | 11,956 |
+| I10 |  |  | 2,896 | 1,772 |
+
+They also checked 2,113 first subscriptions, 1,302 channels that lost their access, 41,805 operations on trees and 104 `fsck` jobs.
+P1 counts the saves before a scan of the disks. The longest delay was 2.0 s, stalls included.
+
+**One bug.** Seed 11 passed, but took three minutes longer: `tessera status --wait` waited for its timeout while sync held deletions, and would have waited forever without one.
+446da42 fixes that, and `test/sync` covers it. Seed 41 passed all 20 scenarios on that commit.
+
+Earlier runs of the extended check, between f6789e6 and that commit, used seeds 1 to 12. Seeds 3 to 10 and 12 passed. The failures were:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 1 | The progress of an `fsck` went from 32 to 31 partitions | The manual does not claim that it only grows: slices may run twice after a leader change, and checkpoints are not fenced by term. The assertion was removed |
+| 1, 2 | A synced document was absent for a moment | Sync renames a losing save to its conflict copy before it downloads the original. The check now allows exactly that case. An application can see it |
+| 11 | Two paused metadata nodes died | The shell that had started the run killed its stopped processes when it exited. A paused `sleep` died in the same way |
+| 11 | `status --wait` reported held deletions | Correct: the tree workload had deleted over 64 MiB within 10 minutes. It now confirms them, as a user would |
+
+With `skip-base-check` the check reported 147 violations of P3. With `skip-fsync` and a power loss, an `fsck` job found 1,985 lost blocks.
+The checks of directories have failed only on doctored records and in the cases above.
+
+Not checked: several machines; power loss of a client, as opposed to a kill; locks, pins, packages and held changes in directories; `job cancel`.
+
+### Review of changed tests
+
+Every change to an existing test since 2ce43ea was read, except mechanical renames after f6789e6, for which the number of assertions per test was compared.
+
+| Change | Verdict |
+|---|---|
+| `test/repairsim` plans the table inside its convergence condition | As strict. It also requires that no move remains to be planned, and the exact count of copies is still checked |
+| `test/operations/audit_test.go` turns `metadata.avoid_slow_leaders` off | As strict. It keeps the partition in force that the assertions need. This check covers the audit log with the default |
+| Tests of the SDK's pool, the direct HTTP path, parking and heap tuning were deleted | Their code is gone |
+| Tests of concurrent attempts at unreachable gateways were deleted | **Weakened:** the search for a channel has that behaviour and had no test. `TestSearchKeepsEarlierAttemptsWhileItTriesFurtherGateways` restores it |
+| The scrub planner's and the limiter's tests were deleted | They moved to `scrubber_test.go` and `budget_test.go` |
+
+## Results on 69b28cd
+
+One run of `-run UnderFaults -duration 5m -seed 51`, on four cores of a loaded machine, passed 43 fault rounds without a violation. The longest delay was 1.9 s.
+Later commits were not checked.
+
+| Checked operations | HTTP | Channel | Sync | Mount |
+|---|--:|--:|--:|--:|
+| P1 | 2,443 | 2,152 |  |  |
+| P2 | 13,576 | 22,164 | 758 | 335 |
+| P3 | 6,226 | 5,516 | 525 | 232 |
+| P4 | 5,401 | 4,750 | 758 | 333 |
+| P5 | 22,142 | 22,142 | 6,525 | 3,139 |
+| P6 | 5,401 | 4,750 |  |  |
+| P7 | 22,054 | 22,054 |  | 2,752 |
+| I10 |  |  | 732 | 330 |
+
+No change to an existing test since 172c660 lost strictness.
+
+A script of 30 s also used two sync clients, one at 20 Mbit/s, and a mount, with seven metadata nodes and 4 MiB blocks. It ran ffmpeg, git, rsync, vim and sqlite3
+during client kills, drains, GC cycles and changes of roles and settings. No edit was lost. Its concurrent edits on the mount after a promotion did not run, because of the second finding.
+
+| Finding | State |
+|---|---|
+| A viewer creates a directory with a file. The directory is `blocked`, but the file and the status stay `pending`, so `status --wait` runs to its timeout | Open: `reportUnsyncedNode` does not consider a blocked ancestor |
+| A mount returns `EACCES` for 11 s after a viewer becomes an editor | Intended (`roleRefreshInterval`), but absent from `docs/editors/mount.md` |
+| For a conflict of a repository, `tessera conflicts` names the loser, who had created the directory, as the author of both sides | Open; seen once |
 
 ## Results on 588be37
 
@@ -319,7 +420,7 @@ other file, upload, commit with the same key (200). The regression test is `chec
 | After a forced recovery and then a restore, sync turned a file's newer content into a conflict copy | Fixed in fd4fa2d |
 
 A wrong guess: three sync clients appended unique lines to nine files, with renames and 83 SIGKILLs, and 83 of 1,587 lines were in no file afterwards.
-That looked like data loss. All were in earlier revisions of conflict copies, which the same device's next losing save had replaced, as `docs/sync.md` specifies.
+That looked like data loss. All were in earlier revisions of conflict copies, which the same device's next losing save had replaced, as `docs/editors/sync.md` specifies.
 
 By hand, these worked as documented: the demo from a fresh clone; conflicts, locks, case clashes, an edit during a move, held deletions and undeletion;
 the deployment on five machines; every runbook procedure; backup and restore; and the Debian package outside a checkout.

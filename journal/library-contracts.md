@@ -32,7 +32,7 @@ and a `Remove` before every `Add` would queue one event per directory in each fu
 
 - `MsgStorageAppendResp` is delivered before the write is durable, deliberately. A commit still needs a durable quorum.
 - `vfs.File` documents `WriteAt` only for `OpenReadWrite`, and `segment` uses it after `Create`. The default `Create` opens without `O_APPEND`, so it works. Check it when upgrading Pebble.
-- fsnotify reports neither remote changes on network volumes nor an unmount. The periodic rescan finds them; `docs/sync.md` now recommends `--poll`.
+- fsnotify reports neither remote changes on network volumes nor an unmount. The periodic rescan finds them; `docs/editors/sync.md` now recommends `--poll`.
 - Events have no `id`, so an `EventSource` that reconnects by itself repeats entries. The web interface reconnects with a new cursor.
 
 Not opened: fsnotify's kqueue and Windows backends; recovery in `multiraft/core`; `segment` except its appender; the system calls of `localfs`.

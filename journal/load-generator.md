@@ -37,3 +37,16 @@ were verified in 1.3 s, journals included. `--read-back-fraction` exists for tun
   after eight failed checks.
 - `acked_saves_per_s` counts acknowledgements by arrival time. Counting by intended start would credit an overloaded cluster with
   the backlog that it drains after the run.
+
+## Downloads as in sync
+
+`download_fraction` was the probability that a device fetched one revision, with a request for each. No real device does that. Sync asks for pushed blocks, fetches the rest of a delivery in one request, and fetches nothing for a move.
+The fraction now selects devices that do the same. The counts per namespace are rounded so that a group downloads as many revisions as before, apart from moves.
+A fifth of `peak` made 0.9 download requests per commit before, and 0.06 to 0.14 afterwards. **That lowers the CPU time per save by itself**, so a comparison across this change includes it.
+
+## Costs that real devices do not have
+
+In a reconnection storm, 12 of the 48 core-seconds that the load processes spent on connecting were first writes to fresh heap pages, which are expensive in a VM. A worker now fills its heap once before the warm-up.
+One large allocation did not work: the collector's goal fell afterwards, and the runtime began to return the pages. Transparent huge pages made no difference above the noise (2.6 and 4.2 s against 3.6 and 4.2 s).
+
+The control group shared processes with the storm, and its saves started up to 3.7 s late (p99). It now has a worker of its own. With that and the [yielding of reconnected devices](reconnection.md#the-storm-on-the-device-channel), its save p99 fell from 2,818 to 145 ms at a fifth of the size.

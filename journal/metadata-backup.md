@@ -26,3 +26,17 @@ Only the last option was built, so there are no comparative figures.
 - A gateway that stays up still caches the old history ID, so the restore probes the backup's gateways and storage nodes and refuses while one answers.
 - The restored partition table can be out of date. Listing every node as a former member of every partition would not fit in a Raft entry at 400 nodes.
   It is also unnecessary: repair already hands off blocks from nodes that are not holders. The test adds a node after the backup to cover this.
+
+## Parallel and resumable
+
+One request read the groups in turn from their leaders, and one gateway core compressed them. Any failure began the whole backup again, and a billion revisions take an hour at that rate.
+
+| Option | Verdict |
+|---|---|
+| A job in the control group, like GC | It needs a destination that the nodes can write. The destination is a file on the caller's machine, so only the caller knows what is durable |
+| Resume at a key, from a new snapshot | The group would mix two moments, and its indexes would contradict each other |
+| Keep a snapshot open between requests | Saves at most one group's time, and needs leases that pin disk space |
+| The group is the unit: any voter compresses its snapshot into one Zstandard frame, and the caller keeps finished frames | Chosen. Frames concatenate, so the file format is the same |
+
+Resuming needs a flag. Otherwise a daily backup to one path would silently contain yesterday's groups.
+A backup to a repository can reuse the unit: a job hands groups to the metadata nodes, `writeGroup` writes to the repository instead of a stream, and chunks are already ordered key ranges that can be addressed by content.

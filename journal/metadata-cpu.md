@@ -29,7 +29,7 @@ Before 4590245, all but the first query of an interval waited for the round afte
 
 ## Cheaper applying
 
-`GOGC=400 go test ./internal/journal -run '^$' -bench Commit/rename -benchtime 30000x -cpu 4`, alternating runs, and one 12 s run of the model with three threads per node:
+`GOGC=400 go test ./internal/metadata/journal -run '^$' -bench Commit/rename -benchtime 30000x -cpu 4`, alternating runs, and one 12 s run of the model with three threads per node:
 
 | Change | Commit | µs per rename and replica | Model: server µs | Save p99 ms |
 |---|---|---|--:|--:|
@@ -66,7 +66,7 @@ The cluster figures omit one run each for which the host withheld CPU time.
 | Attempt | Server µs per save | Without it |
 |---|---|---|
 | Transparent huge pages for the whole machine | 474 | 445 |
-| `internal/eventloop` for the server's connections | 391, 399, 382 | 395, 380, 400 |
+| `internal/transport/eventloop` for the server's connections | 391, 399, 382 | 395, 380, 400 |
 | The same, polling every millisecond | 399, 406, 376 | |
 | `GOGC=25` | 372, 398, 344 | 411, 363, 375 |
 | Profile-guided optimization | 385, 378, 400 | |

@@ -11,7 +11,7 @@ compacted. At 2 µs for a lookup and 1 µs for each pass over a key, that is abo
 
 ## Measurements
 
-`GOGC=400 go test ./internal/journal -run '^$' -bench Commit/rename -benchtime 30000x -cpu 4`: 300,000 renames among 100,000 files. The figure is process CPU time for
+`GOGC=400 go test ./internal/metadata/journal -run '^$' -bench Commit/rename -benchtime 30000x -cpu 4`: 300,000 renames among 100,000 files. The figure is process CPU time for
 one rename on one replica, including flushes, compactions and the benchmark's own request encoding. The versions ran alternately on an otherwise idle 8-core AMD EPYC VM.
 
 | Version | Commit | CPU µs, three runs | Median |
@@ -38,7 +38,7 @@ No part dominates any more. The next steps would be time-ordered idempotency key
 
 ## Large inputs
 
-`go test ./internal/journal -run '^$' -bench 'Million|LongFile'`, one run on the same VM, without Raft or the network:
+`go test ./internal/metadata/journal -run '^$' -bench 'Million|LongFile'`, one run on the same VM, without Raft or the network:
 
 | Operation | Time |
 |---|--:|
@@ -80,7 +80,7 @@ would expose a half-purged history. So the first command marks the file's curren
 and journal reads mask the files with pending purges. Page expiry then erases about 2,048 keys per command. The gateway drives it,
 and GC finishes it after a crash.
 
-`go test ./internal/journal -run '^$' -bench Purge -benchtime 1x`: 500,000 revisions, without Raft, three alternating runs.
+`go test ./internal/metadata/journal -run '^$' -bench Purge -benchtime 1x`: 500,000 revisions, without Raft, three alternating runs.
 
 | Version | Longest command, s | Total, s |
 |---|---|---|

@@ -26,7 +26,7 @@ Bytes in socket buffers and on devices cannot be recalled. Paths remain in tombs
 
 My first version advanced the topic to the purge ahead of the feed. One member's page then filled the ring with entries that followed another
 member's removal, before the feed had closed that member's stream. Three older schedules did the same, through the head read at a feed reset or at a topic's
-first subscription. A topic now skips only to a seq at or after which every subscriber was checked; `internal/fanout/removal_test.go` has all four.
+first subscription. A topic now skips only to a seq at or after which every subscriber was checked; `internal/gateway/fanout/removal_test.go` has all four.
 
 ## Emptying the ring broke P7
 

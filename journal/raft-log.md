@@ -11,7 +11,7 @@ metadata node, the event loop 3 to 7% and the log 3 to 8%. Once the state machin
 Storing entries as Pebble keys would have been less code. It was not built: entries would be written again by flushes, and a
 write stall would block votes. The log is two files that are overwritten in turn, so truncation needs no rename or deletion.
 
-`BenchmarkWrite` in `internal/multiraft/wal`, one durable 4 KiB write, on a machine with a load average above 100:
+`BenchmarkWrite` in `internal/raft/wal`, one durable 4 KiB write, on a machine with a load average above 100:
 
 | File | ms, three alternating runs |
 |---|---|

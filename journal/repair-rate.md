@@ -7,7 +7,7 @@ within 1.5 times its value before the failure.
 
 The first measurements used the shared development machine at a load average near 100. The save p99 was 300 ms or more before
 any fault, so they said nothing about the scheduler. Tuning therefore used a model on a fake clock
-(`internal/throttle/disk_model_test.go`): the real scheduler, 11 disks with group commit, and the file sizes of `repair-capped.json`.
+(`internal/storage/throttle/disk_model_test.go`): the real scheduler, 11 disks with group commit, and the file sizes of `repair-capped.json`.
 
 ## Model results
 

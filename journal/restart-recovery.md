@@ -7,7 +7,7 @@ membership changes, log compaction or CheckQuorum. It had to hold with them, in 
 
 ## Approach
 
-The protocol (`internal/multiraft/core`) has no goroutines, clock or I/O, so the simulation runs it unchanged, with the real
+The protocol (`internal/raft/core`) has no goroutines, clock or I/O, so the simulation runs it unchanged, with the real
 log on a crashable filesystem. etcd raft draws election timeouts from `crypto/rand`. Followers are therefore never ticked: the
 core has its own seeded timer and calls `ForgetLeader` and `Campaign`. A seed costs about 45 ms of CPU.
 

@@ -50,12 +50,55 @@ A gateway that uses a shard is connected to one of its quorums, so gossip reache
 | Serve only while a majority of all metadata nodes answers | Stops the saves of a shard that has its quorum |
 | Full account caches on metadata nodes | Revoked sessions accumulate without a bound, and the leader would serve twice as many loads after a restart |
 
+## Leases
+
+The argument above assumed that a gateway runs. With a gateway paused across a revocation, which was acknowledged through the shards' quorums, and 28 requests waiting in its sockets,
+19 were not refused as expected after it resumed: among them a purge, a backup and a forced recovery. It served them before its next heartbeat. The cache age did not help, for two reasons:
+its limit was an hour, and a reply that had waited in a socket reset it.
+
+| Option | Verdict |
+|---|---|
+| A linearizable read of the control group for each request | Exact, and free of clocks. It stops saves during an outage of that group and puts 9,000 reads/s on it. **Chosen for administration, accounts and grants of membership** |
+| A fence: each shard commits the account version, and refuses requests of a gateway that is behind | Free of clocks, but it covers neither `/v1/me`, block uploads nor streams, so it needs a lease as well. It also refuses uploads of other users that began before the fence. Not built |
+| A lease from heartbeats | A deposed leader answers heartbeats, and an outage of the control group ends it |
+| **A lease of 4 s from either a linearizable read or a gossip round that a majority of one shard answered** | Chosen for all other requests |
+
+Confirmation leaves a revocation in every quorum of every shard, so one shard's majority knows all acknowledged ones. A gateway that can save anything reaches such a majority,
+unless the control group is down and a partial partition is in effect as well. The lease counts from the start of the read. Its age is the greater of the monotonic and the wall
+clock's, so it also covers a suspended machine, and a wrong wall clock can only shorten it. No two machines' clocks are compared. The cost is one read per gateway and second.
+
+After the lease expires, requests and deliveries wait for four gossip rounds, and not for a time, because a pause would use that up. Then they get 503.
+Status and the recovery commands must work without any quorum: they wait in the same way, and then use the cache for the token of the operator. Removing a member also needs only the lease,
+because it is the one way to end access during an outage of the control group.
+
+A hypervisor that freezes both clocks of a gateway can extend its lease: by at most 4 s of running time, and for ordinary requests only.
+
+## Recovery without a quorum
+
+Status and the recovery commands trusted the cache, so an administrator whose revocation had not reached an isolated minority could force a recovery there. That creates a second history.
+
+| Option | Verdict |
+|---|---|
+| Ask every reachable node | Already done. No node of that minority knows of the revocation |
+| Acknowledge an administrator's revocation only when every node has it | One dead machine fails them all, and an unacknowledged one stays open |
+| Accept only `--seeds` with the authority's key | Exact, but it breaks `force-recover --yes` for every script and for `tessera up` |
+| **Without a quorum, accept only the token that the bootstrap created** | Chosen. It is stored beside the authority's key, which cannot be revoked either |
+
+That token can still be revoked. The revocation is acknowledged only when every gateway has it, and a gateway that restarts serves nothing before it has reached the control group.
+The device is recognized by its creation in the same command as the first user, so version 1 data needs no migration and a later device of the same name does not qualify.
+
+## Storing blocks after the loss of a role
+
+A gateway cached an editor's role for 10 minutes, and forgot it early only after a refused commit or its own change of members.
+A lifetime of 4 s would add a linearizable read to most saves, because a device saves every 7 s on average at peak.
+Feeds already carried every removal, unfiltered. They now carry demotions too, and an entry is valid while its shard's feed was confirmed in the last 3 s.
+An entry holds the version from before its read, so a reply that a removal overtakes is never used. A reset of the feed, or a gap as after a pause, invalidates the shard's entries. There is no lifetime.
+
 ## What remains
 
 If no path connects the two sides, the gateway receives the same messages whether the control group has stopped or has just revoked the device.
-It must save in the first case (DESIGN section 2), so it accepts the device in the second. No design avoids that. The revoker gets 503,
-and `gateway.max_account_age` bounds the time. Only that bound applies in two more cases: if the confirming voters restart inside a partition
-before any gossip, because they keep the changes in memory, and at a gateway that was removed from the map but still runs in a partition.
+If it reaches a quorum of a shard, it must save in the first case, so it accepts the device's ordinary requests in the second. No design avoids that. The revoker gets 503,
+and `gateway.max_account_age` bounds the time. Voters keep the changes in memory, so one that has restarted counts for a lease only after it has reached the control group.
 Removing the user from a namespace is checked by its shard, and does not depend on any cache.
 
 A download now also ends when its shard is unavailable for longer than an election. Clients resume it with `Range`.

@@ -18,8 +18,8 @@ gRPC is competitive only on streams, where the application has to match replies 
 
 ## Decision
 
-One framed transport, `internal/rpc`, for everything. The gRPC variant of block writes was built and measured afterwards; see the block store's journal entries.
+One framed transport, `internal/transport/rpc`, for everything. The gRPC variant of block writes was built and measured afterwards; see the block store's journal entries.
 
-The jump from 52 to 176 µs under TLS is far more than AES-GCM costs. `crypto/tls` makes one system call per 16 KiB record, so `internal/netio` sits beneath it and gathers records. That layer was in from the first commit and its own gain was not measured.
+The jump from 52 to 176 µs under TLS is far more than AES-GCM costs. `crypto/tls` makes one system call per 16 KiB record, so `internal/base/netio` sits beneath it and gathers records. That layer was in from the first commit and its own gain was not measured.
 
 Liveness counts silent ticks and not elapsed time, so a process that was itself paused does not close every connection when it resumes.

@@ -69,3 +69,35 @@ The gateway is now furthest from its floor. A quarter of its time was scheduling
 On `peak` the mean save is 10 KiB, and messages dominate. A save causes about 53 deliveries, which at 21 µs each would cost 1.1 ms
 without coalescing. Adding the rows above at a sixth of their bytes gives roughly 1.5 ms, or 0.6 ms if ten deliveries remain.
 18,000 saves/s on 32 cores allow 1.78 ms, the load generator included.
+
+## One `peak` save on the device channel
+
+A mean save has 10 KiB, 53 deliveries and about one download. The counts are from one run of 292f96e at 9,000 saves/s with 60,000 devices,
+sampled from `/proc` for 2 s on an otherwise idle 32-core VM. The floors assume 16 ms rounds and a 700 ms delivery interval, which the SLO allows.
+
+| Per save: floor, measured | Gateways | Storage | Metadata |
+|---|---|---|---|
+| Write calls, each at least one packet and one TLS record | 9, 12.9 | 1.5, 2.3 | 0.5, 1.0 |
+| Read calls | 4, 7.6 | 2.5, 7.1 | 0.5, 1.5 |
+| Voluntary context switches | 0.2, 2.5 | 0.3, 2.1 | 0.2, 1.6 |
+| KB written to sockets and files | 30, 35 | 60, 64 | 4, 5.5 |
+| CPU ms | 0.25, 1.00 | 0.12, 0.45 | 0.12, 0.39 |
+
+The floors are estimates. A gateway's writes are 5.3 heartbeats or deliveries (one per device every 1.25 s), one acknowledgement, one download, and two requests to storage.
+Their CPU time counts 12 µs per call, AES-GCM and SHA-256 on the bytes, and for metadata five applications of 21 µs. The whole machine sent 31 TCP segments per save, devices and acknowledgements included.
+That run's host was slow: see [adaptive-batching.md](adaptive-batching.md) for the spread between hosts.
+
+Bytes are at their floor; calls and wake-ups are not. Every Go reader makes one failing read before it parks, and a goroutine that wakes on an idle core runs with cold caches.
+
+The checks that were added after 596f63c, as shares of their role's profile on a loaded machine:
+
+| Check | Share | Outcome |
+|---|--:|---|
+| A segment's path is checked around each batch and verified pin | 2.9% of storage (5.5% with 8 ms batches) | Kept |
+| The caller's role is checked for each RPC | 1.8% of storage | Kept |
+| Carried-over blocks are verified | 4.2% of storage | Kept |
+| Strict JSON | 3.4% of gateways, the decoding itself included | Kept |
+| The editor's role is read before blocks are stored | One metadata read per writer and 10 minutes | A subscription's own read now fills the cache |
+
+One run of `block-write --plaintext` for 10 s (292f96e) acknowledged 9,000 saves/s with a p99 of 52 ms for 2 s, and then 1,900 to 3,000, with 4,292 errors.
+I suspect the virtual disk, which has fallen to about 420 MiB/s before; that would allow 2,200. It was not confirmed.

@@ -3,7 +3,7 @@
 ## Problem
 
 Everything had been tuned with 10 storage nodes, 5 metadata nodes and a few gateways on one machine, where a dead process answers with a TCP reset.
-The customer has 400 storage nodes, 20 metadata nodes and racks that go silent. [docs/scaling.md](../docs/scaling.md) has the hardware,
+The customer has 400 storage nodes, 20 metadata nodes and racks that go silent. [first-release-scaling.md](first-release-scaling.md) has the hardware,
 the method and the final figures. "X+" below means commit X plus the changes described up to that point, before they were rebased.
 
 ## First runs

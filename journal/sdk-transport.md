@@ -37,3 +37,7 @@ Profiles showed a cache miss in every layer of a delivery, and touching 1 GiB to
 ## Listings
 
 Listing a directory of a million files was the slowest metadata operation: 20.0 s, with the shard, the gateway and the SDK's JSON decoder taking turns on pages of 1,000. The page token now comes first in the response, so the SDK requests the next page while it decodes, and later pages hold 10,000 entries. Together that gives 10.3 s (`go test ./test/namespace -bench . -benchtime 1x`, one run each on a busy machine). The shard's reads and the gateway's encoding are still sequential.
+
+## Later
+
+[The device channel](device-channel.md) has replaced the direct HTTP path, parking, and the SDK's own pool and dial policy. Their code is at 596f63c.

@@ -22,7 +22,7 @@ data. The record stops counting as a copy and keeps its segment alive.
 
 ## Buffered, preallocated or direct writes
 
-`go test -bench Put -benchtime 16000x ./internal/segment` at a53484c, which has all four modes. Ten
+`go test -bench Put -benchtime 16000x ./internal/storage/segment` at a53484c, which has all four modes. Ten
 stores on one disk, busy (load average 16). Cells are the median MB/s (worst), then median CPU µs per block.
 
 | Block, writers per store | Buffered | Preallocated | Direct | Direct, preallocated |

@@ -15,7 +15,7 @@ worst" in [restart-recovery.md](restart-recovery.md) holds only for such clocks.
 ## Options
 
 ```sh
-go test ./internal/multiraft/simulation -run '^$' -bench Failover -benchtime 2000x
+go test ./internal/raft/simulation -run '^$' -bench Failover -benchtime 2000x
 ```
 
 Simulated seconds from the fault to the next commit: median, maximum, and how many of 2,000 seeds reached the 2 s election budget.

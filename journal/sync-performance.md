@@ -125,3 +125,24 @@ takes huge pages, which this VM must first fault in from its host.
 
 The order was fixed, so later variants may have reused the pages that the first had faulted in. Directory to directory, with 90 to 200 runnable threads on the
 machine, all changes together gave 9.47, 11.59 and 15.68 against 19.38, 18.24 and 16.31. In the last run the clients again used 21 s of CPU instead of 10, so the slow case can still occur.
+
+## The slow case is not a regression (d82d127)
+
+One run of the 2 GiB file took 11 s and 47 s of client CPU. Alternating runs at a load average of 15 to 25 showed the same in the release:
+
+| Version | Total, s | Upload, s | Client CPU, s |
+|---|---|---|---|
+| 596f63c | 12.51, 10.34, 10.61 | 5.98, 4.56, 4.50 | 46, 41, 33 |
+| d82d127 | 11.71, 10.05, 6.23 | 4.87, 4.50, 4.47 | 31, 31, 15 |
+
+In a run of 8 s, `perf` put 16% of the receiver's CPU in the kernel's preparation of new cache pages, and 52% in waiting for the file's lock, which is held meanwhile.
+The slow case had gone when the remedies were tried, at a load average of 2 to 5. Only their cost in the fast case is therefore known, and none was kept.
+
+| Variant | Total, s | Download, s |
+|---|---|---|
+| Unchanged | 4.66, 4.97, 4.84 | 0.96, 1.08, 1.00 |
+| A mutex for each file, so that writers sleep instead of spinning | 5.23, 5.94, 5.66 | 1.58, 1.86, 1.78 |
+| The mutex, and `FADV_DONTNEED` 128 MiB behind the writes, to reuse pages | 5.09, 6.00, 5.85 | 1.61, 1.88, 1.84 |
+| The mutex, and `FADV_WILLNEED` before it, to allocate pages in parallel | 5.99, 6.43, 5.97 | 2.23, 2.29, 2.11 |
+
+8 GiB in 4.84 s is 1.77 GB/s. `dd` with direct writes had reached 1.7 GB/s on this disk in an earlier run.

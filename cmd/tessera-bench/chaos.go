@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/chaos"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
-	"github.com/tessera-drive/tessera/internal/fault"
 )
 
 func newChaosCommand() *cobra.Command {

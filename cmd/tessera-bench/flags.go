@@ -83,6 +83,7 @@ func addTemporaryClusterFlags(flags *pflag.FlagSet, options *runner.ClusterOptio
 	flags.IntVar(&options.MetadataNodeCount, "metadata-nodes", 0, "number of metadata nodes (default 5); 3 gives three voters")
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of gateways (default: sized for the workload)")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of journal shards (default: the server's)")
+	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of block partitions (default: the server's)")
 	flags.BoolVar(&options.IsPlaintext, "plaintext", false, "disable TLS, to match a peer that runs without it")
 	flags.StringToStringVar(&options.Settings, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
 }
@@ -97,8 +98,9 @@ func addRunFlags(command *cobra.Command, options *runner.Options) {
 	addTemporaryClusterFlags(flags, &options.Cluster)
 	addMeasurementFlags(flags, &options.ReadBackFraction, &options.ProfileDirectory)
 	addBoundedFlag(flags, &options.WorkerCount, "workers", 0, 0, maxWorkerCount, "number of load processes (default: sized for the workload)")
+	flags.DurationVar(&options.RepairTimeout, "repair-timeout", runner.DefaultRepairTimeout, "time after the load within which a lost storage node must be repaired")
 	flags.StringVar(&options.Cluster.ManifestPath, "cluster", "", "cluster.json of a running cluster to use instead of a temporary one")
-	for _, name := range []string{"tessera", "storage-nodes", "metadata-nodes", "gateways", "shards", "plaintext"} {
+	for _, name := range []string{"tessera", "storage-nodes", "metadata-nodes", "gateways", "shards", "partitions", "plaintext"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
 }

@@ -25,7 +25,7 @@ func main() {
 	root := &cobra.Command{
 		Use: "tessera-bench", Short: "Measure a cluster and check its guarantees", SilenceErrors: true, SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newSearchCommand(), newChaosCommand(), newWorkerCommand(), newMergeCommand())
+	root.AddCommand(newRunCommand(), newSearchCommand(), newChaosCommand(), newWorkerCommand(), newMergeCommand(), newFillCommand())
 	isVerbose := root.PersistentFlags().BoolP("verbose", "v", false, "log each setup phase and fault")
 	exitStatus := exitUsage
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {

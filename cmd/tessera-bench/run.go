@@ -23,7 +23,7 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Println(outcome.FormatText() + outcome.FormatSLO())
+		fmt.Println(outcome.FormatText() + outcome.FormatFaults() + outcome.FormatSLO())
 		return publishReport(outcome, *reportPath)
 	}
 	return command

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
-	"github.com/tessera-drive/tessera/internal/metadata"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const bootstrapTimeout = 2 * time.Minute

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 var clusterCommand = newParentCommand("cluster", "Inspect, configure and recover the cluster (administrators only)", groupOperation)

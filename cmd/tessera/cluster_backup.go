@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -10,19 +12,26 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/backup"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 )
 
+const backupProgressInterval = 5 * time.Second
+
 func init() {
-	clusterCommand.AddCommand(&cobra.Command{
+	var isResumed bool
+	backupCommand := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Back up the metadata of the running cluster",
 		Long: `Write the namespaces, journals, users and cluster map to FILE, while saves continue.
 FILE is replaced only by a complete, verified backup. It does not contain blocks.`,
 		Args: cobra.ExactArgs(1),
-		RunE: withClient(runBackup),
-	}, &cobra.Command{
+		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+			return runBackup(command.Context(), &backup.Download{Source: sdk, Path: arguments[0]}, isResumed)
+		}),
+	}
+	backupCommand.Flags().BoolVar(&isResumed, "resume", false, "continue an interrupted backup to FILE, which keeps its start time")
+	clusterCommand.AddCommand(backupCommand, &cobra.Command{
 		Use:   "verify-backup FILE",
 		Short: "Check that a backup file is complete and undamaged",
 		Args:  cobra.ExactArgs(1),
@@ -30,18 +39,23 @@ FILE is replaced only by a complete, verified backup. It does not contain blocks
 	})
 }
 
-func runBackup(command *cobra.Command, sdk *client.Client, arguments []string) error {
-	var summary backup.Summary
-	err := sdk.DownloadBackup(command.Context(), func(body io.Reader) error {
-		return atomicfile.Write(arguments[0], 0o600, func(file *os.File) (err error) {
-			summary, err = backup.ReadFile(io.TeeReader(body, file), nil)
-			return err
-		})
-	})
-	if err != nil {
-		return err
+func runBackup(ctx context.Context, download *backup.Download, isResumed bool) error {
+	progressContext, stopProgress := context.WithCancel(ctx)
+	defer stopProgress()
+	go func() {
+		for wait.Sleep(progressContext, backupProgressInterval) == nil {
+			fmt.Fprintf(os.Stderr, "Backing up: %d of %d groups, %s received\n",
+				download.DoneGroupCount.Load(), download.GroupCount.Load(), humanize.IBytes(uint64(download.ReceivedBytes.Load())))
+		}
+	}()
+	summary, err := download.Run(ctx, isResumed)
+	if stopProgress(); err == nil {
+		return printBackupSummary(summary)
 	}
-	return printBackupSummary(summary)
+	if count := download.DoneGroupCount.Load(); count > 0 {
+		fmt.Fprintf(os.Stderr, "%d groups are kept in %s; repeat the command with --resume\n", count, download.GetCheckpointDirectory())
+	}
+	return err
 }
 
 func verifyBackup(path string) error {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 func init() {
@@ -38,6 +38,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 			if err != nil {
 				return err
 			}
+			warnOfUndoneRecovery(result.Groups)
 			if len(result.Groups) == 0 {
 				return printResult(result, "Every group has a leader. The history ID is %s.", result.HistoryID)
 			}

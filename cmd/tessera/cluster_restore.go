@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessera-drive/tessera/internal/metadata"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/pki"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
 )
 
 type clusterRestoreOptions struct {
@@ -64,6 +64,8 @@ func (o clusterRestoreOptions) restoreCluster(ctx context.Context, directory, pa
 	if err != nil {
 		return err
 	}
+	backupTime := result.Backup.StartTime.Local().Format(time.RFC3339)
+	warnOfUndoneChanges("after "+backupTime, true, true)
 	return printResult(result, "Restored the backup of %s. The new history ID is %s, and garbage collection is suspended. Start the storage nodes and gateways.",
-		result.Backup.StartTime.Local().Format(time.RFC3339), result.HistoryID)
+		backupTime, result.HistoryID)
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 func init() {
@@ -62,6 +62,12 @@ func writeClusterSummary(output io.Writer, cluster api.Cluster) {
 	writeRow(output, "Partitions:", fmt.Sprintf("%d of %d healthy, %d reconciling, %d degraded, %d critical",
 		partitions.Healthy, partitions.Total, partitions.Reconciling, partitions.Degraded, partitions.Critical))
 	writeRow(output, "Repair:", formatRepairProgress(cluster.Repair))
+	if cluster.Rebalance != (api.RebalanceProgress{}) {
+		writeRow(output, "Rebalance:", formatRebalanceProgress(cluster.Rebalance))
+	}
+	if cluster.Capacity.CapacityBytes > 0 {
+		writeRow(output, "Capacity:", formatCapacity(cluster.Capacity))
+	}
 	writeRow(output, "History ID:", fmt.Sprintf("%s (map version %d, GC epoch %d)", cluster.HistoryID, cluster.MapVersion, cluster.GCEpoch))
 }
 
@@ -69,12 +75,37 @@ func formatRepairProgress(repair api.RepairProgress) string {
 	if repair.PendingBlocks == 0 {
 		return "no backlog"
 	}
-	remaining := "unknown time"
-	if repair.RemainingSeconds > 0 {
-		remaining = "about " + (time.Duration(math.Ceil(min(repair.RemainingSeconds, math.MaxInt32))) * time.Second).String()
-	}
 	return fmt.Sprintf("%d blocks (%s) pending at %s/s, %s remaining",
-		repair.PendingBlocks, humanize.IBytes(repair.PendingBytes), humanize.IBytes(uint64(repair.BytesPerSecond)), remaining)
+		repair.PendingBlocks, humanize.IBytes(repair.PendingBytes), humanize.IBytes(uint64(repair.BytesPerSecond)), formatEstimate(repair.RemainingSeconds))
+}
+
+// formatEstimate formats a duration in seconds, of which 0 means unknown.
+func formatEstimate(seconds float64) string {
+	const secondsPerDay = 24 * 60 * 60
+	switch {
+	case seconds <= 0:
+		return "unknown time"
+	case seconds >= 2*secondsPerDay:
+		return fmt.Sprintf("about %.0f days", seconds/secondsPerDay)
+	}
+	return "about " + (time.Duration(math.Ceil(seconds)) * time.Second).String()
+}
+
+func formatRebalanceProgress(progress api.RebalanceProgress) string {
+	return fmt.Sprintf("%d partitions moving (%s pending, %s remaining), %d releasing their old copies",
+		progress.MovingPartitions, humanize.IBytes(progress.PendingBytes), formatEstimate(progress.RemainingSeconds), progress.ReleasingPartitions)
+}
+
+func formatCapacity(capacity api.Capacity) string {
+	text := fmt.Sprintf("%s of %s used; %s of new content fits",
+		humanize.IBytes(capacity.UsedBytes), humanize.IBytes(capacity.CapacityBytes), humanize.IBytes(capacity.WritableBytes))
+	if capacity.SecondsUntilFull > 0 {
+		text += ", for " + formatEstimate(capacity.SecondsUntilFull)
+	}
+	if capacity.FullestNode != "" {
+		text += fmt.Sprintf("; fullest disk: %s at %.0f%%", capacity.FullestNode, 100*capacity.FullestFill)
+	}
+	return text
 }
 
 func writeGroups(output io.Writer, groups []api.Group) {
@@ -98,11 +129,15 @@ func writeNodes(output io.Writer, nodes []api.Node) {
 		if node.IsDraining {
 			state += ", draining"
 		}
+		if node.IsOpening {
+			state += ", opening"
+		}
 		if node.IsFull {
 			state += ", full"
 		}
 		if node.CapacityBytes > 0 {
-			blockCount, used = fmt.Sprint(node.BlockCount), humanize.IBytes(node.UsedBytes)+" of "+humanize.IBytes(node.CapacityBytes)
+			blockCount = fmt.Sprint(node.BlockCount)
+			used = fmt.Sprintf("%s of %s (%.0f%%)", humanize.IBytes(node.UsedBytes), humanize.IBytes(node.CapacityBytes), 100*float64(node.UsedBytes)/float64(node.CapacityBytes))
 		}
 		writeRow(output, node.ID, node.Role, node.Domain, node.Address, state, node.AssignmentCount, blockCount, used)
 	}

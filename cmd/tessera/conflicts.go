@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/syncer"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
+
+const parallelListingCount = 32
 
 type namespaceConflict struct {
 	Namespace     api.NamespaceID `json:"namespace"`
@@ -35,13 +38,21 @@ func runConflicts(command *cobra.Command, sdk *client.Client, arguments []string
 	if err != nil {
 		return err
 	}
-	conflicts := []namespaceConflict{}
-	for _, namespace := range namespaces {
-		listed, err := sdk.ListConflicts(command.Context(), namespace.ID)
-		if err != nil {
+	listings := make([][]api.Conflict, len(namespaces))
+	requests, ctx := errgroup.WithContext(command.Context())
+	requests.SetLimit(parallelListingCount)
+	for index, namespace := range namespaces {
+		requests.Go(func() (err error) {
+			listings[index], err = sdk.ListConflicts(ctx, namespace.ID)
 			return err
-		}
-		for _, conflict := range listed {
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return err
+	}
+	conflicts := []namespaceConflict{}
+	for index, namespace := range namespaces {
+		for _, conflict := range listings[index] {
 			conflicts = append(conflicts, namespaceConflict{namespace.ID, namespace.Name, conflict})
 		}
 	}
@@ -75,30 +86,37 @@ func selectNamespaces(ctx context.Context, sdk *client.Client, arguments []strin
 	return []api.Namespace{target.namespace}, err
 }
 
-// resolveLocalOrRemote accepts an existing path within a synced directory, or else NAMESPACE[:PATH].
+// resolveLocalOrRemote accepts an existing path within a synced directory or a mount, or else NAMESPACE[:PATH].
 func resolveLocalOrRemote(ctx context.Context, sdk *client.Client, argument string) (remote, error) {
-	if remotePath, err := convertLocalPath(argument); err == nil {
+	if remotePath, isMounted := convertMountPath(argument); isMounted {
 		argument = remotePath
+	} else if binding, relativePath, err := convertLocalPath(argument); err == nil {
+		rootPath, err := binding.FindRemoteRoot(ctx, sdk)
+		if err != nil {
+			return remote{}, err
+		}
+		argument = fmt.Sprintf("%s:%s%s", binding.Namespace, rootPath, relativePath)
 	}
 	return resolveRemote(ctx, sdk, argument)
 }
 
-func convertLocalPath(localPath string) (remotePath string, err error) {
+// convertLocalPath returns a relativePath that is empty or starts with a slash.
+func convertLocalPath(localPath string) (binding syncer.Binding, relativePath string, err error) {
 	info, err := os.Lstat(localPath)
 	if err != nil {
-		return "", err
+		return binding, "", err
 	}
 	directory, name := localPath, ""
 	if !info.IsDir() {
 		directory, name = filepath.Split(localPath) // A symlink stands for itself, not its target.
 	}
 	if directory, err = syncer.ResolvePath(directory); err != nil {
-		return "", err
+		return binding, "", err
 	}
 	root, err := syncer.FindRoot(directory)
 	if err != nil {
-		return "", err
+		return binding, "", err
 	}
-	binding, err := syncer.ReadBinding(root)
-	return fmt.Sprintf("%s:%s", binding.Namespace, filepath.ToSlash(filepath.Join(directory, name)[len(root):])), err
+	binding, err = syncer.ReadBinding(root)
+	return binding, filepath.ToSlash(filepath.Join(directory, name)[len(root):]), err
 }

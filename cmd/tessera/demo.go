@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/device/mount/fusefs"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 )
 
@@ -22,9 +23,10 @@ var demoUsers = []string{"alice", "bob"}
 type demoState struct {
 	Namespace   api.NamespaceID   `json:"namespace"`
 	TokenByUser map[string]string `json:"tokens"`
+	MountToken  string            `json:"mount_token,omitempty"`
 }
 
-// startDemo runs one sync process for each demo user until ctx ends, and prints what to try.
+// startDemo runs one sync process for each demo user, and a mount where FUSE is available, until ctx ends, and prints what to try.
 func startDemo(ctx context.Context, cluster *localcluster.Cluster, executable string, processes *sync.WaitGroup) error {
 	directory := filepath.Join(cluster.Directory, "demo")
 	statePath := filepath.Join(cluster.Directory, "demo.json")
@@ -44,31 +46,66 @@ func startDemo(ctx context.Context, cluster *localcluster.Cluster, executable st
 		if err := errors.Join(os.MkdirAll(root, 0o755), writeEnvironmentFile(root+".env", environment)); err != nil {
 			return err
 		}
-		command := localcluster.NewChildCommand(ctx, executable, "sync", state.Namespace.String(), root)
-		command.Env, command.Stderr = append(os.Environ(), environment...), os.Stderr
-		command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, 5*time.Second
-		if err := command.Start(); err != nil {
+		if err := startDemoClient(ctx, processes, environment, executable, "sync", state.Namespace.String(), root); err != nil {
 			return err
 		}
-		processes.Go(func() {
-			if err := command.Wait(); ctx.Err() == nil {
-				fmt.Fprintf(os.Stderr, "The sync process of %s exited: %v\n", user, err)
+	}
+	mountStep := ""
+	if fusefs.IsAvailable() {
+		if state.MountToken == "" {
+			if state.MountToken, err = createDemoMountToken(ctx, cluster); err != nil {
+				return err
+			} else if err := atomicfile.WriteJSON(statePath, state); err != nil {
+				return err
 			}
-		})
+		}
+		mountStep = "  ls -l drive/demo                             # a mount of bob's, which fetches files when they are read\n"
+		arguments := []string{"mount", filepath.Join(directory, "drive"), "--cache-directory", cluster.Directory}
+		if err := startDemoClient(ctx, processes, cluster.BuildClientEnvironment(state.MountToken), executable, arguments...); err != nil {
+			return err
+		}
 	}
 	fmt.Printf(`
 alice and bob share the namespace "demo". In another terminal, try:
 
   cd %s
-  echo 'first cut' > alice/notes.txt; sleep 1; cat bob/notes.txt
-  echo 'by alice' > alice/notes.txt; echo 'by bob' > bob/notes.txt; sleep 2; ls alice bob
+  echo 'first cut' > alice/notes.txt; sleep 2
+  cat bob/notes.txt                            # bob's editor loads the file and closes it
+  echo 'by alice' > alice/notes.txt; sleep 2   # alice's save replaces it on bob's disk
+  echo 'by bob' > bob/notes.txt; sleep 2       # bob saves without having read her version
+  head alice/*.txt                             # his save is a conflict copy; hers is intact
   . ./alice.env; %s log demo:notes.txt
-
-`, quoteForShell(directory), quoteForShell(executable))
+%s
+`, quoteForShell(directory), quoteForShell(executable), mountStep)
 	if err := printDemoInvitations(ctx, cluster); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+func startDemoClient(ctx context.Context, processes *sync.WaitGroup, environment []string, executable string, arguments ...string) error {
+	command := localcluster.NewChildCommand(ctx, executable, arguments...)
+	command.Env, command.Stderr = append(os.Environ(), environment...), os.Stderr
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, 5*time.Second
+	if err := command.Start(); err != nil {
+		return err
+	}
+	processes.Go(func() {
+		if err := command.Wait(); ctx.Err() == nil {
+			fmt.Fprintf(os.Stderr, "tessera %s exited: %v\n", strings.Join(arguments, " "), err)
+		}
+	})
+	return nil
+}
+
+func createDemoMountToken(ctx context.Context, cluster *localcluster.Cluster) (string, error) {
+	administrator, err := cluster.NewClient(cluster.AdminToken)
+	if err != nil {
+		return "", err
+	}
+	defer administrator.Close()
+	device, err := administrator.CreateDevice(ctx, demoUsers[1], "drive")
+	return device.Token, err
 }
 
 func printDemoInvitations(ctx context.Context, cluster *localcluster.Cluster) error {

@@ -17,7 +17,7 @@ func init() {
 	var options api.FsckRequest
 	command := &cobra.Command{
 		Use: "fsck", Short: "Verify every copy of every referenced block", GroupID: groupOperation, Args: cobra.NoArgs,
-		Long: "Verify every copy of every referenced block. The exit status is 1 if a block is lost, " +
+		Long: "Verify every copy of every referenced block. The exit status is 1 if a block is lost or unreachable, " +
 			"has copies in fewer than three failure domains, or has a corrupt copy.",
 		RunE: withClient(func(command *cobra.Command, sdk *client.Client, _ []string) error {
 			report, err := sdk.RunFsck(command.Context(), options)
@@ -37,7 +37,9 @@ func init() {
 func writeFsckReport(output io.Writer, report api.FsckReport) {
 	for _, damaged := range report.Blocks {
 		state := "DEGRADED"
-		if len(damaged.ValidCopies) == 0 {
+		if len(damaged.ValidCopies) == 0 && len(damaged.UnreachableNodes) > 0 {
+			state = "UNREACHABLE"
+		} else if len(damaged.ValidCopies) == 0 {
 			state = "LOST"
 		}
 		writeRow(output, fmt.Sprintf("%s block %s", state, damaged.Hash))
@@ -46,6 +48,9 @@ func writeFsckReport(output io.Writer, report api.FsckReport) {
 		}
 		for _, location := range damaged.CorruptCopies {
 			writeRow(output, fmt.Sprintf("  corrupt copy on %s (%s)", location.Node, location.Domain))
+		}
+		for _, nodeID := range damaged.UnreachableNodes {
+			writeRow(output, "  no answer from "+nodeID)
 		}
 		for _, use := range damaged.Revisions {
 			writeRow(output, fmt.Sprintf("  %s:%s revision %d (namespace %s)", use.NamespaceName, use.Path, use.Revision, use.Namespace))
@@ -56,6 +61,7 @@ func writeFsckReport(output io.Writer, report api.FsckReport) {
 	}
 	writeRow(output, "Checked blocks:", report.CheckedBlocks)
 	writeRow(output, "Lost blocks:", report.LostBlocks)
+	writeRow(output, "Unreachable blocks:", report.UnreachableBlocks)
 	writeRow(output, "Under-replicated blocks:", report.UnderReplicatedBlocks)
 	writeRow(output, "Corrupt copies:", report.CorruptCopies)
 	for _, domain := range slices.Sorted(maps.Keys(report.CopiesByDomain)) {

@@ -13,7 +13,7 @@ func FuzzParsePastTime(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		instant, err := parsePastTime(text)
+		instant, err := parsePastTime(text, time.Now())
 		if _, durationError := time.ParseDuration(text); durationError == nil {
 			require.NoError(t, err)
 			require.False(t, instant.After(time.Now()))

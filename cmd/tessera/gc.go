@@ -21,16 +21,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return printReport(report, func(output io.Writer) {
-				writeRow(output, "Epoch:", report.Epoch)
-				writeRow(output, "Referenced blocks:", report.ReferencedBlocks)
-				writeRow(output, "Copies moved to trash:", report.TrashedCopies)
-				writeRow(output, "Disk space reclaimed:", humanize.IBytes(report.ReclaimedBytes))
-				if report.DeferredPartitions > 0 {
-					writeRow(output, "Partitions deferred to the next cycle:", report.DeferredPartitions)
-				}
-				writeSkippedNodes(output, report.SkippedNodes)
-			})
+			return printReport(report, func(output io.Writer) { writeGCReport(output, report) })
 		}),
 	}
 	run.Flags().StringVar(&options.GracePeriod, "grace-period", "", "`duration` that replaces the gc.grace_period setting for this cycle")
@@ -51,4 +42,15 @@ func writeSkippedNodes(output io.Writer, reasons map[string]string) {
 	for _, nodeID := range slices.Sorted(maps.Keys(reasons)) {
 		writeRow(output, "Skipped "+nodeID+":", reasons[nodeID])
 	}
+}
+
+func writeGCReport(output io.Writer, report api.GCReport) {
+	writeRow(output, "Epoch:", report.Epoch)
+	writeRow(output, "Referenced blocks:", report.ReferencedBlocks)
+	writeRow(output, "Copies moved to trash:", report.TrashedCopies)
+	writeRow(output, "Disk space reclaimed:", humanize.IBytes(report.ReclaimedBytes))
+	if report.DeferredPartitions > 0 {
+		writeRow(output, "Partitions deferred to the next cycle:", report.DeferredPartitions)
+	}
+	writeSkippedNodes(output, report.SkippedNodes)
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
 func init() {
@@ -65,7 +66,7 @@ func getFile(ctx context.Context, source remote, file api.FileInfo, localPath st
 		}
 	}
 	err := atomicfile.Write(localPath, mode, func(output *os.File) error {
-		if err := download(output); err != nil {
+		if err := download(localfs.NewWritebackWriter(output)); err != nil {
 			return err
 		}
 		return os.Chtimes(output.Name(), time.Time{}, file.ModifiedTime)

@@ -9,11 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/metadata"
-	"github.com/tessera-drive/tessera/internal/pki"
-	"github.com/tessera-drive/tessera/internal/settings"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
 )
 
 // Files that init writes next to the certificate authority.
@@ -22,7 +23,9 @@ const (
 	adminTokenFileName = "admin-token"
 	joinTokenFileName  = "join-token"
 
-	planFormatVersion        = 1
+	planFormatVersion = 1
+	// largeClusterNodeCount is the size from which 4,096 partitions give a lost disk at most 12 receivers.
+	largeClusterNodeCount    = 1024
 	defaultJoinTokenLifetime = 24 * time.Hour
 )
 
@@ -53,7 +56,10 @@ func init() {
 		Short:   "Create the certificate authority, ID, tokens and settings of a new cluster",
 		GroupID: groupOperation,
 		Args:    cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) (err error) {
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if plan.StorageNodeCount >= largeClusterNodeCount && !command.Flags().Changed("partitions") {
+				plan.PartitionCount = placement.MinGroupedPartitionCount
+			}
 			if plan.Settings, err = settings.ParseAssignments(assignments); err != nil {
 				return exitError{err, exitUsage}
 			}
@@ -70,13 +76,13 @@ func init() {
 	flags.IntVar(&plan.StorageNodeCount, "storage-nodes", 3, "number of storage nodes that must join before the first save")
 	flags.IntVar(&plan.ShardCount, "shards", 64, "number of journal shards; permanent")
 	flags.IntVar(&plan.VoterCount, "voters", 5, "voters in each metadata group: 5, or 3 to tolerate only one failure")
-	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions, about ten per eventual storage node; permanent")
+	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions; permanent. Choose 32768 for 1024 or more eventual storage nodes; that is the default if --storage-nodes has so many")
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
 	rootCommand.AddCommand(command, newJoinTokenCommand())
 }
 
 func initializeCluster(directory string, plan bootstrapPlan) error {
-	administratorToken := control.NewToken()
+	administratorToken := accounts.NewToken()
 	if err := plan.buildSpec(administratorToken).Validate(); err != nil {
 		return exitError{err, exitUsage}
 	}

@@ -20,10 +20,10 @@ func init() {
 		Use: "invite [USER]", Short: "Print a one-time sign-in link for yourself or, as an administrator, for USER",
 		GroupID: groupSharing, Args: cobra.MaximumNArgs(1), RunE: withClient(createInvitation),
 	}
-	createCommand := &cobra.Command{
+	createCommand := withGuardedRemote(&cobra.Command{
 		Use: "create REMOTE", Short: "Print a link with which anyone can read a file or directory",
-		Args: cobra.ExactArgs(1), RunE: withRemote(0, createShareLink),
-	}
+		Args: cobra.ExactArgs(1),
+	}, createShareLink)
 	for _, command := range []*cobra.Command{inviteCommand, createCommand} {
 		command.Flags().Func("expires", "`duration` after which the link stops working, such as 12h (default 7d)", func(text string) (err error) {
 			if linkLifetime, err = parseDuration(text); err != nil || linkLifetime <= 0 {
@@ -76,9 +76,9 @@ func printShareLinks(command *cobra.Command, target remote, _ []string) error {
 		return err
 	}
 	return printReport(links, func(output io.Writer) {
-		writeRow(output, "ID", "CREATOR", "EXPIRES", "PATH")
+		writeRow(output, "ID", "CREATOR", "EXPIRES", "PATH", "STATE")
 		for _, link := range links {
-			writeRow(output, link.ID, link.User, link.ExpiresAt, cmp.Or(link.Path, "/"))
+			writeRow(output, link.ID, link.User, link.ExpiresAt, cmp.Or(link.Path, "/"), cmp.Or(link.InactiveReason, "working"))
 		}
 	})
 }

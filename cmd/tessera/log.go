@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -13,25 +14,50 @@ import (
 )
 
 func init() {
-	var limit uint64
+	var limit, fileID uint64
 	command := &cobra.Command{
 		Use:     "log REMOTE | SYNCED_PATH",
 		Short:   "Show the revisions of a file, or the latest commits of a namespace",
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
 		RunE: withLocalOrRemote(func(command *cobra.Command, target remote) error {
-			if target.path == "" {
+			if limit == 0 {
+				return newUsageError("--limit is 0, expected at least 1")
+			}
+			if target.path == "" && fileID == 0 {
 				return printJournal(command.Context(), target, api.Seq(limit))
 			}
-			revisions, err := collectListing(command.Context(), target, client.History, client.Query{Path: target.path})
+			if target.path != "" && fileID != 0 {
+				return newUsageError("REMOTE has the path %q, but --file-id is set; expected NAMESPACE:", target.path)
+			}
+			if !command.Flags().Changed("limit") {
+				limit = math.MaxUint64
+			}
+			revisions, err := listRevisions(command.Context(), target, api.FileID(fileID), limit)
 			if err != nil {
 				return err
 			}
 			return printFiles(revisions, "CHANGE", func(file api.FileInfo) string { return fmt.Sprintf("%s %s", file.Op, file.Path) })
 		}),
 	}
-	command.Flags().Uint64Var(&limit, "limit", 100, "number of commits to show for a namespace")
+	command.Flags().Uint64Var(&limit, "limit", 100, "number of commits or revisions to show; without it, a file shows all")
+	command.Flags().Uint64Var(&fileID, "file-id", 0, "show the file with this `ID`, even if it is deleted; REMOTE is then NAMESPACE:")
 	rootCommand.AddCommand(command)
+}
+
+// listRevisions returns the newest limit revisions of the file with fileID or, if that is 0, at target.
+func listRevisions(ctx context.Context, target remote, fileID api.FileID, limit uint64) ([]api.FileInfo, error) {
+	revisions := []api.FileInfo{}
+	query := client.Query{Path: target.path, FileID: fileID, Limit: int(min(limit, api.MaxListLimit))}
+	for revision, err := range target.sdk.List(ctx, target.namespace.ID, client.History, query) {
+		if err != nil {
+			return nil, err
+		}
+		if revisions = append(revisions, revision); uint64(len(revisions)) == limit {
+			break
+		}
+	}
+	return revisions, nil
 }
 
 func printJournal(ctx context.Context, target remote, limit api.Seq) error {

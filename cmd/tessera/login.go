@@ -34,6 +34,7 @@ sign in with a browser on this machine, for example by OpenID Connect.`,
 			if err := options.obtainToken(command.Context()); err != nil {
 				return err
 			}
+			options.onGatewaysChanged = func(gateways []string) { options.URL = strings.Join(gateways, ",") }
 			identity, err := options.getIdentity(command.Context())
 			if err != nil {
 				return err

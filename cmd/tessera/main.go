@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/terminal"
+	"github.com/tessera-drive/tessera/internal/base/terminal"
 )
 
 // Exit statuses.
@@ -66,6 +66,7 @@ func main() {
 		&cobra.Group{ID: groupSync, Title: "Sync:"}, &cobra.Group{ID: groupFiles, Title: "Files:"},
 		&cobra.Group{ID: groupSharing, Title: "Sharing:"}, &cobra.Group{ID: groupOperation, Title: "Operation:"},
 	)
+	requireDecimalFlags(rootCommand)
 	// An error before the command runs is a usage error.
 	defaultStatus := exitUsage
 	rootCommand.PersistentPreRunE = func(command *cobra.Command, _ []string) error {

@@ -1,12 +1,6 @@
 package main
 
-import (
-	"fmt"
-
-	"github.com/spf13/cobra"
-
-	"github.com/tessera-drive/tessera/api"
-)
+import "github.com/spf13/cobra"
 
 func init() {
 	rootCommand.AddCommand(&cobra.Command{
@@ -15,7 +9,8 @@ func init() {
 		Long: `Move SOURCE to DESTINATION, which is never overwritten.
 
 Within a namespace the move is atomic and keeps the history. Between namespaces
-the copy is committed first, and the history stays in the source.`,
+the copy is committed first, and the history stays in the source. Repeat an
+interrupted command to resume it.`,
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(2),
 		RunE:    withRemote(0, runMove),
@@ -31,23 +26,21 @@ func runMove(command *cobra.Command, source remote, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	destination, err := resolveDestination(ctx, source, file, arguments[1])
+	destination, err := resolveRemote(ctx, source.sdk, arguments[1])
 	if err != nil {
 		return err
 	}
-	operation := api.Operation{Op: api.OpMove, FileID: file.FileID, BaseRevision: file.Revision, Destination: destination.path}
-	isBetweenNamespaces := destination.namespace.ID != source.namespace.ID
-	if isBetweenNamespaces {
-		if _, err := copyTree(ctx, source, source.namespace.Seq, destination, 0); err != nil {
-			return fmt.Errorf("copy to the destination namespace: %w", err)
-		}
-		operation = api.NewDeleteOperation(file, source.namespace.Seq)
+	current := source.getLocation(source.namespace.Seq)
+	isUnfinished, err := source.sdk.IsMoveUnfinished(ctx, current, destination.getLocation(0))
+	if err == nil && !isUnfinished {
+		destination, err = completeDestination(ctx, source, file, destination)
 	}
-	result, err := source.sdk.Apply(ctx, source.namespace.ID, operation)
-	if err != nil && isBetweenNamespaces {
-		return fmt.Errorf("%s was copied to %s:%s, but its deletion failed: %w", source.path, destination.namespace.Name, destination.path, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	return printResult(result.Files[0], "Moved %s to %s in revision %d.", source.path, destination.path, result.Seq)
+	result, err := source.sdk.Move(showTreeProgress(ctx, "moving"), current, destination.getLocation(0))
+	if err != nil {
+		return err
+	}
+	return printResult(result, "Moved %s to %s in revision %d.", source.path, destination.path, result.Revision)
 }

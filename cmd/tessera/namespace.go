@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 )
 
@@ -24,11 +26,11 @@ func createNamespace(command *cobra.Command, sdk *client.Client, arguments []str
 	if strings.Contains(name, ":") {
 		return newUsageError("name %q contains a colon, which is the separator in NAMESPACE:PATH", name)
 	}
-	namespaces, err := sdk.ListNamespaces(command.Context())
+	list, err := sdk.ListAvailableNamespaces(command.Context())
 	if err != nil {
 		return err
 	}
-	for _, existing := range namespaces {
+	for _, existing := range list.Namespaces {
 		if existing.Name == name {
 			return fmt.Errorf("you are already a member of a namespace named %q, with ID %s", name, existing.ID)
 		}
@@ -41,16 +43,31 @@ func createNamespace(command *cobra.Command, sdk *client.Client, arguments []str
 }
 
 func printNamespaces(command *cobra.Command, sdk *client.Client, _ []string) error {
-	namespaces, err := sdk.ListNamespaces(command.Context())
+	list, err := sdk.ListAvailableNamespaces(command.Context())
 	if err != nil {
 		return err
 	}
-	return printReport(namespaces, func(output io.Writer) {
+	err = printReport(list.Namespaces, func(output io.Writer) {
 		writeRow(output, "ID", "ROLE", "SEQ", "NAME")
-		for _, namespace := range namespaces {
-			writeRow(output, namespace.ID, namespace.Role, namespace.Seq, namespace.Name)
+		for _, namespace := range list.Namespaces {
+			writeRow(output, namespace.ID, namespace.Role, namespace.Seq, namespace.Name+formatNameNote(list, namespace))
 		}
 	})
+	if err == nil && list.IsStale {
+		err = errors.New("some shards have no quorum, so the list may be incomplete or out of date")
+	}
+	return err
+}
+
+// formatNameNote returns a suffix for the name of a namespace that this name does not select.
+func formatNameNote(list api.NamespaceList, namespace api.Namespace) string {
+	if namespace.IsUnavailable {
+		return " (unavailable)"
+	}
+	if selected, _ := list.SelectByName(namespace.Name); selected.ID != namespace.ID {
+		return " (use the ID)"
+	}
+	return ""
 }
 
 func printMembers(command *cobra.Command, target remote, _ []string) error {

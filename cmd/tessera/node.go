@@ -2,23 +2,16 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
-const drainPollInterval = 500 * time.Millisecond
-
 func init() {
-	rootCommand.AddCommand(newParentCommand("node", "Drain and remove nodes (administrators only)", groupOperation,
-		newNodeDrainCommand(), newNodeRemoveCommand()))
+	rootCommand.AddCommand(newParentCommand("node", "Drain, remove and import nodes (administrators only)", groupOperation,
+		newNodeDrainCommand(), newNodeRemoveCommand(), newNodeImportCommand()))
 }
 
 func newNodeDrainCommand() *cobra.Command {
@@ -32,7 +25,7 @@ func newNodeDrainCommand() *cobra.Command {
 			}
 			readNode := getNode
 			if shouldWait {
-				readNode = waitForDrain
+				readNode = waitUntilEmpty
 			}
 			node, err := readNode(ctx, sdk, nodeID)
 			switch {
@@ -40,8 +33,6 @@ func newNodeDrainCommand() *cobra.Command {
 				return err
 			case shouldCancel:
 				return printResult(node, "Node %s is back in service.", nodeID)
-			case shouldWait && node.AssignmentCount > 0:
-				return fmt.Errorf("node %s is %s with %d partitions or groups left; start it or remove it", nodeID, node.State, node.AssignmentCount)
 			}
 			return printResult(node, "Node %s is draining and has %d partitions or groups left.", nodeID, node.AssignmentCount)
 		}),
@@ -58,65 +49,68 @@ func newNodeRemoveCommand() *cobra.Command {
 		Use:   "remove NODE",
 		Short: "Remove a node permanently",
 		Long: `Remove a node permanently. A node that is up is drained first, and its process exits.
-A node that is down is declared destroyed. The node ID cannot be used again.`,
+A node that is down is declared destroyed. Its ID can be used again only to import its disk.`,
 		Args: cobra.ExactArgs(1),
 		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
-			if err := removeNode(command.Context(), sdk, arguments[0], force); err != nil {
+			repairCount, err := removeNode(command.Context(), sdk, arguments[0], force)
+			if err != nil {
 				return err
 			}
-			return printResult(map[string]string{"id": arguments[0], "state": placement.Removed.String()}, "Removed node %s.", arguments[0])
+			result := map[string]string{"id": arguments[0], "state": placement.Removed.String()}
+			if repairCount > 0 {
+				return printResult(result, "Removed node %s without a drain. `tessera cluster status` shows the repair of its %d partitions or groups.",
+					arguments[0], repairCount)
+			}
+			return printResult(result, "Removed node %s.", arguments[0])
 		}),
 	}
 	command.Flags().BoolVar(&force, "force", false, "remove a node that is down even if it may hold the last copy of a block")
+	addDestroyedFlags(command, &force)
 	return command
 }
 
-func removeNode(ctx context.Context, sdk *client.Client, nodeID string, force bool) error {
+// removeNode returns the number of partitions or groups that the node leaves to repair.
+func removeNode(ctx context.Context, sdk *client.Client, nodeID string, force bool) (repairCount int, err error) {
 	node, err := getNode(ctx, sdk, nodeID)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if needsDrain(node) {
-		if err := sdk.SetNodeDraining(ctx, nodeID, true); err != nil {
-			return err
+	if !isUp(node) || node.AssignmentCount == 0 {
+		return node.AssignmentCount, sdk.RemoveNode(ctx, nodeID, force)
+	}
+	if err := sdk.SetNodeDraining(ctx, nodeID, true); err != nil {
+		return 0, err
+	}
+	for {
+		if node, err = waitUntilReplaced(ctx, sdk, nodeID); err != nil {
+			return 0, err
 		}
-		if _, err := waitForDrain(ctx, sdk, nodeID); err != nil {
-			return err
+		if err = sdk.RemoveNode(ctx, nodeID, force); err == nil || isUp(node) {
+			return 0, err
+		}
+		// A node that has just returned is refused until it has handed off its blocks.
+		if current, readError := getNode(ctx, sdk, nodeID); readError != nil || !isUp(current) {
+			return 0, err
 		}
 	}
-	return sdk.RemoveNode(ctx, nodeID, force)
 }
 
-func needsDrain(node api.Node) bool {
-	return node.State == placement.Up.String() && node.AssignmentCount > 0
-}
-
-func getNode(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
-	cluster, err := sdk.GetCluster(ctx)
-	if err != nil {
-		return api.Node{}, err
-	}
-	index := slices.IndexFunc(cluster.Nodes, func(node api.Node) bool { return node.ID == nodeID })
-	if index < 0 {
-		return api.Node{}, fmt.Errorf("node %q is not in the cluster", nodeID)
-	}
-	return cluster.Nodes[index], nil
-}
-
-// waitForDrain reports progress until the node holds nothing or is no longer up.
-func waitForDrain(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
-	for reportedCount := 0; ; {
-		node, err := getNode(ctx, sdk, nodeID)
-		if err != nil || !needsDrain(node) {
-			return node, err
-		}
-		if !node.IsDraining {
-			return node, fmt.Errorf("the drain of node %s was cancelled", nodeID)
-		}
-		if node.AssignmentCount != reportedCount {
-			reportedCount = node.AssignmentCount
-			fmt.Fprintf(os.Stderr, "Draining %s: %d partitions or groups left\n", nodeID, reportedCount)
-		}
-		time.Sleep(drainPollInterval)
+func newNodeImportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "import NODE",
+		Short: "Copy the blocks on a removed storage node's disk into the cluster",
+		Long: `Copy the blocks on a removed storage node's disk into the cluster. Start the node afterwards, with its
+ID and data directory. It hands off its blocks and gets no new ones. Then remove it again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
+			if err := sdk.ImportNode(command.Context(), arguments[0]); err != nil {
+				return err
+			}
+			node, err := getNode(command.Context(), sdk, arguments[0])
+			if err != nil {
+				return err
+			}
+			return printResult(node, "Start node %s. Once it is up, `tessera node remove %s` waits for its blocks and removes it again.", node.ID, node.ID)
+		}),
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/terminal"
+	"github.com/tessera-drive/tessera/internal/base/terminal"
 )
 
 // isJSONOutput is the --json flag.

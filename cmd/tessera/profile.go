@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 )
 
 const profileFormatVersion = 1
@@ -22,6 +22,9 @@ type profile struct {
 	URL           string `json:"url"` // Comma-separated gateways.
 	Token         string `json:"token"`
 	CAFile        string `json:"ca_file"`
+
+	// onGatewaysChanged is client.Config.OnGatewaysChanged.
+	onGatewaysChanged func(gateways []string)
 }
 
 func getProfilePath() (string, error) {
@@ -43,6 +46,7 @@ func loadProfile() (profile, error) {
 		} else if err != nil {
 			return current, fmt.Errorf("run \"tessera login\", or set TESSERA_URL and TESSERA_TOKEN: %w", err)
 		}
+		current.onGatewaysChanged = current.saveGateways
 	}
 	current.Token = cmp.Or(trimToken(os.Getenv("TESSERA_TOKEN")), current.Token)
 	current.CAFile = cmp.Or(os.Getenv("TESSERA_CA_FILE"), current.CAFile)
@@ -68,12 +72,26 @@ func (p profile) save() error {
 	return atomicfile.WriteJSON(path, p)
 }
 
-func (p profile) newClient() (*client.Client, error) {
+// saveGateways updates the saved profile, unless a login has replaced p since it was read.
+func (p profile) saveGateways(gateways []string) {
+	var saved profile
+	if path, err := getProfilePath(); err == nil && atomicfile.ReadJSON(path, &saved) == nil && saved.Token == p.Token {
+		saved.URL = strings.Join(gateways, ",")
+		_ = saved.save() // The next command tries again.
+	}
+}
+
+func (p profile) newConfig() (client.Config, error) {
 	tlsConfig, err := client.LoadTLSConfig(p.CAFile)
+	return client.Config{Gateways: strings.Split(p.URL, ","), Token: p.Token, TLS: tlsConfig, OnGatewaysChanged: p.onGatewaysChanged}, err
+}
+
+func (p profile) newClient() (*client.Client, error) {
+	config, err := p.newConfig()
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Gateways: strings.Split(p.URL, ","), Token: p.Token, TLS: tlsConfig})
+	return client.New(config)
 }
 
 // connect returns a client for the current profile.

@@ -81,6 +81,9 @@ func putFile(ctx context.Context, localPath string, target remote, baseRevision 
 		}
 		save.Source = spool
 	}
+	if save.KeepLogs, err = hasMatchingLog(ctx, target, localPath); err != nil {
+		return result, err
+	}
 	bar := newProgressBar(save.Size, path.Base(target.path))
 	save.OnProgress = func(byteCount int64) { _ = bar.Add64(byteCount) } // A display error must not stop the upload.
 	return target.sdk.Save(ctx, target.namespace.ID, save)

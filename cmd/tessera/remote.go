@@ -48,6 +48,29 @@ func (r remote) stat(ctx context.Context, seq api.Seq) (api.FileInfo, error) {
 	return r.sdk.Stat(ctx, r.namespace.ID, client.Query{Path: r.path, Seq: seq})
 }
 
+// getLocation returns r as of seq.
+func (r remote) getLocation(seq api.Seq) client.Location {
+	return client.Location{Namespace: r.namespace.ID, Path: r.path, Seq: seq}
+}
+
+const wholeNamespaceFlag = "whole-namespace"
+
+// withGuardedRemote is withRemote for the first argument of a command that publishes or changes a whole tree.
+// It adds wholeNamespaceFlag to command, because an unset shell variable also gives an empty path.
+func withGuardedRemote(command *cobra.Command, run func(command *cobra.Command, target remote, arguments []string) error) *cobra.Command {
+	isWholeNamespace := command.Flags().Bool(wholeNamespaceFlag, false, "accept an empty path, which stands for the whole namespace")
+	command.RunE = withRemote(0, func(command *cobra.Command, target remote, arguments []string) error {
+		if target.path == "" && !*isWholeNamespace {
+			return newUsageError("%q has no path; pass --%s to apply %q to the whole namespace", arguments[0], wholeNamespaceFlag, command.CommandPath())
+		}
+		if target.path != "" && *isWholeNamespace {
+			return newUsageError("%q has a path, but --%s is set", arguments[0], wholeNamespaceFlag)
+		}
+		return run(command, target, arguments)
+	})
+	return command
+}
+
 // withRemote adapts run to cobra's RunE, resolving the argument at argumentIndex.
 func withRemote(argumentIndex int, run func(command *cobra.Command, target remote, arguments []string) error) func(*cobra.Command, []string) error {
 	return withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
@@ -81,13 +104,9 @@ func withNamespace(run func(command *cobra.Command, target remote, arguments []s
 	})
 }
 
-// resolveDestination resolves the destination of a move or copy. As in mv(1),
+// completeDestination completes the destination of a move or copy. As in mv(1),
 // a directory other than source receives an entry with the name of source.
-func resolveDestination(ctx context.Context, source remote, file api.FileInfo, argument string) (remote, error) {
-	destination, err := resolveRemote(ctx, source.sdk, argument)
-	if err != nil {
-		return destination, err
-	}
+func completeDestination(ctx context.Context, source remote, file api.FileInfo, destination remote) (remote, error) {
 	directory, err := destination.findDirectory(ctx)
 	if directory != nil && (destination.namespace.ID != source.namespace.ID || directory.FileID != file.FileID) {
 		destination.path = path.Join(destination.path, path.Base(cmp.Or(file.Path, source.namespace.Name)))

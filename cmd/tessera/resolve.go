@@ -10,8 +10,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/syncer"
-	"github.com/tessera-drive/tessera/internal/syncer/ipc"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
 // Values of --keep.
@@ -26,10 +26,10 @@ func init() {
 	var confirmsDeletions, restoresDeletions bool
 	command := &cobra.Command{
 		Use:   "resolve PATH",
-		Short: "Resolve a conflict, or decide about held deletions",
+		Short: "Resolve a conflict, or decide about held changes",
 		Long: "Resolve the conflict at PATH, which is a conflict copy or its original, as a local path or NAMESPACE:PATH.\n" +
 			"A version that is not kept remains in the history.\n" +
-			"With --confirm-deletes or --restore-deletes, PATH is a synced directory whose client is running.",
+			"With --confirm-deletes or --restore-deletes, PATH is a mount, or a synced directory whose client is running.",
 		GroupID: groupSync,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -47,15 +47,17 @@ func init() {
 		},
 	}
 	command.Flags().StringVar(&keptVersion, "keep", keepBoth, "the `version` to keep: both, original, or copy (which takes the original's name)")
-	command.Flags().BoolVar(&confirmsDeletions, "confirm-deletes", false, "delete the held files on the server too")
-	command.Flags().BoolVar(&restoresDeletions, "restore-deletes", false, "download the held files again")
+	command.Flags().BoolVar(&confirmsDeletions, "confirm-deletes", false, "commit the held deletions, rewrites and renames")
+	command.Flags().BoolVar(&restoresDeletions, "restore-deletes", false, "undo the held deletions, rewrites and renames")
 	command.MarkFlagsMutuallyExclusive("keep", "confirm-deletes", "restore-deletes")
 	rootCommand.AddCommand(command)
 }
 
 func decideDeletions(directory string, decision ipc.Request) error {
 	root, err := syncer.FindRoot(directory)
-	if err != nil {
+	if mountPoint, _, isMounted := findMount(directory); isMounted {
+		root = getMountSocketKey(mountPoint)
+	} else if err != nil {
 		return err
 	}
 	report, err := ipc.Send(root, decision)
@@ -80,7 +82,11 @@ func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptV
 	if err != nil {
 		return err
 	}
-	result, err := sdk.Apply(command.Context(), target.namespace.ID, planResolution(conflict, keptVersion, target.namespace.Seq)...)
+	companionOperations, err := planCompanions(command.Context(), sdk, target.namespace.ID, conflict, keptVersion)
+	if err != nil {
+		return err
+	}
+	result, err := sdk.Apply(command.Context(), target.namespace.ID, append(planResolution(conflict, keptVersion, target.namespace.Seq), companionOperations...)...)
 	if err != nil {
 		return err
 	}
@@ -107,6 +113,9 @@ func selectConflict(conflicts []api.Conflict, selectedPath string) (api.Conflict
 func planResolution(conflict api.Conflict, keptVersion string, seq api.Seq) []api.Operation {
 	conflictCopy, original := conflict.Copy, conflict.Original
 	switch {
+	case keptVersion == keepOriginal && hasTwoVersions(conflict):
+		check := api.Operation{Op: api.OpCheck, FileID: original.FileID, BaseRevision: original.Revision}
+		return []api.Operation{check, api.NewDeleteOperation(conflictCopy, seq)}
 	case keptVersion == keepOriginal:
 		return []api.Operation{api.NewDeleteOperation(conflictCopy, seq)}
 	case keptVersion == keepBoth || !hasTwoVersions(conflict):

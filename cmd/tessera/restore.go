@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -14,42 +16,79 @@ import (
 
 func init() {
 	var revision uint64
-	var timeText string
+	var timeText, deviceID string
+	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "restore REMOTE",
 		Short: "Return a file or directory to an earlier state, or undelete it",
 		Long: `Return REMOTE to its state at --revision or --time. Without either, undelete it.
 
 A restore adds revisions and erases none, so it can be undone by another restore.
-Entries created in a restored directory after that time are deleted.`,
+Entries created in a restored directory after that time are deleted.
+If another user has locked an affected file, nothing is changed.`,
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
-		RunE: withRemote(0, func(command *cobra.Command, target remote, _ []string) (err error) {
-			seq := api.Seq(revision)
-			if timeText != "" {
-				seq, err = findSeqAtTime(command.Context(), target, timeText)
-			} else if seq == 0 {
-				seq, err = findSeqBeforeDeletion(command.Context(), target)
-			}
-			if err != nil {
-				return err
-			}
-			result, err := target.sdk.Restore(command.Context(), client.Location{Namespace: target.namespace.ID, Path: target.path, Seq: seq})
-			if err != nil {
-				return err
-			}
-			return printResult(result, "Restored %s:%s to its state at seq %d (operations: %d).", target.namespace.Name, target.path, seq, result.OperationCount)
-		}),
 	}
+	withGuardedRemote(command, func(command *cobra.Command, target remote, _ []string) (err error) {
+		seq := api.Seq(revision)
+		switch {
+		case command.Flags().Changed("time"):
+			seq, err = findSeqAtTime(command.Context(), target, timeText)
+		case !command.Flags().Changed("revision"):
+			seq, err = findSeqBeforeDeletion(command.Context(), target)
+		case seq == 0:
+			err = newUsageError("--revision is 0, expected at least 1")
+		}
+		if err != nil {
+			return err
+		}
+		plan, err := target.sdk.PlanRestore(command.Context(), target.getLocation(seq))
+		if err == nil && command.Flags().Changed("device") {
+			err = plan.LimitToDevice(command.Context(), deviceID)
+		}
+		if err != nil {
+			return err
+		}
+		if isDryRun {
+			return errors.Join(printRestorePlan(plan, seq), plan.CheckLocks())
+		}
+		result, err := plan.Apply(showTreeProgress(command.Context(), "restoring"))
+		if err != nil {
+			return err
+		}
+		return printResult(result, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))
+	})
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and the locks that prevent them, and change nothing")
 	command.Flags().Uint64Var(&revision, "revision", 0, "`seq` to return to")
 	command.Flags().StringVar(&timeText, "time", "", "`time` to return to: RFC 3339, local \"YYYY-MM-DD[ HH:MM[:SS]]\", or a duration ago such as 90m or 2d")
+	command.Flags().StringVar(&deviceID, "device", "", "undo only the changes of the device with this `ID`; entries that other devices changed stay")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
 	rootCommand.AddCommand(command)
 }
 
-func parsePastTime(text string) (time.Time, error) {
+func summarizeRestorePlan(plan *client.RestorePlan) string {
+	counts := map[client.RestoreAction]int{}
+	for _, change := range plan.Changes {
+		counts[change.Action]++
+	}
+	return fmt.Sprintf("%d reverted, %d undeleted, %d deleted", counts[client.RestoreRevert], counts[client.RestoreUndelete], counts[client.RestoreDelete])
+}
+
+func printRestorePlan(plan *client.RestorePlan, seq api.Seq) error {
+	return printReport(plan, func(output io.Writer) {
+		for _, change := range plan.Changes {
+			writeRow(output, change.Action, change.Kind, change.Path)
+		}
+		for _, lock := range plan.Locks {
+			writeRow(output, "locked", "by "+lock.User, lock.Path)
+		}
+		writeRow(output, fmt.Sprintf("Nothing was changed. A restore to seq %d would have %s.", seq, summarizeRestorePlan(plan)))
+	})
+}
+
+func parsePastTime(text string, now time.Time) (time.Time, error) {
 	if duration, err := parseDuration(text); err == nil {
-		return time.Now().Add(-duration.Abs()), nil
+		return now.Add(-duration.Abs()), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
 		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil {
@@ -60,7 +99,12 @@ func parsePastTime(text string) (time.Time, error) {
 }
 
 func findSeqAtTime(ctx context.Context, target remote, text string) (api.Seq, error) {
-	instant, err := parsePastTime(text)
+	// A duration counts back from the cluster's time, because this computer's clock may be wrong.
+	identity, err := target.sdk.GetIdentity(ctx)
+	if err != nil {
+		return 0, err
+	}
+	instant, err := parsePastTime(text, identity.Time)
 	if err != nil {
 		return 0, err
 	}

@@ -12,10 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/gateway"
-	"github.com/tessera-drive/tessera/internal/metadata"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/storage"
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
+	storage "github.com/tessera-drive/tessera/internal/storage/server"
 )
 
 func init() {
@@ -27,7 +28,7 @@ func init() {
 }
 
 func newServeCommand(role node.Role, defaultPort int, runRole func(context.Context, *node.Runtime) error) *cobra.Command {
-	config := node.Config{Role: role}
+	config := node.Config{Role: role, ReportUnusable: control.ReportUnusable}
 	var configFile string
 	var logLevel slog.Level
 	command := &cobra.Command{
@@ -59,10 +60,13 @@ environment, which overrides the file.`, role),
 	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprintf(":%d", defaultPort), "`address` for connections from other nodes")
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`address` at which other nodes reach --listen (default: derived from the hostname)")
 	flags.StringVar(&config.MonitoringAddress, "monitoring-listen", fmt.Sprintf("127.0.0.1:%d", defaultPort+1), "unauthenticated `address` for metrics, health and profiles; empty disables it")
-	flags.Float64Var(&config.Weight, "weight", 1, "relative capacity of a storage node")
+	flags.Float64Var(&config.Weight, "weight", 0, "relative capacity of a storage node (default: its current weight or, for a new node, in proportion to its filesystem's size)")
 	flags.IntVar(&config.CPUCount, "cpus", 0, "number of CPUs to use (default: all)")
 	flags.BoolVar(&config.IsPlaintext, "plaintext", false, "disable TLS; loopback addresses only")
 	flags.BoolVar(&config.IsHostSimulated, "simulate-host", false, "count this node as a separate machine, for trials; loopback addresses only")
+	if role == node.RoleStorage {
+		flags.StringVar(&config.IndexDirectory, "index-directory", "", "`directory` for the block index on a faster disk, which nodes can share (default: with the blocks)")
+	}
 	if role == node.RoleGateway {
 		flags.StringVar(&config.HTTPAddress, "http-listen", ":7400", "`address` for connections from devices")
 		flags.StringVar(&config.URL, "url", "", "base `URL` at which devices reach this gateway (default: derived from the hostname)")

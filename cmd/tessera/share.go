@@ -15,13 +15,19 @@ func init() {
 		Args:    cobra.ExactArgs(2),
 		RunE: withNamespace(func(command *cobra.Command, target remote, arguments []string) error {
 			member := api.Member{User: arguments[1], Role: api.Role(role)}
-			if err := target.sdk.SetMember(command.Context(), target.namespace.ID, member.User, member.Role); err != nil {
+			var err error
+			if command.Flags().Changed("role") {
+				err = target.sdk.SetMember(command.Context(), target.namespace.ID, member.User, member.Role)
+			} else {
+				member, err = target.sdk.AddMember(command.Context(), target.namespace.ID, member.User)
+			}
+			if err != nil {
 				return err
 			}
 			return printResult(member, "%s has the role %s in %s.", member.User, member.Role, target.namespace.Name)
 		}),
 	}
-	shareCommand.Flags().StringVar(&role, "role", string(api.RoleEditor), "owner, editor or viewer")
+	shareCommand.Flags().StringVar(&role, "role", "", "owner, editor or viewer; without it, a member keeps the role and a new one is an editor")
 	rootCommand.AddCommand(shareCommand, &cobra.Command{
 		Use:     "unshare NAMESPACE USER",
 		Short:   "End a user's access to a namespace",

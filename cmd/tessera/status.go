@@ -1,37 +1,104 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/tessera-drive/tessera/internal/syncer"
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
+// waitInterval is the time between two requests of --wait.
+const waitInterval = 20 * time.Millisecond
+
 func init() {
-	rootCommand.AddCommand(&cobra.Command{
-		Use:     "status [DIRECTORY]",
-		Short:   "Show what is synced, pending, blocked or in conflict, and why",
+	var isWaiting bool
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:     "status [PATH]",
+		Short:   "Show what is synced, pending, blocked or in conflict in a synced directory or a mount, and why",
 		GroupID: groupSync,
 		Args:    cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			root, err := syncer.FindRoot(append(arguments, ".")[0])
-			if err != nil {
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			ctx, path := command.Context(), append(arguments, ".")[0]
+			if timeout < 0 || timeout > 0 && !isWaiting {
+				return newUsageError("--timeout is %v, expected a positive duration together with --wait", timeout)
+			} else if timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, timeout)
+				defer cancel()
+			}
+			var report status.Report
+			if mountPoint, _, isMounted := findMount(path); isMounted {
+				report, err = getMountStatus(ctx, mountPoint, isWaiting)
+			} else {
+				report, err = getSyncStatus(ctx, path, isWaiting)
+			}
+			if report.Directory == "" {
 				return err
 			}
-			report, err := syncer.GetStatus(command.Context(), root)
-			if err != nil {
-				return err
-			}
-			if !report.IsRunning && report.Reason == "" {
-				report.Reason = "tessera sync is not running, so the server may have later changes"
-			}
-			return printSyncStatus(report)
+			return errors.Join(printSyncStatus(report), err)
 		},
-	})
+	}
+	command.Flags().BoolVar(&isWaiting, "wait", false, "exit with 0 once every earlier change is acknowledged, or with 1 if one is blocked")
+	command.Flags().DurationVar(&timeout, "timeout", 0, "with --wait, exit with 1 after this `duration`")
+	rootCommand.AddCommand(command)
+}
+
+func newUnacknowledgedError(report status.Report) error {
+	return fmt.Errorf("%s has changes that are not acknowledged: %s", report.Directory, describeSyncState(report))
+}
+
+func getSyncStatus(ctx context.Context, path string, isWaiting bool) (status.Report, error) {
+	root, err := syncer.FindRoot(path)
+	if err != nil {
+		return status.Report{}, err
+	}
+	for {
+		report, err := syncer.GetStatus(ctx, root)
+		if err != nil {
+			return status.Report{}, err
+		}
+		if !report.IsRunning && report.Reason == "" {
+			report.Reason = "tessera sync is not running, so the server may have later changes"
+		}
+		if !isWaiting || report.State == status.Synced {
+			return report, nil
+		}
+		// Held changes are pending until the user decides.
+		needsUser := report.State == status.Blocked && (report.PendingCount == 0 || report.HeldDeletionCount+report.HeldRewriteCount > 0)
+		if !report.IsRunning || needsUser || wait.Sleep(ctx, waitInterval) != nil {
+			return report, newUnacknowledgedError(report)
+		}
+	}
+}
+
+func getMountStatus(ctx context.Context, mountPoint string, isWaiting bool) (status.Report, error) {
+	var isAcknowledged bool
+	if isWaiting {
+		report, err := sendToMount(mountPoint, ipc.Flush)
+		for lastNumber := report.Mount.LastChangeNumber; err == nil && report.Mount.SettledNumber < lastNumber && wait.Sleep(ctx, waitInterval) == nil; {
+			report, err = sendToMount(mountPoint, ipc.GetProgress)
+			isAcknowledged = report.Mount.AcknowledgedNumber >= lastNumber
+		}
+		if err != nil {
+			return status.Report{}, err
+		}
+		isAcknowledged = isAcknowledged || report.Mount.AcknowledgedNumber == report.Mount.LastChangeNumber
+	}
+	report, err := sendToMount(mountPoint, ipc.GetStatus)
+	if err == nil && isWaiting && !isAcknowledged {
+		err = newUnacknowledgedError(report)
+	}
+	return report, err
 }
 
 func describeSyncState(report status.Report) string {
@@ -44,18 +111,26 @@ func describeSyncState(report status.Report) string {
 func printSyncStatus(report status.Report) error {
 	return printReport(report, func(output io.Writer) {
 		writeRow(output, report.Directory+": "+describeSyncState(report))
-		writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
+		if report.Mount != nil {
+			writeMountStatus(output, report.Mount)
+		} else {
+			writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
+		}
 		if report.PollingReason != "" {
 			writeRow(output, "polling for local changes: "+report.PollingReason)
 		}
 		writeStatusItems(output, "conflict", report.Conflicts, report.ConflictCount)
 		writeStatusItems(output, "blocked", report.Blocked, report.BlockedCount)
 		writeStatusItems(output, "pending", report.Pending, report.PendingCount)
+		writeStatusItems(output, "locked", report.Locked, report.LockedCount)
 		for _, notice := range report.Notices {
 			writeRow(output, "notice", notice.Time, notice.Path+": "+notice.Message)
 		}
 		for _, path := range report.ExcludedPaths {
 			writeRow(output, "excluded", path)
+		}
+		for _, path := range report.OnlyPaths {
+			writeRow(output, "only", path)
 		}
 	})
 }

@@ -5,36 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/syncer"
-	"github.com/tessera-drive/tessera/internal/syncer/bandwidth"
-	"github.com/tessera-drive/tessera/internal/syncer/engine"
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 )
 
-// syncRetryTimeout is short because the engine retries by itself, and reports that it is offline meanwhile.
-const syncRetryTimeout = 10 * time.Second
-
 type syncFlags struct {
-	config                     syncer.Config
-	excluded, included         []string
-	uploadLimit, downloadLimit string
+	config syncer.Config
+	selectionFlags
+	bandwidthFlags
 }
 
 func init() {
 	flags := syncFlags{config: syncer.Config{Options: engine.NewDefaultOptions(), Logger: slog.Default()}}
 	command := &cobra.Command{
-		Use:   "sync NAMESPACE DIRECTORY [NAMESPACE DIRECTORY]...",
+		Use:   "sync NAMESPACE[:PATH] DIRECTORY [NAMESPACE[:PATH] DIRECTORY]...",
 		Short: "Keep local directories and namespaces identical",
 		Long: "Keep local directories and namespaces identical, in both directions, until interrupted.\n" +
 			"An edit that conflicts with another becomes a conflict copy. State is kept in DIRECTORY/.tessera,\n" +
@@ -45,11 +36,9 @@ func init() {
 	}
 	set, config := command.Flags(), &flags.config
 	set.BoolVar(&config.IsOnce, "once", false, "exit when done: 0 if synced, 3 after making a conflict copy, otherwise 1")
-	set.StringArrayVar(&flags.excluded, "exclude", nil, "stop syncing this `path`, relative to DIRECTORY, on this device; remembered")
-	set.StringArrayVar(&flags.included, "include", nil, "sync an excluded `path` again")
-	set.StringVar(&flags.uploadLimit, "upload-limit", "0", "upload `bytes` per second, such as 5MB; 0 is unlimited")
-	set.StringVar(&flags.downloadLimit, "download-limit", "0", "download `bytes` per second; 0 is unlimited")
-	set.BoolVar(&config.IsConfirmed, "confirm", false, "commit the mass deletions and reverts that were made while sync was stopped")
+	flags.registerFlags(command)
+	flags.addFlags(set)
+	set.BoolVar(&config.IsConfirmed, "confirm", false, "commit the mass changes and reverts that were made while sync was stopped")
 	set.IntVar(&config.MaxDeletionCount, "max-deletes", config.MaxDeletionCount, "ask before deleting more than this `number` of files on the server")
 	set.DurationVar(&config.SettleDelay, "settle-delay", config.SettleDelay, "how long a file must be unchanged before it is uploaded")
 	set.DurationVar(&config.RemovalDelay, "delete-delay", config.RemovalDelay, "how long a deletion or rename waits in case it is part of a save; 0 with --once")
@@ -64,12 +53,16 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	if len(arguments)%2 != 0 {
 		return newUsageError("namespace %q has no directory", arguments[len(arguments)-1])
 	}
+	if len(arguments)/2 > syncer.MaxDirectoryCount {
+		return newUsageError("%d directories are given, and one process syncs at most %d; start several processes", len(arguments)/2, syncer.MaxDirectoryCount)
+	}
 	if slices.Contains(arguments, "") {
 		return newUsageError("NAMESPACE and DIRECTORY must not be empty")
 	}
 	if config.SettleDelay < engine.MinSettleDelay || min(config.RemovalDelay, config.OpenFileTimeout) < 0 || config.MaxDeletionCount < 0 {
 		return newUsageError("--settle-delay must be at least %v, and the other delays and --max-deletes must not be negative", engine.MinSettleDelay)
 	}
+	config.KeepsLocalNames = config.IsOnce
 	if config.IsOnce && !command.Flags().Changed("delete-delay") {
 		config.RemovalDelay = 0
 	}
@@ -90,29 +83,8 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	return printFinalReports(reports)
 }
 
-func (f *syncFlags) newLimitedClient() (*client.Client, error) {
-	uploadRate, uploadErr := humanize.ParseBytes(f.uploadLimit)
-	downloadRate, downloadErr := humanize.ParseBytes(f.downloadLimit)
-	if uploadErr != nil || downloadErr != nil || int64(uploadRate|downloadRate) < 0 {
-		return nil, newUsageError("--upload-limit is %q and --download-limit is %q, expected sizes such as 5MB", f.uploadLimit, f.downloadLimit)
-	}
-	current, err := loadProfile()
-	if err != nil {
-		return nil, err
-	}
-	config := client.Config{Gateways: strings.Split(current.URL, ","), Token: current.Token, RetryTimeout: syncRetryTimeout}
-	if config.TLS, err = client.LoadTLSConfig(current.CAFile); err != nil {
-		return nil, err
-	}
-	if uploadRate > 0 || downloadRate > 0 {
-		config.DialContext = bandwidth.LimitDialer((&net.Dialer{Timeout: syncRetryTimeout}).DialContext, int64(uploadRate), int64(downloadRate))
-	}
-	return client.New(config)
-}
-
 // addDirectory needs the server only for a directory that is not yet bound to namespace, so sync can start offline.
 func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) error {
-	namespace = strings.TrimSuffix(namespace, ":")
 	path, err := syncer.ResolvePath(path)
 	if err != nil {
 		return err
@@ -121,6 +93,10 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 	isBound := err == nil
 	if err != nil && !errors.Is(err, syncer.ErrNotSynced) {
 		return err
+	}
+	var remotePath string
+	if namespace != binding.NamespaceName {
+		namespace, remotePath, _ = strings.Cut(namespace, ":")
 	}
 	if !isBound {
 		if otherRoot := syncer.FindOverlappingRoot(path); otherRoot != "" {
@@ -142,7 +118,10 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 			return newUsageError("%s and %s overlap or have the same namespace", other.Path, path)
 		}
 	}
-	if binding.ExcludedPaths, err = f.updateExclusions(path, binding.ExcludedPaths); err != nil {
+	if err := bindSubdirectory(ctx, f.config.Client, &binding, isBound, remotePath); err != nil {
+		return err
+	}
+	if binding.Selection, err = f.updateSelection(ctx, f.config.Client, path, binding); err != nil {
 		return err
 	}
 	f.config.Directories = append(f.config.Directories, syncer.Directory{Path: path, Binding: binding})
@@ -152,24 +131,6 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 func containsPath(directory, path string) bool {
 	relativePath, err := filepath.Rel(directory, path)
 	return err == nil && filepath.IsLocal(relativePath)
-}
-
-// updateExclusions applies --include and --exclude. Each is relative to root, or an absolute path beneath it.
-func (f *syncFlags) updateExclusions(root string, excludedPaths []string) ([]string, error) {
-	for index, argument := range slices.Concat(f.included, f.excluded) {
-		if parent, err := syncer.ResolvePath(filepath.Dir(filepath.Clean(argument))); err == nil && filepath.IsAbs(argument) && containsPath(root, parent) {
-			argument = filepath.Join(parent[len(root):], filepath.Base(argument))
-		}
-		path := strings.Trim(filepath.ToSlash(filepath.Clean(argument)), "/")
-		if err := api.ValidatePath(path); err != nil {
-			return nil, newUsageError("%q is not a path within the namespace: %w", argument, err)
-		}
-		excludedPaths = slices.DeleteFunc(excludedPaths, func(excluded string) bool { return api.FoldName(excluded) == api.FoldName(path) })
-		if index >= len(f.included) {
-			excludedPaths = append(excludedPaths, path)
-		}
-	}
-	return excludedPaths, nil
 }
 
 // printFinalReports prints the results of --once and returns the error that sets its exit status.

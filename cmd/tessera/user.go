@@ -13,9 +13,10 @@ var userCommand = newParentCommand("user", "Manage users (administrators only)",
 	newUserCreateCommand(),
 	&cobra.Command{Use: "list", Short: "List all users", Args: cobra.NoArgs, RunE: withClient(printUsers)},
 	newUserUpdateCommand("disable", "End the access of all of a user's devices", api.UpdateUserRequest{IsDisabled: new(true)}),
-	newUserUpdateCommand("enable", "Restore the access of a disabled user", api.UpdateUserRequest{IsDisabled: new(false)}),
+	newUserUpdateCommand("enable", "Restore the access of a disabled user's devices, but not sessions or links", api.UpdateUserRequest{IsDisabled: new(false)}),
 	newUserUpdateCommand("promote", "Make a user an administrator", api.UpdateUserRequest{IsAdministrator: new(true)}),
 	newUserUpdateCommand("demote", "Make an administrator an ordinary user", api.UpdateUserRequest{IsAdministrator: new(false)}),
+	newUserUpdateCommand("unlink", "Forget a user's OpenID Connect subject, so that the next sign-in links a new one", api.UpdateUserRequest{UnlinkOIDC: true}),
 )
 
 func init() { rootCommand.AddCommand(userCommand) }

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
-	"github.com/tessera-drive/tessera/internal/multiraft"
-	"github.com/tessera-drive/tessera/internal/multiraft/kv"
-	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 // keyCountMachine answers every command with the number of keys that it was created with.
@@ -51,8 +51,8 @@ func hashValues(state kv.Reader) map[string][sha256.Size]byte {
 func encodeFile(t testing.TB, states ...kv.Reader) []byte {
 	var file bytes.Buffer
 	header := &backuppb.Header{FormatVersion: formatVersion, GroupCount: uint32(len(states))}
-	require.NoError(t, writeFile(&file, header, func(group uint32, receive func(*Chunk) error) error {
-		return exportState(group, states[group], receive)
+	require.NoError(t, writeFile(&file, header, func(group uint32) error {
+		return writeGroup(&file, group, states[group], func(int) error { return nil })
 	}))
 	return file.Bytes()
 }

@@ -3,16 +3,17 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"io"
-	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/multiraft"
-	"github.com/tessera-drive/tessera/internal/multiraft/kv"
-	"github.com/tessera-drive/tessera/internal/route"
-	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const (
@@ -25,76 +26,61 @@ const (
 	pairOverheadBytes = 8
 )
 
+// maxRate keeps the scan and the compression to about half a core.
+var maxRate = settings.Bytes("backup.max_rate", 64<<20,
+	"Uncompressed metadata that each metadata node reads per second for backups. 0 removes the limit.")
+
 // HandleRequests makes a metadata node serve exports and imports of its groups.
-func HandleRequests(server *rpc.Server, host *multiraft.Host) {
-	rpc.HandleStream(server, methodExport, func(ctx context.Context, request *backuppb.ExportRequest, send func(*Chunk) error) error {
-		return multiraft.ToRPCError(host.Group(multiraft.GroupID(request.Group)).Read(ctx, func(state kv.Reader) error {
-			return exportState(request.Group, state, send)
+func HandleRequests(runtime *node.Runtime, host *multiraft.Host) {
+	var limiter settings.Limiter
+	exportedBytes := promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tessera_backup_exported_bytes_total", Help: "Uncompressed metadata that this node has read for backups.",
+	})
+	rpc.HandleStream(runtime.Server, methodExport, func(ctx context.Context, request *backuppb.ExportRequest, send func(rpc.Bytes) error) error {
+		return multiraft.ToRPCError(host.Group(multiraft.GroupID(request.Group)).ReadLong(ctx, func(state kv.Reader) error {
+			return writeGroup(streamWriter(send), request.Group, state, func(byteCount int) error {
+				exportedBytes.Add(float64(byteCount))
+				return limiter.Wait(ctx, byteCount, func() int64 { return maxRate.Get(runtime.Settings) })
+			})
 		}))
 	})
-	rpc.HandleUnary(server, methodImport, func(ctx context.Context, request *backuppb.ImportRequest) (rpc.Bytes, error) {
+	rpc.HandleUnary(runtime.Server, methodImport, func(ctx context.Context, request *backuppb.ImportRequest) (rpc.Bytes, error) {
 		return nil, proposeImport(ctx, host.Group(multiraft.GroupID(request.Chunk.GetGroup())), request)
 	})
 }
 
-// Write writes a backup of a running cluster to output. Each group is read from
-// one linearizable snapshot, without blocking commits.
-func Write(ctx context.Context, output io.Writer, clusterID string, pool *rpc.Pool, controlClient *control.Client) error {
-	initial, err := controlClient.Refresh(ctx)
-	if err != nil {
-		return err
-	}
-	header := &backuppb.Header{
-		FormatVersion: formatVersion, BackupId: rand.Text(), ClusterId: clusterID, HistoryId: initial.HistoryID,
-		GroupCount: uint32(len(initial.Groups)), StartUnixMs: time.Now().UnixMilli(),
-	}
-	return writeFile(output, header, func(group uint32, receive func(*Chunk) error) error {
-		if err := streamGroup(ctx, pool, controlClient.Router(), group, receive); err != nil {
-			return err
-		}
-		current, err := controlClient.Refresh(ctx)
-		if err == nil && current.HistoryID != initial.HistoryID {
-			err = rpc.Errorf(rpc.Unavailable, "the history ID changed from %s to %s during the backup", initial.HistoryID, current.HistoryID)
-		}
-		return err
-	})
-}
+// streamWriter sends each write as one item of a stream.
+type streamWriter func(rpc.Bytes) error
 
-// streamGroup retries only before the first chunk, because all chunks must come from one snapshot.
-func streamGroup(ctx context.Context, pool *rpc.Pool, router *route.Router, group uint32, receive func(*Chunk) error) error {
-	const startTimeout = 30 * time.Second
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	startTimer := time.AfterFunc(startTimeout, cancel)
-	defer startTimer.Stop()
-	var streamError error
-	hasStarted := false
-	err := router.Do(ctx, group, func(ctx context.Context, address string) error {
-		streamError = rpc.Stream(ctx, pool, address, methodExport, &backuppb.ExportRequest{Group: group}, func(chunk *Chunk) error {
-			hasStarted = true
-			startTimer.Stop()
-			return receive(chunk)
+func (send streamWriter) Write(data []byte) (int, error) { return len(data), send(bytes.Clone(data)) }
+
+// writeGroup writes the frame of one group. It calls admit with the size of each chunk, once that is written.
+func writeGroup(output io.Writer, group uint32, state kv.Reader, admit func(byteCount int) error) error {
+	return writeFrame(output, func(messages *messageWriter) error {
+		return exportState(group, state, func(chunk *Chunk) error {
+			if err := messages.writeMessage(chunk); err != nil {
+				return err
+			}
+			return admit(len(messages.buffer))
 		})
-		if hasStarted {
-			return nil
-		}
-		return streamError
 	})
-	if err != nil {
-		return err
-	}
-	return streamError
 }
 
 func exportState(group uint32, state kv.Reader, send func(*Chunk) error) error {
 	chunk, freeBytes := &Chunk{Group: group}, chunkBytes
+	// A chunk's pairs share one buffer.
+	buffer := make([]byte, 0, chunkBytes)
+	copyBytes := func(source []byte) []byte {
+		buffer = append(buffer, source...)
+		return buffer[len(buffer)-len(source) : len(buffer) : len(buffer)]
+	}
 	for key, value := range state.Scan(nil, nil) {
 		if string(key) == progressKey {
 			continue
 		}
 		for isPending := true; isPending; {
 			size := min(len(value), freeBytes)
-			chunk.Keys, chunk.Values = append(chunk.Keys, bytes.Clone(key)), append(chunk.Values, bytes.Clone(value[:size]))
+			chunk.Keys, chunk.Values = append(chunk.Keys, copyBytes(key)), append(chunk.Values, copyBytes(value[:size]))
 			value, isPending = value[size:], size < len(value)
 			if freeBytes -= pairOverheadBytes + len(key) + size; freeBytes > 0 {
 				continue
@@ -102,7 +88,9 @@ func exportState(group uint32, state kv.Reader, send func(*Chunk) error) error {
 			if err := send(chunk); err != nil {
 				return err
 			}
-			chunk, freeBytes = &Chunk{Group: group, IsContinuation: isPending}, chunkBytes
+			expectedCount := len(chunk.Keys) * 9 / 8
+			chunk = &Chunk{Group: group, IsContinuation: isPending, Keys: make([][]byte, 0, expectedCount), Values: make([][]byte, 0, expectedCount)}
+			buffer, freeBytes = make([]byte, 0, chunkBytes), chunkBytes
 		}
 	}
 	if err := state.Err(); err != nil {

@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
-	"github.com/tessera-drive/tessera/internal/multiraft"
-	"github.com/tessera-drive/tessera/internal/route"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/route"
 )
 
 // Import copies the backup that summary describes from input into empty groups,

@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
-	"github.com/tessera-drive/tessera/internal/multiraft"
-	"github.com/tessera-drive/tessera/internal/multiraft/kv"
-	"github.com/tessera-drive/tessera/internal/rpc"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const (

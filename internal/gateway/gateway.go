@@ -1,31 +1,26 @@
-// Package gateway serves the public HTTP API. A gateway is stateless: it
+// Package gateway runs the process to which devices connect. A gateway is stateless: it
 // authenticates devices from the control group's cached accounts, moves blocks to
 // and from storage nodes, and forwards commits and reads to journal shards.
-//
-// Each group of endpoints has one file that registers them with registerEndpoint.
 package gateway
 
 import (
 	"context"
 	"errors"
-	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessera-drive/tessera/internal/chain"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/fanout"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
-	"github.com/tessera-drive/tessera/internal/gateway/blockcache"
+	"github.com/tessera-drive/tessera/internal/gateway/channel"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
-	"github.com/tessera-drive/tessera/internal/heaptuning"
-	"github.com/tessera-drive/tessera/internal/multiraft"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/settings"
-	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
 // Cluster settings.
@@ -35,50 +30,41 @@ var (
 	TargetLatency = settings.Duration("gateway.target_latency", 200*time.Millisecond,
 		"Mean request latency above which a gateway sheds load. Raise it if an idle cluster's saves take more than half of it.")
 	BufferSize = settings.Bytes("gateway.buffer_size", 1<<30,
-		"Memory of one gateway for large request bodies and read-ahead. One user gets at most half of it.")
-	CacheSize = settings.Bytes("gateway.cache_size", 128<<20,
-		"Memory of one gateway for recently downloaded blocks.")
+		"Memory of one gateway for large request bodies and read-ahead. One user gets at most half of it. Saves of up to 1 MiB may use a quarter more.")
 )
 
-// Gateway holds what the endpoints share.
+// Gateway holds the parts of the process.
 type Gateway struct {
-	saveCount atomic.Uint64
-
 	runtime  *node.Runtime
 	control  *control.Client
 	shards   *shard.Client
-	blocks   *chain.Client
-	cache    *blockcache.Cache
+	files    *files.Service
 	hub      *fanout.Hub
+	handler  *httpapi.Handler
+	channels *channel.Server
+	reach    *reachMonitor
 	probes   []*shardProbe // by shard
 	listener *httpstream.Listener
-	mux      *http.ServeMux
-	metrics  *metrics
 
-	maintenance    *maintenance
-	gate           *admission.Gate
-	requestLimiter *admission.Limiter
-	userLimiter    *admission.Limiter
-	bufferLimiter  *admission.Limiter
-	// usersWithHome holds the names of users whose home namespace is known to exist.
-	usersWithHome sync.Map
+	gate    *admission.Gate
+	buffers *admission.Budget
+	// These are when the gateway last had no room for more devices, and shared an outage. They and backoff belong to updateChannels.
+	busyTime, sharedOutageTime time.Time
+	backoff                    faultBackoff
 }
 
 // Run serves devices on runtime.HTTPListener until ctx ends, and then lets
 // requests in progress finish.
 func Run(ctx context.Context, runtime *node.Runtime) error {
-	g := newGateway(runtime)
-	defer g.blocks.Close()
-
 	// The backends outlive ctx, because draining requests needs them.
 	backendContext, stopBackends := context.WithCancel(context.WithoutCancel(ctx))
+	g := newGateway(backendContext, runtime)
+	defer g.files.Close()
 	defer stopBackends()
 	group, ctx := errgroup.WithContext(ctx)
-	g.hub = g.newHub(backendContext)
-	group.Go(func() error {
-		return heaptuning.RunGatewayTuner(backendContext, g.saveCount.Load, g.listener.GetAcceptedCount)
-	})
 	group.Go(func() error { return g.control.Run(backendContext) })
+	group.Go(func() error { return g.reach.run(backendContext) })
+	group.Go(func() error { return g.channels.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
 	if runtime.TicketKeys != nil {
 		distributor := newTicketKeyDistributor(runtime)
@@ -99,26 +85,33 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	return nil
 }
 
-func newGateway(runtime *node.Runtime) *Gateway {
+// newGateway returns a gateway whose hub lives until ctx ends.
+func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	g := &Gateway{
-		runtime:        runtime,
-		control:        control.NewClient(runtime),
-		maintenance:    &maintenance{pool: runtime.NewPool()},
-		listener:       httpstream.NewListener(runtime.HTTPListener, runtime.HTTPTLS, httpstream.GetDefaultConnectionLimit()),
-		gate:           admission.NewGate(func() time.Duration { return max(TargetLatency.Get(runtime.Settings), time.Millisecond) }),
-		requestLimiter: admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) }),
-		// One user gets half of this capacity, which is three quarters of MaxRequests.
-		userLimiter:   admission.NewLimiter(func() int64 { return int64(MaxRequests.Get(runtime.Settings)) * 3 / 2 }),
-		bufferLimiter: admission.NewLimiter(func() int64 { return BufferSize.Get(runtime.Settings) }),
+		runtime:  runtime,
+		control:  control.NewClient(runtime),
+		listener: httpstream.NewListener(runtime.HTTPListener, runtime.HTTPTLS, httpstream.GetDefaultConnectionLimit()),
+		buffers:  admission.NewBudget(func() int64 { return BufferSize.Get(runtime.Settings) }),
 	}
-	g.blocks = chain.NewClient(runtime, g.control)
-	g.cache = blockcache.New(g.blocks.Read, func() int64 { return CacheSize.Get(runtime.Settings) })
-	g.shards = shard.NewClient(runtime.NewPool(), g.control.Router(), func() shard.Cluster {
-		clusterMap := g.control.Map()
-		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID, BatchInterval: multiraft.BatchInterval.Get(runtime.Settings)}
+	g.gate = admission.NewGate(admission.Config{
+		GetMaxRequests:   func() int64 { return int64(MaxRequests.Get(runtime.Settings)) },
+		GetTargetLatency: func() time.Duration { return max(TargetLatency.Get(runtime.Settings), time.Millisecond) },
+		IsDeliveryLate:   func() bool { return g.hub.IsLate() || g.channels.IsLate() },
 	})
-	g.metrics = g.registerMetrics()
-	g.control.AddStatsSource(newSaveLatencySource(g.metrics.saveDuration))
-	g.mux = g.newMux()
+	shardPool := runtime.NewPool()
+	g.shards = shard.NewClient(shardPool, g.control.Router(), func() shard.Cluster {
+		clusterMap := g.control.Map()
+		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID}
+	})
+	g.reach = newReachMonitor(runtime, g.control, shardPool)
+	g.files = files.NewService(runtime, g.control, g.shards, g.buffers)
+	g.hub = g.newHub(ctx)
+	registerer := prometheus.WrapRegistererWithPrefix("tessera_gateway_", runtime.Metrics)
+	g.handler = httpapi.NewHandler(httpapi.Config{
+		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: g.shards, Files: g.files, Hub: g.hub,
+		Gate: g.gate, Buffers: g.buffers, CheckStorage: g.reach.checkStorage, IsIsolated: g.isIsolated, IsInStorm: g.listener.IsInStorm,
+	})
+	g.channels = g.handler.Channels()
+	g.registerMetrics(registerer)
 	return g
 }

@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
-
-// isolationTimeout is how long a shard may leave this gateway unanswered before
-// waiting requests fail. It exceeds an election, which delays every gateway alike.
-const isolationTimeout = 2 * time.Second
-
-var errIsolated = api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of the namespace's shard; retry at another gateway")
 
 // shardProbe detects a gateway that receives a shard's feed but cannot send. It
 // makes round trips only while some request is stalled.
@@ -27,15 +23,12 @@ type shardProbe struct {
 // isIsolated reports whether the shard is unreachable in either direction.
 func (g *Gateway) isIsolated(shardIndex int) bool {
 	probe := g.probes[shardIndex]
-	select {
-	case probe.requests <- struct{}{}:
-	default:
-	}
+	wait.SendSignal(probe.requests)
 	probe.mu.Lock()
 	defer probe.mu.Unlock()
-	// The stalled request had waited for watchdogInterval when it started the probe.
-	isUnanswered := !probe.startTime.IsZero() && time.Since(probe.startTime) >= isolationTimeout-watchdogInterval
-	return isUnanswered || g.hub.GetFeedAge(shardIndex) >= isolationTimeout
+	// The stalled request had waited for WatchdogInterval when it started the probe.
+	isUnanswered := !probe.startTime.IsZero() && time.Since(probe.startTime) >= httpapi.IsolationTimeout-httpapi.WatchdogInterval
+	return isUnanswered || g.hub.GetFeedAge(shardIndex) >= httpapi.IsolationTimeout
 }
 
 func (p *shardProbe) run(ctx context.Context, shards *shard.Client, shardIndex int) error {

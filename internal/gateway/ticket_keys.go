@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/rpc"
-	"github.com/tessera-drive/tessera/internal/ticketkey"
-	"github.com/tessera-drive/tessera/internal/ticketkey/ticketkeypb"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+	"github.com/tessera-drive/tessera/internal/transport/ticketkey"
+	"github.com/tessera-drive/tessera/internal/transport/ticketkey/ticketkeypb"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 // mapSource is the part of control.Client that ticketKeyDistributor uses.
 type mapSource interface {
 	// WaitForChange returns the latest map even if ctx ends.
-	WaitForChange(ctx context.Context, afterVersion uint64) (*control.Map, error)
+	WaitForChange(ctx context.Context, afterVersion uint64) (*clustermap.Map, error)
 }
 
 // ticketKeyDistributor rotates runtime.TicketKeys and sends them to the gateways of the cluster map. No
@@ -99,14 +99,14 @@ func (d *ticketKeyDistributor) saveKeys() {
 
 // runRotation runs until ctx ends. It also rotates when a gateway is removed, because that gateway has the current key.
 func (d *ticketKeyDistributor) runRotation(ctx context.Context, source mapSource) error {
-	previous, rotationTime, sendTime := &control.Map{}, time.Now(), time.Now()
+	previous, rotationTime, sendTime := &clustermap.Map{}, time.Now(), time.Now()
 	for {
 		waitContext, cancel := context.WithDeadline(ctx, sendTime.Add(ticketKeyResendInterval))
 		current, timeoutError := source.WaitForChange(waitContext, previous.Version)
 		cancel()
-		gateways, previousGateways := current.ListNodes(control.RoleGateway), previous.ListNodes(control.RoleGateway)
-		isRemoved := func(former *control.Node) bool {
-			return !slices.ContainsFunc(gateways, func(gateway *control.Node) bool { return gateway.ID == former.ID })
+		gateways, previousGateways := current.ListNodes(clustermap.RoleGateway), previous.ListNodes(clustermap.RoleGateway)
+		isRemoved := func(former *clustermap.Node) bool {
+			return !slices.ContainsFunc(gateways, func(gateway *clustermap.Node) bool { return gateway.ID == former.ID })
 		}
 		distributeKeys := func() {
 			d.distributeKeys(ctx, gateways)
@@ -118,7 +118,7 @@ func (d *ticketKeyDistributor) runRotation(ctx context.Context, source mapSource
 		case time.Since(rotationTime) >= ticketkey.RotationInterval || slices.ContainsFunc(previousGateways, isRemoved):
 			d.runtime.TicketKeys.RotateKey(distributeKeys)
 			rotationTime = time.Now()
-		case timeoutError != nil || !slices.EqualFunc(gateways, previousGateways, func(a, b *control.Node) bool { return *a == *b }):
+		case timeoutError != nil || !slices.EqualFunc(gateways, previousGateways, func(a, b *clustermap.Node) bool { return *a == *b }):
 			distributeKeys()
 		}
 		previous = current
@@ -126,7 +126,7 @@ func (d *ticketKeyDistributor) runRotation(ctx context.Context, source mapSource
 }
 
 // distributeKeys writes the keys to the key file and to the other gateways.
-func (d *ticketKeyDistributor) distributeKeys(ctx context.Context, gateways []*control.Node) {
+func (d *ticketKeyDistributor) distributeKeys(ctx context.Context, gateways []*clustermap.Node) {
 	ctx, cancel := context.WithTimeout(ctx, ticketKeySendTimeout)
 	defer cancel()
 	list := d.runtime.TicketKeys.ExportKeys()

@@ -16,14 +16,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/pki"
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/rpc"
-	"github.com/tessera-drive/tessera/internal/simnet"
-	"github.com/tessera-drive/tessera/internal/ticketkey"
-	"github.com/tessera-drive/tessera/internal/ticketkey/ticketkeypb"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/testing/simnet"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+	"github.com/tessera-drive/tessera/internal/transport/ticketkey"
+	"github.com/tessera-drive/tessera/internal/transport/ticketkey/ticketkeypb"
 )
 
 // ticketKeyCluster runs distributors on a fake clock and network. A gateway's ID is also its address.
@@ -35,7 +35,7 @@ type ticketKeyCluster struct {
 }
 
 type publishedMap struct {
-	*control.Map
+	*clustermap.Map
 	replaced chan struct{}
 }
 
@@ -44,14 +44,14 @@ func runTicketKeyCluster(t *testing.T, test func(*testing.T, *ticketKeyCluster))
 		authority, err := pki.NewAuthority()
 		require.NoError(t, err)
 		cluster := &ticketKeyCluster{t: t, network: simnet.New()}
-		cluster.credentials, err = authority.IssueNodeCredentials("gateway", nil)
+		cluster.credentials, err = authority.IssueNodeCredentials("gateway-0", "gateway", nil)
 		require.NoError(t, err)
-		cluster.published.Store(&publishedMap{&control.Map{Nodes: map[string]*control.Node{}}, make(chan struct{})})
+		cluster.published.Store(&publishedMap{&clustermap.Map{Nodes: map[string]*clustermap.Node{}}, make(chan struct{})})
 		test(t, cluster)
 	})
 }
 
-func (c *ticketKeyCluster) WaitForChange(ctx context.Context, afterVersion uint64) (*control.Map, error) {
+func (c *ticketKeyCluster) WaitForChange(ctx context.Context, afterVersion uint64) (*clustermap.Map, error) {
 	if current := c.published.Load(); current.Version <= afterVersion {
 		select {
 		case <-current.replaced:
@@ -63,8 +63,8 @@ func (c *ticketKeyCluster) WaitForChange(ctx context.Context, afterVersion uint6
 
 func (c *ticketKeyCluster) setState(nodeID string, state placement.NodeState) {
 	previous := c.published.Load()
-	next := &control.Map{Version: previous.Version + 1, Nodes: maps.Clone(previous.Nodes)}
-	next.Nodes[nodeID] = &control.Node{Node: placement.Node{ID: nodeID, State: state}, Role: control.RoleGateway, Address: nodeID}
+	next := &clustermap.Map{Version: previous.Version + 1, Nodes: maps.Clone(previous.Nodes)}
+	next.Nodes[nodeID] = &clustermap.Node{Node: placement.Node{ID: nodeID, State: state}, Role: clustermap.RoleGateway, Address: nodeID}
 	c.published.Store(&publishedMap{next, make(chan struct{})})
 	close(previous.replaced)
 	time.Sleep(2 * ticketKeySendTimeout)

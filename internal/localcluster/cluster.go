@@ -15,14 +15,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	_ "github.com/tessera-drive/tessera/internal/gateway" // Declares settings that bootstrap validates.
-	"github.com/tessera-drive/tessera/internal/metadata"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/pki"
-	"github.com/tessera-drive/tessera/internal/rpc"
-	"github.com/tessera-drive/tessera/internal/settings"
-	_ "github.com/tessera-drive/tessera/internal/storage" // Declares settings that bootstrap validates.
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
+	_ "github.com/tessera-drive/tessera/internal/storage/server" // Declares settings that bootstrap validates.
+	"github.com/tessera-drive/tessera/internal/transport/pki"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 // Defaults for a new cluster.
@@ -182,14 +182,23 @@ func (c *Cluster) WriteManifest() error {
 	return atomicfile.WriteJSON(filepath.Join(c.Directory, ManifestFileName), &c.Manifest)
 }
 
-// AddNode starts one more node and waits until it is ready. An empty domain is assigned round-robin.
-func (c *Cluster) AddNode(ctx context.Context, role node.Role, domain string) (*Node, error) {
+// PlanNode adds a node to the layout without starting it. An empty domain is assigned round-robin.
+func (c *Cluster) PlanNode(role node.Role, domain string) (*Node, error) {
 	member, err := c.planNode(role, domain)
 	if err != nil {
 		return nil, err
 	}
 	c.deriveManifest()
-	if err := errors.Join(c.saveLayout(), member.Start()); err != nil {
+	return member, c.saveLayout()
+}
+
+// AddNode starts the node of PlanNode and waits until it is ready.
+func (c *Cluster) AddNode(ctx context.Context, role node.Role, domain string) (*Node, error) {
+	member, err := c.PlanNode(role, domain)
+	if err != nil {
+		return nil, err
+	}
+	if err := member.Start(); err != nil {
 		return nil, err
 	}
 	return member, errors.Join(member.WaitUntilReady(ctx), c.WriteManifest())

@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/pki"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
 )
 
 const (
@@ -30,6 +30,8 @@ type layout struct {
 	DomainCount    int           `json:"domain_count"`
 	Ports          PortAllocator `json:"ports"`
 	IsBootstrapped bool          `json:"bootstrapped"`
+	// RemovedCounts keeps the IDs of new nodes distinct from those of removed ones.
+	RemovedCounts map[node.Role]int `json:"removed_counts,omitempty"`
 }
 
 func (c *Cluster) getCredentialsDirectory() string { return filepath.Join(c.Directory, "credentials") }
@@ -42,7 +44,7 @@ func (c *Cluster) saveLayout() error {
 func (c *Cluster) planLayout() error {
 	err := atomicfile.ReadVersionedJSON(filepath.Join(c.Directory, layoutFileName), layoutFormatVersion, &c.layout)
 	if errors.Is(err, os.ErrNotExist) {
-		c.FormatVersion, c.AdminToken, c.DomainCount = layoutFormatVersion, control.NewToken(), cmp.Or(c.options.DomainCount, DefaultDomainCount)
+		c.FormatVersion, c.AdminToken, c.DomainCount = layoutFormatVersion, accounts.NewToken(), cmp.Or(c.options.DomainCount, DefaultDomainCount)
 	} else if err != nil {
 		return err
 	}
@@ -89,7 +91,7 @@ func (c *Cluster) planRole(role node.Role, requestedCount, defaultCount, minCoun
 
 // planNode adds a node to the layout. An empty domain is assigned round-robin.
 func (c *Cluster) planNode(role node.Role, domain string) (member *Node, err error) {
-	index := len(c.ListNodes(role))
+	index := len(c.ListNodes(role)) + c.RemovedCounts[role]
 	member = &Node{ID: fmt.Sprintf("%s-%d", role, index), Role: role, Domain: cmp.Or(domain, fmt.Sprintf("rack-%d", index%c.DomainCount))}
 	addresses := []*string{&member.Address, &member.MonitoringAddress}
 	if role == node.RoleGateway {

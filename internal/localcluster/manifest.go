@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
-	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 )
 
 // ManifestFileName is written to the cluster's directory once it accepts saves.

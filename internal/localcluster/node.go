@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
-	"github.com/tessera-drive/tessera/internal/fault"
-	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/fault"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 )
 
 const (

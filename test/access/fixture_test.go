@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/openid/openidtest"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/openidtest"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 type fixture struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 type linkFixture struct {
@@ -66,7 +66,8 @@ func (f linkFixture) testScope(t *testing.T) {
 	}
 	_, err := f.Admin.WriteFile(t.Context(), f.namespace, "private/review/a.html", 1, []byte("edited"))
 	require.NoError(t, err)
-	require.Equal(t, "edited", f.visitor.sendRequest(http.MethodGet, url+"/content?path=a.html&revision=1", "").text)
+	require.Equal(t, "edited", f.visitor.sendRequest(http.MethodGet, url+"/content?path=a.html", "").text)
+	require.Equal(t, http.StatusBadRequest, f.visitor.getStatus(url+"/content?path=a.html&revision=1"))
 	resumed := f.visitor.sendRequest(http.MethodGet, url+"/content?path=a.html", "", `If-Match: "1"`, "Range: bytes=2-")
 	require.Equal(t, http.StatusPreconditionFailed, resumed.StatusCode)
 	require.NotContains(t, resumed.text, "private")
@@ -87,7 +88,7 @@ func (f linkFixture) testMoveAndDeletion(t *testing.T) {
 }
 
 func (f linkFixture) testRevocationAndExpiry(t *testing.T) {
-	_, token, _ := strings.Cut(strings.TrimSpace(f.RunCLI(f.AdminToken, "link", "create", f.namespace.String(), "--expires", "1h").Stdout), "/#/shared/")
+	_, token, _ := strings.Cut(strings.TrimSpace(f.RunCLI(f.AdminToken, "link", "create", f.namespace.String(), "--whole-namespace", "--expires", "1h").Stdout), "/#/shared/")
 	require.Equal(t, http.StatusOK, f.visitor.getStatus("/v1/shared/"+token+"/content?path=private/budget.txt"))
 	links, err := f.editor.ListShareLinks(t.Context(), f.namespace)
 	require.NoError(t, err)
@@ -113,8 +114,10 @@ func (f linkFixture) testCreatorAccess(t *testing.T) {
 	f.updateUser(t, "editor", api.UpdateUserRequest{IsDisabled: new(true)})
 	require.Equal(t, http.StatusNotFound, f.visitor.getStatus(url))
 	f.updateUser(t, "editor", api.UpdateUserRequest{IsDisabled: new(false)})
-	require.Equal(t, http.StatusOK, f.visitor.getStatus(url))
+	require.Equal(t, http.StatusNotFound, f.visitor.getStatus(url))
 
+	_, url = f.createLink("private", 0)
+	require.Equal(t, http.StatusOK, f.visitor.getStatus(url))
 	require.NoError(t, f.Admin.SetMember(t.Context(), f.namespace, "editor", api.RoleViewer))
 	require.Equal(t, http.StatusNotFound, f.visitor.getStatus(url))
 	_, err := f.editor.CreateShareLink(t.Context(), f.namespace, "private", 0)
@@ -123,6 +126,8 @@ func (f linkFixture) testCreatorAccess(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, f.visitor.getStatus(url))
 
 	require.NoError(t, f.Admin.SetMember(t.Context(), f.namespace, "editor", api.RoleEditor))
+	_, url = f.createLink("private", 0)
+	require.Equal(t, http.StatusOK, f.visitor.getStatus(url))
 	f.overrideSetting(t, "sharing.max_link_lifetime", "0s")
 	require.Equal(t, http.StatusNotFound, f.visitor.getStatus(url))
 }

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 type fixture struct {
@@ -58,11 +58,11 @@ func (f *fixture) emptyMetadataNodes() {
 	}
 }
 
-// restoreCluster follows the procedure in docs/backup.md, from empty metadata nodes.
+// restoreCluster follows the procedure in docs/operators/backup.md, from empty metadata nodes.
 func (f *fixture) restoreCluster() {
 	otherNodes := slices.Concat(f.ListNodes(node.RoleStorage), f.ListNodes(node.RoleGateway))
 	require.NoError(f.t, localcluster.ForEachNode(otherNodes, (*localcluster.Node).Kill))
-	f.runRestore(0, f.backupPath)
+	require.Regexp(f.t, `(?s)revoked access may work again.* after 20.*revoked devices.*removed members`, f.runRestore(0, f.backupPath))
 	f.StartNodes(otherNodes...)
 	f.WaitUntilHealthy()
 }

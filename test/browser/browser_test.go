@@ -9,8 +9,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/openid/openidtest"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/openidtest"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // fixture is a cluster in which alice uses a browser and bob uses the SDK.
@@ -29,6 +29,8 @@ func TestWebInterface(t *testing.T) {
 	t.Run("a large folder loads on scrolling", f.testLargeFolder)
 	t.Run("files are uploaded and organized", f.testUpload)
 	t.Run("a stale upload becomes a resolvable conflict", f.testConflicts)
+	t.Run("a database keeps its log when its conflict is resolved", f.testConflictOfDatabaseWithLog)
+	t.Run("a restored database gets the log that it had", f.testRestoreOfDatabaseWithLog)
 	t.Run("an upload after a directory swap prompts and then replaces", f.testUploadAfterDirectorySwap)
 	t.Run("an upload based on another history is refused", f.testUploadAfterHistoryChange)
 	t.Run("upload after two downloads", f.testUploadAfterTwoDownloads)

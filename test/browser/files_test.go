@@ -15,8 +15,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func (f fixture) testLiveUpdates(t *testing.T) {
@@ -89,12 +89,14 @@ func (f fixture) testUpload(t *testing.T) {
 
 	p.activateControl("Clear finished")
 	p.dropFile(name, "a revision based on this browser's upload")
+	p.activateControl("Replace")
 	p.waitForText("Saved")
-	p.dropPath(localPath) // It is older than the last upload, so it must not replace it without a prompt.
+	p.dropPath(localPath)
 	p.activateControl("Skip")
 	p.waitForText("Skipped")
 	p.activateControl(name)
 	p.activateControl("Rename or move")
+	p.waitUntil("document.querySelector('[name=directory]').value = '/'")
 	p.submitField("destination", "final.mov")
 	p.waitForText("This folder is empty")
 	require.Equal(t, "a revision based on this browser's upload", p.readRemoteFile("final.mov"))
@@ -103,6 +105,11 @@ func (f fixture) testUpload(t *testing.T) {
 	p.dropPath(filepath.Dir(filepath.Dir(localPath)))
 	p.waitForText("Saved")
 	require.Len(t, p.readRemoteFile(directory+"/card/clips/"+name), len(content))
+
+	p.activateControl("Clear finished")
+	p.dropPath(filepath.Dir(p.writeLocalFile("card/notes.txt", "in an existing directory", time.Now())))
+	p.waitForText("Saved")
+	require.Equal(t, "in an existing directory", p.readRemoteFile(directory+"/card/notes.txt"))
 }
 
 func (f fixture) testConflicts(t *testing.T) {
@@ -160,6 +167,9 @@ func (f fixture) testUploadAfterDirectorySwap(t *testing.T) {
 		api.Operation{Op: api.OpMove, Path: "draft", Destination: "final", BaseRevision: created.Seq})
 	require.NoError(t, err)
 
+	p.waitUntil("location.hash.endsWith('/old')")
+	p.openTab("files/final")
+
 	// The downloaded file has the same revision as the path's new file, but is not a base for it.
 	p.dropFile("poster.txt", "edited by alice")
 	p.activateControl("Replace")
@@ -191,7 +201,7 @@ func (f fixture) testUploadAfterHistoryChange(t *testing.T) {
 	p.writeRemoteFile("script.txt", 0, "current history")
 	// A page replaces its history ID within a second, so the test passes an outdated one to the upload queue.
 	evaluateScript[bool](p.page, fmt.Sprintf(`import(new URL('uploads.js', document.querySelector('script[type=module]').src)).then((uploads) =>
-		uploads.enqueueUpload({id: %q, history_id: 'outdated'}, 'script.txt', new File(['old history'], 'script.txt'))), true`, p.namespace))
+		uploads.enqueueUpload({id: %q, history_id: 'outdated'}, async () => 1, 'script.txt', async () => new File(['old history'], 'script.txt'), {})), true`, p.namespace))
 	p.activateControl("Replace")
 	p.waitForText(`history ID is "outdated"`)
 	require.Equal(t, "current history", p.readRemoteFile("script.txt"))

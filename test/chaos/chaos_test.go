@@ -4,16 +4,17 @@ package chaos_test
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/chaos"
 	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/runner"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
-	"github.com/tessera-drive/tessera/internal/fault"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 const workloadPath = "testdata/small.json"
@@ -32,14 +33,17 @@ func newChaosOptions(t *testing.T, duration workload.Seconds, scenarios ...strin
 	}
 }
 
-// P7 is a bound on elapsed time, so only "tessera-bench chaos" on an adequate machine enforces it.
-func TestRandomFaultsBreakNoSafetyPromise(t *testing.T) {
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	outcome, err := chaos.Run(t.Context(), newChaosOptions(t, 25))
 	require.NoError(t, err)
 	require.False(t, outcome.HasSafetyViolation(), "%s\nfaults: %+v", outcome.FormatText(), outcome.Faults)
+	// P7 assumes spare CPU time, so the longest time for which this process had none is subtracted.
+	t.Logf("slowest delivery %.0f ms; longest scheduling delay %.0f ms", outcome.MaxDeliveryDelayMilliseconds, outcome.SchedulingDelay.Max)
+	delay := time.Duration(outcome.MaxDeliveryDelayMilliseconds-outcome.SchedulingDelay.Max) * time.Millisecond
+	require.LessOrEqual(t, delay, history.MaxDeliveryDelay, outcome.FormatText())
 	require.NotEmpty(t, outcome.Faults)
 	require.Positive(t, outcome.ReadBackCount)
-	require.Positive(t, outcome.AuditedBlockCount)
+	require.Positive(t, outcome.CheckedBlockCount)
 }
 
 func TestDeliberateDefectIsDetected(t *testing.T) {
@@ -58,6 +62,9 @@ func TestDeliberateDefectIsDetected(t *testing.T) {
 		t.Run(string(testCase.defect), func(t *testing.T) {
 			options := newChaosOptions(t, 3, testCase.scenario)
 			options.Defect = testCase.defect
+			if testCase.defect == fault.SkipRestartRecovery {
+				options.RecoveryTimeout = time.Minute // After this defect the cluster never recovers, so the run waits for the whole timeout.
+			}
 			if testCase.defect == fault.SkipGCFence {
 				if runtime.NumCPU() < 8 {
 					t.Skip("a GC cycle must finish within 1.4 s, which needs 8 CPUs; test/repairsim detects this defect deterministically")

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/report"
-	"github.com/tessera-drive/tessera/internal/fault"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func runBench(t *testing.T, expectedExitCode int, arguments ...string) testcluster.CommandResult {
@@ -41,7 +41,7 @@ func TestRunReportsEveryMeasurementAndRemovesItsCluster(t *testing.T) {
 	require.InDelta(t, 40, outcome.OfferedSavesPerSecond, 10)
 	for name, value := range map[string]any{
 		"acked": outcome.AckedSavesPerSecond, "visible": outcome.Visible.Count, "downloaded": outcome.Downloaded.Count,
-		"offline": outcome.OfflineSave.Count, "read back": outcome.ReadBackCount, "audited": outcome.AuditedBlockCount,
+		"offline": outcome.OfflineSave.Count, "read back": outcome.ReadBackCount, "checked on disk": outcome.CheckedBlockCount,
 	} {
 		require.Positive(t, value, name)
 	}

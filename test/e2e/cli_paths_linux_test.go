@@ -18,7 +18,7 @@ func TestFileCommandsWithSpecialPaths(t *testing.T) {
 	// A namespace root is copied under the name of its namespace, and is never moved.
 	f.runAsAdmin(2, "mv", "project:", "archive:moved")
 	require.Empty(t, f.readTree(archive))
-	f.runAsAdmin(0, "cp", "project:", "archive:")
+	f.runAsAdmin(0, "cp", "project:", "archive:", "--whole-namespace")
 	require.Contains(t, f.readTree(archive), "project/docs/cut")
 
 	// This file reports a size of 0, and the destination is a directory without a trailing slash.
@@ -38,7 +38,8 @@ func TestFileCommandsWithSpecialPaths(t *testing.T) {
 	f.runAsAdmin(0, "share", "project", "bob")
 	f.runAs(bob.Token, 0, "lock", localPath)
 
-	// A move between namespaces that cannot delete its source reports the copy.
-	require.Contains(t, f.runAsAdmin(1, "mv", "project:docs/cut", "archive:"), "copied to archive:cut")
+	// A move between namespaces that cannot delete its source copies nothing.
+	require.Contains(t, f.runAsAdmin(1, "mv", "project:docs/cut", "archive:"), "nothing was changed")
+	f.runAsAdmin(1, "get", "archive:cut", "-")
 	f.runAs(bob.Token, 0, "unlock", localPath)
 }

@@ -13,10 +13,10 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
-// deployment follows docs/deployment.md on the loopback interface.
+// deployment follows docs/operators/deployment.md on the loopback interface.
 type deployment struct {
 	t         *testing.T
 	directory string

@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func fetchText(t *testing.T, url string) string {
@@ -26,10 +28,16 @@ func TestAlertsAndDashboardUseMetricsThatDevicesCannotRead(t *testing.T) {
 	f := startFixture(t, localcluster.Options{IsPlaintext: true})
 	f.saveFile("a", 0, 1)
 	f.WaitUntilHealthy()
+	// A job has a metric only while it runs. This one waits for its grace period.
+	go func() { _, _ = f.Admin.RunGC(t.Context(), api.GCRequest{GracePeriod: "1m"}) }()
 	var exposition strings.Builder
-	for _, member := range f.Nodes {
-		exposition.WriteString(fetchText(t, "http://"+member.MonitoringAddress+"/metrics"))
-	}
+	testcluster.WaitUntil(t, "a node exports the job's progress", func() bool {
+		exposition.Reset()
+		for _, member := range f.Nodes {
+			exposition.WriteString(fetchText(t, "http://"+member.MonitoringAddress+"/metrics"))
+		}
+		return strings.Contains(exposition.String(), "\ntessera_job_progress_ratio")
+	})
 	for _, name := range []string{"alerts.yaml", "grafana-dashboard.json"} {
 		definition, err := os.ReadFile("../../deploy/monitoring/" + name)
 		require.NoError(t, err)

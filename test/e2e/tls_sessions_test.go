@@ -9,7 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func TestGatewaysShareOnlyTLS13Sessions(t *testing.T) {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,9 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/device/mount/fusefs"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func runTessera(t *testing.T, arguments ...string) testcluster.CommandResult {
@@ -21,13 +23,14 @@ func runTessera(t *testing.T, arguments ...string) testcluster.CommandResult {
 }
 
 // startDemo runs "tessera up --demo" until the returned function is called.
-func startDemo(t *testing.T, directory string) (*localcluster.Manifest, func()) {
+func startDemo(t *testing.T, directory string, output io.Writer) (*localcluster.Manifest, func()) {
 	manifestPath := filepath.Join(directory, localcluster.ManifestFileName)
 	require.NoError(t, os.RemoveAll(manifestPath))
 	command := localcluster.NewChildCommand(t.Context(), testcluster.BuildCommand(t, "tessera"),
 		"up", "--demo", "--dir", directory, "--port", "0", "--storage-nodes", "3", "--metadata-nodes", "3")
 	// By default the race detector delays the exit by 1 s, during which the ports are not reserved.
 	command.Env, command.Stderr = append(command.Environ(), "GORACE=atexit_sleep_ms=0"), os.Stderr
+	command.Stdout = output
 	require.NoError(t, command.Start())
 	var manifest *localcluster.Manifest
 	testcluster.WaitUntil(t, "cluster.json and the synced directories exist", func() bool {
@@ -74,9 +77,12 @@ func TestDemoSyncsAndTurnsConcurrentEditsIntoAConflictCopy(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	alice, bob := filepath.Join(directory, "demo", "alice"), filepath.Join(directory, "demo", "bob")
-	first, stop := startDemo(t, directory)
+	first, stop := startDemo(t, directory, nil)
 	writeLocalFile(t, filepath.Join(alice, "notes.txt"), "original")
 	waitForContents(t, bob, "original")
+	if fusefs.IsAvailable() {
+		waitForContents(t, filepath.Join(directory, "demo", "drive", "demo"), "original")
+	}
 
 	refusal := runTessera(t, "up", "--dir", directory, "--port", "0")
 	require.Equal(t, 1, refusal.ExitCode)
@@ -86,7 +92,7 @@ func TestDemoSyncsAndTurnsConcurrentEditsIntoAConflictCopy(t *testing.T) {
 
 	writeLocalFile(t, filepath.Join(alice, "notes.txt"), "by alice")
 	writeLocalFile(t, filepath.Join(bob, "notes.txt"), "by bob")
-	second, stop := startDemo(t, directory)
+	second, stop := startDemo(t, directory, nil)
 	require.Equal(t, first.Gateways, second.Gateways)
 	waitForContents(t, alice, "by alice", "by bob")
 	waitForContents(t, bob, "by alice", "by bob")

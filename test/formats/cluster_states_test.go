@@ -11,21 +11,23 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/backup"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/control/controlpb"
-	"github.com/tessera-drive/tessera/internal/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/route"
-	"github.com/tessera-drive/tessera/internal/rpc"
-	"github.com/tessera-drive/tessera/internal/shard"
-	"github.com/tessera-drive/tessera/internal/shard/shardpb"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+	"github.com/tessera-drive/tessera/internal/transport/route"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const (
@@ -123,7 +125,9 @@ func (w *fixtureWriter) fillAuditOutbox() {
 	require.NoError(t, shards.RemoveMember(ctx, scope, "flushed"))
 	testcluster.WaitUntil(t, "the audit outbox is empty", func() bool { return len(listRecords()) == 0 })
 	require.NoError(t, errors.Join(shards.RemoveMember(ctx, scope, relayedUser), shards.RemoveMember(ctx, scope, unrelayedUser)))
-	command := &controlpb.Command{AuditEvents: []*control.AuditEvent{{Id: listRecords()[0].Id, Detail: relayedUser}}}
+	// The audit log forgets an ID one accounts.RetentionPeriod after the event's time.
+	event := &accounts.AuditEvent{Id: listRecords()[0].Id, Detail: relayedUser, UnixMs: time.Now().Add(lifetime).UnixMilli()}
+	command := &controlpb.Command{AuditEvents: []*accounts.AuditEvent{event}}
 	require.NoError(t, router.Call(ctx, control.GroupID, methodExecuteControlCommand, command, nil))
 }
 

@@ -32,12 +32,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/pki"
-	"github.com/tessera-drive/tessera/internal/rpc"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 // Entries of a fixture besides those of package localcluster.
@@ -92,6 +92,7 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	cluster := startCluster(t, directory, nil)
 	cluster.WaitUntilHealthy()
 	replayExchanges(t, cluster, slices.Concat(recorded.Revisions, recorded.Queries))
+	expireRecords(t, cluster)
 	// This node has rebuilt its whole state from its log, so its answers would hide a misread table.
 	rebuilt := cluster.FindNode("metadata-2")
 	require.NoError(t, rebuilt.Wipe())

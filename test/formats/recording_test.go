@@ -16,7 +16,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // recording holds what the release that wrote a fixture answered and defined.
@@ -77,6 +77,9 @@ func (e exchange) sendRequest(t *testing.T, httpClient *http.Client, gatewayURL 
 		require.NoError(t, json.Unmarshal(content, &object))
 		delete(object, "detail") // The wording of a problem may change, and so may an opaque token.
 		delete(object, "next_page_token")
+		if e.Target == "/v1/me" {
+			delete(object, "time") // It is the current time.
+		}
 		actual["json"] = object
 	} else {
 		actual["sha256"] = block.Sum(content).String()

@@ -21,42 +21,46 @@ import (
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/backup"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/control/controlpb"
-	"github.com/tessera-drive/tessera/internal/journal/journalpb"
-	"github.com/tessera-drive/tessera/internal/multiraft"
-	"github.com/tessera-drive/tessera/internal/multiraft/kv"
-	"github.com/tessera-drive/tessera/internal/multiraft/replicapb"
-	"github.com/tessera-drive/tessera/internal/multiraft/wal"
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/segment"
-	"github.com/tessera-drive/tessera/internal/ticketkey/ticketkeypb"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/raft/replicapb"
+	"github.com/tessera-drive/tessera/internal/raft/wal"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/transport/ticketkey/ticketkeypb"
 )
 
 // shapesByFixture lists what each archive must contain, as named by listShapes.
 var shapesByFixture = map[string][]string{
-	"version-1.zip": slices.Concat(
-		prefixWords("table key ", keyKindsOfVersion1+" \x00i"), // The last is the progress of a restore.
-		prefixWords("backup key ", keyKindsOfVersion1+" V"),
-		prefixWords("ShardState.", "fence age written_audit_count deleted_audit_count"),
-		prefixWords("client key ", "b c f i l m n v"),
-		prefixWords("Node.", "blocks attributes conflict_of incarnation parent_incarnation is_deleted is_purged"),
-		prefixWords("change of file: ", "create update delete move purge lock unlock break_lock"),
-		prefixWords("change of directory: ", "mkdir move delete"),
-		prefixWords("unapplied entry: ", "membership hash_check import recovery_epoch"),
-		prefixWords("unapplied shard command: ", "commit stage_page create_namespace set_member acquire_lock release_lock purge raise_fence expire_pages set_history "+
-			"advance_age delete_audit_records"),
-		prefixWords("unapplied operation: ", "put symlink mkdir delete move copy restore resolve"),
-		prefixWords("unapplied control command: ", "map_delta create_user update_user create_device revoke_device create_invitation "+
-			"invitation_code_hash create_share_link revoke_share_link audit_event audit_events"),
-		[]string{
-			"change of symlink: create", "block list of several pages", "padded Raft log", "Raft log that follows a snapshot",
-			"Raft log with frames of an earlier generation", "sealed segment", "unsealed segment", "segment padded by a direct write",
-			"two standbys", "block on a standby", "ticket-keys keys", "ticket-keys format_version", "History.recovery_epoch",
-			"membership of a forced recovery", "tombstone of a removed replica", "draining node", "backup value that spans chunks",
-		},
-	),
+	"version-1.zip": shapesOfVersion1,
+	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2),
 }
+
+var shapesOfVersion1 = slices.Concat(
+	prefixWords("table key ", keyKindsOfVersion1+" \x00i"), // The last is the progress of a restore.
+	prefixWords("backup key ", keyKindsOfVersion1+" V"),
+	prefixWords("ShardState.", "fence age written_audit_count deleted_audit_count"),
+	prefixWords("client key ", "b c f i l m n v"),
+	prefixWords("Node.", "blocks attributes conflict_of incarnation parent_incarnation is_deleted is_purged"),
+	prefixWords("change of file: ", "create update delete move purge lock unlock break_lock"),
+	prefixWords("change of directory: ", "mkdir move delete"),
+	prefixWords("unapplied entry: ", "membership hash_check import recovery_epoch"),
+	prefixWords("unapplied shard command: ", "commit stage_page create_namespace set_member acquire_lock release_lock purge raise_fence expire_pages set_history "+
+		"advance_age delete_audit_records"),
+	prefixWords("unapplied operation: ", "put symlink mkdir delete move copy restore resolve"),
+	prefixWords("unapplied control command: ", "map_delta create_user update_user create_device revoke_device create_invitation "+
+		"invitation_code_hash create_share_link revoke_share_link audit_event audit_events"),
+	[]string{
+		"change of symlink: create", "block list of several pages", "padded Raft log", "Raft log that follows a snapshot",
+		"Raft log with frames of an earlier generation", "sealed segment", "unsealed segment", "segment padded by a direct write",
+		"two standbys", "block on a standby", "ticket-keys keys", "ticket-keys format_version", "History.recovery_epoch",
+		"membership of a forced recovery", "tombstone of a removed replica", "draining node", "backup value that spans chunks",
+	},
+)
 
 // keyKindsOfVersion1 are the key prefixes of packages journal and control.
 const keyKindsOfVersion1 = "A B C D E F G H I J K L M N O P Q R S T U mv mc mn mp av au ad ac an aa as ai sl lv le li rq"
@@ -98,6 +102,7 @@ func listShapes(t *testing.T, directory string) shapeSet {
 		appliedIndexes := shapes.addTables(t, filepath.Join(nodeDirectory, multiraft.StateDirectory))
 		shapes.addRaftLog(t, nodeDirectory, appliedIndexes)
 	}
+	shapes.addNodeFiles(t, directory)
 	clusterMap := shapes.addBackup(t, filepath.Join(directory, backupName))
 	for _, nodeDirectory := range findPaths(t, directory, "nodes/storage-?") {
 		shapes.addSegments(t, nodeDirectory, clusterMap)
@@ -151,6 +156,8 @@ func (s shapeSet) addTables(t *testing.T, directory string) map[uint32]uint64 {
 		switch key[0] {
 		case 'A':
 			s.addFields(t, "ShardState.", value, new(journalpb.ShardState))
+		case 'D':
+			s.addFields(t, "Join.", value, new(journalpb.Join))
 		case 'T':
 			s.addFields(t, "History.", value, new(journalpb.History))
 		case 'E', 'H':
@@ -179,6 +186,7 @@ func (s shapeSet) addRaftLog(t *testing.T, nodeDirectory string, appliedIndexes 
 	for _, record := range records {
 		recordBytes += record.SizeVT()
 		s.addIf(record.BaseIndex > 10, "Raft log that follows a snapshot")
+		s.addIf(len(record.Incarnations) > 0, "Raft log with incarnations")
 		for _, entry := range record.Entries {
 			if entry.Index > appliedIndexes[record.Group] && len(entry.Data) > 0 {
 				s.addEntry(t, record.Group, entry)
@@ -208,7 +216,9 @@ func (s shapeSet) addEntry(t *testing.T, group uint32, entry *replicapb.Entry) {
 	case encoded[0] == 0:
 		s["unapplied entry: import"] = true
 	case group == control.GroupID:
-		s.addFields(t, "unapplied control command: ", encoded, new(controlpb.Command))
+		var command controlpb.Command
+		s.addFields(t, "unapplied control command: ", encoded, &command)
+		s.addIf(command.MapDelta.GetCluster().GetLosses() != nil, "unapplied map change with losses")
 	default:
 		var batch journalpb.Batch
 		require.NoError(t, batch.UnmarshalVT(encoded))
@@ -216,6 +226,8 @@ func (s shapeSet) addEntry(t *testing.T, group uint32, entry *replicapb.Entry) {
 		for _, encodedCommand := range batch.Commands {
 			var command journalpb.Command
 			s.addFields(t, "unapplied shard command: ", encodedCommand, &command)
+			s.addIf(command.GetPurge().GetFileId() != 0, "unapplied purge by file ID")
+			s.addIf(len(command.GetCommit().GetDatabases().GetContentIds()) > 0, "unapplied replacement of a database")
 			for _, operation := range command.GetCommit().GetOperations() {
 				s["unapplied operation: "+operation.Op] = true
 			}
@@ -224,7 +236,7 @@ func (s shapeSet) addEntry(t *testing.T, group uint32, entry *replicapb.Entry) {
 }
 
 // addBackup returns the cluster map in the backup.
-func (s shapeSet) addBackup(t *testing.T, path string) *control.Map {
+func (s shapeSet) addBackup(t *testing.T, path string) *clustermap.Map {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	controlState := kv.NewMemory()
@@ -247,7 +259,7 @@ func (s shapeSet) addBackup(t *testing.T, path string) *control.Map {
 	return clusterMap
 }
 
-func (s shapeSet) addSegments(t *testing.T, nodeDirectory string, clusterMap *control.Map) {
+func (s shapeSet) addSegments(t *testing.T, nodeDirectory string, clusterMap *clustermap.Map) {
 	files := readFiles(t, nodeDirectory)
 	for _, path := range findPaths(t, nodeDirectory, segment.DirectoryName+"/*.seg") {
 		endOffset, err := segment.ScanFile(bytes.NewReader(files[path]), 0, func(hash block.Hash, _ int64, _ int) {
@@ -256,6 +268,7 @@ func (s shapeSet) addSegments(t *testing.T, nodeDirectory string, clusterMap *co
 			s.addIf(slices.Contains(standbys, filepath.Base(nodeDirectory)), "block on a standby")
 		})
 		require.NoError(t, err)
+		s.addIf(hasHole(files[path]), "punched segment")
 		_, hasSummary := files[strings.TrimSuffix(path, ".seg")+".sum"]
 		s.addIf(endOffset > 0 && hasSummary, "sealed segment")
 		s.addIf(endOffset > 0 && !hasSummary, "unsealed segment")

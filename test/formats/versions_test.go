@@ -16,12 +16,12 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/pki"
-	"github.com/tessera-drive/tessera/internal/rpc"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -40,7 +40,7 @@ func TestNewerFormatIsRefusedAndUnchanged(t *testing.T) {
 			command.Dir = cluster.Directory
 			result := testcluster.RunCommand(t, command)
 			require.Equal(t, 1, result.ExitCode, result.Stderr)
-			require.Regexp(t, `format (major )?version 2`, result.Stderr)
+			require.Regexp(t, `format (major )?version [23]`, result.Stderr)
 			require.Equal(t, before, hashFiles(t, filepath.Dir(paths[0])))
 		})
 	}
@@ -76,11 +76,11 @@ func TestNewerPeerIsRefused(t *testing.T) {
 	pool := rpc.NewPool(rpc.PoolOptions{Dial: func(context.Context, string) (net.Conn, error) {
 		local, peer := net.Pipe()
 		t.Cleanup(func() { peer.Close() })
-		go func() { _, _ = peer.Write([]byte{4: 2, 15: 0}) }() // A frame header of version 2.
+		go func() { _, _ = peer.Write([]byte{4: 3, 15: 0}) }() // A frame header of version 3.
 		return local, nil
 	}})
 	defer pool.Close()
-	require.ErrorContains(t, pool.Call(t.Context(), "peer", 1, nil, nil), "protocol version 2")
+	require.ErrorContains(t, pool.Call(t.Context(), "peer", 1, nil, nil), "protocol version 3")
 }
 
 func hashFiles(t *testing.T, directory string) map[string]string {
@@ -104,14 +104,14 @@ func raiseJSONVersion(t *testing.T, path string) {
 		for name, value := range object {
 			object[name] = []any{value}
 		}
-		object["format_version"] = 2
+		object["format_version"] = 3
 	})
 }
 
 func raiseDirectoryVersion(t *testing.T, path string) {
 	raiseJSONVersion(t, path)
-	markerPath := findPaths(t, filepath.Dir(path), "identity+1+*")[0]
-	require.NoError(t, os.Rename(markerPath, strings.Replace(markerPath, "identity+1+", "identity+2+", 1)))
+	markerPath := findPaths(t, filepath.Dir(path), "identity+2+*")[0]
+	require.NoError(t, os.Rename(markerPath, strings.Replace(markerPath, "identity+2+", "identity+3+", 1)))
 }
 
 func raiseCredentialsVersion(t *testing.T, path string) {
@@ -123,7 +123,7 @@ func raiseCredentialsVersion(t *testing.T, path string) {
 
 func raiseRaftLogVersion(t *testing.T, path string) {
 	editFile(t, path, func(content []byte) {
-		binary.BigEndian.PutUint32(content[4:], 2)
+		binary.BigEndian.PutUint32(content[4:], 3)
 		binary.BigEndian.PutUint32(content[16:], crc32.Checksum(content[:16], castagnoliTable))
 	})
 }

@@ -14,12 +14,12 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/control/controlpb"
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/rpc"
-	"github.com/tessera-drive/tessera/internal/shard"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const (
@@ -72,6 +72,7 @@ func (w *fixtureWriter) writeWorkload(name string) *workload {
 	created.namespace = w.CreateNamespace(created.owner.Client, name, name+"-editor", "admin")
 	created.writeRevisions()
 	created.writeMoves()
+	created.writeCommandsOfVersion2()
 	created.writeLocksAndPurge()
 	return created
 }

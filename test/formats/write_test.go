@@ -26,11 +26,11 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/pki"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+	"github.com/tessera-drive/tessera/internal/transport/pki"
 )
 
 var fixturePath = flag.String("write-fixture", "", "write a fixture of the current formats to this path")
@@ -73,10 +73,12 @@ func TestWriteFixture(t *testing.T) {
 	flushed := writer.writeWorkload("flushed")
 	flushed.writeFile("extra", 0, 3*block.PageLength*blockSize) // Makes this log longer than the one that overwrites it.
 	runCLI(t, cluster, "gc", "run", "--grace-period", "0s")
+	flushed.punchHole()
 	flushed.beginOperations()
 	flushed.recordAnswers()
 	writer.writeLargeEntry()
 	writer.advanceAge(0)
+	writer.truncateLogs()
 	writer.restartNodes()
 	writer.advanceAge(1)
 	logged := writer.writeWorkload("logged")
@@ -92,6 +94,7 @@ func TestWriteFixture(t *testing.T) {
 	writer.ProtobufFields = listProtobufFields()
 	require.NoError(t, atomicfile.WriteJSON(filepath.Join(directory, recordingName), writer.recording))
 	writer.fillAuditOutbox()
+	logged.recordLoss()
 	runCLI(t, cluster, "cluster", "backup", filepath.Join(directory, backupName))
 	require.NoError(t, cluster.Kill())
 	writeArchive(t, directory)
@@ -112,7 +115,7 @@ func createCredentials(t *testing.T, directory string) {
 	credentials.Authority = credentials.Certificate
 	require.NoError(t, credentials.Save(filepath.Join(directory, authorityName)))
 
-	credentials.Certificate, err = credentials.SignNodeKey("storage-9", nil, publicKey)
+	credentials.Certificate, err = credentials.SignNodeKey("storage-9", "storage", nil, publicKey)
 	require.NoError(t, err)
 	require.NoError(t, credentials.Save(filepath.Join(directory, nodeCredentialsName)))
 }
@@ -147,7 +150,11 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 		}
 		return ctx.Err()
 	}
-	server := httptest.NewServer(proxy)
+	// Without the channel, the commit is a request that the proxy can see.
+	handler := http.NewServeMux()
+	handler.Handle("/", proxy)
+	handler.Handle("/v1/channel", http.NotFoundHandler())
+	server := httptest.NewServer(handler)
 	defer server.Close()
 	require.NoError(t, os.WriteFile(filepath.Join(root, "job", "pending.txt"), []byte("pending"), 0o644))
 	command := localcluster.NewChildCommand(ctx, w.Executable, "sync", "admin", root, "--once")
@@ -161,11 +168,10 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 // replica IDs. The log of metadata-2 keeps every entry since the restore.
 func (w *fixtureWriter) restartNodes() {
 	restarted := append(w.ListNodes(node.RoleStorage), w.FindNode("metadata-0"))
-	for range 2 { // The second start reuses the first log file.
-		require.NoError(w.t, localcluster.ForEachNode(restarted, (*localcluster.Node).Stop))
-		w.StartNodes(restarted...)
-		w.WaitUntilHealthy()
-	}
+	// After truncateLogs, this start reuses the log file of the first workload.
+	require.NoError(w.t, localcluster.ForEachNode(restarted, (*localcluster.Node).Stop))
+	w.StartNodes(restarted...)
+	w.WaitUntilHealthy()
 	require.NoError(w.t, w.FindNode("metadata-1").Wipe())
 	w.StartNodes(w.FindNode("metadata-1"))
 	w.WaitUntilHealthy()

@@ -73,10 +73,10 @@ func testHashIsNotCredential(t *testing.T, owner *device) {
 	_, prefix := other.createNamespace()
 	var transcripts []string
 	for _, claim := range []object{newRef([]byte("never sent!")), newRef(stored), foreignClaim} {
-		query := object{"blocks": []object{claim}}
+		query := object{"blocks": []object{{"hash": claim["hash"], "size": claim["size"]}}}
 		replies := []reply{
 			other.commit(prefix, newPut("copy", claim)),
-			other.send("POST", prefix+"/pages", query),
+			other.send("POST", prefix+"/pages", object{"blocks": []object{claim}}),
 			other.send("POST", prefix+"/blocks/fetch", query),
 			other.send("POST", prefix+"/blocks/missing", query),
 		}

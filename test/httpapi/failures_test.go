@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessera-drive/tessera/internal/fault"
+	"github.com/tessera-drive/tessera/internal/base/fault"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/segment"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // startUpload returns once the gateway reads the body of a PUT. finish sends content and returns the reply.
@@ -78,8 +78,8 @@ func TestGatewayThatCannotSendReportsIsolation(t *testing.T) {
 	}
 	require.NoError(t, cluster.ListNodes(node.RoleGateway)[0].SetConditions(conditions))
 	testcluster.WaitUntil(t, "the partition applies", func() bool { return owner.send("GET", prefix, nil).StatusCode == 503 })
-	for _, method := range []string{"GET", "PUT"} {
-		problem := owner.send(method, prefix+"/files/file", "edit", "If-Match", `"1"`).requireProblem(503, "unavailable")
+	for method, body := range map[string]string{"GET": "", "PUT": "edit"} {
+		problem := owner.send(method, prefix+"/files/file", body, "If-Match", `"1"`).requireProblem(503, "unavailable")
 		require.Contains(t, problem["detail"], "another gateway")
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 var errCaughtUp = errors.New("the watcher has received every entry")

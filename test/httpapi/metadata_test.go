@@ -9,7 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func (d *device) commit(prefix string, operations ...object) reply {

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func TestPurgedContentIsUnreadableAtEveryGateway(t *testing.T) {
@@ -42,7 +42,7 @@ func TestPurgedContentIsUnreadableAtEveryGateway(t *testing.T) {
 		listing.requireStatus(200)
 		assert.NotRegexp(t, blockHash+"|"+contentID, string(listing.body), suffix)
 	}
-	for _, suffix := range []string{"/files/secret?revision=1", "/stat?path=secret&seq=1", "/block-list?path=secret&seq=1"} {
+	for _, suffix := range []string{"/files/secret?revision=1", "/stat?path=secret&revision=1", "/block-list?path=secret&revision=1"} {
 		reader.send("GET", prefix+suffix, nil).requireProblem(410, "purged")
 	}
 	for _, path := range []string{fileLink, fileLink + "/content", rootLink + "/content?path=secret"} {
@@ -58,6 +58,7 @@ func TestDownloadInProgressEndsWhenItsFileIsPurgedOrLeavesTheShareLink(t *testin
 	content := make([]byte, 1<<20)
 	claims := slices.Repeat([]object{owner.uploadBlock(prefix, content)}, 60) // Larger than the socket buffers.
 	purgedClaims := slices.Repeat([]object{owner.uploadBlock(prefix, content[1:])}, 32)
+	purgedRefs := slices.Repeat([]object{newRef(content[1:])}, len(purgedClaims))
 	owner.commit(prefix, newPut("shared/purged", purgedClaims...),
 		newPut("shared/deleted", claims...), newPut("shared/moved", claims...), newPut("shared/renamed", claims...),
 	).requireStatus(200)
@@ -72,7 +73,7 @@ func TestDownloadInProgressEndsWhenItsFileIsPurgedOrLeavesTheShareLink(t *testin
 	}
 	ended := map[string]io.Reader{
 		"purged file":            startDownload("GET", prefix+"/files/shared/purged", nil),
-		"purged blocks":          startDownload("POST", prefix+"/blocks/fetch", object{"blocks": purgedClaims}),
+		"purged blocks":          startDownload("POST", prefix+"/blocks/fetch", object{"blocks": purgedRefs}),
 		"purged file of a link":  startDownload("GET", link+"purged", nil),
 		"deleted file of a link": startDownload("GET", link+"deleted", nil),
 		"file that left a link":  startDownload("GET", link+"moved", nil),

@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // accessCheckInterval is the documented period at which a transfer in progress is authorized again.
+// The gateway checks on the first write after it, so a test lets exactly this time elapse and then continues the transfer.
 const accessCheckInterval = 2 * time.Second
 
 func TestUploadInProgressIsNotCommittedAfterRevocation(t *testing.T) {

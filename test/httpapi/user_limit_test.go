@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func TestUserWithManyNamespacesIsShedWhileOthersAreServed(t *testing.T) {

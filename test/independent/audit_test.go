@@ -27,6 +27,9 @@ func buildAuditEvent(r request, reply responseFields) auditEvent {
 	parent, child := segments[1], segments[3]
 	var body struct{ Name, Role, Path string }
 	_ = json.Unmarshal(r.body, &body) // File content is not JSON.
+	if node, isNode := strings.CutPrefix(path, "/v1/cluster/nodes/"); isNode {
+		return auditEvent{map[string]string{"PATCH": "node.drain", "DELETE": "node.remove"}[r.method], node, ""}
+	}
 	switch r.method + " " + segments[0] + "/" + segments[2] {
 	case "POST users/":
 		return auditEvent{"user.create", body.Name, ""}
@@ -113,9 +116,7 @@ func (c *checker) checkAuditLog() {
 	}
 	for _, event := range c.record.AuditLog {
 		counts := countsByEvent[event]
-		if counts.logged++; event.Action == "gc.run" {
-			counts.maximum = max(counts.maximum, 1) // The client does not learn the epoch of an unacknowledged cycle.
-		}
+		counts.logged++
 		countsByEvent[event] = counts
 		appendMemberEvent(logged, event)
 	}

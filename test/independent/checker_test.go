@@ -33,9 +33,11 @@ type checker struct {
 	violations []violation
 	delays     []time.Duration // From acknowledgement to delivery, sorted.
 	// maxDelays holds the longest delay by timelineStep of the entry's first observation.
-	maxDelays    map[time.Duration]time.Duration
-	exemptCount  int // Deliveries that overlapped a quorum outage.
-	erasureCount int // Pairs of a purge and a disk scan that had to lack its content.
+	maxDelays          map[time.Duration]time.Duration
+	maxDiscountedDelay time.Duration  // The longest delay without the stalls of the test machine.
+	checkCounts        map[string]int // Checked operations by promise and interface.
+	exemptCount        int            // Deliveries that overlapped a quorum outage.
+	erasureCount       int            // Pairs of a purge and a disk scan that had to lack its content.
 }
 
 const (
@@ -46,7 +48,7 @@ const (
 
 // checkRecord checks every promise. A maxDelay of 0 disables the time bounds.
 func checkRecord(r *record, maxDelay time.Duration) *checker {
-	c := &checker{record: r, models: map[string]*namespaceModel{}, maxDelays: map[time.Duration]time.Duration{}}
+	c := &checker{record: r, models: map[string]*namespaceModel{}, maxDelays: map[time.Duration]time.Duration{}, checkCounts: map[string]int{}}
 	for namespace, entries := range r.Journals {
 		c.models[namespace] = &namespaceModel{
 			writes:   make([]*writeRecord, len(entries)),
@@ -70,6 +72,12 @@ func checkRecord(r *record, maxDelay time.Duration) *checker {
 	c.checkCopies()
 	c.checkErasure()
 	c.checkAuditLog()
+	c.checkDirectories(maxDelay)
+	for _, span := range r.Subscriptions {
+		if c.isLate("P7 first subscription", span, maxDelay) {
+			c.addViolation("P7", "the first entry of a new subscription took from %s to %s", span.Start, span.End)
+		}
+	}
 	if maxDelay > 0 {
 		c.checkStandbyLatency()
 	}
@@ -84,6 +92,23 @@ func (c *checker) addViolation(promise, format string, arguments ...any) {
 	c.violations = append(c.violations, violation{promise, fmt.Sprintf(format, arguments...)})
 }
 
+// isLate reports whether span exceeds maxDelay outside quorum outages and stalls. It counts the check under name.
+func (c *checker) isLate(name string, span interval, maxDelay time.Duration) bool {
+	if span.overlapsAny(c.record.QuorumOutages) {
+		c.exemptCount++
+		return false
+	}
+	c.checkCounts[name]++
+	delay := span.End - span.Start - c.record.sumStalls(span)
+	c.maxDiscountedDelay = max(c.maxDiscountedDelay, delay)
+	return maxDelay > 0 && delay > maxDelay
+}
+
+// countCheck counts one operation of device that was checked against promise.
+func (c *checker) countCheck(promise, device string) {
+	c.checkCounts[promise+" "+c.record.getInterface(device)]++
+}
+
 // checkOutcomes assigns each acknowledged write to its seq.
 func (c *checker) checkOutcomes() {
 	for _, write := range c.record.Writes {
@@ -95,6 +120,7 @@ func (c *checker) checkOutcomes() {
 		}
 		switch {
 		case outcome.Status == 412:
+			c.countCheck("P3", write.Device)
 		case !isSuccess(outcome.Status):
 			c.addViolation("outcome", "neither acknowledged nor a conflict: %+v", *write)
 		case outcome.Revision < 1 || outcome.Revision > int64(len(model.writes)):
@@ -102,6 +128,8 @@ func (c *checker) checkOutcomes() {
 		case model.writes[outcome.Revision-1] != nil:
 			c.addViolation("P4", "one seq was acknowledged for %+v and %+v", *write, *model.writes[outcome.Revision-1])
 		default:
+			c.countCheck("P3", write.Device)
+			c.countCheck("P6", write.Device)
 			model.writes[outcome.Revision-1] = write
 		}
 	}
@@ -219,6 +247,7 @@ func (c *checker) checkReads() {
 		if isRetryable(read.Status) {
 			continue
 		}
+		c.countCheck("P2", read.Device)
 		model := c.models[read.Namespace]
 		expected, expectedStatus := model.getVersion(read.Path, cmp.Or(read.AsOf, read.Revision)), 200
 		if expected.revision == 0 {
@@ -234,7 +263,9 @@ func (c *checker) checkReads() {
 		}
 	}
 	for _, write := range c.record.Writes {
-		if isSuccess(write.getOutcome().Status) && !isReadBack[write] {
+		if isReadBack[write] {
+			c.countCheck("P4", write.Device)
+		} else if isSuccess(write.getOutcome().Status) {
 			c.addViolation("P4", "not retrievable after the last fault: %+v", *write)
 		}
 	}
@@ -245,6 +276,9 @@ func (c *checker) checkCopies() {
 		outcome := write.getOutcome()
 		if !isSuccess(outcome.Status) || write.Hash == "" {
 			continue
+		}
+		if slices.ContainsFunc(c.record.DiskScans, func(scan diskScan) bool { return outcome.End < scan.Time }) {
+			c.countCheck("P1", write.Device)
 		}
 		for _, scan := range c.record.DiskScans {
 			if count := scan.DomainCounts[write.Content.Seeds[0]]; outcome.End < scan.Time && count < 3 {
@@ -286,8 +320,8 @@ func (c *checker) checkErasure() {
 func (c *checker) checkStandbyLatency() {
 	for _, failure := range c.record.DoubleFailures {
 		for _, write := range c.record.Writes {
-			start := write.Attempts[0].Start
-			if !write.IsRetryDeferred && start > failure.Start && start < failure.End && write.getOutcome().End-start > maxStandbyLatency {
+			start, end := write.Attempts[0].Start, write.getOutcome().End
+			if !write.IsRetryDeferred && start > failure.Start && start < failure.End && end-start-c.record.sumStalls(interval{start, end}) > maxStandbyLatency {
 				c.addViolation("standbys", "latency above %s with two dead storage nodes: %+v", maxStandbyLatency, *write)
 			}
 		}
@@ -297,6 +331,7 @@ func (c *checker) checkStandbyLatency() {
 func (c *checker) checkDeliveries(watcher string, maxDelay time.Duration) {
 	cursors := map[string]int64{}
 	for _, received := range c.record.Deliveries[watcher] {
+		c.countCheck("P5", watcher)
 		model := c.models[received.Namespace]
 		if received.Seq != cursors[received.Namespace]+1 {
 			c.addViolation("P5", "device %s received %+v after seq %d", watcher, received, cursors[received.Namespace])
@@ -308,15 +343,14 @@ func (c *checker) checkDeliveries(watcher string, maxDelay time.Duration) {
 		}
 		// The first observation also dates commits whose acknowledgement was lost.
 		start := model.observed[received.Seq-1]
-		if slices.ContainsFunc(c.record.QuorumOutages, func(outage interval) bool { return start < outage.End && received.Time > outage.Start }) {
-			c.exemptCount++
-			continue
+		span := interval{start, received.Time}
+		if c.isLate("P7 "+c.record.getInterface(watcher), span, maxDelay) {
+			c.addViolation("P7", "%s device %s received %+v after %s", c.record.getInterface(watcher), watcher, received, received.Time-start)
 		}
-		step := start.Truncate(timelineStep)
-		c.maxDelays[step] = max(c.maxDelays[step], received.Time-start)
-		c.delays = append(c.delays, received.Time-start)
-		if maxDelay > 0 && received.Time-start > maxDelay {
-			c.addViolation("P7", "device %s received %+v after %s", watcher, received, received.Time-start)
+		if !span.overlapsAny(c.record.QuorumOutages) {
+			step := start.Truncate(timelineStep)
+			c.maxDelays[step] = max(c.maxDelays[step], received.Time-start)
+			c.delays = append(c.delays, received.Time-start)
 		}
 	}
 	for namespace, model := range c.models {

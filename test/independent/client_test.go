@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/client"
 )
 
 const (
@@ -31,6 +33,7 @@ type device struct {
 	gateways        []string
 	gatewayIndex    atomic.Int64
 	client          *http.Client
+	sdk             *client.Client          // If set, the workload uses it instead of client.
 	observeReply    func(request, response) // Optional; called after each attempt.
 }
 

@@ -6,11 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/base/fault"
 )
 
 // cluster is the content of cluster.json.
@@ -27,6 +30,7 @@ type cluster struct {
 
 type node struct {
 	ID, Role, Domain string
+	Address          string
 	PID              int    // 0 while the node is stopped.
 	DataDirectory    string `json:"data_directory"`
 	Command          []string
@@ -42,12 +46,12 @@ func loadCluster(t *testing.T, path string) *cluster {
 }
 
 // startProcess appends the output of command to logPath, and stops it when the test ends.
-func startProcess(t *testing.T, logPath string, command ...string) (pid int) {
+func startProcess(t *testing.T, logPath string, environment []string, command ...string) (pid int) {
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(t, err)
 	defer logFile.Close()
 	process := exec.Command(command[0], command[1:]...)
-	process.Stdout, process.Stderr = logFile, logFile
+	process.Stdout, process.Stderr, process.Env = logFile, logFile, append(os.Environ(), environment...)
 	require.NoError(t, process.Start())
 	exited := make(chan struct{})
 	go func() { _ = process.Wait(); close(exited) }()
@@ -71,7 +75,7 @@ func startCluster(t *testing.T, arguments ...string) *cluster {
 		}
 	})
 	command := []string{*binaryPath, "up", "--dir", directory, "--port", "0", "--set", "gc.grace_period=0s", "--set", "gc.trash_period=0s"}
-	startProcess(t, filepath.Join(directory, "up.log"), append(command, arguments...)...)
+	startProcess(t, filepath.Join(directory, "up.log"), nil, append(command, arguments...)...)
 	path := filepath.Join(directory, "cluster.json")
 	waitUntil(t, "cluster.json existed", func() bool { _, err := os.Stat(path); return err == nil })
 	return loadCluster(t, path)
@@ -94,7 +98,8 @@ func stopNodes(t *testing.T, signal syscall.Signal, nodes []*node) {
 
 func (c *cluster) startNodes(t *testing.T, nodes []*node) {
 	for _, target := range nodes {
-		target.PID = startProcess(t, filepath.Join(c.directory, target.ID+"-restarted.log"), target.Command...)
+		environment := []string{fault.FileVariable + "=" + getFaultFile(target.DataDirectory)}
+		target.PID = startProcess(t, filepath.Join(c.directory, target.ID+"-restarted.log"), environment, target.Command...)
 	}
 }
 
@@ -104,12 +109,24 @@ func (c *cluster) waitUntilHealthy(t *testing.T) {
 	})
 }
 
+// buildEnvironment returns the variables with which the CLI uses token and keeps its state in home.
+func (c *cluster) buildEnvironment(home, token string, gateways []string) []string {
+	return []string{"HOME=" + home, "XDG_CONFIG_HOME=" + home, "XDG_STATE_HOME=" + home,
+		"TESSERA_URL=" + strings.Join(gateways, ","), "TESSERA_TOKEN=" + token, "TESSERA_CA_FILE=" + c.CAFile}
+}
+
+// addHistory commits revisionCount revisions with tessera-bench, which must be beside tessera.
+func (c *cluster) addHistory(t *testing.T, revisionCount int) {
+	output, err := exec.Command(filepath.Join(filepath.Dir(*binaryPath), "tessera-bench"), "fill", "--writers", "8",
+		"--cluster", filepath.Join(c.directory, "cluster.json"), "--revisions", strconv.Itoa(revisionCount)).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
 // requireExitCode runs the CLI with the token of caller and returns its standard output.
 func (c *cluster) requireExitCode(t *testing.T, expected int, caller *device, arguments ...string) []byte {
 	t.Helper()
-	command, home := exec.Command(*binaryPath, arguments...), t.TempDir()
-	command.Env = append(os.Environ(), "HOME="+home, "XDG_CONFIG_HOME="+home,
-		"TESSERA_URL="+strings.Join(c.Gateways, ","), "TESSERA_TOKEN="+caller.token, "TESSERA_CA_FILE="+c.CAFile)
+	command := exec.Command(*binaryPath, arguments...)
+	command.Env = append(os.Environ(), c.buildEnvironment(t.TempDir(), caller.token, c.Gateways)...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()

@@ -1,20 +1,26 @@
-// Package independent checks the promises of docs/guarantees.md from outside.
+// Package independent checks the promises of docs/operators/guarantees.md from outside.
 //
-// It imports nothing from this module, and uses only the HTTP API, cluster.json
-// and the CLI. A workload records every request and reply while nodes fail, and
-// a checker compares the record with a model built from the final journal.
+// It uses only the HTTP API, the Go SDK, cluster.json and the CLI, with sync and mount, and the
+// fault injection of a build with -tags faults. A workload records every request and reply
+// while nodes and clients fail, and a checker compares the record with a model built from the final journal.
 //
 //	go test ./test/independent
-//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -watchers 400 -max-delay 5s
+//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -watchers 400 -aged-revisions 1000000 -discount-stalls=false
+//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 5m -seed 2 -scenarios client -mounts 3 -write-interval 30ms
 //
-// With -cluster FILE the workload runs against an existing cluster, to which the
-// operator applies the faults. FILE needs the keys gateways, ca_file and
-// admin_token of cluster.json. SIGTERM ends the load early and starts the checks.
+// By default a delay excludes the time for which the test process itself waited for a CPU or the disk.
+//
+// With -cluster FILE the workload runs against an existing cluster, which tessera-bench fill
+// can age first. The test kills and pauses sync and the mount, and the operator applies the
+// faults of the nodes. FILE needs the keys gateways, ca_file and admin_token of cluster.json.
+// SIGTERM ends the load early and starts the checks.
 // Send SIGUSR1 before a deliberate loss of quorum and SIGUSR2 after restarting the
 // nodes: P7 is exempt until every gateway serves again. The run sets purge.enabled.
 // No other client may cause audit events during the run.
-// With gc.trash_period=0s, a later "tessera gc run" must leave no storage file
-// that contains "independent:PURG".
+//
+// To count copies on several machines, set gc.trash_period=0s and cut the power of all nodes. Before
+// they restart, run the test binary with "-scan DATA_DIRECTORY..." in each failure domain.
+// Copy the outputs to the files that -scan-files names. The clocks must agree within a second.
 //
 // "-run RevocationsHold -cluster FILE" only revokes devices. Use it on a cluster with
 // more metadata nodes than voters, where a partition can separate shards from the control group.

@@ -28,9 +28,9 @@ func buildValidRecord() *record {
 			newWrite(1, "third", attempt{interval: newInterval(5), Status: 412, Revision: 2}),
 		},
 		Reads: []readRecord{
-			{newInterval(7), "n", "f", 0, 200, 2, "second"},
-			{newInterval(9), "n", "f", 1, 200, 1, "first"},
-			{newInterval(9), "n", "f", 2, 200, 2, "second"},
+			{newInterval(7), "n", "f", 0, 200, 2, "second", "d"},
+			{newInterval(9), "n", "f", 1, 200, 1, "first", "d"},
+			{newInterval(9), "n", "f", 2, 200, 2, "second", "d"},
 		},
 		Deliveries: map[string][]delivery{"w": {
 			{"n", 1, entries[0].computeDigest(), 2 * time.Second},
@@ -44,7 +44,34 @@ func buildValidRecord() *record {
 		PurgeNamespaceTimes: []time.Duration{3 * time.Second},
 		AuditedActions:      []auditedAction{{share, true}, {unshare, true}},
 		AuditLog:            []auditEvent{share, unshare},
+		Interfaces:          map[string]string{"s": "sync", "m": "mount"},
+		Subscriptions:       []interval{newInterval(1)},
+		Directories:         buildValidDirectoryRecord(),
 	}
+}
+
+// buildValidDirectoryRecord has two successive saves of one document by a sync client and a mount, and a conflict copy.
+func buildValidDirectoryRecord() directoryRecord {
+	return directoryRecord{
+		Owner: "o",
+		Saves: []localSave{{interval{1, 2}, "s", "f", "initial", "a", ""}, {interval{3, 4}, "m", "f", "a", "b", ""}, {interval{3, 4}, "s", "f", "a", "c", ""}},
+		Revisions: []serverRevision{
+			{change{Op: "create", Path: "f"}, 1, "o", "initial"}, {change{Op: "update", Path: "f"}, 2, "s", "a"},
+			{change{Op: "update", Path: "f"}, 3, "m", "b"}, {change{Op: "create", Path: "copy"}, 4, "s", "c"},
+		},
+		Confirmations: []confirmation{{"m", 4, 3}},
+		CounterTimes:  []time.Duration{time.Second, 2 * time.Second},
+		Observations:  []counterObservation{{"m", 3 * time.Second, 1}, {"m", time.Minute, 2}},
+		FinalTrees:    map[string]map[string]string{"s": {"f": "b", "copy": "c"}},
+	}
+}
+
+func TestStallsOfTheTestMachineAreNoDelay(t *testing.T) {
+	stalled := buildValidRecord()
+	stalled.Deliveries["w"][1].Time, stalled.Stalls = 10*time.Second, []interval{{time.Second, 5 * time.Second}}
+	require.Empty(t, checkRecord(stalled, 5*time.Second).violations)
+	stalled.Stalls[0].End -= time.Millisecond // Only its part after the acknowledgement at 4 s counts.
+	require.Len(t, checkRecord(stalled, 5*time.Second).violations, 1)
 }
 
 func TestCheckerDetectsDoctoredRecords(t *testing.T) {
@@ -86,6 +113,18 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		{"purged content after GC", "erasure", func(r *record) {
 			r.Purges, r.CompleteGCCycles = []purgeRecord{{1, time.Second}}, []interval{{2 * time.Second, 3 * time.Second}}
 		}},
+		{"late first subscription", "P7", func(r *record) { r.Subscriptions[0].End = time.Minute }},
+		{"revision that nobody saved", "P2", func(r *record) { r.Directories.Revisions[3].Hash = "torn" }},
+		{"local content that nobody saved", "P2", func(r *record) { r.Directories.Saves[2].ParentHash = "torn" }},
+		{"unread revision replaced", "P3", func(r *record) { r.Directories.Revisions[3].Path = "f" }},
+		{"lost local save", "P4", func(r *record) { r.Directories.Revisions = r.Directories.Revisions[:3] }},
+		{"early confirmation", "I10", func(r *record) { r.Directories.Confirmations[0].Head = 2 }},
+		{"deleted document", "I10", func(r *record) { r.Directories.Revisions[2].Op = "delete" }},
+		{"absent document", "I10", func(r *record) { r.Directories.FailedReads = []failedRead{{Device: "m", IsAbsent: true}} }},
+		{"failed local write", "local write", func(r *record) { r.Directories.Saves[1].Error = "EIO" }},
+		{"older revision in a directory", "P5", func(r *record) { r.Directories.Observations[1].Size = 0 }},
+		{"stale mount", "P7", func(r *record) { r.Directories.Observations[1].Size = 1 }},
+		{"different directory", "convergence", func(r *record) { r.Directories.FinalTrees["s"]["f"] = "a" }},
 		{"stale read", "linearizability", func(r *record) { r.Reads[0].Revision, r.Reads[0].Hash = 1, "first" }},
 		{"retry with another result", "idempotency", func(r *record) { r.Writes[1].Attempts[1].Status = 412 }},
 		{"unresolved write", "outcome", func(r *record) { r.Writes[2].Attempts = []attempt{{Status: 503}} }},

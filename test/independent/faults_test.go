@@ -1,12 +1,10 @@
 package independent
 
 import (
-	"bytes"
-	"encoding/binary"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"testing"
@@ -25,22 +23,38 @@ type faultInjector struct {
 // injectFaults applies every scenario once, and repeats them until duration has passed.
 // Like an operator, it starts the next one as soon as the cluster reports that it is healthy.
 func (f *faultInjector) injectFaults(duration time.Duration) {
-	scenarios := []struct {
+	type scenario struct {
 		name  string
 		apply func()
-	}{
+	}
+	scenarios := []scenario{
 		{"pause", f.pauseNodes},
 		{"empty disks", f.emptyDisks},
 		{"old disks", f.rollBackDisks},
 		{"two live storage domains", f.stopThreeDomains},
 		{"crashes during recovery", f.crashDuringRecovery},
 		{"stale majority", f.formStaleMajority},
-		{"crash of all nodes", f.crashAllNodes},
+		{"crash of all nodes", func() { f.crashAllNodes(func(string) {}) }},
 		{"two dead storage nodes", f.stopTwoStorageNodes},
 		{"damaged identity and credentials", f.damageStartFiles},
+		{"partition", f.partitionNodes},
+		{"slow nodes", f.slowDownNodes},
+		{"power loss of a minority", f.cutPowerOfMinority},
+		{"client crashes and pauses", f.interruptClients},
+		{"bit rot", f.corruptDisks},
+		{"full and failing disks", f.failDisks},
+		{"client crashes with unanswered commits", f.interruptClientsWithoutReplies},
+		{"client links", f.impairClientLink},
+		{"replacement of a storage node", func() { f.replaceNode("storage") }},
+		{"replacement of a metadata node", func() { f.replaceNode("metadata") }},
+		{"power loss of all nodes", func() { f.crashAllNodes(f.revertUnsyncedWrites) }},
 	}
+	scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !regexp.MustCompile(*scenarioPattern).MatchString(s.name) })
 	for round := 0; round < len(scenarios) || f.getTime() < duration; round++ {
 		f.waitForSaves(f.t, 20)
+		if round%len(scenarios) == 0 {
+			f.random.Shuffle(len(scenarios), func(i, j int) { scenarios[i], scenarios[j] = scenarios[j], scenarios[i] })
+		}
 		scenario := scenarios[round%len(scenarios)]
 		f.t.Logf("%.1fs: %s", f.getTime().Seconds(), scenario.name)
 		scenario.apply()
@@ -88,8 +102,14 @@ func (f *faultInjector) restartNodes(targets []*node, modifyDisk func(directory 
 	f.cluster.startNodes(f.t, targets)
 }
 
-func (f *faultInjector) emptyDirectory(directory string) {
+// removeDirectory also removes the undo log, whose inode numbers may be reused.
+func (f *faultInjector) removeDirectory(directory string) {
 	require.NoError(f.t, os.RemoveAll(directory))
+	require.NoError(f.t, os.RemoveAll(getUndoLog(directory)))
+}
+
+func (f *faultInjector) emptyDirectory(directory string) {
+	f.removeDirectory(directory)
 	require.NoError(f.t, os.Mkdir(directory, 0o700))
 }
 
@@ -98,7 +118,7 @@ func (f *faultInjector) copyDirectory(directory string) {
 }
 
 func (f *faultInjector) restoreDirectory(directory string) {
-	require.NoError(f.t, os.RemoveAll(directory))
+	f.removeDirectory(directory)
 	require.NoError(f.t, os.Rename(directory+".old", directory))
 }
 
@@ -171,13 +191,16 @@ func (f *faultInjector) stopTwoStorageNodes() {
 }
 
 // crashAllNodes scans the disks while no node runs, so repair cannot add a missing copy.
-func (f *faultInjector) crashAllNodes() {
+func (f *faultInjector) crashAllNodes(modifyDisk func(directory string)) {
 	start := f.getTime()
 	stopNodes(f.t, syscall.SIGKILL, f.cluster.Nodes)
-	scan := diskScan{f.getTime(), f.countDomainsByMarker()}
+	for _, target := range f.cluster.Nodes {
+		modifyDisk(target.DataDirectory)
+	}
+	scans := f.cluster.scanDomains(f.t)
 	f.cluster.startNodes(f.t, f.cluster.Nodes)
 	f.finishQuorumOutage(f.t, start)
-	f.updateRecord(func(r *record) { r.DiskScans = append(r.DiskScans, scan) })
+	f.updateRecord(func(r *record) { r.addDiskScan(scans) })
 }
 
 // damageStartFiles kills all nodes, and deletes, truncates or corrupts each identity.json and the shared credentials.pem.
@@ -207,28 +230,4 @@ func (f *faultInjector) damageStartFiles() {
 	}
 	f.cluster.startNodes(f.t, f.cluster.Nodes)
 	f.finishQuorumOutage(f.t, start)
-}
-
-// countDomainsByMarker searches the storage nodes' files for chunk markers, without parsing them.
-func (f *faultInjector) countDomainsByMarker() map[uint64]int {
-	domains, counts := map[uint64][]string{}, map[uint64]int{}
-	for _, holder := range f.chooseNodes("storage", 5) {
-		require.NoError(f.t, filepath.WalkDir(holder.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.Type().IsRegular() {
-				return err
-			}
-			data, err := os.ReadFile(path)
-			for _, suffix := range bytes.Split(data, []byte(markerPrefix))[1:] {
-				if len(suffix) < 8 {
-					continue
-				}
-				if marker := binary.BigEndian.Uint64(suffix); !slices.Contains(domains[marker], holder.Domain) {
-					domains[marker] = append(domains[marker], holder.Domain)
-					counts[marker]++
-				}
-			}
-			return err
-		}))
-	}
-	return counts
 }

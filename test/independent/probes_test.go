@@ -20,12 +20,15 @@ func (w *workload) buildProbes(t *testing.T) (tasks []func(context.Context)) {
 	owner.requireStatus(t, 204, "DELETE", "/v1/users/"+owner.user+"/devices/"+revoked.id, nil)
 	revoked.waitForStatus(t, 401, "/v1/me")
 	for name, runProbe := range map[string]func(context.Context, *testing.T){
-		"directory moves": c.probeDirectoryMoves,
-		"purges":          c.probePurges,
-		"erasure":         w.probeErasure,
-		"audited retries": c.probeAuditedRetries,
-		"revocations":     c.probeRevocations,
-		"access":          func(ctx context.Context, t *testing.T) { c.probeAccess(ctx, t, owner, revoked) },
+		"directory moves":     c.probeDirectoryMoves,
+		"purges":              c.probePurges,
+		"erasure":             w.probeErasure,
+		"audited retries":     c.probeAuditedRetries,
+		"channel access":      c.probeChannelAccess,
+		"jobs":                w.probeJobs,
+		"first subscriptions": w.probeFirstSubscriptions,
+		"revocations":         c.probeRevocations,
+		"access":              func(ctx context.Context, t *testing.T) { c.probeAccess(ctx, t, owner, revoked) },
 	} {
 		tasks = append(tasks, func(ctx context.Context) { t.Run(name, func(t *testing.T) { runProbe(ctx, t) }) })
 	}

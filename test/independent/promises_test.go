@@ -1,16 +1,16 @@
 package independent
 
 import (
-	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,11 +19,20 @@ import (
 )
 
 var (
-	binaryPath       = flag.String("binary", "", "path of tessera (default: built from this checkout)")
-	clusterPath      = flag.String("cluster", "", "cluster.json of an existing test cluster; no faults are injected")
-	recordPath       = flag.String("record", "", "file to which the record, without deliveries, is written as JSON")
-	loadDuration     = flag.Duration("duration", 0, "minimum duration of the load")
-	maxDelay         = flag.Duration("max-delay", 0, "time bound of P7; 0 disables it, because it needs idle CPUs")
+	binaryPath        = flag.String("binary", "", "path of tessera, built with -tags faults and beside tessera-bench (default: built from this checkout)")
+	clusterPath       = flag.String("cluster", "", "cluster.json of an existing test cluster, whose nodes get no faults from this test")
+	isScan            = flag.Bool("scan", false, "run no test, and print the markers in the data directories that the arguments name")
+	scanFilePattern   = flag.String("scan-files", "", "glob of the outputs of -scan, which a run with -cluster reads at its end")
+	recordPath        = flag.String("record", "", "file to which the record, without deliveries, is written as JSON")
+	loadDuration      = flag.Duration("duration", 0, "minimum duration of the load")
+	maxDelay          = flag.Duration("max-delay", 5*time.Second, "time bound of P7; 0 disables it")
+	discountsStalls   = flag.Bool("discount-stalls", true, "subtract from each delay the time for which this process was stalled")
+	agedRevisionCount = flag.Int("aged-revisions", 2000, "number of revisions that tessera-bench fill adds before the load")
+	clusterSettings   = flag.String("settings", "metadata.log_size=256KiB metadata.log_retention=2MiB metadata.hash_interval=2s",
+		"KEY=VALUE pairs; the default makes replicas catch up from the log archive and from snapshots")
+	scenarioPattern  = flag.String("scenarios", "", "regular expression that selects fault scenarios by name")
+	syncCount        = flag.Int("syncs", 2, "number of tessera sync processes")
+	mountCount       = flag.Int("mounts", 1, "number of tessera mount processes; none run without FUSE")
 	maxFaultDuration = flag.Duration("max-fault-duration", 2*time.Second, "upper bound of the duration of one fault")
 	writeInterval    = flag.Duration("write-interval", 100*time.Millisecond, "mean delay between the writes of one writer")
 	writerCount      = flag.Int("writers", 6, "number of writing devices")
@@ -35,6 +44,13 @@ var (
 
 func TestMain(m *testing.M) {
 	flag.Parse()
+	if *isScan {
+		scan, err := scanDomain(flag.Args())
+		if err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(scan)); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	if *binaryPath == "" {
 		directory, err := os.MkdirTemp("", "tessera-binary-")
 		if err != nil {
@@ -42,7 +58,7 @@ func TestMain(m *testing.M) {
 		}
 		defer os.RemoveAll(directory)
 		*binaryPath = filepath.Join(directory, "tessera")
-		if output, err := exec.Command("go", "build", "-o", *binaryPath, "../../cmd/tessera").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-tags", "faults", "-o", directory, "../../cmd/...").CombinedOutput(); err != nil {
 			log.Panicf("go build: %v\n%s", err, output)
 		}
 	}
@@ -54,7 +70,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		checkExistingCluster(t)
 		return
 	}
-	c := startCluster(t, "--set", "repair.out_delay=3s")
+	var arguments []string
+	for setting := range strings.FieldsSeq("repair.out_delay=3s " + *clusterSettings) {
+		arguments = append(arguments, "--set", setting)
+	}
+	c := startCluster(t, arguments...)
+	c.addHistory(t, *agedRevisionCount)
 	w := startWorkload(t, c)
 	injector := &faultInjector{w, t, rand.New(rand.NewPCG(*seed, 1<<32))}
 	injector.injectFaults(*loadDuration)
@@ -64,32 +85,6 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	stopNodes(t, syscall.SIGKILL, stopped)
 	w.readEveryRevision()
 	c.startNodes(t, stopped)
-	w.reportResults(t)
-}
-
-func checkExistingCluster(t *testing.T) {
-	ctx, stopSignals := signal.NotifyContext(t.Context(), syscall.SIGTERM)
-	w := startWorkload(t, loadCluster(t, *clusterPath))
-	ctx, cancel := context.WithTimeout(ctx, *loadDuration)
-	defer cancel()
-	outageSignals := make(chan os.Signal, 2)
-	signal.Notify(outageSignals, syscall.SIGUSR1, syscall.SIGUSR2)
-	for outageStart := time.Duration(0); ctx.Err() == nil; {
-		select {
-		case <-ctx.Done():
-		case received := <-outageSignals:
-			if received == syscall.SIGUSR1 {
-				outageStart = w.getTime()
-			} else if outageStart != 0 {
-				w.finishQuorumOutage(t, outageStart)
-				outageStart = 0
-			}
-		}
-	}
-	stopSignals()
-	w.waitForSaves(t, 20)
-	w.finishLoad(t)
-	w.readEveryRevision()
 	w.reportResults(t)
 }
 
@@ -122,6 +117,8 @@ func (w *workload) reportResults(t *testing.T) {
 	}
 	t.Logf("start %s; writes by status %v; attempts %v; reads %v; GC cycles %d; violations %v",
 		w.record.StartTime.Format(time.TimeOnly), outcomeCounts, attemptCounts, readCounts, w.gcCycleCount.Load(), violationCounts)
+	t.Logf("checked operations %v; %d stalls of %s in total; longest delay without them %s",
+		result.checkCounts, len(w.record.Stalls), w.record.sumStalls(interval{0, w.getTime()}), result.maxDiscountedDelay)
 	t.Logf("%d complete GC cycles; %d disk scans with %d searches for purged content", len(w.record.CompleteGCCycles), len(w.record.DiskScans), result.erasureCount)
 	actionCounts := map[string]int{}
 	for _, action := range w.record.AuditedActions {

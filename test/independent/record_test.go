@@ -1,11 +1,13 @@
 package independent
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -13,6 +15,7 @@ import (
 // StartTime on the monotonic clock of the one client process.
 type record struct {
 	StartTime  time.Time
+	Interfaces map[string]string // By device: channel, sync or mount. Other devices use HTTP.
 	Writes     []*writeRecord
 	Reads      []readRecord
 	Deliveries map[string][]delivery     `json:"-"` // By watching device, in order of arrival. Gigabytes as JSON.
@@ -37,7 +40,14 @@ type record struct {
 	PurgeNamespaceTimes []time.Duration
 	AuditedActions      []auditedAction
 	AuditLog            []auditEvent // The events since StartTime, read after the last fault.
+	// Stalls are the times for which the test machine delayed this process, in order. No time bound counts them.
+	Stalls []interval
+	// Subscriptions last from the later of a commit and a concurrent first subscription until the delivery.
+	Subscriptions []interval
+	Directories   directoryRecord
 }
+
+func (r *record) getInterface(device string) string { return cmp.Or(r.Interfaces[device], "http") }
 
 // purgeRecord holds the chunk seed of a purged file and the time of the purge's acknowledgement.
 type purgeRecord struct {
@@ -46,6 +56,10 @@ type purgeRecord struct {
 }
 
 type interval struct{ Start, End time.Duration }
+
+func (i interval) overlapsAny(others []interval) bool {
+	return slices.ContainsFunc(others, func(other interval) bool { return i.Start < other.End && i.End > other.Start })
+}
 
 // writeRecord is one logical write. All its attempts share Key.
 type writeRecord struct {
@@ -90,6 +104,7 @@ type readRecord struct {
 	Status          int
 	Revision        int64
 	Hash            string
+	Device          string
 }
 
 type delivery struct {

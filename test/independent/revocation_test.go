@@ -3,6 +3,7 @@ package independent
 import (
 	"context"
 	"os/signal"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,22 +14,36 @@ import (
 )
 
 const (
-	// maxRevocationDelay is the bound of docs/guarantees.md for a gateway that did not confirm a revocation.
+	// maxRevocationDelay is the bound of docs/operators/guarantees.md for a gateway that did not confirm a revocation.
 	maxRevocationDelay = 5 * time.Second
 	// deviceQueueLength makes a device older than the partition in which it is revoked, so that every gateway has cached its token.
 	deviceQueueLength = 60
+	// pauseDuration ends while assertRevoked polls for the first revocation, after maxRevocationDelay.
+	pauseDuration = 12 * time.Second
 )
 
-// TestRevocationsHoldInExistingCluster runs without the workload, so that partitions may remove the quorum of some groups.
-func TestRevocationsHoldInExistingCluster(t *testing.T) {
-	if *clusterPath == "" {
-		t.Skip("requires -cluster")
-	}
+// TestRevocationsHold runs without the workload, so that partitions of an existing cluster may remove the quorum of some groups.
+// Without -cluster it starts a cluster, and pauses one of its gateways from before the first revocation until after maxRevocationDelay.
+func TestRevocationsHold(t *testing.T) {
 	ctx, stopSignals := signal.NotifyContext(t.Context(), syscall.SIGTERM)
 	defer stopSignals()
-	ctx, cancel := context.WithTimeout(ctx, *loadDuration)
+	if *clusterPath != "" {
+		ctx, cancel := context.WithTimeout(ctx, *loadDuration)
+		defer cancel()
+		loadCluster(t, *clusterPath).probeRevocations(ctx, t)
+		return
+	}
+	c := startCluster(t, "--storage-nodes", "3", "--metadata-nodes", "3", "--domains", "3", "--gateways", "2")
+	c.waitUntilHealthy(t)
+	gatewayPID := c.Nodes[slices.IndexFunc(c.Nodes, func(candidate *node) bool { return candidate.ID == "gateway-1" })].PID
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	loadCluster(t, *clusterPath).probeRevocations(ctx, t)
+	c.probeRevocationsAfterFault(ctx, t, func() {
+		time.AfterFunc(max(*loadDuration, pauseDuration+time.Second), cancel)
+		require.NoError(t, syscall.Kill(gatewayPID, syscall.SIGSTOP))
+		time.AfterFunc(pauseDuration, func() { _ = syscall.Kill(gatewayPID, syscall.SIGCONT) })
+		time.Sleep(2 * time.Second) // The gateway's last heartbeat is answered.
+	})
 }
 
 // listAcceptingGateways reads each path from each gateway concurrently, and returns the gateway of each 200 reply.
@@ -53,6 +68,11 @@ func (d *device) listAcceptingGateways(paths []string) (gateways []string) {
 // probeRevocations requires that no gateway serves a device after the acknowledgement of its revocation.
 // It logs each acceptance within maxRevocationDelay, which is valid only for a gateway that was unreachable.
 func (c *cluster) probeRevocations(ctx context.Context, t *testing.T) {
+	c.probeRevocationsAfterFault(ctx, t, func() {})
+}
+
+// probeRevocationsAfterFault is probeRevocations with a call of injectFault before the first revocation.
+func (c *cluster) probeRevocationsAfterFault(ctx context.Context, t *testing.T, injectFault func()) {
 	owner := c.createUser(t)
 	var paths []string
 	for range *namespaceCount {
@@ -63,6 +83,9 @@ func (c *cluster) probeRevocations(ctx context.Context, t *testing.T) {
 	for range deviceQueueLength {
 		devices = append(devices, c.createDevice(t, owner.user))
 	}
+	devices[deviceQueueLength-1].listAcceptingGateways(paths) // Makes each gateway cache every device.
+	owner.gatewayIndex.Store(0)                               // The first revocation goes through gateway-0.
+	injectFault()
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	var revokedCount, unavailableCount, acceptedBeforeCount, acceptedUnconfirmedCount int
@@ -109,9 +132,7 @@ func (d *device) assertRevoked(t *testing.T, paths []string, acknowledgementTime
 	for delay := time.Since(acknowledgementTime); delay < 2*maxRevocationDelay; delay = time.Since(acknowledgementTime) {
 		if gateways := d.listAcceptingGateways(paths); len(gateways) > 0 {
 			t.Logf("%v accepted a device %s after its revocation at %s", gateways, delay, acknowledgementTime.Format(time.TimeOnly))
-			if *maxDelay > 0 {
-				assert.LessOrEqual(t, delay, maxRevocationDelay)
-			}
+			assert.LessOrEqual(t, delay, maxRevocationDelay) // delay precedes the request, so a busy machine does not increase it.
 		}
 		time.Sleep(10 * retryInterval)
 	}

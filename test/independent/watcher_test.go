@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// silenceTimeout is the reconnection rule of docs/http-api.md.
+// silenceTimeout is the reconnection rule of docs/contributors/http-api.md.
 const silenceTimeout = 1500 * time.Millisecond
 
 // readEvents calls handle for each server-sent event until the stream ends or is silent for timeout.
@@ -42,6 +42,14 @@ func (d *device) readEvents(ctx context.Context, query string, timeout time.Dura
 	}
 }
 
+func (w *workload) recordDelivery(watcher *device, namespace string, entry journalEntry) {
+	received := delivery{namespace, entry.Seq, entry.computeDigest(), w.getTime()}
+	if namespace == w.record.PurgeNamespace {
+		received.Digest = 0 // The entry or its tombstone is valid.
+	}
+	w.updateRecord(func(r *record) { r.Deliveries[watcher.id] = append(r.Deliveries[watcher.id], received) })
+}
+
 // runWatcher records every delivered entry, including duplicates and entries out of order.
 func (w *workload) runWatcher(ctx context.Context, watcher *device) {
 	cursors := map[string]int64{}
@@ -52,12 +60,8 @@ func (w *workload) runWatcher(ctx context.Context, watcher *device) {
 		}
 		watcher.readEvents(ctx, query.Encode(), silenceTimeout, func(_ string, data responseFields) {
 			for _, entry := range data.Entries {
-				received := delivery{data.Namespace, entry.Seq, entry.computeDigest(), w.getTime()}
-				if data.Namespace == w.record.PurgeNamespace {
-					received.Digest = 0 // The entry or its tombstone is valid.
-				}
 				cursors[data.Namespace] = entry.Seq
-				w.updateRecord(func(r *record) { r.Deliveries[watcher.id] = append(r.Deliveries[watcher.id], received) })
+				w.recordDelivery(watcher, data.Namespace, entry)
 			}
 		})
 		watcher.gatewayIndex.Add(1)

@@ -3,6 +3,7 @@ package independent
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -18,9 +19,11 @@ type workload struct {
 	historyID         string
 	authors           map[string]*device
 	initialAuditSeq   int64
+	link              *clientLink // Of the writers that use the SDK, and of directories.
+	directories       *directoryWorkload
 
-	stopWriters, stopWatchers func()
-	gcCycleCount              atomic.Int64
+	stopWriters, stopWatchers, stopStallMonitor func()
+	gcCycleCount                                atomic.Int64
 
 	mutex                 sync.Mutex
 	record                record
@@ -48,8 +51,9 @@ func startTasks(t *testing.T, tasks []func(context.Context)) (stop func()) {
 }
 
 func startWorkload(t *testing.T, c *cluster) *workload {
-	w := &workload{cluster: c, authors: map[string]*device{}}
-	w.record = record{StartTime: time.Now(), Deliveries: map[string][]delivery{}, Journals: map[string][]journalEntry{}}
+	w := &workload{cluster: c, authors: map[string]*device{}, link: startClientLink(t, c.Gateways)}
+	w.record = record{StartTime: time.Now(), Interfaces: map[string]string{}, Deliveries: map[string][]delivery{}, Journals: map[string][]journalEntry{}}
+	w.stopStallMonitor = w.startStallMonitor(t)
 	_, w.initialAuditSeq = c.readAuditLog(t, 0)
 	c.observeReply, c.admin.observeReply = w.recordAuditedAction, w.recordAuditedAction
 	editor, viewer := c.createUser(t), c.createUser(t)
@@ -67,21 +71,44 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 	for index := range *writerCount {
 		author, random := c.createDevice(t, editor.user), rand.New(rand.NewPCG(*seed, uint64(index)))
 		w.authors[author.id] = author
+		if index%2 == 1 {
+			w.attachSDK(t, author, w.link.gateways)
+		}
 		writers = append(writers, func(ctx context.Context) { w.runWriter(ctx, author, random) })
 	}
-	for range *watcherCount {
+	for index := range *watcherCount {
 		watcher := c.createDevice(t, viewer.user)
 		w.record.Deliveries[watcher.id] = nil
-		watchers = append(watchers, func(ctx context.Context) { w.runWatcher(ctx, watcher) })
+		if index%2 == 0 {
+			watchers = append(watchers, func(ctx context.Context) { w.runWatcher(ctx, watcher) })
+			continue
+		}
+		w.attachSDK(t, watcher, c.Gateways)
+		watchers = append(watchers, func(ctx context.Context) { w.runWatcherWithSDK(ctx, t, watcher, index%16 == 1) })
 	}
+	w.directories = w.startDirectories(t)
+	writers = append(writers, w.directories.buildTasks(t)...)
 	w.stopWatchers, w.stopWriters = startTasks(t, watchers), startTasks(t, writers)
 	return w
 }
 
+// runGC starts the next cycle after the first reply, so cycles overlap when a request is interrupted. That request is
+// retried with its key, because its job continues and overlapping cycles can have one epoch in their audit events.
 func (w *workload) runGC(ctx context.Context, collector *device) {
-	for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+	var retries sync.WaitGroup
+	defer retries.Wait()
+	for cycleIndex := 0; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
 		start := w.getTime()
-		reply := collector.sendOnce(newRequest("POST", "/v1/gc/runs", object{"grace_period": "0s"}), requestTimeout)
+		cycleIndex++
+		cycle := newRequest("POST", "/v1/gc/runs", object{"grace_period": "0s"}, "Idempotency-Key", fmt.Sprint(w.record.StartTime.UnixNano(), "-", cycleIndex))
+		reply := collector.sendOnce(cycle, requestTimeout)
+		if isRetryable(reply.status) {
+			retries.Go(func() {
+				for isRetryable(collector.sendWithRetries(cycle).status) && ctx.Err() == nil {
+					continue // Under faults, a job can take longer than recoveryTimeout.
+				}
+			})
+		}
 		if reply.status != 200 {
 			continue
 		}
@@ -152,6 +179,8 @@ func (w *workload) finishLoad(t *testing.T) {
 		})
 	}
 	w.stopWatchers()
+	w.directories.recordFinalState(t)
+	w.stopStallMonitor()
 	w.recordAuditLog(t)
 }
 

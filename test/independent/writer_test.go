@@ -96,6 +96,9 @@ func (w *workload) chooseContent(random *rand.Rand) content {
 	if random.IntN(10) == 0 {
 		result.Size += random.IntN(5 * chunkSize)
 	}
+	if random.IntN(200) == 0 {
+		result.Size += random.IntN(2 << 20) // Half of these are too large for the channel.
+	}
 	for offset := 0; offset < result.Size; offset += chunkSize {
 		result.Seeds = append(result.Seeds, random.Uint64())
 	}
@@ -105,7 +108,11 @@ func (w *workload) chooseContent(random *rand.Rand) content {
 // attemptWrite records one attempt and reports whether its result is final.
 func (w *workload) attemptWrite(write *writeRecord, timeout time.Duration) bool {
 	start := w.getTime()
-	reply := sendWrite(w.authors[write.Device], write, timeout)
+	send := sendWrite
+	if w.authors[write.Device].sdk != nil {
+		send = sendWriteWithSDK
+	}
+	reply := send(w.authors[write.Device], write, timeout)
 	result := attempt{interval{start, w.getTime()}, reply.gateway, reply.status, reply.fields.Code, max(reply.fields.Revision, reply.fields.Seq)}
 	if reply.fields.CurrentRevision != nil {
 		result.Revision = *reply.fields.CurrentRevision
@@ -157,8 +164,13 @@ func sendWrite(author *device, write *writeRecord, timeout time.Duration) respon
 }
 
 func (w *workload) readFile(reader *device, namespace, path string, asOf int64, timeout time.Duration) readRecord {
-	result := readRecord{interval: interval{Start: w.getTime()}, Namespace: namespace, Path: path, AsOf: asOf}
-	reply := reader.sendOnce(newRequest("GET", fmt.Sprintf("/v1/namespaces/%s/files/%s?revision=%d", namespace, path, asOf), nil), timeout)
+	result := readRecord{interval: interval{Start: w.getTime()}, Namespace: namespace, Path: path, AsOf: asOf, Device: reader.id}
+	var reply response
+	if reader.sdk != nil {
+		reply = readFileWithSDK(reader, namespace, path, asOf, timeout)
+	} else {
+		reply = reader.sendOnce(newRequest("GET", fmt.Sprintf("/v1/namespaces/%s/files/%s?revision=%d", namespace, path, asOf), nil), timeout)
+	}
 	result.End, result.Status = w.getTime(), reply.status
 	if reply.status == 200 {
 		_, _ = fmt.Sscanf(reply.header.Get("ETag"), `"%d"`, &result.Revision) // The checker rejects revision 0.

@@ -20,17 +20,16 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/route"
-	"github.com/tessera-drive/tessera/internal/shard"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+	"github.com/tessera-drive/tessera/internal/transport/route"
 )
 
 var (
-	executable      = flag.String("tessera", "", "server executable of BenchmarkShardLoad (default: built from the source)")
-	savesPerSecond  = flag.Float64("saves-per-second", 9000, "offered rate of BenchmarkShardLoad")
-	requestInterval = flag.Duration("request-interval", 10*time.Millisecond, "Cluster.BatchInterval of the clients of BenchmarkShardLoad")
+	executable     = flag.String("tessera", "", "server executable of BenchmarkShardLoad (default: built from the source)")
+	savesPerSecond = flag.Float64("saves-per-second", 9000, "offered rate of BenchmarkShardLoad")
 )
 
 const (
@@ -74,10 +73,10 @@ func startShardLoad(b *testing.B) *shardLoad {
 		require.NoError(b, err)
 		b.Cleanup(pool.Close)
 		client := shard.NewClient(pool, route.New(pool, func(uint32) []string { return addresses }), func() shard.Cluster {
-			return shard.Cluster{ShardCount: loadShardCount, BatchInterval: *requestInterval}
+			return shard.Cluster{ShardCount: loadShardCount}
 		})
 		for index := range loadShardCount {
-			feeds.Go(func() { client.Subscribe(b.Context(), index, func(*shard.FeedBatch) {}) })
+			feeds.Go(func() { client.Subscribe(b.Context(), index, nil, func(*shard.FeedBatch) {}) })
 		}
 		load.clients = append(load.clients, client)
 	}

@@ -14,9 +14,9 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/fault"
+	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // startAuditFixture returns once each group has a leader of its own, with the namespace in the shard of groups[1].
@@ -36,9 +36,10 @@ func startAuditFixture(t *testing.T, metadataNodeCount int) (f *fixture, groups 
 	return f, groups
 }
 
-// partitionGatewayFromControlLeader returns once the partition is in effect.
-func (f *fixture) partitionGatewayFromControlLeader(leaderID string) {
-	require.NoError(f.t, f.FindNode("gateway-0").SetConditions(fault.Conditions{BlockedAddresses: []string{f.FindNode(leaderID).Address}}))
+// blockControlWrites returns once the gateway can read the control group but not write to it, not even through a relay.
+func (f *fixture) blockControlWrites() {
+	const methodUpdateMap, methodExecuteUserCommand = 203, 211
+	require.NoError(f.t, f.FindNode("gateway-0").SetConditions(fault.Conditions{BlockedMethods: []uint32{methodUpdateMap, methodExecuteUserCommand}}))
 	testcluster.WaitUntil(f.t, "a request that only the control leader can refuse times out", func() bool {
 		probeContext, cancel := context.WithTimeout(f.t.Context(), time.Second)
 		defer cancel()
@@ -63,13 +64,13 @@ func (f *fixture) requireAuditEvents(afterSeq int, expected ...[3]string) {
 }
 
 func TestActionsOfPartitionedGatewayAreAuditedAfterItsDiskIsLost(t *testing.T) {
-	f, groups := startAuditFixture(t, 3)
+	f, _ := startAuditFixture(t, 3)
 	editor, gateway, ctx := f.CreateDevice("ana", "laptop"), f.FindNode("gateway-0"), t.Context()
 	_, err := editor.ListNamespaces(ctx) // Makes the gateway cache the device.
 	require.NoError(t, err)
 	lastSeq := len(runJSONCommand[[]api.AuditEvent](f, "audit"))
 
-	f.partitionGatewayFromControlLeader(groups[0].Leader)
+	f.blockControlWrites()
 	require.NoError(t, f.Admin.SetMember(ctx, f.namespace, "ana", api.RoleEditor))
 	_, err = editor.Lock(ctx, f.namespace, "0")
 	require.NoError(t, err)
@@ -118,12 +119,12 @@ func TestMemberRemovalWithoutControlQuorumIsAuditedLater(t *testing.T) {
 }
 
 func TestBackupAndForcedRecoveryAreNotAcknowledgedWithoutAuditEvent(t *testing.T) {
-	f, groups := startAuditFixture(t, 3)
+	f, _ := startAuditFixture(t, 3)
 	tlsConfig, err := client.LoadTLSConfig(f.CAFile)
 	require.NoError(t, err)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}, Timeout: testcluster.Timeout} // The SDK would retry.
 	defer httpClient.CloseIdleConnections()
-	f.partitionGatewayFromControlLeader(groups[0].Leader)
+	f.blockControlWrites()
 
 	for _, test := range []struct{ method, path, body, action string }{
 		{http.MethodPost, "/v1/cluster/force-recover", `{"accept_data_loss": true}`, "cluster.force_recover"},

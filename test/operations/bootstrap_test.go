@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/control"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/metadata"
-	"github.com/tessera-drive/tessera/internal/node"
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
 )
 
 func TestInvalidOrRepeatedBootstrapChangesNothing(t *testing.T) {
@@ -30,7 +30,7 @@ func TestInvalidOrRepeatedBootstrapChangesNothing(t *testing.T) {
 		"the same ID":             func(spec *metadata.BootstrapSpec) { spec.Nodes[1].ID = spec.Nodes[0].ID },
 		"two failure domains":     func(spec *metadata.BootstrapSpec) { spec.Nodes[0].Host, spec.Nodes[1].Host = "machine", "machine" },
 	} {
-		spec := metadata.BootstrapSpec{AdministratorToken: control.NewToken()}
+		spec := metadata.BootstrapSpec{AdministratorToken: accounts.NewToken()}
 		for _, member := range f.ListNodes(node.RoleMetadata) {
 			spec.Nodes = append(spec.Nodes, metadata.BootstrapNode{ID: member.ID, Address: member.Address, Domain: member.Domain})
 		}

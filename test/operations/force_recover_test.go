@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func (f *fixture) waitForStatusText(expected string, flags ...string) {
@@ -54,8 +54,24 @@ func TestForceRecoverWorksWithoutGatewayAfterWholeClusterRestart(t *testing.T) {
 	require.NoError(t, localcluster.ForEachNode(survivors, (*localcluster.Node).Start))
 
 	flags := []string{"--seeds", f.FindNode("metadata-1").Address, "--credentials", filepath.Dir(f.CAFile)}
-	f.waitForStatusText("wait for metadata-4\n", flags...)
+	f.waitForStatusText("wait for metadata-4;", flags...)
 	require.Contains(t, f.runCommand(append([]string{"cluster", "force-recover", "--yes"}, flags...)...), "Recovered groups [0 1 2]")
+	require.NoError(t, f.saveNextFile())
+	f.verifyFiles()
+}
+
+func TestForceRecoverIncludesGroupsWhoseLeaderHasJustLostItsQuorum(t *testing.T) {
+	f := startFixture(t, localcluster.Options{MetadataNodeCount: 5})
+	f.WaitUntilHealthy()
+	status := runJSONCommand[api.Cluster](f, "cluster", "status")
+	var lost []*localcluster.Node
+	for _, nodeID := range status.Groups[1].Voters {
+		if nodeID != status.Groups[1].Leader && len(lost) < 3 {
+			lost = append(lost, f.FindNode(nodeID))
+		}
+	}
+	require.NoError(t, localcluster.ForEachNode(lost, (*localcluster.Node).Kill))
+	require.Equal(t, []uint32{0, 1, 2}, runJSONCommand[api.ForceRecoverResult](f, "cluster", "force-recover", "--yes", "--seeds", f.FindNode(status.Groups[1].Leader).Address, "--credentials", filepath.Dir(f.CAFile)).Groups)
 	require.NoError(t, f.saveNextFile())
 	f.verifyFiles()
 }

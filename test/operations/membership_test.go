@@ -12,10 +12,10 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/segment"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func (f *fixture) addNode(role node.Role, domain string) *localcluster.Node {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/fault"
+	"github.com/tessera-drive/tessera/internal/base/fault"
 )
 
 func TestSimulationDetectsDeliberateDefects(t *testing.T) {
-	for _, defect := range []fault.Defect{fault.SkipGCFence, fault.SkipFsync} {
+	for _, defect := range []fault.Defect{fault.SkipGCFence, fault.SkipFsync, fault.SkipIndexReplay} {
 		t.Run(string(defect), func(t *testing.T) {
 			fault.SetDefect(defect, true)
 			defer fault.SetDefect(defect, false)

@@ -1,13 +1,17 @@
 package repairsim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/repair"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/storage/gc"
+	"github.com/tessera-drive/tessera/internal/storage/repair"
 )
 
 // runStepWithFaults is runStep after a possible fault and a possible recovery.
@@ -19,35 +23,27 @@ func (s *simulation) runStepWithFaults(faultProbability float64) {
 	s.requireNoError(s.runStep())
 }
 
-// collectDuringFaults follows gc.Collector.CollectAndCompact, and reports whether it deferred and skipped nothing.
+// collectDuringFaults reports whether a cycle deferred nothing, and skipped only nodes that were destroyed before it.
 func (s *simulation) collectDuringFaults(faultProbability float64) (isComplete bool) {
-	cycle := s.newCycle()
-	firstEpoch := cycle.Epoch
 	var report api.GCReport
+	destroyed := slices.DeleteFunc(slices.Clone(s.nodes), func(node *storageNode) bool { return !node.isDestroyed })
 	run := s.spawn(func() {
 		var err error
-		report, err = cycle.Run(s.t.Context())
-		for count := 0; err == nil && report.DeferredPartitions > 0 && count < 3; count++ {
-			report, err = cycle.Repeat(s.t.Context(), s.advanceEpoch())
-		}
+		report, err = s.runCycle(gc.JobArguments{}, nil)
 		s.requireNoError(err)
 	})
 	for !run.isDone {
 		s.runStepWithFaults(faultProbability)
 	}
-	isComplete = report.DeferredPartitions == 0 && len(report.SkippedNodes) == 0
-	for _, node := range s.nodes {
-		s.requireNoError(s.runStep())
-		node.reclaimSpace()
-		isComplete = isComplete && (node.isDestroyed || node.running != nil && len(node.running.ListUnsweptPartitions(firstEpoch)) == 0)
-	}
-	return isComplete
+	maps.DeleteFunc(report.SkippedNodes, func(nodeID, _ string) bool { return slices.Contains(destroyed, s.getNode(nodeID)) })
+	return report.DeferredPartitions == 0 && len(report.SkippedNodes) == 0
 }
 
 // checkErasure purges every file, and requires that a complete cycle leaves no copy, also after the repairs in progress.
 func checkErasure(t *testing.T, seed uint64) (isComplete bool) {
 	s := &simulation{world: newWorld(t, seed, 2, 0, 1, 2, 3, 4, 0), domainCount: 5, intervals: repair.Intervals{Reconcile: 10 * time.Second}}
 	defer s.close()
+	s.isReclaimPermanent = true // No report can cover a rollback that follows a node's last answer.
 	for index := range 4 {
 		s.contents = append(s.contents, makeContent(index))
 	}
@@ -81,9 +77,10 @@ func TestCycleThatReportsCompletionLeavesNoGarbage(t *testing.T) {
 
 // A cluster that is younger than a long grace period collects epoch 0.
 func TestCycleOfEpochZeroDefersNothing(t *testing.T) {
-	cycle := newScenario(t).newCycle()
-	cycle.Epoch = 0
-	report, err := cycle.Run(t.Context())
+	s := newScenario(t)
+	s.updateMap(func(next *clustermap.Map) { next.GCEpochTime = s.getTime() })
+	report, err := s.runCycle(gc.JobArguments{GracePeriod: time.Hour}, nil)
 	require.NoError(t, err)
+	require.Zero(t, report.Epoch)
 	require.Zero(t, report.DeferredPartitions)
 }

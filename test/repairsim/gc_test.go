@@ -8,11 +8,11 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/gc"
-	"github.com/tessera-drive/tessera/internal/gc/gcpb"
-	"github.com/tessera-drive/tessera/internal/repair"
-	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/storage/gc"
+	"github.com/tessera-drive/tessera/internal/storage/gc/gcpb"
+	"github.com/tessera-drive/tessera/internal/storage/repair"
 )
 
 func TestCommitThatDeduplicatesAPurgedBlockSurvivesACycleAtAnyPoint(t *testing.T) {
@@ -115,29 +115,36 @@ func TestGarbageWithUnequalStampsIsReclaimedByTheNextCycle(t *testing.T) {
 }
 
 func TestRepeatedCycleCollectsGarbageThatAnOverlappingHandoffPinned(t *testing.T) {
+	// Two steps for each request: three per shard, and two per holder.
+	const maxFirstPassStepCount = 2 * (3*shardCount + 2*5)
 	survivalCount := 0
 	for cycleStepCount, isCycleDone := 0, false; !isCycleDone; cycleStepCount++ {
 		for _, isHandOffFinishedFirst := range []bool{false, true} {
 			runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
 				s.pinOn(s.members[0], s.members[1], s.standby)
 				handOff, isDone := s.startAndAdvance(stepCount, func() { require.NoError(t, s.standby.runTask(repair.HandOff)) })
-				cycle := s.newCycle()
-				var run *process
 				var report api.GCReport
 				var err error
-				run, isCycleDone = s.startAndAdvance(cycleStepCount, func() { report, err = cycle.Run(t.Context()) })
-				if isHandOffFinishedFirst {
-					s.finish(handOff)
+				repetitionCount := 0
+				var run *process
+				run, isCycleDone = s.startAndAdvance(cycleStepCount, func() {
+					report, err = s.runCycle(gc.JobArguments{IsPeriodic: true}, func() error {
+						for !handOff.isDone {
+							s.yield()
+						}
+						repetitionCount, survivalCount = repetitionCount+1, survivalCount+s.countDomains(s.content)
+						return nil
+					})
+				})
+				isCycleDone = isCycleDone || cycleStepCount > maxFirstPassStepCount
+				if !isHandOffFinishedFirst {
+					s.advance(run, maxFirstPassStepCount)
 				}
-				s.finish(run)
 				s.finish(handOff)
+				s.finish(run)
 				require.NoError(t, err)
-				require.False(t, isDone && report.DeferredPartitions > 0, "a handoff in an earlier epoch defers nothing")
-				survivalCount += s.countDomains(s.content)
-				if report.DeferredPartitions > 0 {
-					report, err = cycle.Repeat(t.Context(), s.advanceEpoch())
-					require.NoError(t, err)
-				}
+				require.False(t, isDone && repetitionCount > 0, "a handoff in an earlier epoch defers nothing")
+				require.LessOrEqual(t, repetitionCount, 1)
 				require.Zero(t, report.DeferredPartitions)
 				require.Zero(t, s.countDomains(s.content), "%d handoff steps, %d cycle steps", stepCount, cycleStepCount)
 				return isDone
@@ -151,16 +158,23 @@ func TestRepeatedCycleCollectsGarbageThatARestartProtected(t *testing.T) {
 	s := newScenario(t)
 	require.NoError(t, s.saveFile(s.scopes[0], nil, makeContent(1)))
 	s.pinOn(s.members...)
-	cycle := s.newCycle()
+	var report api.GCReport
+	var err error
+	repetitionCount := 0
+	cycle, _ := s.startAndAdvance(1, func() {
+		report, err = s.runCycle(gc.JobArguments{IsPeriodic: true}, func() error {
+			require.Positive(t, s.countDomains(s.content))
+			repetitionCount++
+			return nil
+		})
+	})
+	firstEpoch := s.clusterMap.GCEpoch
 	s.members[0].restart(cloneSynced(s.members[0].disk))
-	report, err := cycle.Run(t.Context())
+	s.finish(cycle)
 	require.NoError(t, err)
-	require.Positive(t, s.countDomains(s.content))
-	require.Equal(t, 1, report.DeferredPartitions)
-
-	report, err = cycle.Repeat(t.Context(), s.advanceEpoch())
-	require.NoError(t, err)
-	require.Equal(t, api.GCReport{Epoch: s.clusterMap.GCEpoch, ReferencedBlocks: 1, TrashedCopies: 3, SkippedNodes: map[string]string{}}, report)
+	require.Equal(t, 1, repetitionCount)
+	// Only the first epoch covers every partition.
+	require.Equal(t, api.GCReport{Epoch: firstEpoch, ReferencedBlocks: 1, TrashedCopies: 3, SkippedNodes: map[string]string{}}, report)
 	require.NoError(t, s.checkCopies(3))
 }
 
@@ -179,14 +193,14 @@ func TestReplacementOfACorruptPinnedCopyIsNotSwept(t *testing.T) {
 func TestRestoreDuringACycleStopsTheSweep(t *testing.T) {
 	runAtEverySuspension(t, func(s *scenario, stepCount int) bool {
 		s.pinOn(s.members...)
-		cycle, isDone := s.startAndAdvance(stepCount, func() { _, _ = s.runCycle() })
+		cycle, isDone := s.startAndAdvance(stepCount, func() { _, _ = s.runCycle(gc.JobArguments{IsPeriodic: true}, nil) })
 		expected := s.countDomains(s.content)
-		s.updateMap(func(next *control.Map) { next.HistoryID, next.GCSuspended = "restored", true })
+		s.updateMap(func(next *clustermap.Map) { next.HistoryID, next.GCSuspended = "restored", true })
 		for _, node := range s.nodes {
 			node.running.cachedMap = s.clusterMap
 		}
 		s.finish(cycle)
-		_, err := s.runCycle()
+		_, err := s.runCycle(gc.JobArguments{IsPeriodic: true}, nil)
 		require.ErrorIs(t, err, gc.ErrSuspended)
 		require.Equal(t, expected, s.countDomains(s.content), "%d cycle steps", stepCount)
 		return isDone

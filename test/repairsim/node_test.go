@@ -6,19 +6,20 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/chain"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/fsck"
-	"github.com/tessera-drive/tessera/internal/gc"
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/repair"
-	"github.com/tessera-drive/tessera/internal/segment"
-	"github.com/tessera-drive/tessera/internal/throttle"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
+	"github.com/tessera-drive/tessera/internal/storage/fsck"
+	"github.com/tessera-drive/tessera/internal/storage/gc"
+	"github.com/tessera-drive/tessera/internal/storage/repair"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/storage/throttle"
 )
 
 const segmentDirectory = "/segments"
@@ -33,6 +34,10 @@ type storageNode struct {
 	running     *incarnation
 	isDestroyed bool
 	isReplaced  bool
+	// hasLostDisk is reported to the control group at the next start.
+	hasLostDisk bool
+	// capacity is the number of blocks that fill the disk, or 0 for no limit.
+	capacity int64
 }
 
 // incarnation is one process of a storage node. It also implements the process's control client
@@ -41,9 +46,10 @@ type incarnation struct {
 	*repair.Replica
 	*gc.Sweeper
 	fsck.Inspector
-	node      *storageNode
-	cachedMap *control.Map
-	planner   *repair.Planner
+	node        *storageNode
+	cachedMap   *clustermap.Map
+	planner     *repair.Planner
+	isScrubbing bool
 }
 
 func cloneSynced(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
@@ -74,9 +80,9 @@ func (n *storageNode) restart(next *vfs.MemFS) {
 	started := &incarnation{node: n, cachedMap: w.clusterMap, planner: repair.NewPlanner(n.ID, n.store.Count)}
 	started.Sweeper = gc.NewSweeper(n.store, started.Map, w.getTime)
 	started.Replica = repair.NewReplica(repair.Config{
-		NodeID: n.ID, Store: n.store, Cluster: started, Throttle: started,
-		GetPeer:        func(nodeID string) repair.Peer { return w.getNode(nodeID) },
-		WaitForVersion: chain.NewGuard(n.ID, started).WaitForVersion, ListBlocks: started.ListBlocks, TrackHandOff: started.TrackHandOff, TrackRepair: started.TrackRepair,
+		NodeID: n.ID, Store: n.store, Cluster: started, Throttle: started, WindowLength: 3,
+		GetPeer:        func(nodeID string) repair.Peer { return limitedPeer{w.getNode(nodeID), n} },
+		WaitForVersion: chain.NewGuard(n.ID, started).WaitForVersion, GetCondemnation: started.GetCondemnation, TrackHandOff: started.TrackHandOff, TrackRepair: started.TrackRepair,
 	})
 	started.Inspector = fsck.Inspector{Store: n.store, Replica: started.Replica}
 	n.running = started
@@ -85,7 +91,11 @@ func (n *storageNode) restart(next *vfs.MemFS) {
 // setState changes the control group's view of the node. Up counts as a rejoin.
 func (n *storageNode) setState(state placement.NodeState) {
 	n.State = state
-	n.world.planTable(map[string]bool{n.ID: state == placement.Up})
+	isUp := state == placement.Up
+	n.world.planTable(placement.Input{
+		Rejoined: map[string]bool{n.ID: isUp}, LostDisks: map[string]bool{n.ID: isUp && n.hasLostDisk && !n.world.ignoresLostDisks},
+	})
+	n.hasLostDisk = n.hasLostDisk && !isUp
 }
 
 // planTasks starts the tasks that the planner selects. Obsolete tasks keep running, as they can
@@ -104,6 +114,21 @@ func (n *storageNode) planTasks(intervals repair.Intervals) {
 	}
 }
 
+// startScrub starts a pass over the disk, unless one is in progress.
+func (n *storageNode) startScrub() {
+	if owner := n.running; owner != nil && !owner.isScrubbing {
+		owner.isScrubbing = true
+		n.world.spawn(func() {
+			_ = owner.scrubDisk()
+			owner.isScrubbing = false
+		})
+	}
+}
+
+func (i *incarnation) scrubDisk() error {
+	return i.Scrub(context.Background(), segment.ScrubPosition{}, func(segment.ScrubPosition, int) error { return nil })
+}
+
 // runTask runs one task on partition 0 with the current map.
 func (n *storageNode) runTask(kind repair.TaskKind) error {
 	n.running.cachedMap = n.world.clusterMap
@@ -115,6 +140,7 @@ func (n *storageNode) reclaimSpace() {
 	n.store.EmptyTrash(n.world.getTime())
 	_, err := n.store.Compact(context.Background(), 0, nil)
 	n.world.requireNoError(err)
+	n.world.requireNoError(n.store.SyncIndex()) // Stamps and drop marks then come from the disk, and a crash leaves a tail to replay.
 }
 
 func (n *storageNode) holds(content segment.Block) bool {
@@ -126,6 +152,7 @@ func (n *storageNode) holds(content segment.Block) bool {
 func (n *storageNode) corrupt(content segment.Block, random *rand.Rand) {
 	names, err := n.disk.List(segmentDirectory)
 	n.world.requireNoError(err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".seg") })
 	slices.Sort(names)
 	for _, name := range names {
 		file, err := n.disk.OpenReadWrite(n.disk.PathJoin(segmentDirectory, name), vfs.WriteCategoryUnspecified)
@@ -148,6 +175,9 @@ type writeRequest struct {
 
 // write models the chain service: it stores or pins the block, then checks the partition version.
 func (i *incarnation) write(_ context.Context, request writeRequest) (epoch *uint64, err error) {
+	if i.node.isDiskFull() && !i.node.holds(request.content) {
+		return nil, segment.ErrFull
+	}
 	epoch = new(i.cachedMap.GCEpoch)
 	if err := i.Store.Put([]segment.Block{request.content}, *epoch); err != nil {
 		return nil, err
@@ -161,9 +191,9 @@ func (i *incarnation) write(_ context.Context, request writeRequest) (epoch *uin
 	return epoch, nil
 }
 
-func (i *incarnation) Map() *control.Map { return i.cachedMap }
+func (i *incarnation) Map() *clustermap.Map { return i.cachedMap }
 
-func (i *incarnation) Refresh(context.Context) (*control.Map, error) {
+func (i *incarnation) Refresh(context.Context) (*clustermap.Map, error) {
 	i.node.world.yield()
 	i.cachedMap = i.node.world.clusterMap
 	return i.cachedMap, nil
@@ -177,14 +207,18 @@ func (i *incarnation) ReportEmpty(partition placement.PartitionID, version uint6
 	i.sendReport(partition, version, (*placement.Partition).WithoutFormerMember)
 }
 
+func (i *incarnation) ReportCopied(partition placement.PartitionID, version uint64) {
+	i.sendReport(partition, version, func(entry *placement.Partition, nodeID string, version uint64, _ placement.Liveness) *placement.Partition {
+		return entry.WithCopied(nodeID, version)
+	})
+}
+
 func (i *incarnation) sendReport(partition placement.PartitionID, version uint64,
-	apply func(*placement.Partition, string, uint64) *placement.Partition,
+	apply func(*placement.Partition, string, uint64, placement.Liveness) *placement.Partition,
 ) {
 	i.node.world.yield()
-	i.node.world.updateMap(func(next *control.Map) {
-		next.Table = slices.Clone(next.Table)
-		next.Table[partition] = apply(next.Table[partition], i.node.ID, version)
-	})
+	current := i.node.world.clusterMap
+	i.node.world.updatePartition(partition, apply(current.Table[partition], i.node.ID, version, current.GetLiveness))
 }
 
 func (i *incarnation) Acquire(context.Context, throttle.Class, int) error {
@@ -194,7 +228,7 @@ func (i *incarnation) Acquire(context.Context, throttle.Class, int) error {
 	return nil
 }
 
-func (i *incarnation) BatchBytes() int { return 3 * contentSize }
+func (i *incarnation) BatchBytes() int { return 3 * repair.MinBlockCost }
 
 func (w *world) getTime() time.Time {
 	return time.Unix(1_700_000_000, 0).Add(time.Duration(w.step) * stepDuration)

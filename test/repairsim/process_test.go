@@ -6,11 +6,11 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tessera-drive/tessera/internal/fsck/fsckpb"
-	"github.com/tessera-drive/tessera/internal/gc/gcpb"
-	"github.com/tessera-drive/tessera/internal/journal/journalpb"
-	"github.com/tessera-drive/tessera/internal/repair/repairpb"
-	"github.com/tessera-drive/tessera/internal/shard"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/storage/fsck/fsckpb"
+	"github.com/tessera-drive/tessera/internal/storage/gc/gcpb"
+	"github.com/tessera-drive/tessera/internal/storage/repair/repairpb"
 )
 
 var errUnreachable = errors.New("node is unreachable")
@@ -107,7 +107,17 @@ func (n *storageNode) Sweep(_ context.Context, request *gcpb.Scope) (*gcpb.Sweep
 	return deliver(n, request, (*incarnation).Sweep)
 }
 
-func (w *world) inspect(_ context.Context, nodeID string, request *fsckpb.InspectRequest) (*fsckpb.InspectResponse, error) {
+func (n *storageNode) ReclaimSpace(_ context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+	return deliver(n, request, func(receiver *incarnation, _ context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+		n.reclaimSpace()
+		if n.world.isReclaimPermanent {
+			n.oldDisk = cloneSynced(n.disk)
+		}
+		return &gcpb.ReclaimResponse{UnsweptPartitions: receiver.ListUnsweptPartitions(request.FirstEpoch)}, nil
+	})
+}
+
+func (w *world) Inspect(_ context.Context, nodeID string, request *fsckpb.InspectRequest) (*fsckpb.InspectResponse, error) {
 	return deliver(w.getNode(nodeID), request, (*incarnation).Inspect)
 }
 

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/repair"
-	"github.com/tessera-drive/tessera/internal/segment"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/storage/repair"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
 
 var (
@@ -27,37 +27,57 @@ const (
 	faultStepCount       = 400
 	convergenceStepLimit = 2000
 	maxNodeCount         = 9
+	// planPeriod is the number of steps between the control leader's periodic plans.
+	planPeriod = 5
 )
 
 // simulation is one random run. Its invariant is stricter than "no block is lost": every
 // acknowledged block stays in three domains, less one for each unrepaired disk fault.
 type simulation struct {
 	*world
-	contents    []segment.Block
-	domainCount int
-	intervals   repair.Intervals
+	// scrubInterval is 0 while no scrub starts.
+	scrubInterval time.Duration
+	contents      []segment.Block
+	domainCount   int
+	intervals     repair.Intervals
 	// lostDiskCount counts wiped, rolled-back and destroyed disks since the cluster was last healthy.
 	lostDiskCount int
+	// undetectedLossCount counts those among them that the control group cannot recognize.
+	undetectedLossCount int
 	// corruptionCount is never reset, because the cluster is healthy until corruption is detected.
 	corruptionCount int
+	// isLossUnbounded leaves only the invariant of checkReportedCopies.
+	isLossUnbounded    bool
+	isPartitionHealthy func(*placement.Partition) bool
 }
 
-// runSeed returns the first violation, and a value that depends on every decision of the run.
-func runSeed(t *testing.T, seed uint64) (fingerprint uint64, err error) {
+func newSimulation(t *testing.T, seed uint64) *simulation {
+	return newSimulationWithPartitions(t, seed, func(random *rand.Rand) int { return 1 + random.IntN(3) })
+}
+
+func newSimulationWithPartitions(t *testing.T, seed uint64, drawPartitionCount func(*rand.Rand) int) *simulation {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &simulation{domainCount: 3 + random.IntN(3)}
 	domains := make([]int, s.domainCount+1+random.IntN(2))
 	for index := range domains {
 		domains[index] = index % s.domainCount
 	}
-	s.world = newWorld(t, seed, 1+random.IntN(3), domains...)
-	defer s.close()
+	s.world = newWorld(t, seed, drawPartitionCount(random), domains...)
+	s.isPartitionHealthy = func(entry *placement.Partition) bool { return entry.IsHealthy(s.getLiveness) }
 	for index := range 2 + random.IntN(12) {
 		s.contents = append(s.contents, makeContent(index))
 	}
 	s.lossProbability = drawElement(s.world, []float64{0, 0.005, 0.03})
 	s.pauseProbability = drawElement(s.world, []float64{0.002, 0.01, 0.03})
-	s.intervals = repair.Intervals{Reconcile: drawElement(s.world, []time.Duration{0, time.Second, 10 * time.Second}), Scrub: 20 * time.Second}
+	s.intervals = repair.Intervals{Reconcile: drawElement(s.world, []time.Duration{0, time.Second, 10 * time.Second})}
+	s.scrubInterval = 20 * time.Second
+	return s
+}
+
+// runSeed returns the first violation, and a value that depends on every decision of the run.
+func runSeed(t *testing.T, seed uint64) (fingerprint uint64, err error) {
+	s := newSimulation(t, seed)
+	defer s.close()
 	faultProbability := drawElement(s.world, []float64{0.01, 0.03, 0.1})
 	for s.step < faultStepCount {
 		s.startOperations()
@@ -116,7 +136,7 @@ func (s *simulation) injectFault(node *storageNode) {
 		s.addNode(s.random.IntN(s.domainCount)).restart(vfs.NewCrashableMem())
 	case draw < 9:
 		node.IsDraining = !node.IsDraining
-		s.planTable(nil)
+		s.planTable(placement.Input{})
 	case !canLoseCopy:
 	case draw < 10:
 		s.corruptionCount++
@@ -126,9 +146,12 @@ func (s *simulation) injectFault(node *storageNode) {
 	case draw < 12:
 		s.lostDiskCount++
 		node.crash(cloneSynced(node.oldDisk))
+		// A short rollback goes undetected.
+		node.hasLostDisk, s.undetectedLossCount = node.hasLostDisk || s.step%2 == 0, s.undetectedLossCount+s.step%2
 	default:
 		s.lostDiskCount++
 		node.crash(vfs.NewCrashableMem())
+		node.hasLostDisk = true
 		node.isDestroyed = draw < 14 && len(s.nodes) < maxNodeCount
 	}
 }
@@ -152,8 +175,13 @@ func (s *simulation) recoverNode(node *storageNode) {
 
 // runStep delivers maps, plans tasks and resumes processes at random, and checks the invariant.
 func (s *simulation) runStep() error {
-	s.step++
-	for _, node := range s.nodes {
+	if s.step++; s.step%planPeriod == 0 {
+		s.planTable(placement.Input{})
+	}
+	for index, node := range s.nodes {
+		if period := int(s.scrubInterval / stepDuration); period > 0 && s.step%period == index*period/maxNodeCount {
+			node.startScrub()
+		}
 		if node.running != nil && s.drawEvent(0.2) {
 			node.running.cachedMap = s.clusterMap
 		}
@@ -167,7 +195,10 @@ func (s *simulation) runStep() error {
 		}
 	}
 	if s.isHealthy() {
-		s.lostDiskCount = 0
+		s.lostDiskCount, s.undetectedLossCount = 0, 0
+	}
+	if err := s.checkReportedCopies(); err != nil || s.isLossUnbounded {
+		return err
 	}
 	return s.checkCopies(placement.MemberCount - s.lostDiskCount - s.corruptionCount)
 }
@@ -180,7 +211,7 @@ func (s *simulation) isHealthy() bool {
 	return !slices.ContainsFunc(s.nodes, isFailed) && !slices.ContainsFunc(s.clusterMap.Table, isDegraded)
 }
 
-// hasMisplacedCopy reports whether a live node is a former member, a non-member holds a block, or
+// hasMisplacedCopy reports whether a partition is moving, a live node is a former member, a non-member holds a block, or
 // a member lacks a block, referenced or not, that another node holds and has not condemned.
 func (s *simulation) hasMisplacedCopy() bool {
 	for _, content := range s.contents {
@@ -189,9 +220,10 @@ func (s *simulation) hasMisplacedCopy() bool {
 			if node.isDestroyed {
 				continue
 			}
-			retained, _ := node.running.ListBlocks(entry.ID)
-			isUnderReplicated := slices.Contains(retained, content.Ref()) && s.countDomains(content) < placement.MemberCount
-			if isUnderReplicated || entry.IsFormerMember(node.ID) || (node.holds(content) && !entry.IsMember(node.ID)) {
+			stored, _ := node.store.Lookup(content.Hash)
+			isCondemned := node.running.GetCondemnation(entry.ID)
+			isUnderReplicated := node.holds(content) && (isCondemned == nil || !isCondemned(stored)) && s.countDomains(content) < placement.MemberCount
+			if isUnderReplicated || entry.IsMoving() || entry.IsFormerMember(node.ID) || (node.holds(content) && !entry.IsMember(node.ID)) {
 				return true
 			}
 		}
@@ -229,14 +261,14 @@ func (s *simulation) checkConvergence() error {
 		if s.recoverNode(node); node.running == nil {
 			continue
 		}
-		for _, entry := range s.clusterMap.Table {
-			_, err := node.running.Execute(s.t.Context(), repair.Task{Kind: repair.Scrub, Partition: entry.ID})
-			s.requireNoError(err)
-		}
+		s.requireNoError(node.running.scrubDisk())
 	}
+	s.scrubInterval = 0
 	s.intervals = repair.Intervals{Reconcile: time.Second}
 	if err := s.runUntil("repair", func() bool {
-		return s.isHealthy() && !s.hasMisplacedCopy() && s.checkCopies(placement.MemberCount) == nil
+		s.planTable(placement.Input{}) // A rebalance starts in the first plan after a repair.
+		isUnhealthy := func(entry *placement.Partition) bool { return !s.isPartitionHealthy(entry) }
+		return !slices.ContainsFunc(s.clusterMap.Table, isUnhealthy) && s.isHealthy() && !s.hasMisplacedCopy() && s.checkCopies(placement.MemberCount) == nil
 	}); err != nil {
 		return err
 	}
@@ -250,19 +282,26 @@ func (s *simulation) checkConvergence() error {
 		storedCount += uint64(node.store.Stats().BlockCount)
 	}
 	if report.Damaged || storedCount != placement.MemberCount*report.CheckedBlocks {
-		return fmt.Errorf("seed %d: %d copies are stored after convergence, and fsck reports %+v", s.seed, storedCount, report)
+		return fmt.Errorf("seed %d: %d copies are stored after convergence, and fsck reports %+v\n%s", s.seed, storedCount, report, s.describeCluster())
 	}
 	return nil
 }
 
 func TestRandomFaultsNeverReduceCopiesAndTheClusterConverges(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) error {
+		_, err := runSeed(t, seed)
+		return err
+	})
+}
+
+// runSeeds calls run in parallel for the seeds that the flags select.
+func runSeeds(t *testing.T, run func(t *testing.T, seed uint64) error) {
 	workerCount := uint64(runtime.GOMAXPROCS(0))
 	for worker := range workerCount {
 		t.Run(fmt.Sprint("worker-", worker), func(t *testing.T) {
 			t.Parallel()
 			for offset := worker; offset < *seedCount; offset += workerCount {
-				_, err := runSeed(t, *firstSeed+offset)
-				require.NoError(t, err)
+				require.NoError(t, run(t, *firstSeed+offset))
 			}
 		})
 	}

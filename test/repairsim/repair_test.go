@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/repair"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/storage/repair"
 )
 
 func TestPinDuringAHandoffKeepsTheStandbyCopyEvenWithTwoMovers(t *testing.T) {

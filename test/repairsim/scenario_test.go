@@ -6,9 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/repair"
-	"github.com/tessera-drive/tessera/internal/segment"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/storage/repair"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
 
 // scenario is a reconciled cluster of five nodes with one partition and one block of interest.

@@ -14,13 +14,11 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/control"
-	"github.com/tessera-drive/tessera/internal/fsck"
-	"github.com/tessera-drive/tessera/internal/gc"
-	"github.com/tessera-drive/tessera/internal/placement"
-	"github.com/tessera-drive/tessera/internal/segment"
-	"github.com/tessera-drive/tessera/internal/shard"
-	"github.com/tessera-drive/tessera/internal/shard/shardtest"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/metadata/shard/shardtest"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
 
 const (
@@ -38,6 +36,9 @@ type file struct {
 }
 
 type world struct {
+	// isReclaimPermanent keeps a disk from rolling back to before its latest ReclaimSpace.
+	isReclaimPermanent bool
+
 	t              *testing.T
 	seed           uint64
 	random         *rand.Rand
@@ -48,7 +49,12 @@ type world struct {
 	current                           *process
 	lossProbability, pauseProbability float64
 
-	clusterMap *control.Map
+	// ignoresLostDisks is a deliberate defect of the control group.
+	ignoresLostDisks bool
+	// writesToIncoming is a deliberate defect of the gateway.
+	writesToIncoming bool
+
+	clusterMap *clustermap.Map
 	nodes      []*storageNode
 	shards     *shard.Client
 	scopes     []shard.Scope
@@ -60,7 +66,7 @@ type world struct {
 // newWorld starts one node for each element of domains.
 func newWorld(t *testing.T, seed uint64, partitionCount int, domains ...int) *world {
 	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), partitionCount: partitionCount}
-	w.clusterMap = &control.Map{HistoryID: shardtest.HistoryID, GCEpoch: 1, Groups: make([]control.Group, shardCount+1)}
+	w.clusterMap = &clustermap.Map{HistoryID: shardtest.HistoryID, GCEpoch: 1, Groups: make([]clustermap.Group, shardCount+1)}
 	w.shards = shard.NewClientWithTransport(shardTransport{shardtest.NewTransport(shardCount, w.getTime), w},
 		func() shard.Cluster { return shard.Cluster{ShardCount: shardCount, HistoryID: shardtest.HistoryID} })
 	for index := range shardCount {
@@ -120,21 +126,27 @@ func (w *world) getNode(nodeID string) *storageNode {
 	return w.nodes[slices.IndexFunc(w.nodes, func(node *storageNode) bool { return node.ID == nodeID })]
 }
 
-func (w *world) getMap() *control.Map { return w.clusterMap }
-
-func (w *world) updateMap(change func(next *control.Map)) {
+func (w *world) updateMap(change func(next *clustermap.Map)) {
 	next := *w.clusterMap
 	next.Version++
 	change(&next)
 	w.clusterMap = &next
 }
 
-func (w *world) planTable(rejoined map[string]bool) {
-	w.updateMap(func(next *control.Map) {
-		input := placement.Input{Rejoined: rejoined, Version: next.Version, GCEpoch: next.GCEpoch}
-		next.Nodes = map[string]*control.Node{}
+func (w *world) updatePartition(partition placement.PartitionID, entry *placement.Partition) {
+	w.updateMap(func(next *clustermap.Map) {
+		next.Table = slices.Clone(next.Table)
+		next.Table[partition] = entry
+	})
+}
+
+// planTable completes input with the nodes, the version and the epoch.
+func (w *world) planTable(input placement.Input) {
+	w.updateMap(func(next *clustermap.Map) {
+		input.Version, input.GCEpoch, input.Space = next.Version, next.GCEpoch, w.measureSpace()
+		next.Nodes = map[string]*clustermap.Node{}
 		for _, node := range w.nodes {
-			input.Nodes, next.Nodes[node.ID] = append(input.Nodes, node.Node), &control.Node{Node: node.Node}
+			input.Nodes, next.Nodes[node.ID] = append(input.Nodes, node.Node), &clustermap.Node{Node: node.Node, Role: clustermap.RoleStorage}
 		}
 		if next.Table == nil {
 			var err error
@@ -153,6 +165,9 @@ func (w *world) pinContents(contents []segment.Block) (shard.Pins, error) {
 	for _, content := range contents {
 		entry := w.clusterMap.Table.Locate(content.Hash)
 		candidates, domains := slices.Concat(entry.Members, entry.Standbys), map[string]bool{}
+		if w.writesToIncoming && entry.IsMoving() {
+			candidates = append(candidates, entry.Move.Target)
+		}
 		for _, index := range w.random.Perm(len(candidates)) {
 			node := w.getNode(candidates[index])
 			if len(domains) == placement.MemberCount || domains[node.Domain] {
@@ -213,39 +228,13 @@ func (w *world) purgeFile(index int) {
 	w.requireNoError(err)
 }
 
-// runCycle runs a GC cycle with a grace period of zero.
-func (w *world) runCycle() (api.GCReport, error) { return w.newCycle().Run(context.Background()) }
-
-func (w *world) advanceEpoch() uint64 {
-	w.updateMap(func(next *control.Map) { next.GCEpoch++ })
-	return w.clusterMap.GCEpoch
-}
-
-func (w *world) newCycle() *gc.Cycle {
-	return &gc.Cycle{
-		HistoryID: w.clusterMap.HistoryID, Epoch: w.advanceEpoch(), ExpirePagesBefore: w.getTime(),
-		GetMap: w.getMap, Shards: w.shards, GetHolder: func(nodeID string) gc.Holder { return w.getNode(nodeID) },
-		WorkerCount: 1, PageLength: 3, WindowLength: 4,
-	}
-}
-
-func (w *world) collectGarbage() {
-	_, err := w.runCycle()
-	w.requireNoError(err)
-}
-
-func (w *world) runFsck() api.FsckReport {
-	check := &fsck.Check{Shards: w.shards, GetMap: w.getMap, Inspect: w.inspect, WorkerCount: 1}
-	report, err := check.Run(context.Background())
-	w.requireNoError(err)
-	return report
-}
-
 // countDomains returns the number of domains with a copy of content that is not in the trash.
+// A node that is only the incoming holder does not count.
 func (w *world) countDomains(content segment.Block) int {
 	domains := make([]string, 0, 8)
+	entry := w.clusterMap.Table.Locate(content.Hash)
 	for _, node := range w.nodes {
-		if !slices.Contains(domains, node.Domain) && node.holds(content) {
+		if isCounted := entry.IsHolder(node.ID) || !entry.IsIncoming(node.ID); isCounted && !slices.Contains(domains, node.Domain) && node.holds(content) {
 			domains = append(domains, node.Domain)
 		}
 	}

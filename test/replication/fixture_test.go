@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // fixture records every acknowledged save in one namespace.
@@ -29,7 +29,7 @@ type fixture struct {
 	pathsByRevision sync.Map
 }
 
-// startFixture truncates the log often, so that rejoining needs snapshots.
+// startFixture truncates the log often, so that rejoining needs the archive or snapshots.
 func startFixture(t *testing.T, voterCount int, environment ...string) *fixture {
 	t.Parallel()
 	cluster := testcluster.Start(t, localcluster.Options{

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/fault"
-	"github.com/tessera-drive/tessera/internal/fault/powerloss"
+	"github.com/tessera-drive/tessera/internal/base/fault"
+	"github.com/tessera-drive/tessera/internal/base/fault/powerloss"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/multiraft"
-	"github.com/tessera-drive/tessera/internal/multiraft/pebbleengine"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/raft/pebbleengine"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 const hashAlarm = "state hash check failed"

@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/segment"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 const restartBlockCount = 5_000_000

@@ -11,9 +11,9 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/syncer/status"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func newResolutionScenario(keptVersion, expectedContents string) scenario {
@@ -109,7 +109,7 @@ var commandScenarios = map[string]scenario{
 		require.Contains(t, ana.runCLI(1, "restore", filepath.Join(ana.root, "f")), "NAMESPACE:PATH")
 	},
 	"link lifetime may be given in days": func(t *testing.T, ana, _ *device) {
-		ana.runCLI(0, "link", "create", ana.namespace.String()+":", "--expires", "30d")
+		ana.runCLI(0, "link", "create", ana.namespace.String()+":", "--whole-namespace", "--expires", "30d")
 		links, err := ana.ListShareLinks(t.Context(), ana.namespace)
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now().AddDate(0, 0, 30), links[0].ExpiresAt, 12*time.Hour)

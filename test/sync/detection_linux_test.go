@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
 func (d *device) waitForPendingReason(expected status.Item) {

@@ -16,12 +16,12 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/syncer"
-	"github.com/tessera-drive/tessera/internal/syncer/ipc"
-	"github.com/tessera-drive/tessera/internal/syncer/names"
-	"github.com/tessera-drive/tessera/internal/syncer/status"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // scenario receives two stopped devices of a new namespace.
@@ -29,7 +29,7 @@ type scenario func(t *testing.T, ana, ben *device)
 
 func TestSyncProcess(t *testing.T) {
 	cluster := testcluster.Start(t, localcluster.Options{Settings: map[string]string{"purge.enabled": "true"}})
-	for _, scenarios := range []map[string]scenario{commandScenarios, detectionScenarios, volumeScenarios, programScenarios} {
+	for _, scenarios := range []map[string]scenario{commandScenarios, detectionScenarios, volumeScenarios, absenceScenarios, holdScenarios, attributeScenarios, programScenarios, baseScenarios, groupScenarios, usageScenarios, permissionScenarios, selectionScenarios, companionScenarios, replacedVolumeScenarios, hiddenWriteScenarios, encryptionScenarios, waitingScenarios} {
 		for name, run := range scenarios {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -47,6 +47,16 @@ type device struct {
 	namespace api.NamespaceID
 	root      string
 	process   *exec.Cmd
+	// prepareCommand, if set, adjusts each command of the device before it starts.
+	prepareCommand func(*exec.Cmd)
+}
+
+func (d *device) newCommand(arguments ...string) *exec.Cmd {
+	command := d.cluster.NewCommand(d.Token, arguments...)
+	if d.prepareCommand != nil {
+		d.prepareCommand(command)
+	}
+	return command
 }
 
 func createDevices(t *testing.T, cluster *testcluster.Cluster) (ana, ben *device) {
@@ -65,7 +75,7 @@ func createDevices(t *testing.T, cluster *testcluster.Cluster) (ana, ben *device
 func (d *device) startSync(arguments ...string) {
 	log, err := os.CreateTemp(d.t.TempDir(), "log")
 	require.NoError(d.t, err)
-	process := d.cluster.NewCommand(d.Token, append([]string{"sync", d.namespace.String(), d.root}, arguments...)...)
+	process := d.newCommand(append([]string{"sync", d.namespace.String(), d.root}, arguments...)...)
 	process.Stderr, d.process = log, process
 	require.NoError(d.t, process.Start())
 	d.t.Cleanup(func() {
@@ -94,7 +104,7 @@ func (d *device) killSync() {
 // runCLI returns the standard output and error.
 func (d *device) runCLI(expectedExitCode int, arguments ...string) string {
 	d.t.Helper()
-	result := testcluster.RunCommand(d.t, d.cluster.NewCommand(d.Token, arguments...))
+	result := testcluster.RunCommand(d.t, d.newCommand(arguments...))
 	require.Equal(d.t, expectedExitCode, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 	return result.Stdout + result.Stderr
 }

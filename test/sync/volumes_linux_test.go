@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
 // mountVolume mounts a tmpfs at path until unmount is called or the test ends. It skips the test without the privilege.

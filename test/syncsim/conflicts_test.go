@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/syncer/localfs"
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
 var conflictScenarios = map[string]scenario{
@@ -62,7 +62,7 @@ var conflictScenarios = map[string]scenario{
 		ana, ben := w.startWithFiles(snapshot{"big.mov": "r1"})
 		ben.runOnceBefore("exchange", "big.mov", func() {
 			ben.writeFile("big.mov", "ben")
-			ben.runOnceBefore("exchange", "big.mov", ben.crashClient)
+			ben.runOnceBefore("rename", formatCopyName("big", "ben", ".mov"), ben.crashClient)
 		})
 		ana.writeFile("big.mov", "ana")
 		w.runFor(2 * time.Second)
@@ -92,6 +92,18 @@ var conflictScenarios = map[string]scenario{
 		w.editOffline(func() { ana.writeFile("f", "ana 2"); ben.writeFile("f", "ben 2") }, ana, ben)
 		expected := snapshot{"f": "ana 2", formatCopyName("f", "ben", ""): "merged by hand", "f (conflict ben laptop 2027-01-08 2)": "ben 2"}
 		require.Equal(t, expected, w.requireConvergence())
+	},
+	"losing save keeps its path until the winner is downloaded": func(t *testing.T, w *world) {
+		ana, ben := w.startWithFiles(snapshot{"f": "r1"})
+		ben.unreadableData = "ana"
+		w.editOffline(func() { ana.writeFile("f", "ana"); ben.writeFile("f", "ben") }, ana, ben)
+		w.runFor(3 * time.Second)
+		require.Equal(t, snapshot{"f": "ben"}, ben.takeSnapshot("."))
+		w.runFor(time.Minute)
+		require.Equal(t, "ben", w.readServer()[formatCopyName("f", "ben", "")], "the save must not wait for a download that keeps failing")
+		require.Equal(t, status.Blocked, ben.engine.BuildReport().State)
+		ben.unreadableData = ""
+		require.Equal(t, snapshot{"f": "ana", formatCopyName("f", "ben", ""): "ben"}, w.requireConvergence())
 	},
 	"identical saves do not conflict": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(snapshot{"g": "r1"})

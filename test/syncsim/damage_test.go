@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
 func newRestoreScenario(restoresFiles, restoresState bool) scenario {
@@ -31,7 +31,7 @@ func newRestoreScenario(restoresFiles, restoresState bool) scenario {
 		if !restoresFiles {
 			require.Equal(t, seq, w.getSeq())
 		}
-		ana.writeFile("d/edited", "r3")
+		ana.editFile("d/edited", "r3")
 		require.Equal(t, "r3", w.requireConvergence()["d/edited"])
 	}
 }
@@ -157,7 +157,11 @@ var damageScenarios = map[string]scenario{
 		w.runUntilSynced()
 		require.Empty(t, ben.takeSnapshot("."))
 		ana.moveEntry("archive", "current")
-		require.Equal(t, snapshot{"current/job/a/f": "r1"}, w.requireConvergence())
+		w.runUntilSynced()
+		require.Empty(t, ben.takeSnapshot("."))
+		ana.moveEntry("current/job", "job")
+		ana.removeEntry("current")
+		require.Equal(t, snapshot{"job/a/f": "r1"}, w.requireConvergence())
 	},
 	"newly ignored file is neither synced nor deleted": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(snapshot{"old.tmp": "r1"})

@@ -11,12 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/syncer/engine"
-	"github.com/tessera-drive/tessera/internal/syncer/localfs"
-	"github.com/tessera-drive/tessera/internal/syncer/memfs"
-	"github.com/tessera-drive/tessera/internal/syncer/names"
-	"github.com/tessera-drive/tessera/internal/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/memfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
 var errCrashed = errors.New("the client has crashed")
@@ -35,6 +36,7 @@ type device struct {
 	disk    memfs.FS // The user's access, which is not intercepted.
 	stateFS *vfs.MemFS
 	options engine.Options
+	rootID  api.FileID
 	// intercept, if set, is called before each disk operation and request of the client.
 	intercept func(operation, path string) error
 	isOffline bool
@@ -45,8 +47,10 @@ type device struct {
 
 	engine     *engine.Engine
 	database   *statedb.Database
+	accesses   *accessSource
 	jobs       []func()
 	hasCrashed atomic.Bool
+	crashCount int
 }
 
 func (d *device) traceEvent(format string, arguments ...any) {
@@ -77,16 +81,26 @@ func (d *device) startClient() {
 	d.database, err = statedb.Open(d.stateFS, "", logger)
 	require.NoError(d.world.t, err)
 	inbox := engine.NewInbox()
+	d.accesses = &accessSource{disk: d.disk}
 	d.disk.OnChange = func(entryPath string, isRecursive bool) {
 		if !strings.HasPrefix(entryPath, names.StateDirectory) {
 			inbox.RequestScan(entryPath, isRecursive)
+			d.accesses.recordChange(entryPath)
 		}
 	}
 	d.engine, err = engine.New(engine.Config{
-		Options: d.options, Namespace: d.world.namespace, Database: d.database, Logger: logger, Now: d.world.getTime,
+		Options: d.options, Namespace: d.world.namespace, RootID: d.rootID, Database: d.database, Logger: logger, Now: d.world.getTime,
 		Server:     interceptedServer{d.server, d},
+		Accesses:   d.accesses,
 		Filesystem: memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
-		StartJob:   func(job func()) { d.jobs = append(d.jobs, job) },
+		StoreExclusions: func(excludedPaths []string) error {
+			err := d.interceptOperation("store exclusions", "")
+			if err == nil {
+				d.options.ExcludedPaths = excludedPaths
+			}
+			return err
+		},
+		StartJob: func(job func()) { d.jobs = append(d.jobs, job) },
 	}, inbox)
 	require.NoError(d.world.t, err)
 }
@@ -95,6 +109,7 @@ func (d *device) startClient() {
 func (d *device) crashClient() {
 	if d.database != nil && !d.hasCrashed.Swap(true) {
 		d.traceEvent("crash")
+		d.crashCount++
 		d.stateFS = d.stateFS.CrashClone(vfs.CrashCloneCfg{})
 	}
 }

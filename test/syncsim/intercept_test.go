@@ -6,7 +6,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 )
 
 // serverAPI is a *client.Client or a connection to the in-memory server.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/syncer/localfs"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
 var (
@@ -31,6 +31,9 @@ type randomRun struct {
 	random  *rand.Rand
 	names   []string
 	writers []*device
+	// userOperation is what a writer does. isUserBetweenSteps keeps it from interrupting a step of the client.
+	userOperation      func(*device)
+	isUserBetweenSteps bool
 	// faultRate is the chance of each kind of fault before a disk operation or request of a client.
 	faultRate float64
 	// retained holds the contents that a user wrote and that no user has overwritten or deleted.
@@ -38,12 +41,28 @@ type randomRun struct {
 	contentCount int
 }
 
+// regressionSeeds have each exposed a bug. Every run that starts at seed 1 includes them.
+var regressionSeeds = []uint64{260, 1379, 1551, 1902, 4717, 7169, 10304, 10345}
+
+func listSeeds() (seeds []uint64) {
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range regressionSeeds {
+		if *firstSeed == 1 && seed > *seedCount {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
 func runSeeds(t *testing.T, run func(*randomRun)) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for _, seed := range listSeeds() {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			r := &randomRun{random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c.txt"}, retained: map[string]bool{}}
 			r.world, r.server = newSimulatedWorld(t, 3)
+			r.userOperation = r.runUserOperation
 			r.faultRate = pickElement(r, []float64{0, 0.002, 0.01})
 			if r.drawChance(0.4) {
 				r.names = append(r.names, "p.fcpbundle")
@@ -112,7 +131,7 @@ func (r *randomRun) runEvents() {
 		r.now = r.now.Add(time.Duration(r.random.IntN(300)) * time.Millisecond)
 		switch current := pickElement(r, r.devices); {
 		case r.drawChance(operationRate):
-			r.runUserOperation(pickElement(r, r.writers))
+			r.userOperation(pickElement(r, r.writers))
 		case current.engine == nil:
 			current.disk.CutPower(r.random.IntN(3))
 			current.startClient()
@@ -144,9 +163,9 @@ func (r *randomRun) injectFault(current *device, operation string) error {
 	case r.drawChance(r.faultRate):
 		current.traceEvent("before %s:", operation)
 		current.crashClient()
-	case r.drawChance(3*r.faultRate) && slices.Contains(r.writers, current):
+	case r.drawChance(3*r.faultRate) && slices.Contains(r.writers, current) && !r.isUserBetweenSteps:
 		current.traceEvent("before %s:", operation)
-		r.runUserOperation(current)
+		r.userOperation(current)
 	case slices.Contains([]string{"reply", "commit", "fetch", "upload"}, operation) && r.drawChance(5*r.faultRate):
 		return errUnreachable
 	}

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/syncer/localfs"
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
 // newSaveScenario runs the steps of a save of "doc", such as "write t" or "mv t doc", with several gaps between them.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testcluster"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 // TestScenariosOnCluster runs the cases that need control of the disk or the clock against a real cluster.

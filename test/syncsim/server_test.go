@@ -12,8 +12,8 @@ import (
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/shard"
-	"github.com/tessera-drive/tessera/internal/shard/shardtest"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/metadata/shard/shardtest"
 )
 
 const (
@@ -78,7 +78,7 @@ func (c connection) ListPage(ctx context.Context, _ api.NamespaceID, kind client
 	if kind == client.History {
 		return c.shards.ListHistory(ctx, c.scope, shard.Selector{FileID: query.FileID, Path: query.Path}, pagination)
 	}
-	listing, err = c.shards.ListTree(ctx, c.scope, 0, pagination)
+	listing, err = c.shards.ListSubtree(ctx, c.scope, shard.Selector{FileID: query.FileID, Seq: query.Seq}, pagination)
 	listing.HistoryID = c.historyID
 	return listing, err
 }
@@ -140,6 +140,10 @@ func (connection) RepeatUpload(_ context.Context, _ api.NamespaceID, list block.
 	return client.Content{}, fmt.Errorf("file has %d bytes; large files are tested against a cluster", list.Size())
 }
 
+func (connection) StagePage(_ context.Context, _ api.NamespaceID, claims []api.BlockClaim) (block.Hash, error) {
+	return block.Hash{}, fmt.Errorf("page has %d blocks; large files are tested against a cluster", len(claims))
+}
+
 func (c connection) GetBlockList(ctx context.Context, _ api.NamespaceID, file api.FileInfo) (block.List, error) {
 	_, content, err := c.shards.OpenFile(ctx, c.scope, shard.Selector{FileID: file.FileID, Seq: file.Revision})
 	return content.Blocks, err
@@ -155,10 +159,19 @@ func (c connection) FetchBlocks(_ context.Context, _ api.NamespaceID, refs block
 	return nil
 }
 
+func (c connection) Stat(ctx context.Context, _ api.NamespaceID, query client.Query) (api.FileInfo, error) {
+	return c.shards.StatFile(ctx, c.scope, shard.Selector{FileID: query.FileID, Path: query.Path, Seq: query.Seq})
+}
+
+func (c connection) ListLocks(ctx context.Context, _ api.NamespaceID) ([]api.Lock, error) {
+	return c.shards.ListLocks(ctx, c.scope)
+}
+
 func (c connection) GetNamespace(ctx context.Context, _ api.NamespaceID) (api.Namespace, error) {
 	return c.shards.GetNamespace(ctx, c.scope)
 }
 
 func (c connection) ListConflicts(ctx context.Context, _ api.NamespaceID) ([]api.Conflict, error) {
-	return c.shards.ListConflicts(ctx, c.scope)
+	page, err := c.shards.ListConflicts(ctx, c.scope, shard.Pagination{Limit: api.MaxListLimit})
+	return page.Conflicts, err
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
 func newDeletionRaceScenario(firstIndex int) scenario {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/shard"
-	"github.com/tessera-drive/tessera/internal/syncer/engine"
-	"github.com/tessera-drive/tessera/internal/syncer/memfs"
-	"github.com/tessera-drive/tessera/internal/syncer/status"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/memfs"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
 const (

@@ -19,14 +19,14 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/bench/audit"
+	"github.com/tessera-drive/tessera/internal/base/fault"
+	"github.com/tessera-drive/tessera/internal/bench/diskcheck"
 	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/inject"
 	"github.com/tessera-drive/tessera/internal/bench/load"
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/runner"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
-	"github.com/tessera-drive/tessera/internal/fault"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/workloads"
 )
@@ -75,12 +75,18 @@ type run struct {
 	Options
 	cluster      *runner.Cluster
 	generator    *load.Generator
-	monitor      *audit.Monitor
+	monitor      *diskcheck.Monitor
 	injector     *inject.Injector
 	violations   []history.Violation
 	gcCycleCount atomic.Int64
 	// damagedNodes have had a disk error, which they may notice at any later time.
 	damagedNodes []*localcluster.Node
+	// corruptionTimes holds the last bit flip of each data directory.
+	corruptionTimes  map[string]time.Time
+	healthCheckCount int
+	revocations      revocationChecker
+	// removedNodes are kept for their logs.
+	removedNodes []*localcluster.Node
 }
 
 // Run starts a cluster and tests it until the workload's duration has passed or
@@ -93,7 +99,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if options.Defect != "" && !slices.Contains(fault.Defects, options.Defect) {
 		return nil, fmt.Errorf("defect is %q, expected one of %v", options.Defect, fault.Defects)
 	}
-	r := &run{Options: options}
+	r := &run{Options: options, corruptionTimes: map[string]time.Time{}}
 	r.Cluster.Environment = []string{fault.DefectsVariable + "=" + string(options.Defect)}
 	r.Cluster.NeedsFaultBuild, r.Cluster.Settings = true, maps.Clone(defaultSettings)
 	r.Cluster.GatewayCount = cmp.Or(r.Cluster.GatewayCount, defaultGatewayCount)
@@ -103,7 +109,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
 
-	r.monitor = audit.NewMonitor(r.cluster.ListDisks())
+	r.monitor = diskcheck.NewMonitor(r.cluster.ListDisks())
 	r.generator, err = load.New(load.Options{
 		Workload: r.Workload, WorkerCount: 1,
 		Gateways: r.cluster.Gateways, CAFile: r.cluster.CAFile, AdministratorToken: r.cluster.AdminToken,
@@ -133,6 +139,10 @@ func (r *run) runFaultsUnderLoad(ctx context.Context, scenarios []scenario) erro
 	var background errgroup.Group
 	background.Go(func() (err error) { copyViolations, err = r.monitor.Run(monitorContext); return err })
 	background.Go(func() error { r.runGCCycles(loadContext, r.cluster.Administrator); return nil })
+	gatewayURLs := slices.Clone(r.cluster.Gateways)
+	background.Go(func() error {
+		return r.revocations.run(loadContext, r.cluster.Administrator, gatewayURLs, r.cluster.CAFile)
+	})
 	background.Go(func() error { defer stopMonitor(); r.generator.Generate(loadContext, start); return nil })
 
 	runner.SleepUntil(ctx, origin)
@@ -140,7 +150,7 @@ func (r *run) runFaultsUnderLoad(ctx context.Context, scenarios []scenario) erro
 	stopLoad()
 	r.Workload.Duration = min(r.Workload.Duration, workload.Seconds(time.Since(origin).Round(time.Second).Seconds()+1))
 	err = errors.Join(err, background.Wait())
-	r.violations = append(r.violations, copyViolations...)
+	r.violations = slices.Concat(r.violations, copyViolations, r.revocations.listViolations())
 	return err
 }
 
@@ -166,21 +176,23 @@ func (r *run) verifyCluster(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.auditFinalCopies(ctx, refs), r.checkLogs()); err != nil {
+	if err := errors.Join(r.checkFinalCopies(ctx, refs), r.checkLogs()); err != nil {
 		return nil, err
 	}
 	result.AddViolations(r.violations...)
 	result.DurationSeconds = float64(r.Workload.Duration)
 	built := report.New(result)
-	built.Faults, built.AuditedBlockCount, built.GCCycleCount = r.injector.ListEvents(), len(refs), int(r.gcCycleCount.Load())
+	built.SetFaults(r.injector.ListEvents())
+	built.CheckedBlockCount, built.GCCycleCount = len(refs), int(r.gcCycleCount.Load())
+	built.RevocationCount, built.HealthCheckCount = r.revocations.checkedCount.Load(), r.healthCheckCount
 	r.cluster.KeepsDirectory = r.cluster.KeepsDirectory || built.ViolationCount > 0
 	return built, nil
 }
 
-// auditFinalCopies requires three intact copies of each of refs. The scrubber has RecoveryTimeout to find flipped bits.
-func (r *run) auditFinalCopies(ctx context.Context, refs block.List) error {
+// checkFinalCopies requires three intact copies of each of refs. The scrubber has RecoveryTimeout to find flipped bits.
+func (r *run) checkFinalCopies(ctx context.Context, refs block.List) error {
 	for deadline := time.Now().Add(r.RecoveryTimeout); ; {
-		violations, err := audit.CheckCopies(r.cluster.ListDisks(), refs)
+		violations, err := diskcheck.CheckCopies(r.cluster.ListDisks(), refs)
 		if err != nil || len(violations) == 0 || time.Now().After(deadline) || r.hasViolation() || len(r.damagedNodes) == 0 {
 			r.violations = append(r.violations, violations...)
 			return err
@@ -191,6 +203,34 @@ func (r *run) auditFinalCopies(ctx context.Context, refs block.List) error {
 	}
 }
 
+// checkHealthyCluster requires three copies of every acknowledged block, right after the cluster said that it is healthy.
+func (r *run) checkHealthyCluster() error {
+	var exemptDirectories []string // A flipped bit can hide a record until the scrubber finds it.
+	for directory, corruptionTime := range r.corruptionTimes {
+		if time.Since(corruptionTime) < r.RecoveryTimeout {
+			exemptDirectories = append(exemptDirectories, directory)
+		}
+	}
+	r.healthCheckCount++
+	phase, refs := "while the cluster was healthy at "+time.Now().Format(time.StampMilli), r.generator.ListRetainedBlocks()
+	violations, err := r.monitor.CheckCurrentCopies(refs, exemptDirectories, phase)
+	if err != nil || len(violations) == 0 {
+		return err
+	}
+	// The second scan finds copies that moved during the first. It omits files that were purged meanwhile.
+	isRetained := map[block.Ref]bool{}
+	for _, ref := range r.generator.ListRetainedBlocks() {
+		isRetained[ref] = true
+	}
+	repeated, err := r.monitor.CheckCurrentCopies(slices.DeleteFunc(refs, func(ref block.Ref) bool { return !isRetained[ref] }), exemptDirectories, phase)
+	for _, violation := range repeated {
+		if slices.Contains(violations, violation) {
+			r.violations = append(r.violations, history.Violation{Promise: history.TruthfulHealth, Detail: violation.Detail})
+		}
+	}
+	return err
+}
+
 func (r *run) hasViolation() bool {
-	return len(r.violations) > 0 || r.generator.HasSafetyViolation() || r.monitor.HasViolation()
+	return len(r.violations) > 0 || r.generator.HasSafetyViolation() || r.monitor.HasViolation() || len(r.revocations.listViolations()) > 0
 }

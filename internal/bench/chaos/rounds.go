@@ -18,8 +18,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/bench/inject"
 	"github.com/tessera-drive/tessera/internal/bench/runner"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
 )
 
 const (
@@ -70,6 +70,9 @@ func (r *run) executeRound(ctx context.Context, planned round) error {
 		if slices.Contains(diskErrorActions, fault.Action) {
 			r.damagedNodes = append(r.damagedNodes, fault.Nodes...)
 		}
+		if fault.Action == workload.Corrupt {
+			r.corruptionTimes[fault.Nodes[0].DataDirectory] = time.Now()
+		}
 	}
 	start := time.Now()
 	var group errgroup.Group
@@ -82,6 +85,9 @@ func (r *run) executeRound(ctx context.Context, planned round) error {
 			runner.SleepUntil(ctx, start.Add(fault.start+fault.duration))
 			return r.injector.UndoFault(&fault.Fault)
 		})
+	}
+	if planned.operation != nil {
+		group.Go(func() error { return r.runOperation(ctx, *planned.operation) })
 	}
 	if planned.gcGateway != nil {
 		last := planned.faults[len(planned.faults)-1]
@@ -132,15 +138,23 @@ func (r *run) waitUntilHealthy(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.RecoveryTimeout)
 	defer cancel()
 	var lastError error
+	areCopiesChecked := false
 	for healthyCount := 0; healthyCount < healthyPollCount; healthyCount++ {
 		if err := r.waitUntilReady(ctx, r.cluster.Nodes); err != nil {
 			return errors.Join(err, lastError)
 		}
 		if status, err := r.cluster.Administrator.GetCluster(ctx); err != nil {
 			healthyCount, lastError = -1, err
+		} else if index := slices.IndexFunc(status.Alarms, func(alarm api.Alarm) bool { return alarm.Kind == api.AlarmLostBlocks }); index >= 0 {
+			return errors.New(status.Alarms[index].Message) // No round exceeds the faults that the block store tolerates.
 		} else if !status.Healthy {
 			healthyCount, lastError = -1, fmt.Errorf("partitions %+v, alarms %v, unhealthy groups %+v", status.Partitions, status.Alarms,
 				slices.DeleteFunc(status.Groups, func(group api.Group) bool { return group.Healthy }))
+		} else if !areCopiesChecked && r.injector != nil {
+			areCopiesChecked = true
+			if err := r.checkHealthyCluster(); err != nil {
+				return err
+			}
 		}
 		if !runner.SleepUntil(ctx, time.Now().Add(statusInterval)) {
 			return fmt.Errorf("the cluster is not healthy after %v: %w", r.RecoveryTimeout, lastError)
@@ -151,7 +165,7 @@ func (r *run) waitUntilHealthy(ctx context.Context) error {
 
 // checkLogs reports crashes that a restart has hidden.
 func (r *run) checkLogs() error {
-	for _, member := range r.cluster.Nodes {
+	for _, member := range slices.Concat(r.cluster.Nodes, r.removedNodes) {
 		log, err := os.ReadFile(member.LogFile)
 		if err != nil {
 			return err

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/bench/inject"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
 )
 
 // round is a set of overlapping faults on disjoint nodes of a healthy cluster.
@@ -20,6 +20,8 @@ type round struct {
 	outageStart time.Duration
 	// gcGateway, if set, runs additional GC cycles during the round.
 	gcGateway *localcluster.Node
+	// operation, if set, runs on a node without a fault.
+	operation *operation
 }
 
 type timedFault struct {
@@ -38,15 +40,27 @@ const scrubRoundCount = 4
 
 var allScenarios = []scenario{
 	{"mixed", 12, (*planner).planMixedFaults},
+	{"half-failed", 4, (*planner).planHalfFailures},
 	{"domain", 3, (*planner).planDomainFault},
 	{"delayed-commits", 2, (*planner).planDelayedCommits},
 	{"power-loss", 1.5, (*planner).planPowerLoss},
 	{"stale-majority", 1.5, (*planner).planStaleMajority},
+	{"replace", 2, newOperationPlanner("replace", (*run).replaceNode, node.RoleStorage, node.RoleStorage, node.RoleMetadata)},
+	{"move", 1.5, newOperationPlanner("move", (*run).moveNode, node.RoleStorage, node.RoleMetadata)},
+	{"clone", 1.5, newOperationPlanner("clone", (*run).cloneNode, node.RoleStorage, node.RoleMetadata)},
+	{"unmount", 1.5, newOperationPlanner("unmount", (*run).unmountDisk, node.RoleStorage, node.RoleStorage, node.RoleMetadata)},
 }
 
 var statelessActions = []workload.Action{
 	workload.Kill, workload.Pause, workload.Partition, workload.PartitionInbound, workload.PartitionOutbound,
 }
+
+// halfFailureActions leave a node partly working.
+var halfFailureActions = []workload.Action{
+	workload.SlowLink, workload.DutyCycle, workload.CrashLoop, workload.RollingRestart, workload.SlowDisk, workload.Partition,
+}
+
+var outrightActions = workload.Actions[:slices.Index(workload.Actions, workload.SlowLink)]
 
 // ListScenarios returns the names that Options.Scenarios accepts.
 func ListScenarios() []string {
@@ -105,7 +119,7 @@ func (p *planner) planMixedFaults() round {
 	storage, metadata, gateways := p.shuffleNodes(node.RoleStorage), p.shuffleNodes(node.RoleMetadata), p.shuffleNodes(node.RoleGateway)
 	metadataCount := p.random.IntN(min(2, (len(metadata)-1)/2) + 1)
 	for index, member := range storage[:1+p.random.IntN(2)] {
-		actions := workload.Actions
+		actions := outrightActions
 		if index > 0 && p.roundsUntilScrubbed > 0 {
 			actions = statelessActions // An undetected flipped bit already counts as one lost copy.
 		}
@@ -116,10 +130,34 @@ func (p *planner) planMixedFaults() round {
 		p.roundsUntilScrubbed = scrubRoundCount
 	}
 	for _, member := range metadata[:metadataCount] {
-		planned.faults = append(planned.faults, p.sampleFault(workload.Actions, member))
+		planned.faults = append(planned.faults, p.sampleFault(outrightActions, member))
 	}
 	if p.random.IntN(2) == 0 && len(gateways) > 1 {
 		planned.faults = append(planned.faults, p.sampleFault(statelessActions, gateways[0]))
+	}
+	return planned
+}
+
+// planHalfFailures makes one node of each role slow, unstable or partly unreachable.
+func (p *planner) planHalfFailures() round {
+	var planned round
+	roles := []node.Role{node.RoleMetadata, node.RoleStorage, node.RoleGateway}
+	for _, role := range roles {
+		nodes := p.shuffleNodes(role)
+		if len(nodes) == 1 {
+			continue
+		}
+		fault := p.sampleFault(halfFailureActions, nodes[0])
+		fault.PeerRole = append(roles, "")[p.random.IntN(len(roles)+1)]
+		fault.ReadDelay = p.sampleDuration(0, 200*time.Millisecond)
+		fault.Link.Delay, fault.Link.LossFraction = p.sampleDuration(0, 400*time.Millisecond), p.random.Float64()/10
+		fault.Link.BytesPerSecond = 1 << (19 + p.random.IntN(8))
+		fault.Period = p.sampleDuration(400*time.Millisecond, time.Second)
+		fault.StopDuration = p.sampleDuration(fault.Period/2, fault.Period*9/10)
+		if fault.Action == workload.CrashLoop {
+			fault.Period *= 4
+		}
+		planned.faults = append(planned.faults, fault)
 	}
 	return planned
 }

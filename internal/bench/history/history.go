@@ -1,5 +1,5 @@
 // Package history checks what the devices of one namespace sent and received
-// against the promises in docs/guarantees.md. It performs no I/O.
+// against the promises in docs/operators/guarantees.md. It performs no I/O.
 package history
 
 import (
@@ -24,10 +24,17 @@ const (
 	TimelyDelivery    Promise = "P7"
 	// Recovery is the requirement that the cluster becomes healthy, and every device catches up, without an operator.
 	Recovery Promise = "recovery"
+	// Revocation is the requirement that no gateway accepts a token MaxRevocationDelay after its acknowledged revocation.
+	Revocation Promise = "revocation"
+	// TruthfulHealth is the requirement that a healthy cluster has three copies of every acknowledged block.
+	TruthfulHealth Promise = "health"
 )
 
 // MaxDeliveryDelay is the bound of TimelyDelivery.
 const MaxDeliveryDelay = 5 * time.Second
+
+// MaxRevocationDelay is the bound of Revocation.
+const MaxRevocationDelay = 5 * time.Second
 
 // Violation is an observation that contradicts a promise.
 type Violation struct {

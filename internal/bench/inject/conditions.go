@@ -3,8 +3,8 @@ package inject
 import (
 	"slices"
 
+	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
-	"github.com/tessera-drive/tessera/internal/fault"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 )
 
@@ -21,16 +21,23 @@ func computeConditions(active []*Fault, member *localcluster.Node, peers []*loca
 	var conditions fault.Conditions
 	for _, current := range active {
 		isTarget := slices.Contains(current.Nodes, member)
-		for _, peer := range peers {
-			isOtherSide := isTarget != slices.Contains(current.Nodes, peer)
-			if isOtherSide && blocksSending(current.Action, isTarget) && (current.PeerRole == "" || current.PeerRole == peer.Role) {
-				conditions.BlockedAddresses = append(conditions.BlockedAddresses, peer.Address)
+		addresses := current.listOtherSide(member, peers)
+		if blocksSending(current.Action, isTarget) {
+			conditions.BlockedAddresses = append(conditions.BlockedAddresses, addresses...)
+		} else if current.Action == workload.SlowLink {
+			// The bandwidth is capped in both directions. Delay and loss apply to what the target sends.
+			link := fault.LinkConditions{BytesPerSecond: current.Link.BytesPerSecond}
+			if isTarget {
+				link = current.Link
+			}
+			if link.Addresses = addresses; isTarget || link.BytesPerSecond > 0 {
+				conditions.Links = append(conditions.Links, link)
 			}
 		}
 		switch {
 		case !isTarget:
 		case current.Action == workload.SlowDisk:
-			conditions.SyncDelay, conditions.WriteBytesPerSecond = current.SyncDelay, current.WriteBytesPerSecond
+			conditions.ReadDelay, conditions.SyncDelay, conditions.WriteBytesPerSecond = current.ReadDelay, current.SyncDelay, current.WriteBytesPerSecond
 		case current.Action == workload.FullDisk:
 			conditions.IsDiskFull = true
 		case current.Action == workload.FailFsync:
@@ -38,6 +45,21 @@ func computeConditions(active []*Fault, member *localcluster.Node, peers []*loca
 		}
 	}
 	return conditions
+}
+
+// listOtherSide returns the addresses of the peers whose link to member is subject to f.
+func (f *Fault) listOtherSide(member *localcluster.Node, peers []*localcluster.Node) (addresses []string) {
+	isTarget := slices.Contains(f.Nodes, member)
+	for _, peer := range peers {
+		outsider := member
+		if isTarget {
+			outsider = peer
+		}
+		if isTarget != slices.Contains(f.Nodes, peer) && (f.PeerRole == "" || f.PeerRole == outsider.Role) {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	return addresses
 }
 
 // blocksSending reports whether action stops what one side of a partition sends to the other.

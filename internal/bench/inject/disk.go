@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/fault/powerloss"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
-	"github.com/tessera-drive/tessera/internal/fault/powerloss"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 )
 
@@ -20,21 +20,22 @@ const (
 	pauseDelay = 50 * time.Millisecond
 )
 
-func getImageDirectory(member *localcluster.Node) string { return member.DataDirectory + ".image" }
+// GetImageDirectory returns the path of the copy that CaptureImage makes.
+func GetImageDirectory(member *localcluster.Node) string { return member.DataDirectory + ".image" }
 
 // HasImage reports whether a rollback of member is possible.
 func HasImage(member *localcluster.Node) bool {
-	_, err := os.Stat(getImageDirectory(member))
+	_, err := os.Stat(GetImageDirectory(member))
 	return err == nil
 }
 
 // CaptureImage copies the data directory for one later rollback. The node is paused meanwhile.
 func CaptureImage(member *localcluster.Node) error {
-	if err := errors.Join(os.RemoveAll(getImageDirectory(member)), member.Pause()); err != nil {
+	if err := errors.Join(os.RemoveAll(GetImageDirectory(member)), member.Pause()); err != nil {
 		return err
 	}
 	time.Sleep(pauseDelay)
-	return errors.Join(os.CopyFS(getImageDirectory(member), os.DirFS(member.DataDirectory)), member.Resume())
+	return errors.Join(os.CopyFS(GetImageDirectory(member), os.DirFS(member.DataDirectory)), member.Resume())
 }
 
 func wipeDisk(member *localcluster.Node) error {
@@ -45,7 +46,7 @@ func restoreImage(member *localcluster.Node) error {
 	if !HasImage(member) {
 		return errors.New("no disk image was captured")
 	}
-	return errors.Join(wipeDisk(member), os.Rename(getImageDirectory(member), member.DataDirectory))
+	return errors.Join(wipeDisk(member), os.Rename(GetImageDirectory(member), member.DataDirectory))
 }
 
 func revertUnsyncedWrites(member *localcluster.Node) error {

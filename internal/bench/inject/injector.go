@@ -2,6 +2,7 @@
 package inject
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,10 +10,11 @@ import (
 	"sync"
 	"time"
 
+	faults "github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
 )
 
 // Injector applies and undoes faults. Calls for disjoint sets of nodes may be concurrent.
@@ -22,6 +24,8 @@ type Injector struct {
 	Origin time.Time
 	// ModifyDisk, if set, wraps every direct change of a data directory.
 	ModifyDisk func(directory string, modify func() error) error
+	// WaitUntilHealthy, if set, precedes each step of a rolling restart.
+	WaitUntilHealthy func(context.Context) error
 
 	mutex  sync.Mutex
 	active []*Fault
@@ -32,13 +36,21 @@ type Injector struct {
 type Fault struct {
 	Action workload.Action
 	Nodes  []*localcluster.Node
-	// PeerRole, if set, restricts a partition to the traffic that nodes of this role receive.
+	// PeerRole, if set, restricts a partition or a slow link to the traffic between Nodes and this role.
 	PeerRole node.Role
-	// SyncDelay and WriteBytesPerSecond are the parameters of workload.SlowDisk.
-	SyncDelay           time.Duration
-	WriteBytesPerSecond int64
+	// Link holds the parameters of workload.SlowLink, without addresses.
+	Link faults.LinkConditions
+	// Period and StopDuration are the parameters of workload.DutyCycle and workload.CrashLoop.
+	Period, StopDuration time.Duration
+	// ReadDelay, SyncDelay and WriteBytesPerSecond are the parameters of workload.SlowDisk.
+	ReadDelay, SyncDelay time.Duration
+	WriteBytesPerSecond  int64
 
-	eventIndex int
+	// RunListings runs workload.Listing until its context ends.
+	RunListings func(context.Context) error
+
+	eventIndex   int
+	stopActivity func() error
 }
 
 func (f *Fault) listNodeIDs() []string {
@@ -65,6 +77,14 @@ func (i *Injector) ApplyFault(fault *Fault) error {
 		err = localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Kill)
 	case workload.Pause:
 		err = localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Pause)
+	case workload.DutyCycle:
+		i.startCycle(fault, (*localcluster.Node).Pause, (*localcluster.Node).Resume)
+	case workload.CrashLoop:
+		i.startCycle(fault, (*localcluster.Node).Kill, i.startIfExited)
+	case workload.Listing:
+		fault.startActivity(fault.RunListings)
+	case workload.RollingRestart:
+		err = i.restartInTurn(fault.Nodes)
 	case workload.Wipe:
 		err = i.killAndModifyDisks(fault.Nodes, wipeDisk)
 	case workload.Rollback:
@@ -99,11 +119,34 @@ func (i *Injector) UndoFault(fault *Fault) error {
 		return localcluster.ForEachNode(fault.Nodes, (*localcluster.Node).Resume)
 	case workload.Kill, workload.Wipe, workload.Rollback, workload.PowerLoss, workload.Corrupt:
 		return localcluster.ForEachNode(fault.Nodes, i.startIfExited)
+	case workload.DutyCycle, workload.CrashLoop, workload.Listing:
+		return fault.stopActivity()
+	case workload.RollingRestart:
+		return nil
 	case workload.FullDisk, workload.FailFsync:
 		return errors.Join(i.writeConditions(), localcluster.ForEachNode(fault.Nodes, i.startIfExited))
 	default:
 		return i.writeConditions()
 	}
+}
+
+// RecordOperation runs operate, which changes nodes as an operator would, and lists it among the events.
+func (i *Injector) RecordOperation(name string, nodes []*localcluster.Node, operate func() error) error {
+	slog.Debug("starting operation", "name", name, "nodes", (&Fault{Nodes: nodes}).listNodeIDs())
+	event := report.FaultEvent{AtSeconds: time.Since(i.Origin).Seconds(), Action: name, Nodes: (&Fault{Nodes: nodes}).listNodeIDs()}
+	err := operate()
+	event.RecoveredAtSeconds = new(time.Since(i.Origin).Seconds())
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.events = append(i.events, event)
+	return err
+}
+
+// ChangeNodes runs change, which may modify Cluster.Nodes, while no other call reads them.
+func (i *Injector) ChangeNodes(change func() error) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return change()
 }
 
 // ListEvents returns every fault so far.

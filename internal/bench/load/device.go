@@ -2,8 +2,6 @@ package load
 
 import (
 	"context"
-	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +25,8 @@ type device struct {
 	client    *client.Client
 	cursor    atomic.Uint64
 	semaphore chan struct{}
+	// isDownloader makes the device download every new content, as sync does. The others download none, as an idle mount.
+	isDownloader bool
 	// hasWatchFailed is set when the watch has ended with a violation.
 	hasWatchFailed atomic.Bool
 
@@ -41,14 +41,11 @@ type device struct {
 	// The watch goroutine owns these.
 	onlineSince         time.Duration
 	maxDeliveryDelay    time.Duration
-	downloadSkipCount   int
 	lastConnectionError error
 }
 
 func newDevice(space *namespace, index int) *device {
-	d := &device{namespace: space, index: index, semaphore: make(chan struct{}, space.computeRequestLimit()), editedFiles: map[api.FileID]api.Seq{}}
-	d.downloadSkipCount = d.sampleDownloadSkipCount()
-	return d
+	return &device{namespace: space, index: index, semaphore: make(chan struct{}, space.computeRequestLimit()), editedFiles: map[api.FileID]api.Seq{}}
 }
 
 // computeRequestLimit exceeds maxDeviceRequests where that would throttle a writer whose saves meet the SLO.
@@ -89,7 +86,8 @@ func (d *device) startWatch() <-chan struct{} {
 		defer closeConnected()
 		cursor := api.Cursor{Namespace: d.namespace.id, Seq: d.getCursor(), HistoryID: d.namespace.historyID}
 		err := d.client.Watch(ctx, []api.Cursor{cursor}, client.WatchHandler{
-			OnFrames: d.receiveFrames,
+			OnFrames:     d.receiveFrames,
+			WillDownload: d.isDownloader,
 			OnConnectionChange: func(err error) {
 				if err == nil {
 					closeConnected()
@@ -129,11 +127,9 @@ func (d *device) receiveFrames(frames []wire.EntryFrame) error {
 		if dueSince := min(start, max(received.firstDeliveryAt, d.onlineSince)); now-dueSince > min(d.maxDeliveryDelay, history.MaxDeliveryDelay) {
 			d.checkDeliveryDelay(received, dueSince, now)
 		}
-		changeCount := len(received.decoded.Changes)
-		for ; d.downloadSkipCount < changeCount; d.downloadSkipCount += 1 + d.sampleDownloadSkipCount() {
-			d.startDownload(received, d.downloadSkipCount, start)
-		}
-		d.downloadSkipCount -= changeCount
+	}
+	if d.isDownloader {
+		d.startDownloads(entries, now)
 	}
 	return nil
 }
@@ -156,16 +152,6 @@ func (d *device) checkDeliveryDelay(received *entry, start, now time.Duration) {
 			"device %s received seq %d after %v, %v of it without an outage; last stream error: %v",
 			d.id, received.decoded.Seq, now-start, uptime, d.lastConnectionError)
 	}
-}
-
-// sampleDownloadSkipCount draws the number of revisions before the next download from a geometric distribution.
-func (d *device) sampleDownloadSkipCount() int {
-	const neverDownload = 1 << 60
-	fraction := d.namespace.group.DownloadFraction
-	if fraction == 0 {
-		return neverDownload
-	}
-	return int(min(rand.ExpFloat64()/-math.Log1p(-fraction), neverDownload))
 }
 
 // disconnectUntil takes the device offline until the readClock value end.

@@ -53,3 +53,26 @@ func TestRemoteNamespaceWaitsForLateEntries(t *testing.T) {
 		require.Equal(t, 2*time.Minute, time.Since(startTime))
 	})
 }
+
+func TestDownloadersReceiveTheirShareOfDeliveries(t *testing.T) {
+	peak, err := workload.Load("../../../workloads/peak.json")
+	require.NoError(t, err)
+	generator := &Generator{options: Options{Workload: peak}}
+	var namespaces []*namespace
+	for _, assignment := range peak.AssignNamespaces(1)[0] {
+		namespaces = append(namespaces, newNamespace(generator, assignment))
+	}
+	selectDownloaders(namespaces)
+	downloadsPerRevision := make([]float64, len(peak.Groups))
+	for _, space := range namespaces {
+		for index, member := range space.devices {
+			if member.isDownloader {
+				require.GreaterOrEqual(t, index, space.group.WritersPerNamespace)
+				downloadsPerRevision[space.GroupIndex] += space.Share
+			}
+		}
+	}
+	for index, group := range peak.Groups {
+		require.InEpsilon(t, group.DownloadFraction*float64(group.CountNamespaceDevices()), downloadsPerRevision[index], 0.001, group.Name)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -16,30 +17,77 @@ import (
 
 const fetchBatchBytes = 8 << 20
 
-// startDownload fetches and verifies one revision in the background. Its latency runs from start.
-func (d *device) startDownload(received *entry, changeIndex int, start time.Duration) {
-	change, generator := &received.decoded.Changes[changeIndex], d.namespace.generator
-	if !hasContent(change) {
+// selectDownloaders makes a share of download_fraction of the devices download, watchers first. It rounds the count
+// of each namespace so that the group's rate of downloads is that share of its deliveries.
+func selectDownloaders(namespaces []*namespace) {
+	deficitByGroup := map[int]float64{}
+	for _, space := range namespaces {
+		exactCount := space.group.DownloadFraction * float64(len(space.devices))
+		count := math.Floor(exactCount)
+		if deficitByGroup[space.GroupIndex]+(exactCount-count)*space.Share > 0 {
+			count = math.Ceil(exactCount)
+		}
+		deficitByGroup[space.GroupIndex] += (exactCount - count) * space.Share
+		for _, member := range space.devices[len(space.devices)-int(count):] {
+			member.isDownloader = true
+		}
+	}
+}
+
+// download is one revision whose latency runs from start.
+type download struct {
+	info  api.FileInfo
+	start time.Duration
+}
+
+// startDownloads fetches and verifies the new content of entries in the background. As in sync, one delivery shares its requests.
+func (d *device) startDownloads(entries []*entry, now time.Duration) {
+	var downloads []download
+	for _, received := range entries {
+		for index := range received.decoded.Changes {
+			if change := &received.decoded.Changes[index]; hasContent(change) && change.Op != api.ChangeMove {
+				downloads = append(downloads, download{api.FileInfo{FileState: change.FileState, Revision: received.decoded.Seq}, d.getDeliveryStart(received, now)})
+			}
+		}
+	}
+	if len(downloads) == 0 {
 		return
 	}
-	err := generator.tasks.startTask(func() {
-		err := d.runRequest(context.Background(), change.Size, func(ctx context.Context) error {
-			info := api.FileInfo{FileState: change.FileState, Revision: received.decoded.Seq}
-			if d.namespace.IsRemote {
-				return d.verifyRemoteFile(ctx, info)
+	if err := d.namespace.generator.tasks.startTask(func() { d.runDownloads(downloads) }); err != nil {
+		d.recordDownloads(downloads, err)
+	}
+}
+
+func (d *device) runDownloads(downloads []download) {
+	files, byteCount := make([]api.FileInfo, len(downloads)), int64(0)
+	for index, next := range downloads {
+		files[index], byteCount = next.info, byteCount+next.info.Size
+	}
+	err := d.runRequest(context.Background(), byteCount, func(ctx context.Context) error {
+		if !d.namespace.IsRemote {
+			return d.verifyFiles(ctx, files)
+		}
+		for _, info := range files {
+			if err := d.verifyRemoteFile(ctx, info); err != nil {
+				return err
 			}
-			return d.verifyFiles(ctx, []api.FileInfo{info})
-		})
-		if err != nil && d.namespace.isPurged(change.FileID) {
-			return
 		}
-		if err != nil {
-			err = fmt.Errorf("download revision %d of file %d: %w", received.decoded.Seq, change.FileID, err)
-		}
-		d.namespace.recordDownload(start, err)
+		return nil
 	})
-	if err != nil {
-		d.namespace.recordDownload(start, err)
+	isPurged := func(failed download) bool { return d.namespace.isPurged(failed.info.FileID) }
+	if err == nil || !slices.ContainsFunc(downloads, isPurged) {
+		d.recordDownloads(downloads, err)
+	} else if remaining := slices.DeleteFunc(downloads, isPurged); len(remaining) > 0 {
+		d.runDownloads(remaining)
+	}
+}
+
+func (d *device) recordDownloads(downloads []download, err error) {
+	if first := downloads[0].info; err != nil {
+		err = fmt.Errorf("download revision %d of file %d and %d more: %w", first.Revision, first.FileID, len(downloads)-1, err)
+	}
+	for _, finished := range downloads {
+		d.namespace.recordDownload(finished.start, err)
 	}
 }
 

@@ -97,6 +97,7 @@ func New(options Options) (*Generator, error) {
 		g.namespaces, g.devices = append(g.namespaces, space), append(g.devices, space.devices...)
 		deliveryRate += space.group.SavesPerSecond * assignment.Share * float64(len(space.devices))
 	}
+	selectDownloaders(g.namespaces)
 	g.recorder = newRecorder(options, deliveryRate)
 	g.watchContext, g.stopWatches = context.WithCancel(context.Background())
 	return g, nil

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/bench/content"
-	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
-	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 // sleepUntil waits for a readClock value. It returns false if ctx ends first.

@@ -8,35 +8,36 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
-// maxAttachedBytes bounds the block data in one commit request. Further files are uploaded first.
-const maxAttachedBytes = 4 << 20
+// maxBatchBytes is the block data at which sync starts another request for small files.
+const maxBatchBytes = 4 << 20
 
-// upload turns planned steps into a commit request.
+// upload turns planned steps into the requests that sync makes for them.
 type upload struct {
 	device       *device
 	steps        []step
 	modifiedTime time.Time
 	commit       client.Commit
-	// buffer backs commit.Blocks.
+	// buffer backs smallFiles.
 	buffer []byte
-	// separateIndexes are the steps whose content is uploaded before the commit.
-	separateIndexes []int
+	// smallFiles belong to the steps at smallIndexes.
+	smallFiles                 []*transfer.SmallFile
+	smallIndexes, largeIndexes []int
 }
 
 // prepareUpload generates and hashes the content of steps.
 func (d *device) prepareUpload(ctx context.Context, steps []step) (*upload, error) {
 	u := &upload{device: d, steps: steps, modifiedTime: time.Now()}
 	u.commit = client.Commit{
-		Operations: make([]api.Operation, len(steps)), HistoryID: d.namespace.historyID, IdempotencyKey: client.NewIdempotencyKey(),
+		Operations: make([]api.Operation, len(steps)), HistoryID: d.namespace.historyID, IdempotencyKey: client.NewIdempotencyKey(), KeepLogs: true,
 	}
 	if byteCount := sumPutBytes(steps); byteCount > 0 {
-		u.buffer = bufferpool.Get(int(min(byteCount, maxAttachedBytes)))
+		u.buffer = bufferpool.Get(int(min(byteCount, maxBatchBytes)))
 	}
 	chunking, unused := d.namespace.generator.identity.Chunking, u.buffer
-	maxAttachedSize := min(client.SingleRequestSize, chunking.BlockSize*block.PageLength/2)
 	for index := range steps {
 		current := &steps[index]
 		u.commit.Operations[index] = current.buildOperation(u.modifiedTime)
@@ -44,11 +45,11 @@ func (d *device) prepareUpload(ctx context.Context, steps []step) (*upload, erro
 			continue
 		}
 		var err error
-		if size := current.body.content.Size(); size <= int64(min(maxAttachedSize, len(unused))) {
-			err, unused = u.attachContent(index, unused[:size], chunking), unused[size:]
+		if size := current.body.content.Size(); size <= int64(len(unused)) && transfer.IsSmall(size, 2*int(size)/chunking.BlockSize) {
+			err, unused = u.addSmallFile(index, unused[:size], chunking), unused[size:]
 		} else {
 			current.body.blocks, err = chunking.HashFile(ctx, current.body.content, size)
-			u.separateIndexes = append(u.separateIndexes, index)
+			u.largeIndexes = append(u.largeIndexes, index)
 		}
 		if err != nil {
 			return nil, err
@@ -59,25 +60,33 @@ func (d *device) prepareUpload(ctx context.Context, steps []step) (*upload, erro
 	return u, nil
 }
 
-// attachContent adds the blocks of a step to the request, except those that its base revision has.
-func (u *upload) attachContent(index int, data []byte, chunking block.Chunking) error {
-	current, operation := &u.steps[index], &u.commit.Operations[index]
+func (u *upload) addSmallFile(index int, data []byte, chunking block.Chunking) (err error) {
+	current, file := &u.steps[index], &transfer.SmallFile{}
 	if _, err := current.body.content.ReadAt(data, 0); err != nil {
 		return err
 	}
-	blocks, err := chunking.SplitBytes(data)
-	for _, next := range blocks {
-		current.body.blocks = append(current.body.blocks, next.Ref)
-		operation.Blocks = append(operation.Blocks, api.BlockClaim{Ref: next.Ref})
-		if current.base.body == nil || !slices.Contains(current.base.body.blocks, next.Ref) {
-			u.commit.Blocks = append(u.commit.Blocks, next)
-		}
+	if current.base.body != nil {
+		file.BaseBlocks = current.base.body.blocks
 	}
+	file.Blocks, err = chunking.SplitBytes(data)
+	for _, next := range file.Blocks {
+		current.body.blocks = append(current.body.blocks, next.Ref)
+	}
+	u.smallFiles, u.smallIndexes = append(u.smallFiles, file), append(u.smallIndexes, index)
 	return err
 }
 
-func (u *upload) sendSeparateContent(ctx context.Context) error {
-	for _, index := range u.separateIndexes {
+// sendContent makes the requests that precede the commit.
+func (u *upload) sendContent(ctx context.Context, options transfer.SmallFileOptions) error {
+	if _, err := transfer.SendSmallFiles(ctx, u.device.client, u.device.namespace.id, u.smallFiles, options); err != nil {
+		return err
+	}
+	u.commit.Blocks = nil
+	for position, index := range u.smallIndexes {
+		u.commit.Operations[index].Blocks = u.smallFiles[position].Claims
+		u.commit.Blocks = append(u.commit.Blocks, u.smallFiles[position].AttachedBlocks...)
+	}
+	for _, index := range u.largeIndexes {
 		source := u.steps[index].body
 		uploaded, err := u.device.client.UploadContent(ctx, u.device.namespace.id, source.blocks, source.content, nil)
 		if err != nil {
@@ -92,14 +101,14 @@ func (u *upload) sendSeparateContent(ctx context.Context) error {
 func (u *upload) sendCommit(ctx context.Context) (api.CommitResult, error) {
 	for {
 		var result api.CommitResult
-		err := u.sendSeparateContent(ctx)
+		err := u.sendContent(ctx, transfer.SmallFileOptions{MayAttachBlocks: true})
 		if err == nil {
 			result, err = u.device.client.Commit(ctx, u.device.namespace.id, u.commit)
 		}
 		if err == nil && u.buffer != nil {
 			bufferpool.Put(u.buffer)
 		}
-		if api.GetCode(err) != api.CodeMissingBlocks || len(u.separateIndexes) == 0 {
+		if api.GetCode(err) != api.CodeMissingBlocks || len(u.largeIndexes) == 0 && !u.hasUploadedSmallFiles() {
 			return result, err
 		}
 	}
@@ -107,9 +116,11 @@ func (u *upload) sendCommit(ctx context.Context) (api.CommitResult, error) {
 
 // sendBlocksOnly uploads all content and never commits it.
 func (u *upload) sendBlocksOnly(ctx context.Context) error {
-	if err := u.sendSeparateContent(ctx); err != nil || len(u.commit.Blocks) == 0 {
-		return err
-	}
-	_, err := u.device.client.UploadBlocks(ctx, u.device.namespace.id, u.commit.Blocks)
-	return err
+	return u.sendContent(ctx, transfer.SmallFileOptions{})
+}
+
+func (u *upload) hasUploadedSmallFiles() bool {
+	return len(u.commit.Blocks) == 0 && slices.ContainsFunc(u.smallFiles, func(file *transfer.SmallFile) bool {
+		return slices.ContainsFunc(file.Blocks, func(sent block.Block) bool { return !slices.Contains(file.BaseBlocks, sent.Ref) })
+	})
 }

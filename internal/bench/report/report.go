@@ -54,16 +54,7 @@ type RoleUsage struct {
 // WorkerRole is the key of the load generator's processes in Report.Roles.
 const WorkerRole = "worker"
 
-// FaultEvent is one injected fault.
-type FaultEvent struct {
-	AtSeconds float64  `json:"at_s"`
-	Action    string   `json:"action"`
-	Nodes     []string `json:"nodes"`
-	// RecoveredAtSeconds is nil if the fault was never undone.
-	RecoveredAtSeconds *float64 `json:"recovered_at_s"`
-}
-
-// Report is the outcome of a run. docs/benchmarking.md defines each key.
+// Report is the outcome of a run. docs/contributors/benchmarking.md defines each key.
 type Report struct {
 	Parameters
 	Summary
@@ -82,9 +73,12 @@ type Report struct {
 	MaxStartDelayMilliseconds    float64      `json:"max_start_delay_ms"`
 	SchedulingDelay              Percentiles  `json:"scheduling_delay_ms"`
 	ReadBackCount                int64        `json:"read_back_count"`
-	AuditedBlockCount            int          `json:"audited_block_count"`
+	CheckedBlockCount            int          `json:"audited_block_count"`
+	ElectionCount                *uint64      `json:"election_count,omitempty"`
 	PurgeCount                   int64        `json:"purge_count,omitempty"`
 	GCCycleCount                 int          `json:"gc_cycle_count,omitempty"`
+	RevocationCount              int64        `json:"revocation_count,omitempty"`
+	HealthCheckCount             int          `json:"health_check_count,omitempty"`
 	Violations                   Tallies      `json:"violations"`
 	Errors                       Tallies      `json:"errors"`
 	Faults                       []FaultEvent `json:"faults,omitempty"`

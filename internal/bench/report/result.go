@@ -103,7 +103,7 @@ type Result struct {
 	PurgeCount      int64     `json:"purge_count"`
 	Violations      Tallies   `json:"violations"`
 	Errors          Tallies   `json:"errors"`
-	// SampledBlocks is a packed block.List: a sample of acknowledged blocks for the copy audit.
+	// SampledBlocks is a packed block.List: a sample of acknowledged blocks for the check of copies.
 	SampledBlocks []byte `json:"sampled_blocks"`
 }
 

@@ -45,8 +45,11 @@ func (r *Report) FormatText() string {
 	if r.RepairSeconds != nil {
 		fmt.Fprintf(text, "repair: %.1f s\n", *r.RepairSeconds)
 	}
-	fmt.Fprintf(text, "%d faults, %d GC cycles, %d purges, %d revisions read back, %d blocks audited on disk, %d violations\n",
-		len(r.Faults), r.GCCycleCount, r.PurgeCount, r.ReadBackCount, r.AuditedBlockCount, r.ViolationCount)
+	fmt.Fprintf(text, "%d faults, %d GC cycles, %d purges, %d revisions read back, %d blocks checked on disk, %d violations\n",
+		len(r.Faults), r.GCCycleCount, r.PurgeCount, r.ReadBackCount, r.CheckedBlockCount, r.ViolationCount)
+	if r.RevocationCount+int64(r.HealthCheckCount) > 0 {
+		fmt.Fprintf(text, "%d revocations checked at every gateway, %d healthy states checked on disk\n", r.RevocationCount, r.HealthCheckCount)
+	}
 	writeTallies(text, "error", r.Errors, 1)
 	writeTallies(text, "VIOLATION", r.Violations, maxExamples)
 	return text.String()

@@ -15,11 +15,11 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/bench/audit"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/bench/diskcheck"
 	"github.com/tessera-drive/tessera/internal/bench/report"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
-	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const statusInterval = 250 * time.Millisecond
@@ -141,22 +141,27 @@ func (c *Cluster) IsLocal() bool {
 	})
 }
 
-// ListDisks returns the data directories of the storage nodes.
-func (c *Cluster) ListDisks() []audit.Disk {
-	var disks []audit.Disk
+// GetTemporary returns the cluster that OpenCluster started, or nil.
+func (c *Cluster) GetTemporary() *localcluster.Cluster { return c.temporary }
+
+// ListDisks returns the data directories of the storage nodes that are running.
+func (c *Cluster) ListDisks() []diskcheck.Disk {
+	var disks []diskcheck.Disk
 	for _, member := range c.ListNodes(node.RoleStorage) {
-		disks = append(disks, audit.Disk{Directory: member.DataDirectory, Domain: member.Domain})
+		if member.IsRunning() {
+			disks = append(disks, diskcheck.Disk{Directory: member.DataDirectory, Domain: member.Domain})
+		}
 	}
 	return disks
 }
 
-// AuditCopies checks result.SampledBlocks on disk, adds any violations to result, and returns the block count.
-func (c *Cluster) AuditCopies(result *report.Result) (int, error) {
+// CheckCopies checks result.SampledBlocks on disk, adds any violations to result, and returns the block count.
+func (c *Cluster) CheckCopies(result *report.Result) (int, error) {
 	refs, err := block.UnpackList(result.SampledBlocks)
 	if err != nil {
 		return 0, err
 	}
-	violations, err := audit.CheckCopies(c.ListDisks(), refs)
+	violations, err := diskcheck.CheckCopies(c.ListDisks(), refs)
 	result.AddViolations(violations...)
 	return len(refs), err
 }

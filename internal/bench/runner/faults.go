@@ -10,8 +10,8 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/bench/inject"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
 )
 
 var errRemoteFaults = errors.New("the workload has faults, but the cluster's nodes are not processes on this machine")
@@ -43,7 +43,11 @@ type faultStep struct {
 func listFaultSteps(specs []workload.Fault) []faultStep {
 	var steps []faultStep
 	for _, spec := range specs {
-		fault := &inject.Fault{Action: spec.Action, SyncDelay: spec.SyncDelay.Duration(), WriteBytesPerSecond: spec.WriteBytesPerSecond}
+		fault := &inject.Fault{
+			Action: spec.Action, PeerRole: node.Role(spec.PeerRole), Period: spec.Period.Duration(), StopDuration: spec.StopDuration.Duration(),
+			ReadDelay: spec.ReadDelay.Duration(), SyncDelay: spec.SyncDelay.Duration(), WriteBytesPerSecond: spec.WriteBytesPerSecond,
+		}
+		fault.Link.Delay, fault.Link.LossFraction, fault.Link.BytesPerSecond = spec.Delay.Duration(), spec.LossFraction, spec.BytesPerSecond
 		steps = append(steps, faultStep{spec.At, spec, fault, true})
 		if spec.RecoverAfter != nil {
 			steps = append(steps, faultStep{spec.At + *spec.RecoverAfter, spec, fault, false})
@@ -66,6 +70,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 				return fmt.Errorf("choose the nodes of the fault at %v s: %w", step.at, err)
 			}
 			step.fault.Nodes = chooseNodes(r.cluster.ListNodes(node.Role(step.spec.Role)), step.spec.Count, activeCounts, scores)
+			step.fault.RunListings = func(ctx context.Context) error { return r.runListings(ctx, step.spec.DeviceCount) }
 			runStep, increment = r.injector.ApplyFault, 1
 		}
 		if len(step.fault.Nodes) == 0 {

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/node"
 )
 
 const maxProfiledNodesPerRole = 16

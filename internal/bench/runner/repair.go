@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
-	"github.com/tessera-drive/tessera/internal/node"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 )
 
-// repairTimeout is how long after the load a run waits for a repair in progress.
-const repairTimeout = 2 * time.Minute
+// DefaultRepairTimeout is the default of Options.RepairTimeout.
+const DefaultRepairTimeout = 2 * time.Minute
+
+// lossActions take a storage node's copies out of service.
+var lossActions = []workload.Action{workload.Kill, workload.Wipe, workload.Rollback, workload.PowerLoss, workload.Pause, workload.Partition}
 
 // repairTimer measures from the first storage node that is out, or back without
 // its data, until every partition is healthy for the last time.
@@ -35,20 +39,32 @@ func (t *repairTimer) observeStatus(now time.Time, status api.Cluster) {
 
 func (t *repairTimer) isRunning() bool { return !t.start.IsZero() && t.end.IsZero() }
 
+// isLossUndetected reports whether status shows a stopped storage node as up, which it can until the node's heartbeat times out.
+func (r *run) isLossUndetected(status api.Cluster) bool {
+	return slices.ContainsFunc(r.injector.ListEvents(), func(event report.FaultEvent) bool {
+		return event.RecoveredAtSeconds == nil && slices.Contains(lossActions, workload.Action(event.Action)) &&
+			slices.ContainsFunc(status.Nodes, func(member api.Node) bool {
+				return member.Role == string(node.RoleStorage) && member.State == "up" && slices.Contains(event.Nodes, member.ID)
+			})
+	})
+}
+
 func (r *run) measureRepair(ctx context.Context, loadEnd time.Time) {
 	firstLoss := r.Workload.Duration
 	for _, fault := range r.Workload.Faults {
-		if isStorageFault(fault, workload.Kill, workload.Wipe, workload.Rollback, workload.PowerLoss, workload.Pause, workload.Partition) {
+		if isStorageFault(fault, lossActions...) {
 			firstLoss = min(firstLoss, fault.At)
 		}
 	}
 	var timer repairTimer
-	for now := r.injector.Origin.Add(firstLoss.Duration()); now.Before(loadEnd) || timer.isRunning(); now = time.Now() {
-		if now.After(loadEnd.Add(repairTimeout)) || !SleepUntil(ctx, now.Add(statusInterval)) {
+	r.isRepaired = firstLoss == r.Workload.Duration
+	for now := r.injector.Origin.Add(firstLoss.Duration()); now.Before(loadEnd) || !r.isRepaired; now = time.Now() {
+		if now.After(loadEnd.Add(r.RepairTimeout)) || !SleepUntil(ctx, now.Add(statusInterval)) {
 			return
 		}
 		if status, err := r.cluster.Administrator.GetCluster(ctx); err == nil && !status.IsStale {
 			timer.observeStatus(time.Now(), status)
+			r.isRepaired = status.Partitions.Healthy == status.Partitions.Total && !r.isLossUndetected(status)
 		}
 	}
 	if !timer.end.IsZero() {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/bench/inject"
 	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/usage"
@@ -36,12 +38,15 @@ type Options struct {
 	// WorkerCount is derived from the workload if it is 0.
 	WorkerCount      int
 	ReadBackFraction float64
+	// RepairTimeout is how long after the load a run waits for the repair of a lost storage node.
+	RepairTimeout time.Duration
 	// ProfileDirectory, if set, receives profiles of the measured interval.
 	ProfileDirectory string
 }
 
 func (o Options) applyDefaults() Options {
 	lastDevice := o.Workload.CountDevices() - 1
+	o.RepairTimeout = cmp.Or(o.RepairTimeout, DefaultRepairTimeout)
 	o.WorkerCount = cmp.Or(o.WorkerCount, 1+max(lastDevice/devicesPerWorker, int(o.Workload.SumSaveRates())/savesPerSecondPerWorker))
 	o.Cluster.NeedsFaultBuild = slices.ContainsFunc(o.Workload.Faults, func(fault workload.Fault) bool { return fault.Action.NeedsFaultBuild() })
 	if o.Cluster.ManifestPath == "" {
@@ -56,13 +61,17 @@ func (o Options) applyDefaults() Options {
 // run is the state of one call of Run. Each observer goroutine writes its own fields.
 type run struct {
 	Options
-	cluster  *Cluster
-	workers  *workerProcesses
-	injector *inject.Injector
+	cluster         *Cluster
+	workers         *workerProcesses
+	injector        *inject.Injector
+	listedNamespace api.NamespaceID
 
 	roles          map[string]report.RoleUsage
 	unrelatedCores float64
 	repairSeconds  *float64
+	electionCount  *uint64
+	// isRepaired is set if no storage node was lost, or every partition was healthy again at the end.
+	isRepaired bool
 }
 
 // Run executes options.Workload. Violations are in the report, not in the error.
@@ -98,12 +107,12 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 }
 
 func (r *run) measureLoad(ctx context.Context) (result *report.Result, err error) {
-	if err := r.captureImages(); err != nil {
+	if err := errors.Join(r.prepareListings(ctx), r.captureImages()); err != nil {
 		return nil, err
 	}
 	start, duration := time.Now().Add(startDelay), r.Workload.Duration.Duration()
 	origin := start.Add(r.Workload.Warmup.Duration())
-	r.injector = &inject.Injector{Cluster: r.cluster.Manifest, Origin: origin}
+	r.injector = &inject.Injector{Cluster: r.cluster.Manifest, Origin: origin, WaitUntilHealthy: r.cluster.waitUntilHealthy}
 	if err := r.workers.sendStartTime(start); err != nil {
 		return nil, err
 	}
@@ -112,6 +121,8 @@ func (r *run) measureLoad(ctx context.Context) (result *report.Result, err error
 	defer cancel()
 	var observers errgroup.Group
 	observers.Go(func() error { return r.injectFaults(measured) })
+	observers.Go(func() error { r.countElections(ctx, origin.Add(duration)); return nil })
+	observers.Go(func() error { r.recordAlarms(measured); return nil })
 	observers.Go(func() error { r.measureRepair(ctx, origin.Add(duration)); return nil })
 	observers.Go(func() error { r.roles, r.unrelatedCores = usage.Measure(measured, r.newProcessLister()); return nil })
 	if r.ProfileDirectory != "" && r.cluster.IsLocal() {
@@ -137,18 +148,21 @@ func (r *run) newProcessLister() func() map[int]string {
 }
 
 func (r *run) buildReport(result *report.Result) (_ *report.Report, err error) {
-	// The disk of a killed node still counts as a copy. A destroyed copy may not have been repaired yet.
-	destroysCopies := slices.ContainsFunc(r.Workload.Faults, func(fault workload.Fault) bool {
-		return isStorageFault(fault, workload.Wipe, workload.Rollback, workload.Corrupt)
-	})
-	auditedCount := 0
-	if r.cluster.IsLocal() && !destroysCopies {
-		if auditedCount, err = r.cluster.AuditCopies(result); err != nil {
+	// The scrubber may not have found flipped bits yet.
+	flipsBits := slices.ContainsFunc(r.Workload.Faults, func(fault workload.Fault) bool { return isStorageFault(fault, workload.Corrupt) })
+	checkedCount := 0
+	if r.cluster.IsLocal() && r.isRepaired && !flipsBits {
+		if checkedCount, err = r.cluster.CheckCopies(result); err != nil {
 			return nil, err
 		}
 	}
 	built := report.New(result)
+	if !r.isRepaired {
+		built.SLOFailures = append(built.SLOFailures, fmt.Sprintf("a lost storage node was not repaired within %v after the load", r.RepairTimeout))
+	}
 	built.SetUsage(r.roles, r.unrelatedCores)
-	built.Faults, built.RepairSeconds, built.AuditedBlockCount = r.injector.ListEvents(), r.repairSeconds, auditedCount
+	built.ElectionCount = r.electionCount
+	built.SetFaults(r.injector.ListEvents())
+	built.RepairSeconds, built.CheckedBlockCount = r.repairSeconds, checkedCount
 	return built, nil
 }

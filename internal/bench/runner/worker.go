@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,11 +21,14 @@ import (
 
 const (
 	readyLine = "ready\n"
-	// auditedBlockCount is the size of the sample that all workers together draw for the copy audit.
-	auditedBlockCount = 20_000
+	// checkedBlockCount is the size of the sample that all workers together draw for the check of copies.
+	checkedBlockCount = 20_000
 	// A worker trades memory for CPU time, which it may share with the servers.
 	workerGCPercent   = 300
 	workerBallastSize = 64 << 20
+	// maxPrefaultSize applies if GOGC sets a distant heap goal, or none.
+	maxPrefaultSize   = 4 << 30
+	prefaultPieceSize = 1 << 20
 )
 
 // WorkerOptions configures one load process.
@@ -62,7 +66,7 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 	generator, err := load.New(load.Options{
 		Workload: options.Workload, WorkerIndex: options.Index, WorkerCount: options.Count, Split: split,
 		Gateways: manifest.Gateways, CAFile: manifest.CAFile, AdministratorToken: manifest.AdminToken,
-		ReadBackFraction: options.ReadBackFraction, SampledBlockLimit: auditedBlockCount / options.Count,
+		ReadBackFraction: options.ReadBackFraction, SampledBlockLimit: checkedBlockCount / options.Count,
 	})
 	if err != nil {
 		return nil, err
@@ -71,7 +75,7 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 	if err := generator.SetUp(ctx); err != nil {
 		return nil, err
 	}
-	runtime.GC()
+	prefaultHeap()
 	start, err := options.waitForStartTime()
 	if err != nil {
 		return nil, err
@@ -98,6 +102,25 @@ func RunWorker(ctx context.Context, options WorkerOptions) (*report.Result, erro
 		result.DeclaredOutageSeconds = [2]float64{options.Outage[0].Seconds(), options.Outage[1].Seconds()}
 	}
 	return result, nil
+}
+
+// prefaultHeap writes to the memory that the heap will use until its next collection. In a virtual machine, the first
+// write to a page costs more than the work for which a simulated device allocates it, and a burst allocates gigabytes.
+// It allocates garbage in small pieces, because the runtime would return the pages of one large object to the kernel.
+func prefaultHeap() {
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	countCycles := func() uint64 {
+		metrics.Read(samples)
+		return samples[0].Value.Uint64()
+	}
+	for size, cycleCount := 0, countCycles(); size < maxPrefaultSize && countCycles() == cycleCount; size += prefaultPieceSize {
+		piece := make([]byte, prefaultPieceSize)
+		for offset := 0; offset < len(piece); offset += os.Getpagesize() {
+			piece[offset] = 1
+		}
+		runtime.KeepAlive(piece)
+	}
 }
 
 func (o WorkerOptions) waitForStartTime() (time.Time, error) {

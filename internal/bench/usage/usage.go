@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/bench/report"
-	"github.com/tessera-drive/tessera/internal/wait"
 )
 
 const (

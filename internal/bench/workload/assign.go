@@ -64,7 +64,26 @@ func (w Workload) SplitNamespaces(workerCount int) [][]Namespace {
 	return assignments
 }
 
+// balanceNamespaces gives the groups that never reconnect workers of their own, because a reconnection
+// storm inside their process would delay their devices by more than the cluster does.
 func (w Workload) balanceNamespaces(namespaces []Namespace, workerCount int) [][]Namespace {
+	var reconnecting, steady []Namespace
+	var totalCost, steadyCost int64
+	for _, namespace := range namespaces {
+		if totalCost += w.estimateCost(namespace); len(w.Groups[namespace.GroupIndex].Reconnects) > 0 {
+			reconnecting = append(reconnecting, namespace)
+		} else {
+			steady, steadyCost = append(steady, namespace), steadyCost+w.estimateCost(namespace)
+		}
+	}
+	if len(reconnecting) == 0 || steadyCost == 0 || workerCount == 1 {
+		return w.balanceByCost(namespaces, workerCount)
+	}
+	steadyWorkerCount := min(max(1, int(int64(workerCount)*steadyCost/totalCost)), workerCount-1)
+	return append(w.balanceByCost(reconnecting, workerCount-steadyWorkerCount), w.balanceByCost(steady, steadyWorkerCount)...)
+}
+
+func (w Workload) balanceByCost(namespaces []Namespace, workerCount int) [][]Namespace {
 	slices.SortStableFunc(namespaces, func(a, b Namespace) int {
 		return cmp.Compare(w.estimateCost(b), w.estimateCost(a))
 	})

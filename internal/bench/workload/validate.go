@@ -55,6 +55,20 @@ func (w Workload) Validate() error {
 		requireRange(v, "write_bytes_per_s", fault.WriteBytesPerSecond, 0, maxFileBytes)
 		v.require(slices.Contains(Actions, fault.Action), "action is %q, expected one of %v", fault.Action, Actions)
 		v.require(slices.Contains(roles, fault.Role), "role is %q, expected one of %v", fault.Role, roles)
+		v.require(fault.PeerRole == "" || slices.Contains(roles, fault.PeerRole), "peer_role is %q, expected one of %v", fault.PeerRole, roles)
+		requireRange(v, "read_delay_s", fault.ReadDelay, 0, maxSeconds)
+		requireRange(v, "delay_s", fault.Delay, 0, maxSeconds)
+		requireRange(v, "loss_fraction", fault.LossFraction, 0, 1)
+		requireRange(v, "bytes_per_s", fault.BytesPerSecond, 0, maxFileBytes)
+		if fault.Action == DutyCycle || fault.Action == CrashLoop {
+			requireRange(v, "period_s", fault.Period, 0.01, maxSeconds)
+			requireRange(v, "stop_s", fault.StopDuration, 0, fault.Period)
+		}
+		requireRange(v, "device_count", fault.DeviceCount, 0, maxCount)
+		requireRange(v, "file_count", fault.FileCount, 0, maxCount)
+		v.require(fault.Action != Listing || fault.FileCount > 0, "file_count is 0, but action %q needs files", fault.Action)
+		v.require(fault.RecoverAfter != nil || !slices.Contains([]Action{DutyCycle, CrashLoop, Listing}, fault.Action),
+			"recover_after_s is null, but action %q needs an end", fault.Action)
 		if fault.RecoverAfter != nil {
 			requireRange(v, "recover_after_s", *fault.RecoverAfter, 0, maxSeconds)
 		}

@@ -1,5 +1,5 @@
 // Package workload parses, validates, scales and partitions benchmark workload
-// files. docs/benchmarking.md describes the format.
+// files. docs/contributors/benchmarking.md describes the format.
 package workload
 
 import (
@@ -104,7 +104,20 @@ type Fault struct {
 	Role         string   `json:"role"`
 	Count        int      `json:"count"`
 	RecoverAfter *Seconds `json:"recover_after_s"`
-	// SyncDelay and WriteBytesPerSecond are the parameters of SlowDisk.
+	// PeerRole, if set, restricts a partition or SlowLink to the traffic between the nodes and this role.
+	PeerRole string `json:"peer_role,omitempty"`
+	// Delay, LossFraction and BytesPerSecond are the parameters of SlowLink.
+	Delay          Seconds `json:"delay_s,omitempty"`
+	LossFraction   float64 `json:"loss_fraction,omitempty"`
+	BytesPerSecond int64   `json:"bytes_per_s,omitempty"`
+	// DutyCycle and CrashLoop stop a node for StopDuration at the start of each Period.
+	Period       Seconds `json:"period_s,omitempty"`
+	StopDuration Seconds `json:"stop_s,omitempty"`
+	// DeviceCount devices list FileCount files during a Listing.
+	DeviceCount int `json:"device_count,omitempty"`
+	FileCount   int `json:"file_count,omitempty"`
+	// ReadDelay, SyncDelay and WriteBytesPerSecond are the parameters of SlowDisk.
+	ReadDelay           Seconds `json:"read_delay_s,omitempty"`
 	SyncDelay           Seconds `json:"sync_delay_s"`
 	WriteBytesPerSecond int64   `json:"write_bytes_per_s"`
 }
@@ -126,17 +139,23 @@ const (
 	SlowDisk          Action = "slow_disk"
 	FullDisk          Action = "full_disk"
 	FailFsync         Action = "fail_fsync"
+	SlowLink          Action = "slow_link"
+	DutyCycle         Action = "duty_cycle"
+	CrashLoop         Action = "crash_loop"
+	RollingRestart    Action = "rolling_restart"
+	Listing           Action = "listing"
 )
 
 // Actions lists every Action.
 var Actions = []Action{
 	Kill, Pause, Wipe, Corrupt, Rollback, PowerLoss,
 	Partition, PartitionInbound, PartitionOutbound, SlowDisk, FullDisk, FailFsync,
+	SlowLink, DutyCycle, CrashLoop, RollingRestart, Listing,
 }
 
 // NeedsFaultBuild reports whether a works only on servers built with the faults tag.
 func (a Action) NeedsFaultBuild() bool {
-	return !slices.Contains([]Action{Kill, Pause, Wipe, Corrupt, Rollback}, a)
+	return !slices.Contains([]Action{Kill, Pause, Wipe, Corrupt, Rollback, DutyCycle, CrashLoop, RollingRestart, Listing}, a)
 }
 
 // Load reads and validates the workload file at path.

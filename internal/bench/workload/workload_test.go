@@ -132,3 +132,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestGroupThatNeverReconnectsHasItsOwnWorker(t *testing.T) {
+	reconnect, err := Load("../../../workloads/reconnect.json")
+	require.NoError(t, err)
+	const workerCount = 13
+	for worker, namespaces := range reconnect.AssignNamespaces(workerCount) {
+		require.NotEmpty(t, namespaces)
+		for _, namespace := range namespaces {
+			require.Equal(t, worker == workerCount-1, reconnect.Groups[namespace.GroupIndex].Name == "control")
+		}
+	}
+}

@@ -1,126 +1,198 @@
+// Package admission keeps a gateway within its capacity, and one tenant from using all of it.
+// A Gate admits requests, and a Budget bounds their large buffers. See journal/load-shedding.md.
 package admission
 
 import (
-	"container/list"
 	"context"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/fairqueue"
 )
 
 const (
-	intervalCount  = 10
-	minConcurrency = 128
+	// A namespace is admitted while it has fewer requests than there are free slots, and a user while
+	// it has fewer than userShareFactor times as many. Alone, they get a half and three quarters.
+	userShareFactor = 3
+	// lateConcurrency is the limit while deliveries are late.
+	lateConcurrency = 32
 	// A queue that lasts for burstDuration is an overload, until nothing has been shed for as long.
 	burstDuration = 500 * time.Millisecond
 	queueTimeout  = 10 * time.Second
+	// recheckInterval is the period at which a queue notices a limit that has risen without a completion.
+	recheckInterval = 20 * time.Millisecond
+	// Retries fill the gate to half of its limit, which keeps new requests at half of the target latency.
+	spareDivisor = 2
+	// A granted retry arrives within about retryRoundTrip.
+	retryRoundTrip = 40 * time.Millisecond
+	// Retries get a quarter of the capacity even if new requests could use all of it.
+	minRetryShareDivisor = 4
 )
 
-// Gate sheds the requests that exceed the cluster's current capacity.
-//
-// It runs as many requests at a time as have recently completed within
-// the target latency. By Little's law, the limit grows while requests are faster than
-// that, and otherwise holds their latency near it. A burst waits in a queue. Under
-// sustained overload the queue is kept short and further requests are refused at
-// once, because each waiting request makes its device open another connection.
-// Tenants take turns, and each has an equal share of the short queue.
-type Gate struct {
-	getTargetLatency func() time.Duration
+// Refusals of Gate.Acquire.
+var (
+	ErrTooManyRequests = api.NewProblem(api.CodeOverloaded, "too many requests are in progress (gateway.max_requests); retry later")
+	ErrOverloaded      = api.NewProblem(api.CodeOverloaded, "requests arrive faster than the cluster completes them; retry later")
+)
 
-	mu               sync.Mutex
-	runningCount     int
-	completionCounts [intervalCount]int // per interval of the target latency, newest first
-	intervalEnd      time.Time
-	waiters          fairQueue
-	queueStartTime   time.Time
-	shedTime         time.Time
+// Tenant names those whose shares a request uses.
+type Tenant struct {
+	User string
+	// Namespace is the same as User for a request outside any namespace.
+	Namespace string
+}
+
+// Config holds the functions that a Gate calls at each decision. They must not block.
+type Config struct {
+	// GetMaxRequests bounds the requests that are running or queued.
+	GetMaxRequests func() int64
+	// GetTargetLatency must be positive.
+	GetTargetLatency func() time.Duration
+	// IsDeliveryLate reports that journal entries or heartbeats wait for CPU time. They have a deadline and
+	// requests do not, but the Go scheduler has no priorities, so the gate then runs few requests.
+	IsDeliveryLate func() bool
+}
+
+// Gate admits requests within their tenants' shares and the cluster's current capacity.
+//
+// A burst waits in a queue, where namespaces take turns. Under sustained overload the queue is kept
+// short, each namespace has an equal share of it, and further requests are refused at once.
+type Gate struct {
+	config Config
+
+	mutex                     sync.Mutex
+	requestCount              int64
+	userUsage, namespaceUsage usageByTenant
+	window                    window
+	waiters                   *waiterQueue
+	recheckTimer              *time.Timer // nil unless it is pending
+	queueStartTime, shedTime  time.Time
 }
 
 // Slot is the admission of one request.
 type Slot struct {
-	gate   *Gate
-	expiry *time.Timer
+	gate          *Gate
+	tenant        Tenant
+	intervalIndex uint64
 }
 
-// NewGate returns a gate that reads getTargetLatency, which must be positive, at each decision.
-func NewGate(getTargetLatency func() time.Duration) *Gate {
-	return &Gate{getTargetLatency: getTargetLatency, waiters: fairQueue{elementByTenant: map[string]*list.Element{}}}
+// NewGate returns an empty gate.
+func NewGate(config Config) *Gate {
+	return &Gate{config: config, userUsage: usageByTenant{}, namespaceUsage: usageByTenant{}, waiters: fairqueue.New[string, *waiter](1)}
 }
 
-// Acquire returns a slot that the caller must release, or false if the request is shed.
-func (g *Gate) Acquire(ctx context.Context, tenant string) (Slot, bool) {
-	element, isAccepted := g.admitOrEnqueue(tenant, time.Now())
-	if !isAccepted || element != nil && !g.waitForAdmission(ctx, tenant, element) {
-		return Slot{}, false
+// Acquire returns a slot that the caller must release, or else ErrTooManyRequests or ErrOverloaded.
+func (g *Gate) Acquire(ctx context.Context, tenant Tenant) (Slot, error) {
+	slot, queued, err := g.admitOrEnqueue(tenant, time.Now())
+	if queued == nil {
+		return slot, err
 	}
-	// The expiry keeps long transfers and requests to a failed shard from occupying the gate.
-	return Slot{gate: g, expiry: time.AfterFunc(2*g.getTargetLatency(), func() { g.update(1, 0) })}, true
+	if queued.waitForAdmission(ctx, queueTimeout, &g.mutex, g.waiters) {
+		return Slot{g, tenant, queued.intervalIndex}, nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.addUsageLocked(tenant, -1)
+	return Slot{}, ErrOverloaded
 }
 
 // Release records that the request has completed.
 func (s Slot) Release() {
-	if s.expiry.Stop() {
-		s.gate.update(1, 1)
-	} else {
-		s.gate.update(0, 1)
-	}
+	g, now := s.gate, time.Now()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	limit := g.computeLimitLocked(now)
+	g.addUsageLocked(s.tenant, -1)
+	g.window.finishRequest(s.intervalIndex)
+	g.admitWaitersLocked(limit)
 }
 
-func (g *Gate) admitOrEnqueue(tenant string, now time.Time) (queued *list.Element, isAccepted bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	limit := g.computeLimitLocked(now)
-	if g.waiters.getTenantCount() == 0 {
-		if g.runningCount < limit {
-			g.runningCount++
-			return nil, true
+// GetRequestCount returns the number of requests that are running or queued.
+func (g *Gate) GetRequestCount() int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.requestCount
+}
+
+// IsOverloaded reports whether the gate has shed a request within burstDuration.
+func (g *Gate) IsOverloaded() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return time.Since(g.shedTime) < burstDuration
+}
+
+// IsBusy reports whether requests take at least half of the target latency, or deliveries are late.
+func (g *Gate) IsBusy() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.computeLimitLocked(time.Now()) <= spareDivisor*g.window.getRunningCount()
+}
+
+// CountRetrySlots returns how many requests that were refused with ErrOverloaded may be sent again within interval.
+func (g *Gate) CountRetrySlots(interval time.Duration) int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	limit := g.computeLimitLocked(time.Now())
+	spareCount := limit/spareDivisor - g.window.getRunningCount()
+	minCount := time.Duration(limit) * interval / (minRetryShareDivisor * g.config.GetTargetLatency())
+	return int(max(1, minCount, time.Duration(spareCount)*interval/retryRoundTrip))
+}
+
+func (g *Gate) admitOrEnqueue(tenant Tenant, now time.Time) (Slot, *waiter, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	freeCount := max(g.config.GetMaxRequests(), 1) - g.requestCount
+	if g.namespaceUsage[tenant.Namespace] >= freeCount || g.userUsage[tenant.User] >= userShareFactor*freeCount {
+		return Slot{}, nil, ErrTooManyRequests
+	}
+	if limit := g.computeLimitLocked(now); g.waiters.GetKeyCount() == 0 {
+		if g.window.getRunningCount() < limit {
+			g.addUsageLocked(tenant, 1)
+			return Slot{g, tenant, g.window.startRequest()}, nil, nil
 		}
 		g.queueStartTime = now
 	}
 	isOverloaded := now.Sub(g.queueStartTime) > burstDuration || now.Sub(g.shedTime) < burstDuration
-	if isOverloaded && (1+g.waiters.getLength(tenant))*g.waiters.getTenantCount() >= limit/2 {
+	if isOverloaded && (1+g.waiters.GetCost(tenant.Namespace))*int64(g.waiters.GetKeyCount()) >= int64(g.window.getLimit()/2) {
 		g.shedTime = now
-		return nil, false
+		return Slot{}, nil, ErrOverloaded
 	}
-	return g.waiters.push(tenant), true
+	g.addUsageLocked(tenant, 1)
+	if g.recheckTimer == nil {
+		g.recheckTimer = time.AfterFunc(recheckInterval, g.recheckWaiters)
+	}
+	return Slot{}, pushWaiter(g.waiters, tenant.Namespace, 1), nil
 }
 
-func (g *Gate) waitForAdmission(ctx context.Context, tenant string, element *list.Element) bool {
-	admitted := element.Value.(chan struct{})
-	select {
-	case <-admitted:
-		return true
-	case <-ctx.Done():
-	case <-time.After(queueTimeout):
+func (g *Gate) recheckWaiters() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.admitWaitersLocked(g.computeLimitLocked(time.Now())); g.waiters.GetKeyCount() > 0 {
+		g.recheckTimer.Reset(recheckInterval)
+	} else {
+		g.recheckTimer = nil
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(admitted) == 0 {
-		g.waiters.remove(tenant, element)
-	}
-	return len(admitted) > 0
 }
 
-func (g *Gate) update(freedCount, completedCount int) {
-	now := time.Now()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	limit := g.computeLimitLocked(now)
-	g.runningCount -= freedCount
-	g.completionCounts[0] += completedCount
-	for ; g.runningCount < limit && g.waiters.getTenantCount() > 0; g.runningCount++ {
-		g.waiters.admitNext()
+func (g *Gate) admitWaitersLocked(limit int) {
+	for g.waiters.GetKeyCount() > 0 && g.window.getRunningCount() < limit {
+		next := g.waiters.Pop()
+		next.intervalIndex = g.window.startRequest()
+		close(next.admitted)
 	}
 }
 
 func (g *Gate) computeLimitLocked(now time.Time) int {
-	targetLatency := g.getTargetLatency()
-	if now.Sub(g.intervalEnd) > intervalCount*targetLatency {
-		g.completionCounts, g.intervalEnd = [intervalCount]int{}, now
+	g.window.advanceTime(now, g.config.GetTargetLatency())
+	if g.config.IsDeliveryLate() {
+		return lateConcurrency
 	}
-	for ; !now.Before(g.intervalEnd); g.intervalEnd = g.intervalEnd.Add(targetLatency) {
-		copy(g.completionCounts[1:], g.completionCounts[:])
-		g.completionCounts[0] = 0
-	}
-	return max(minConcurrency, slices.Max(g.completionCounts[:]))
+	return g.window.getLimit()
+}
+
+func (g *Gate) addUsageLocked(tenant Tenant, count int64) {
+	g.requestCount += count
+	g.userUsage.addUsage(tenant.User, count)
+	g.namespaceUsage.addUsage(tenant.Namespace, count)
 }

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,16 +13,24 @@ import (
 
 const targetLatency = 200 * time.Millisecond
 
+func newGate(maxRequests int64, isLate *atomic.Bool) *Gate {
+	return NewGate(Config{
+		GetMaxRequests:   func() int64 { return maxRequests },
+		GetTargetLatency: func() time.Duration { return targetLatency },
+		IsDeliveryLate:   isLate.Load,
+	})
+}
+
 // offerLoad starts count requests at interval, and returns the latencies of the admitted ones in order of completion.
 func offerLoad(t *testing.T, count int, interval time.Duration, serve func(index int)) (latencies []time.Duration) {
-	gate := NewGate(func() time.Duration { return targetLatency })
+	gate := newGate(1<<20, new(atomic.Bool))
 	var requests sync.WaitGroup
 	var mu sync.Mutex
 	for index := range count {
 		time.Sleep(interval)
 		requests.Go(func() {
 			startTime := time.Now()
-			if slot, isAdmitted := gate.Acquire(t.Context(), "tenant"); isAdmitted {
+			if slot, err := gate.Acquire(t.Context(), Tenant{}); err == nil {
 				serve(index)
 				slot.Release()
 				mu.Lock()
@@ -30,7 +40,9 @@ func offerLoad(t *testing.T, count int, interval time.Duration, serve func(index
 		})
 	}
 	requests.Wait()
-	require.Zero(t, gate.runningCount)
+	require.Zero(t, gate.window.getRunningCount())
+	require.Zero(t, gate.GetRequestCount())
+	require.Empty(t, gate.userUsage)
 	return latencies
 }
 
@@ -60,16 +72,17 @@ func TestGateQueuesBurst(t *testing.T) {
 
 func TestBacklogOfOneTenantDoesNotDelayAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(func() time.Duration { return targetLatency })
+		gate := newGate(1<<20, new(atomic.Bool))
 		for range 2000 {
-			go gate.Acquire(t.Context(), "busy")
+			go func() { _, _ = gate.Acquire(t.Context(), Tenant{"busy", "busy"}) }()
 		}
 		time.Sleep(2 * burstDuration)
-		_, isAdmitted := gate.Acquire(t.Context(), "busy")
-		require.False(t, isAdmitted)
+		_, err := gate.Acquire(t.Context(), Tenant{"busy", "busy"})
+		require.ErrorIs(t, err, ErrOverloaded)
+		require.True(t, gate.IsOverloaded())
 		startTime := time.Now()
-		_, isAdmitted = gate.Acquire(t.Context(), "other")
-		require.True(t, isAdmitted)
+		_, err = gate.Acquire(t.Context(), Tenant{"other", "other"})
+		require.NoError(t, err)
 		require.LessOrEqual(t, time.Since(startTime), 2*targetLatency)
 	})
 }
@@ -82,5 +95,62 @@ func TestStalledRequestsDoNotBlockOthers(t *testing.T) {
 			}
 		}
 		require.Len(t, offerLoad(t, 5000, time.Millisecond, stallEveryFourth), 5000)
+	})
+}
+
+func TestTenantsLeaveRoomForOthers(t *testing.T) {
+	gate := newGate(64, new(atomic.Bool))
+	countAdmitted := func(user string, getNamespace func(index int) string) (count int) {
+		for ; ; count++ {
+			if _, err := gate.Acquire(t.Context(), Tenant{user, getNamespace(count)}); err != nil {
+				require.ErrorIs(t, err, ErrTooManyRequests)
+				return count
+			}
+		}
+	}
+	require.Equal(t, 32, countAdmitted("first", func(int) string { return "busy" }))
+	require.Equal(t, 16, countAdmitted("first", strconv.Itoa))
+	require.Equal(t, 12, countAdmitted("second", strconv.Itoa))
+	require.Equal(t, 3, countAdmitted("third", func(index int) string { return strconv.Itoa(-1 - index) }))
+}
+
+func TestLateDeliveriesReduceConcurrencyUntilTheyAreCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isLate atomic.Bool
+		var admittedCount atomic.Int32
+		isLate.Store(true)
+		gate := newGate(4096, &isLate)
+		for range minConcurrency {
+			go func() {
+				if _, err := gate.Acquire(t.Context(), Tenant{}); err == nil {
+					admittedCount.Add(1)
+				}
+			}()
+		}
+		time.Sleep(targetLatency)
+		require.EqualValues(t, lateConcurrency, admittedCount.Load())
+		isLate.Store(false)
+		time.Sleep(2 * recheckInterval)
+		require.EqualValues(t, minConcurrency, admittedCount.Load())
+	})
+}
+
+func TestRetriesGetSpareCapacityAndAMinimumShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const completionCount = 3000
+		gate := newGate(1<<20, new(atomic.Bool))
+		for range completionCount {
+			slot, err := gate.Acquire(t.Context(), Tenant{})
+			require.NoError(t, err)
+			slot.Release()
+		}
+		require.Equal(t, completionCount/spareDivisor, gate.CountRetrySlots(retryRoundTrip))
+		require.False(t, gate.IsBusy())
+		for range completionCount {
+			_, err := gate.Acquire(t.Context(), Tenant{})
+			require.NoError(t, err)
+		}
+		require.Equal(t, completionCount/minRetryShareDivisor, gate.CountRetrySlots(targetLatency))
+		require.True(t, gate.IsBusy())
 	})
 }

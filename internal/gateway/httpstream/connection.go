@@ -2,21 +2,21 @@ package httpstream
 
 import (
 	"container/list"
+	"crypto/tls"
 	"net"
 	"sync/atomic"
 	"syscall"
 
-	"github.com/tessera-drive/tessera/internal/netio"
+	"github.com/tessera-drive/tessera/internal/base/netio"
 )
 
-// connection can divert writes to memory. crypto/tls cannot resume a partial
-// write, so a sink lets it encrypt into a buffer and sends that buffer itself.
+// connection can divert writes to memory; see Socket.
 type connection struct {
 	*netio.Conn
 	socket           *net.TCPConn
 	raw              syscall.RawConn
 	listener         *Listener
-	capture          *[]byte
+	capture          atomic.Pointer[outputBuffer]
 	isClosed         atomic.Bool
 	hasHandshakeSlot bool
 
@@ -24,21 +24,32 @@ type connection struct {
 }
 
 func (c *connection) Write(data []byte) (int, error) {
-	if c.capture == nil {
-		c.releaseHandshakeSlot()
-		return c.Conn.Write(data)
+	if capture := c.capture.Load(); capture != nil {
+		return capture.Write(data)
 	}
-	*c.capture = append(*c.capture, data...)
-	return len(data), nil
+	c.releaseHandshakeSlot()
+	return c.Conn.Write(data)
 }
+
+// CloseWrite lets net/http deliver a refusal before it closes a connection with unread input.
+func (c *connection) CloseWrite() error { return c.socket.CloseWrite() }
 
 func (c *connection) Close() error {
 	c.recordClose()
 	return c.socket.Close()
 }
 
-func (c *connection) recordClose() {
-	if !c.isClosed.Swap(true) {
+func (c *connection) recordClose() (wasOpen bool) {
+	if wasOpen = !c.isClosed.Swap(true); wasOpen {
 		c.listener.connectionCount.Add(-1)
 	}
+	return wasOpen
+}
+
+// unwrapConnection returns the lowest layer of a connection from Listener.Accept.
+func unwrapConnection(served net.Conn) *connection {
+	if secured, isTLS := served.(*tls.Conn); isTLS {
+		served = secured.NetConn()
+	}
+	return served.(*connection)
 }

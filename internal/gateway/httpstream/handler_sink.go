@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 )
 
 // handlerSink passes each send to the handler's goroutine, which may block.

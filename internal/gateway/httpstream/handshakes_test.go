@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHandshakeGateServesWatchesThenOldestThenNewest(t *testing.T) {
+func TestHandshakeGateServesOldestThenNewest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := &handshakeGate{freeSlots: 1}
-		require.True(t, gate.acquire(false))
+		require.True(t, gate.acquire())
 		isGranted := make([]bool, 4)
 		for index := range isGranted {
-			go func() { isGranted[index] = gate.acquire(index == 3) }()
+			go func() { isGranted[index] = gate.acquire() }()
 			synctest.Wait()
 		}
 		gate.release()
@@ -23,24 +23,8 @@ func TestHandshakeGateServesWatchesThenOldestThenNewest(t *testing.T) {
 		gate.release()
 		time.Sleep(handshakeQueueTimeout)
 		synctest.Wait()
-		require.Equal(t, []bool{true, false, true, true}, isGranted)
+		require.Equal(t, []bool{true, true, false, true}, isGranted)
 		gate.release()
 		require.Equal(t, 1, gate.freeSlots)
-	})
-}
-
-func TestOnlyALongWaitingWatchHandshakeIsUrgent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var listener Listener
-		go listener.handshakes.acquire(false)
-		time.Sleep(urgentWatchWait)
-		go listener.handshakes.acquire(true)
-		time.Sleep(urgentWatchWait / 2)
-		require.False(t, listener.HasUrgentWatchHandshake())
-		time.Sleep(urgentWatchWait / 2)
-		require.True(t, listener.HasUrgentWatchHandshake())
-		listener.handshakes.release()
-		require.False(t, listener.HasUrgentWatchHandshake())
-		listener.handshakes.release()
 	})
 }

@@ -1,14 +1,8 @@
-// Package httpstream provides the connections beneath a gateway's HTTP server,
-// and turns a response into a non-blocking sink for a long-lived event stream.
+// Package httpstream provides the connections beneath a gateway's HTTP server. It limits
+// connections and TLS handshakes, and gives long-lived streams sockets that never block.
 //
-// net/http holds a goroutine and two buffers for each connection, which is most of
-// a device's cost. So an HTTP/1.1 connection stays with net/http only while it is
-// in use. Between requests it is parked (see http1Connection). For an event stream
-// it is hijacked, and nothing reads from it: the next write detects a closed peer.
-// Other event streams (HTTP/2, HTTP/1.0) keep their handler goroutine.
-//
-// A parked connection serves the SDK's commits and block fetches itself, with the
-// same handler; see parseDirectRequest.
+// An HTTP/1.1 connection with an event stream is hijacked, and nothing reads from it: the next
+// write detects a closed peer. Other event streams (HTTP/2, HTTP/1.0) keep their handler goroutine.
 package httpstream
 
 import (
@@ -22,7 +16,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/netio"
+	"golang.org/x/time/rate"
+
+	"github.com/tessera-drive/tessera/internal/base/netio"
 )
 
 const (
@@ -33,21 +29,19 @@ const (
 // Listener accepts devices for an HTTP server.
 type Listener struct {
 	net.Listener
-	// BeforeRequestHandshake, if set before RunServer, may block. It precedes each key exchange except that of a watch stream.
-	BeforeRequestHandshake func()
+	// FullHandshakeCount and ResumedHandshakeCount count the completed TLS handshakes.
+	FullHandshakeCount, ResumedHandshakeCount atomic.Int64
 
 	ctx        context.Context // ends on Close
 	cancel     context.CancelFunc
 	tlsConfig  *tls.Config
 	handshakes handshakeGate
-	handler    http.Handler
+	storm      stormDetector
 
 	readyConnections chan net.Conn
 	acceptErrors     chan error
 	connectionLimit  int64
 	connectionCount  atomic.Int64
-	acceptedCount    atomic.Uint64
-	directCount      atomic.Int64 // direct requests in progress
 
 	mu              sync.Mutex
 	idleConnections list.List // of *connection, longest idle first
@@ -61,6 +55,7 @@ func NewListener(inner net.Listener, tlsConfig *tls.Config, connectionLimit int6
 		Listener:         inner,
 		tlsConfig:        tlsConfig.Clone(),
 		handshakes:       handshakeGate{freeSlots: max(1, runtime.GOMAXPROCS(0)/2)},
+		storm:            stormDetector{limiter: rate.NewLimiter(stormRate, stormPendingCount)},
 		readyConnections: make(chan net.Conn),
 		acceptErrors:     make(chan error),
 		connectionLimit:  connectionLimit,
@@ -78,27 +73,16 @@ func NewListener(inner net.Listener, tlsConfig *tls.Config, connectionLimit int6
 func (l *Listener) RunServer(server *http.Server) error {
 	server.ConnContext, server.ConnState = attachConnection, l.trackState
 	server.ReadHeaderTimeout, server.IdleTimeout = headerTimeout, idleTimeout
-	l.handler = server.Handler
 	var acceptor sync.WaitGroup
 	defer acceptor.Wait()
 	acceptor.Go(l.acceptSockets)
 	return server.Serve(l)
 }
 
-// Drain waits for the direct requests in progress, which http.Server.Shutdown does not know, or until ctx ends.
-func (l *Listener) Drain(ctx context.Context) {
-	for ctx.Err() == nil && l.directCount.Load() > 0 {
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
 // GetConnectionCount returns the number of open connections.
 func (l *Listener) GetConnectionCount() int64 { return l.connectionCount.Load() }
 
-// GetAcceptedCount returns the number of connections since the start.
-func (l *Listener) GetAcceptedCount() uint64 { return l.acceptedCount.Load() }
-
-// Accept returns a new connection after its handshake, or a parked one with a new request.
+// Accept returns a new connection after its handshake.
 func (l *Listener) Accept() (net.Conn, error) {
 	select {
 	case ready := <-l.readyConnections:
@@ -110,7 +94,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 }
 
-// Close also ends handshakes and closes parked connections.
+// Close also ends handshakes.
 func (l *Listener) Close() error {
 	l.cancel()
 	return l.Listener.Close()
@@ -137,10 +121,9 @@ func (l *Listener) admitSocket(socket *net.TCPConn) {
 		return
 	}
 	l.connectionCount.Add(1)
-	l.acceptedCount.Add(1)
 	accepted := &connection{Conn: netio.NewConn(socket), socket: socket, raw: raw, listener: l}
 	if l.tlsConfig == nil {
-		go l.serveParked(&http1Connection{Conn: accepted, accepted: accepted})
+		l.submitConnection(accepted)
 	} else {
 		go l.runHandshake(accepted)
 	}
@@ -154,34 +137,17 @@ func (l *Listener) submitConnection(ready net.Conn) {
 	}
 }
 
-// trackState is the http.Server.ConnState that maintains idleConnections and parks connections.
+// trackState is the http.Server.ConnState that maintains idleConnections.
 func (l *Listener) trackState(served net.Conn, state http.ConnState) {
-	accepted, http1 := unwrapConnection(served)
-	isParked := http1 != nil && http1.observeState(state)
-	l.setIdle(accepted, state == http.StateIdle)
-	if isParked {
-		go l.serveParked(&http1Connection{Conn: http1.Conn, accepted: accepted, unread: http1.unread})
-	}
-}
-
-func (l *Listener) setIdle(accepted *connection, isIdle bool) {
+	accepted := unwrapConnection(served)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if accepted.idleElement != nil {
 		l.idleConnections.Remove(accepted.idleElement)
 		accepted.idleElement = nil
 	}
-	if isIdle {
+	if state == http.StateIdle || state == http.StateNew {
 		accepted.idleElement = l.idleConnections.PushBack(accepted)
-	}
-}
-
-func (l *Listener) closeIfIdle(accepted *connection) {
-	l.mu.Lock()
-	isIdle := accepted.idleElement != nil
-	l.mu.Unlock()
-	if isIdle {
-		_ = accepted.Close()
 	}
 }
 

@@ -17,8 +17,7 @@ import (
 
 type testServer struct {
 	*Listener
-	transport  *http.Transport
-	httpServer *http.Server
+	transport *http.Transport
 }
 
 func startTestServer(t *testing.T, isTLS bool, connectionLimit int64, handler http.HandlerFunc) *testServer {
@@ -31,7 +30,6 @@ func startTestServer(t *testing.T, isTLS bool, connectionLimit int64, handler ht
 	require.NoError(t, err)
 	started := &testServer{Listener: NewListener(inner, certificateSource.TLS, connectionLimit), transport: certificateSource.Client().Transport.(*http.Transport)}
 	server, result := &http.Server{Handler: handler}, make(chan error)
-	started.httpServer = server
 	go func() { result <- started.RunServer(server) }()
 	t.Cleanup(func() {
 		assert.NoError(t, server.Close())
@@ -55,13 +53,9 @@ func (s *testServer) openConnection(t *testing.T) testConnection {
 	return testConnection{opened, bufio.NewReader(opened)}
 }
 
-// sendSlowly pauses for longer than parkingDelay before each part.
-func (c testConnection) sendSlowly(t *testing.T, parts ...string) {
-	for _, part := range parts {
-		time.Sleep(2 * parkingDelay)
-		_, err := io.WriteString(c, part)
-		require.NoError(t, err)
-	}
+func (c testConnection) sendText(t *testing.T, text string) {
+	_, err := io.WriteString(c, text)
+	require.NoError(t, err)
 }
 
 func (c testConnection) requireResponse(t *testing.T, expected string) {
@@ -88,37 +82,13 @@ func describeRequest(writer http.ResponseWriter, request *http.Request) {
 	fmt.Fprint(writer, request.Method, " ", request.TLS != nil, string(body))
 }
 
-func TestParkedConnectionServesLaterRequests(t *testing.T) {
-	for _, isTLS := range []bool{false, true} {
-		t.Run(fmt.Sprint("TLS ", isTLS), func(t *testing.T) {
-			t.Parallel()
-			server := startTestServer(t, isTLS, 10, describeRequest)
-			connection, expected := server.openConnection(t), fmt.Sprint("DELETE ", isTLS)
-			for _, parts := range [][]string{
-				{testRequest}, {testRequest}, {testRequest[:2], testRequest[2:]},
-				{testRequest + testRequest[:10]}, {testRequest[10:]},
-			} {
-				connection.sendSlowly(t, parts...)
-				connection.requireResponse(t, expected)
-			}
-			// This prefix arrives while net/http still has the connection.
-			_, err := io.WriteString(connection, testRequest[:2])
-			require.NoError(t, err)
-			connection.sendSlowly(t, testRequest[2:], "")
-			connection.requireResponse(t, expected)
-			require.NoError(t, server.httpServer.Close())
-			connection.requireClosed(t)
-		})
-	}
-}
-
 func TestListenerAtLimitReplacesOnlyIdleConnections(t *testing.T) {
 	server := startTestServer(t, false, 1, describeRequest)
 	first := server.openConnection(t)
-	first.sendSlowly(t, "DELETE / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n")
+	first.sendText(t, "DELETE / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n")
 	first.requireResponse(t, "")
 	server.openConnection(t).requireClosed(t)
-	first.sendSlowly(t, "x")
+	first.sendText(t, "x")
 	first.requireResponse(t, "DELETE falsex")
 	require.Eventually(t, func() bool {
 		server.mu.Lock()
@@ -127,7 +97,7 @@ func TestListenerAtLimitReplacesOnlyIdleConnections(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 
 	second := server.openConnection(t)
-	second.sendSlowly(t, testRequest)
+	second.sendText(t, testRequest)
 	second.requireResponse(t, "DELETE false")
 	first.requireClosed(t)
 	require.EqualValues(t, 1, server.GetConnectionCount())

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 )
 
 // writeTimeout disconnects a reader that does not accept one write in this time.
@@ -24,8 +24,7 @@ type connectionKey struct{}
 
 // attachConnection is the http.Server.ConnContext that lets handlers find their socket.
 func attachConnection(ctx context.Context, served net.Conn) context.Context {
-	accepted, _ := unwrapConnection(served)
-	return context.WithValue(ctx, connectionKey{}, accepted)
+	return context.WithValue(ctx, connectionKey{}, unwrapConnection(served))
 }
 
 // findHTTP1Connection returns the connection of an HTTP/1.1 request that a Listener accepted, or nil.
@@ -41,10 +40,10 @@ func findHTTP1Connection(request *http.Request) *connection {
 // stream as the body. It returns at once if it hijacked the connection, and
 // otherwise when the stream ends.
 func Serve(writer http.ResponseWriter, request *http.Request, stream Stream) {
-	if socket := findHTTP1Connection(request); socket != nil {
+	if CanHijack(request) {
 		header := writer.Header()
-		if hijacked, _, err := http.NewResponseController(writer).Hijack(); err == nil {
-			startSocketSink(hijacked, socket, header, stream)
+		if socket, err := Hijack(writer, request, stream.Wake); err == nil {
+			startSocketSink(socket, header, stream)
 			return
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 )
 
 // manualStream lets the test drive the sink.

@@ -1,86 +1,42 @@
 package httpstream
 
 import (
-	"bytes"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
-	"slices"
-	"strconv"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/tessera-drive/tessera/internal/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 )
 
-// sendBuffers holds one write before and after encryption.
-type sendBuffers struct{ plaintext, ciphertext []byte }
+// socketSink writes a chunked HTTP/1.1 response. Its writes go to memory, so only Flush can fail.
+type socketSink struct{ socket *Socket }
 
-var sendBufferPool = sync.Pool{New: func() any { return new(sendBuffers) }}
-
-// socketSink writes a chunked HTTP/1.1 response to a hijacked connection.
-type socketSink struct {
-	hijacked   net.Conn // socket, or the TLS connection above it
-	socket     *connection
-	stream     Stream
-	isDraining atomic.Bool // a goroutine is writing the rest of the last send
-}
-
-func startSocketSink(hijacked net.Conn, socket *connection, header http.Header, stream Stream) {
-	sink := &socketSink{hijacked: hijacked, socket: socket, stream: stream}
-	head := bytes.NewBufferString("HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n")
-	_ = header.Write(head) // a bytes.Buffer cannot fail
-	head.WriteString("\r\n")
-	if sink.write(head.Bytes(), new([]byte)) != nil {
+func startSocketSink(socket *Socket, header http.Header, stream Stream) {
+	_, _ = io.WriteString(socket, "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n")
+	_ = header.Write(socket)
+	_, _ = io.WriteString(socket, "\r\n")
+	if socket.Flush() != nil {
 		stream.Close(fanout.ErrDisconnected)
 	}
-	stream.Start(sink)
+	stream.Start(socketSink{socket})
 }
 
-func (s *socketSink) IsWritable() bool {
-	return !s.isDraining.Load()
-}
+// IsWritable is true for a closed socket, so that Send reports it.
+func (s socketSink) IsWritable() bool { return s.socket.IsWritable() || s.socket.IsClosed() }
 
 // Send writes data as one chunk. An empty chunk ends the response.
-func (s *socketSink) Send(data []byte) error {
-	buffers := sendBufferPool.Get().(*sendBuffers)
-	defer sendBufferPool.Put(buffers)
-	chunk := strconv.AppendInt(buffers.plaintext[:0], int64(len(data)), 16)
-	chunk = append(append(chunk, "\r\n"...), data...)
-	buffers.plaintext = append(chunk, "\r\n"...)
-	return s.write(buffers.plaintext, &buffers.ciphertext)
+func (s socketSink) Send(data []byte) error {
+	if s.socket.IsClosed() {
+		return net.ErrClosed
+	}
+	_, _ = fmt.Fprintf(s.socket, "%x\r\n%s\r\n", len(data), data)
+	return s.socket.Flush()
 }
 
-func (s *socketSink) write(plaintext []byte, ciphertext *[]byte) error {
-	*ciphertext = (*ciphertext)[:0]
-	s.socket.capture = ciphertext
-	_, err := s.hijacked.Write(plaintext)
-	s.socket.capture = nil
-	if err != nil {
-		return err
-	}
-	count, err := s.socket.writeAvailable(*ciphertext)
-	if err == nil && count < len(*ciphertext) {
-		s.isDraining.Store(true)
-		go s.drain(slices.Clone((*ciphertext)[count:]))
-	}
-	return err
-}
-
-// drain ends when the reader accepts remainder, at the timeout, or on Close.
-func (s *socketSink) drain(remainder []byte) {
-	_ = s.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket
-	if _, err := s.socket.Conn.Write(remainder); err != nil {
-		s.stream.Close(fanout.ErrDisconnected)
-		return
-	}
-	s.isDraining.Store(false)
-	s.stream.Wake()
-}
-
-func (s *socketSink) Close() {
+func (s socketSink) Close() {
 	if s.IsWritable() {
 		_ = s.Send(nil) // best effort: the peer may be gone
 	}
-	_ = s.socket.Close()
+	s.socket.Abort()
 }

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+// LimitToDevice removes the changes that would undo a commit of any device other than deviceID.
+// An entry that both have changed stays as it is. It fails if deviceID has committed nothing since the restored state.
+func (p *RestorePlan) LimitToDevice(ctx context.Context, deviceID string) error {
+	others, hasCommitted := changedPaths{entries: map[string]bool{}, ancestors: map[string]bool{}}, false
+	for cursor := (api.Cursor{Namespace: p.namespace, Seq: p.pastSeq, HistoryID: p.historyID}); cursor.Seq < p.currentSeq; {
+		page, err := p.client.ReadJournal(ctx, cursor, api.DefaultListLimit)
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			if cursor.Seq = entry.Seq; entry.Device == deviceID {
+				hasCommitted = true
+			} else {
+				others.addChanges(entry.Changes)
+			}
+		}
+		if !page.HasMore {
+			break
+		}
+	}
+	if !hasCommitted {
+		return fmt.Errorf("device %q has no commit after seq %d", deviceID, p.pastSeq)
+	}
+	p.Changes = slices.DeleteFunc(p.Changes, others.conflictsWith)
+	return p.updateLocks(ctx)
+}
+
+// changedPaths holds folded paths.
+type changedPaths struct {
+	// entries is true for a path whose whole subtree has changed.
+	entries   map[string]bool
+	ancestors map[string]bool
+}
+
+func (c changedPaths) addChanges(changes []api.Change) {
+	for _, change := range changes {
+		if change.Op == api.ChangeLock || change.Op == api.ChangeUnlock || change.Op == api.ChangeBreakLock {
+			continue
+		}
+		for _, changedPath := range [...]string{api.FoldName(change.Path), api.FoldName(change.OldPath)} {
+			c.entries[changedPath] = c.entries[changedPath] || change.Op != api.ChangeMkdir
+			for ancestor := path.Dir(changedPath); ancestor != "." && !c.ancestors[ancestor]; ancestor = path.Dir(ancestor) {
+				c.ancestors[ancestor] = true
+			}
+		}
+	}
+}
+
+func (c changedPaths) conflictsWith(change RestoreChange) bool {
+	changedPath := api.FoldName(change.Path)
+	if _, isChanged := c.entries[changedPath]; isChanged || change.Action == RestoreDelete && c.ancestors[changedPath] {
+		return true
+	}
+	for ancestor := path.Dir(changedPath); ancestor != "."; ancestor = path.Dir(ancestor) {
+		if c.entries[ancestor] {
+			return true
+		}
+	}
+	return false
+}

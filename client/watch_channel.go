@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
+)
+
+// channelWatch is the period in which a Watcher uses one channel. Each namespace has its own stream.
+type channelWatch struct {
+	*Watcher
+	channel *channel
+	// isConfirmed has a key for each subscription that has had a stream and is not removed.
+	isConfirmed      map[*subscription]bool
+	unconfirmedCount int
+	// isReported is set while the handler's last connection change is nil.
+	isReported bool
+	// isInterrupted is the value of channel.isInterrupted that the handler has seen.
+	isInterrupted bool
+}
+
+// run returns nil when ctx ends or the client has left the channel.
+func (w *channelWatch) run(ctx context.Context) error {
+	w.isConfirmed = map[*subscription]bool{}
+	defer func() {
+		for current := range w.isConfirmed {
+			w.closeStream(current)
+			current.retryTime = time.Time{}
+		}
+	}()
+	for changed := w.takeAll(); ctx.Err() == nil; changed = w.takeChanged(changed) {
+		for _, current := range changed {
+			if err := w.updateSubscription(current); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+		if w.channel.isRetired.Load() {
+			return nil
+		}
+		w.reportInterruption()
+		w.reportIfComplete()
+		<-w.signal
+	}
+	return nil
+}
+
+func (w *channelWatch) reportInterruption() {
+	wasInterrupted := w.isInterrupted
+	if w.isInterrupted = w.channel.isInterrupted.Load(); w.isInterrupted && !wasInterrupted {
+		w.isReported = false
+		w.reportConnection(w.channel.gateway.wrapError(errSilentChannel))
+	}
+}
+
+func (w *channelWatch) reportIfComplete() {
+	if w.unconfirmedCount == 0 && !w.isReported && !w.isInterrupted {
+		w.isReported = true
+		w.reportConnection(nil)
+	}
+}
+
+func (w *channelWatch) setConfirmed(current *subscription, isConfirmed bool) {
+	if wasConfirmed, isKnown := w.isConfirmed[current]; isKnown && !wasConfirmed {
+		w.unconfirmedCount--
+	}
+	if w.isConfirmed[current] = isConfirmed; !isConfirmed {
+		w.unconfirmedCount++
+	}
+}
+
+func (w *channelWatch) closeStream(current *subscription) {
+	if current.stream != nil {
+		w.channel.cancelStream(current.stream)
+	}
+	current.stream, current.remainder = nil, nil
+	w.setConfirmed(current, false)
+}
+
+func (w *channelWatch) updateSubscription(current *subscription) error {
+	switch {
+	case current.isRemoved.Load():
+		w.closeStream(current)
+		w.setConfirmed(current, true)
+		delete(w.isConfirmed, current)
+	case current.stream != nil:
+		return w.readStream(current)
+	case !time.Now().Before(current.retryTime):
+		call := newWatchRequest(current)
+		if w.handler.WillDownload {
+			call.accept = devicewire.AcceptPush
+		}
+		head, cost := call.encodeHead()
+		if w.setConfirmed(current, false); head == nil {
+			return w.handleRefusal(current, api.NewProblem(api.CodeInvalidRequest, "history ID of the cursor has %d bytes", len(current.cursor.HistoryID)))
+		}
+		watcher := w.Watcher
+		current.stream = &channelStream{message: devicewire.Message{Head: head}, cost: cost, isWatch: true, onUpdate: func() { watcher.enqueue(current) }}
+		w.channel.openStream(current.stream)
+	}
+	return nil
+}
+
+func (w *channelWatch) readStream(current *subscription) error {
+	head, data, endError := w.channel.takeUpdate(current.stream)
+	defer bufferpool.Put(data)
+	if head.Status == http.StatusOK {
+		if !w.isConfirmed[current] {
+			current.adoptHistoryID(head.HistoryID)
+			w.setConfirmed(current, true)
+			w.reportIfComplete()
+		}
+		var err error
+		current.remainder, err = w.deliverData(current.remainder, data, func(namespace api.NamespaceID) *api.Cursor {
+			if namespace != current.cursor.Namespace {
+				return nil
+			}
+			return &current.cursor
+		})
+		if err != nil {
+			return err
+		}
+	} else if errors.Is(endError, io.EOF) {
+		endError = w.client.readProblem(newResponse(head, data, io.EOF), 0) //nolint:bodyclose // The body is in memory.
+	}
+	if api.GetCode(endError) == "" {
+		return endError
+	}
+	return w.handleProblem(current, head, endError)
+}
+
+// handleProblem retries one subscription, or gives it up.
+func (w *channelWatch) handleProblem(current *subscription, head devicewire.ResponseHead, problem error) error {
+	if w.isConfirmed[current] {
+		current.failureCount = 0
+	}
+	w.closeStream(current)
+	// Only the refusal of a request is final. The end of a stream may rest on one gateway's cache.
+	if head.Status != http.StatusOK && !isRetryable(problem) {
+		return w.handleRefusal(current, problem)
+	}
+	delay := computeRetryDelay(current.failureCount, 0)
+	if current.failureCount++; api.GetCode(problem) == api.CodeOverloaded {
+		delay += parseRetryAfter(head.RetryAfter)
+	} else if isRetryable(problem) {
+		w.client.avoidGateway(w.channel.gateway, problem)
+		delay = computeRetryDelay(current.failureCount, outageRetryDelay)
+	}
+	if isRetryable(problem) {
+		w.isReported = false
+		w.reportConnection(problem)
+	}
+	current.retryTime = time.Now().Add(delay)
+	time.AfterFunc(delay, func() { w.enqueue(current) })
+	return nil
+}

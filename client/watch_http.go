@@ -1,0 +1,125 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+const (
+	// A watch stream over HTTP has a heartbeat at least every second.
+	streamSilenceTimeout = 1500 * time.Millisecond
+	streamBufferSize     = 16 << 10
+)
+
+var (
+	errSilentStream         = fmt.Errorf("%w: watch stream received no heartbeat", errUnresponsive)
+	errSubscriptionsChanged = errors.New("the set of watched namespaces has changed")
+)
+
+// watchOverHTTP follows all namespaces in one stream of a gateway that lacks a channel. It returns nil when they change.
+func (w *Watcher) watchOverHTTP(ctx context.Context, target *gateway, failureCount int) error {
+	subscriptions := w.takeAll()
+	if len(subscriptions) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var observer sync.WaitGroup
+	defer observer.Wait()
+	defer cancel(nil)
+	observer.Go(func() {
+		for !w.hasChanges() && ctx.Err() == nil {
+			select {
+			case <-w.signal:
+			case <-ctx.Done():
+			}
+		}
+		cancel(errSubscriptionsChanged)
+	})
+	timeout := streamSilenceTimeout << min(failureCount/2, 2) // Longer timeouts adapt to a slow link.
+	err := w.requestStream(ctx, target, timeout, subscriptions, func(response *http.Response, timer *time.Timer) error {
+		return w.readHTTPStream(response, timer, timeout, subscriptions)
+	})
+	_, isPermanent := errors.AsType[permanentError](err)
+	if !isPermanent && api.GetCode(err) != "" && !isRetryable(err) {
+		err = w.findRefusedCursors(ctx, target, timeout, subscriptions, err)
+	}
+	if errors.Is(err, errSubscriptionsChanged) {
+		return nil
+	}
+	return err
+}
+
+// requestStream calls readStream with a timer that aborts the request.
+func (w *Watcher) requestStream(ctx context.Context, target *gateway, timeout time.Duration, subscriptions []*subscription, readStream func(*http.Response, *time.Timer) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(errSilentStream) })
+	defer timer.Stop()
+	var streamError error
+	current := exchange{attempt: &attempt{client: w.client, gateway: target, call: newWatchRequest(subscriptions...)}}
+	err := current.roundTrip(ctx, func(response *http.Response) error {
+		if response.StatusCode != http.StatusOK {
+			return w.client.readProblem(response, 0)
+		}
+		streamError = readStream(response, timer)
+		if _, isPermanent := errors.AsType[permanentError](streamError); !isPermanent {
+			streamError = cmp.Or(context.Cause(ctx), streamError)
+		}
+		cancel(nil)
+		return nil
+	})
+	return cmp.Or(streamError, err)
+}
+
+func (w *Watcher) readHTTPStream(response *http.Response, timer *time.Timer, timeout time.Duration, subscriptions []*subscription) error {
+	cursors := make(map[api.NamespaceID]*api.Cursor, len(subscriptions))
+	for _, current := range subscriptions {
+		current.adoptHistoryID(response.Header.Get(api.HeaderHistoryID))
+		cursors[current.cursor.Namespace] = &current.cursor
+	}
+	w.reportConnection(nil)
+	var remainder []byte
+	for buffer := make([]byte, streamBufferSize); ; {
+		timer.Reset(timeout)
+		count, readError := response.Body.Read(buffer)
+		timer.Stop()
+		for _, current := range subscriptions {
+			if current.isRemoved.Load() {
+				return errSubscriptionsChanged
+			}
+		}
+		var err error
+		remainder, err = w.deliverData(remainder, buffer[:count], func(namespace api.NamespaceID) *api.Cursor { return cursors[namespace] })
+		if err = cmp.Or(err, readError); err != nil {
+			return err
+		}
+	}
+}
+
+// findRefusedCursors halves subscriptions until it knows which of them have caused refusal.
+func (w *Watcher) findRefusedCursors(ctx context.Context, target *gateway, timeout time.Duration, subscriptions []*subscription, refusal error) error {
+	if len(subscriptions) == 1 || w.handler.OnRefusal == nil || api.GetCode(refusal) == api.CodeUnauthenticated {
+		return w.handleRefusal(subscriptions[0], refusal)
+	}
+	hasRefusedHalf := false
+	for _, half := range [...][]*subscription{subscriptions[:len(subscriptions)/2], subscriptions[len(subscriptions)/2:]} {
+		err := w.requestStream(ctx, target, timeout, half, func(*http.Response, *time.Timer) error { return nil })
+		if api.GetCode(err) != "" && !isRetryable(err) {
+			hasRefusedHalf, err = true, w.findRefusedCursors(ctx, target, timeout, half, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !hasRefusedHalf {
+		return permanentError{refusal}
+	}
+	return nil
+}

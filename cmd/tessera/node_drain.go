@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+)
+
+const (
+	drainPollInterval = 500 * time.Millisecond
+	// outageTimeout is how long a command waits for the control group or a draining node to return.
+	outageTimeout = time.Minute
+)
+
+func isUp(node api.Node) bool { return node.State == placement.Up.String() }
+
+// getNode returns the current state of a node. A status that the control group did not confirm can
+// predate this command's own change, so it is read again.
+func getNode(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
+	for deadline := time.Now().Add(outageTimeout); time.Now().Before(deadline); {
+		cluster, err := sdk.GetCluster(ctx)
+		if err != nil {
+			return api.Node{}, err
+		}
+		if !cluster.IsStale {
+			if index := slices.IndexFunc(cluster.Nodes, func(node api.Node) bool { return node.ID == nodeID }); index >= 0 {
+				return cluster.Nodes[index], nil
+			}
+			return api.Node{}, fmt.Errorf("node %q is not in the cluster", nodeID)
+		}
+		if err := wait.Sleep(ctx, drainPollInterval); err != nil {
+			return api.Node{}, err
+		}
+	}
+	return api.Node{}, fmt.Errorf("the control group has not answered for %s, so the state of node %s is unknown", outageTimeout, nodeID)
+}
+
+// watchDrain reports progress until countRemaining returns 0 or an error.
+func watchDrain(ctx context.Context, sdk *client.Client, nodeID string, countRemaining func(api.Node) (int, error)) (api.Node, error) {
+	for reported := ""; ; {
+		node, err := getNode(ctx, sdk, nodeID)
+		if err != nil {
+			return node, err
+		}
+		if !node.IsDraining {
+			return node, fmt.Errorf("the drain of node %s was cancelled", nodeID)
+		}
+		count, err := countRemaining(node)
+		if err != nil || count == 0 {
+			return node, err
+		}
+		if progress := fmt.Sprintf("Draining %s (%s): %d partitions or groups left", nodeID, node.State, count); progress != reported {
+			reported = progress
+			fmt.Fprintln(os.Stderr, progress)
+		}
+		if err := wait.Sleep(ctx, drainPollInterval); err != nil {
+			return node, err
+		}
+	}
+}
+
+// waitUntilEmpty waits until a draining node holds nothing. It fails if the node stays down.
+func waitUntilEmpty(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
+	upTime := time.Now()
+	return watchDrain(ctx, sdk, nodeID, func(node api.Node) (int, error) {
+		if isUp(node) {
+			upTime = time.Now()
+		} else if node.AssignmentCount > 0 && time.Since(upTime) >= outageTimeout {
+			return 0, fmt.Errorf("node %s is %s with %d partitions or groups left; start it or remove it", nodeID, node.State, node.AssignmentCount)
+		}
+		return node.AssignmentCount, nil
+	})
+}
+
+// waitUntilReplaced waits until a draining node holds nothing or, if it fails meanwhile, until
+// each of its partitions has three reconciled members without it.
+func waitUntilReplaced(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
+	return watchDrain(ctx, sdk, nodeID, func(node api.Node) (int, error) {
+		if isUp(node) || node.Role != clustermap.RoleStorage {
+			return node.AssignmentCount, nil
+		}
+		partitions, err := sdk.ListPartitions(ctx)
+		count := 0
+		for _, partition := range partitions {
+			isCurrent := slices.Contains(partition.Members, nodeID) || slices.Contains(partition.Standbys, nodeID)
+			if isCurrent || (slices.Contains(partition.FormerMembers, nodeID) && len(partition.Reconciled) < placement.MemberCount) {
+				count++
+			}
+		}
+		return count, err
+	})
+}

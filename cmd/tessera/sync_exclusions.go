@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/ignore"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
+)
+
+// selectionFlags change what a device syncs.
+type selectionFlags struct {
+	excluded, included, only []string
+	selectsAll               bool
+}
+
+func (f *selectionFlags) registerFlags(command *cobra.Command) {
+	set := command.Flags()
+	set.StringArrayVar(&f.excluded, "exclude", nil, "stop syncing this `path`, relative to DIRECTORY, on this device; remembered")
+	set.StringArrayVar(&f.included, "include", nil, "sync an excluded `path` again")
+	set.StringArrayVar(&f.only, "only", nil, "sync nothing but this `path`; repeat it for several; replaces the remembered list")
+	set.BoolVar(&f.selectsAll, "all", false, "forget the list of --only")
+	command.MarkFlagsMutuallyExclusive("only", "all")
+}
+
+// updateSelection returns the selection of binding after the flags.
+func (f *selectionFlags) updateSelection(ctx context.Context, sdk *client.Client, root string, binding syncer.Binding) (selection syncer.Selection, err error) {
+	for _, argument := range f.only {
+		path, err := parseNamespacePath(root, argument)
+		if err == nil && !slices.Contains(binding.OnlyPaths, path) {
+			err = checkLiteralPath(ctx, sdk, root, binding, path) // A mistyped path would sync nothing, and say "synced".
+		}
+		if err != nil {
+			return selection, err
+		}
+		selection.OnlyPaths = append(selection.OnlyPaths, path)
+	}
+	if !f.selectsAll && len(f.only) == 0 {
+		selection.OnlyPaths = binding.OnlyPaths
+	}
+	selection.ExcludedPaths, err = f.updateExclusions(ctx, sdk, root, binding)
+	return selection, err
+}
+
+// updateExclusions returns the exclusions of binding after --include and --exclude.
+func (f *selectionFlags) updateExclusions(ctx context.Context, sdk *client.Client, root string, binding syncer.Binding) ([]string, error) {
+	excludedPaths := slices.Clone(binding.ExcludedPaths)
+	var includedPaths []string
+	for index, argument := range slices.Concat(f.included, f.excluded) {
+		path, err := parseNamespacePath(root, argument)
+		if err != nil {
+			return nil, err
+		}
+		previousCount := len(excludedPaths)
+		excludedPaths = slices.DeleteFunc(excludedPaths, func(excluded string) bool { return api.FoldName(excluded) == api.FoldName(path) })
+		if isNew := len(excludedPaths) == previousCount; isNew && strings.ContainsAny(path, "*?[") {
+			if err := checkLiteralPath(ctx, sdk, root, binding, path); err != nil {
+				return nil, err
+			}
+		}
+		if index < len(f.included) {
+			includedPaths = append(includedPaths, path)
+		} else {
+			excludedPaths = append(excludedPaths, path)
+		}
+	}
+	for _, path := range includedPaths {
+		for _, excluded := range excludedPaths {
+			if inside, _ := ignore.MoveExclusions([]string{path}, excluded, excluded); len(inside) > 0 {
+				return nil, newUsageError("--include %q is inside the excluded path %q; include that, and exclude its other entries", path, excluded)
+			}
+		}
+	}
+	return excludedPaths, nil
+}
+
+// parseNamespacePath accepts a path relative to root, or an absolute path beneath it.
+func parseNamespacePath(root, argument string) (string, error) {
+	if parent, err := syncer.ResolvePath(filepath.Dir(filepath.Clean(argument))); err == nil && filepath.IsAbs(argument) && containsPath(root, parent) {
+		argument = filepath.Join(parent[len(root):], filepath.Base(argument))
+	}
+	path := strings.Trim(filepath.ToSlash(filepath.Clean(argument)), "/")
+	if err := api.ValidatePath(path); err != nil {
+		return "", newUsageError("%q is not a path within the namespace: %w", argument, err)
+	}
+	return path, nil
+}
+
+// checkLiteralPath refuses a path unless an entry has exactly that path.
+func checkLiteralPath(ctx context.Context, sdk *client.Client, root string, binding syncer.Binding, path string) error {
+	if _, err := os.Lstat(filepath.Join(root, path)); err == nil {
+		return nil
+	}
+	rootPath, err := binding.FindRemoteRoot(ctx, sdk)
+	if err == nil {
+		_, err = sdk.Stat(ctx, binding.Namespace, client.Query{Path: strings.TrimPrefix(rootPath+"/"+path, "/")})
+	}
+	if api.GetCode(err) == api.CodeNotFound {
+		return newUsageError("no entry has the path %q; --exclude, --include and --only take paths, and patterns belong in %s", path, ignore.FileName)
+	}
+	return err
+}

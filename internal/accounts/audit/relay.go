@@ -1,0 +1,102 @@
+// Package audit moves audit records from the outboxes of the shards to the control group's audit log.
+//
+// Each action appears there exactly once, with any number of concurrent or interrupted relays:
+//
+//  1. A shard writes a record in the transaction of its action, and none for a repeated idempotency key.
+//  2. A relay deletes a record only after the control group has committed its event.
+//  3. The control group skips an event whose ID it has stored.
+//
+// journal/audit-outbox.md has the alternatives.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+const (
+	flushInterval = time.Second
+	// flushTimeout exceeds the duration of an election.
+	flushTimeout = 5 * time.Second
+)
+
+// Log is the part of accounts.Client that a Relay uses.
+type Log interface {
+	AppendAuditEvents(ctx context.Context, events []*accounts.AuditEvent) error
+}
+
+// Relay moves records from Shards to Log. It has no state of its own.
+type Relay struct {
+	Shards *shard.Client
+	Log    Log
+}
+
+// RunPeriodically flushes the outbox of each shard for which isLeader reports true, until ctx ends.
+func (r Relay) RunPeriodically(ctx context.Context, logger *slog.Logger, isLeader func(shardIndex int) bool) {
+	for wait.Sleep(ctx, flushInterval) == nil {
+		for shardIndex := range r.Shards.ShardCount() {
+			if !isLeader(shardIndex) {
+				continue
+			}
+			if err := r.FlushOutbox(ctx, shardIndex); err != nil && ctx.Err() == nil {
+				logger.Warn("audit outbox was not flushed; retrying", "shard", shardIndex, "error", err)
+			}
+		}
+	}
+}
+
+// FlushOutbox returns nil once the audit log has every action that the shard accepted before the call.
+// It returns within flushTimeout.
+func (r Relay) FlushOutbox(ctx context.Context, shardIndex int) error {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	for {
+		records, hasMore, err := r.Shards.ListAuditRecords(ctx, shardIndex)
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		events := make([]*accounts.AuditEvent, len(records))
+		for index, record := range records {
+			events[index] = convertRecord(record)
+		}
+		if err := r.Log.AppendAuditEvents(ctx, events); err != nil {
+			return fmt.Errorf("append %d events to the audit log: %w", len(events), err)
+		}
+		if err := r.Shards.DeleteAuditRecords(ctx, shardIndex, records); err != nil || !hasMore {
+			return err
+		}
+	}
+}
+
+// convertRecord runs outside the state machine, so the text of events may differ between releases.
+func convertRecord(record *journalpb.AuditRecord) *accounts.AuditEvent {
+	command := record.Command
+	event := &accounts.AuditEvent{
+		Id: record.Id, UnixMs: time.Unix(0, record.TimeUnixNano).UnixMilli(),
+		User: command.User, DeviceId: command.Device, Target: api.NamespaceID(command.Namespace).String(),
+	}
+	switch action := command.Action.(type) {
+	case *journalpb.Command_SetMember:
+		if member := action.SetMember; member.Role == "" {
+			event.Action, event.Detail = "namespace.unshare", member.User
+		} else {
+			event.Action, event.Detail = "namespace.share", member.User+" as "+cmp.Or(record.Result.Role, member.Role)
+		}
+	case *journalpb.Command_ReleaseLock:
+		event.Action, event.Detail = "lock.break", "held by "+record.Result.Lock.User
+		event.Target += ":" + action.ReleaseLock.Path
+	case *journalpb.Command_Purge:
+		event.Action, event.Detail = "file.purge", "file ID "+api.FileID(record.Result.FileIds[0]).String()
+		event.Target += ":" + cmp.Or(action.Purge.Path, record.Result.Path)
+	}
+	return event
+}

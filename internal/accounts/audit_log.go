@@ -1,0 +1,76 @@
+package accounts
+
+import (
+	"context"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/records"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+)
+
+// AppendAudit appends event with the current time to the audit log, exactly once if it returns nil.
+func (c *Client) AppendAudit(ctx context.Context, event *AuditEvent) error {
+	_, err := c.executeCommand(ctx, &controlpb.Command{AuditEvent: event})
+	return err
+}
+
+// AppendAuditEvents appends, in order, those events whose Id is not in the audit log yet. The caller sets Id and UnixMs.
+func (c *Client) AppendAuditEvents(ctx context.Context, events []*AuditEvent) error {
+	_, err := c.control.Execute(ctx, &controlpb.Command{AuditEvents: events, UnixMs: c.clock.Now().UnixMilli()})
+	return err
+}
+
+// ListAudit returns up to limit events whose seq exceeds after, oldest first.
+func (c *Client) ListAudit(ctx context.Context, after uint64, limit int) (events []*AuditEvent, hasMore bool, err error) {
+	var page controlpb.AuditPage
+	err = c.control.Router().Call(ctx, clustermap.ControlGroupID, methodListAudit, &controlpb.AuditQuery{After: after, Limit: uint32(limit)}, &page)
+	return page.Events, page.HasMore, err
+}
+
+// NewEvent returns the audit event of an action of this device.
+func (i Identity) NewEvent(action, target, detail string) *AuditEvent {
+	return &AuditEvent{User: i.User, DeviceId: i.DeviceID, Action: action, Target: target, Detail: detail}
+}
+
+// ApplyAuditEvents stores the events of an accepted command.
+func ApplyAuditEvents(batch kv.ReadWriter, command *controlpb.Command) {
+	if event := command.AuditEvent; event != nil {
+		event.UnixMs = command.UnixMs
+		storeAuditEvent(batch, command, event)
+	}
+	for _, event := range command.AuditEvents {
+		if idKey := prefixAuditID + string(event.Id); records.ReadCounter(batch, idKey) == 0 {
+			storeAuditEvent(batch, command, event)
+			records.WriteCounter(batch, idKey, event.Seq)
+			if command.FormatVersion >= 2 {
+				ScheduleDeletion(batch, idKey, max(command.UnixMs, event.UnixMs))
+			}
+		}
+	}
+}
+
+func storeAuditEvent(batch kv.ReadWriter, command *controlpb.Command, event *AuditEvent) {
+	event.Seq, event.Id = records.ReadCounter(batch, keyAuditSeq)+1, nil
+	records.WriteCounter(batch, keyAuditSeq, event.Seq)
+	records.Write(batch, records.FormatNumberKey(prefixAuditEvent, event.Seq), event)
+	if command.FormatVersion >= 2 && event.Seq > maxAuditEvents {
+		batch.Delete([]byte(records.FormatNumberKey(prefixAuditEvent, event.Seq-maxAuditEvents)))
+	}
+}
+
+func (s queryService) listAudit(ctx context.Context, query *controlpb.AuditQuery) (*controlpb.AuditPage, error) {
+	if err := s.replica.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	page := &controlpb.AuditPage{}
+	return page, s.replica.View(func(stored kv.Reader) error {
+		if lastSeq := records.ReadCounter(stored, keyAuditSeq); query.After < lastSeq {
+			limit := min(max(int(query.Limit), 1), api.MaxListLimit)
+			page.Events = records.Scan[AuditEvent](stored, prefixAuditEvent, records.FormatNumberKey(prefixAuditEvent, query.After+1), limit)
+			page.HasMore = len(page.Events) > 0 && page.Events[len(page.Events)-1].Seq < lastSeq
+		}
+		return stored.Err()
+	})
+}

@@ -1,0 +1,141 @@
+package accounts
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tessera-drive/tessera/internal/base/clock"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+)
+
+// accountCache is a gateway's copy of every user and of every device that is not revoked.
+type accountCache struct {
+	clock *clock.Clock
+
+	mutex          sync.RWMutex
+	version        uint64
+	users          map[string]*User
+	devicesByToken map[[sha256.Size]byte]*Device
+	// devicesByUser holds the same devices, oldest change first.
+	devicesByUser map[string][]*Device
+	// operatorCandidates holds the creation time, by ID, of each device of AdministratorName that is named OperatorDeviceName.
+	operatorCandidates map[string]int64
+}
+
+// applyDelta applies delta, which may be nil, and returns the revocations in it.
+// isNewHistory first discards the cached records.
+func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bool) []Revocation {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isNewHistory {
+		a.version, a.users, a.devicesByToken = 0, map[string]*User{}, map[[sha256.Size]byte]*Device{}
+		a.devicesByUser, a.operatorCandidates = map[string][]*Device{}, map[string]int64{}
+	}
+	if delta.GetVersion() <= a.version || delta.BaseVersion > a.version {
+		return nil
+	}
+	var revocations []Revocation
+	for _, change := range delta.Changes {
+		if user := change.User; user.GetChangedAt() > a.version {
+			previous := a.users[user.Name]
+			a.users[user.Name] = user
+			hasMissedDisabling := previous != nil && !previous.IsDisabled && previous.EnabledAt != user.EnabledAt
+			if user.IsDisabled || hasMissedDisabling {
+				revocations = append(revocations, Revocation{User: user.Name})
+			}
+		}
+		if device := change.Device; device.GetChangedAt() > a.version {
+			if device.User == AdministratorName && device.Name == OperatorDeviceName {
+				a.operatorCandidates[device.Id] = device.CreatedUnixMs
+			}
+			tokenHash := [sha256.Size]byte(device.TokenHash)
+			if a.removeDeviceLocked(tokenHash); device.IsRevoked {
+				revocations = append(revocations, Revocation{User: device.User, DeviceID: device.Id})
+			} else {
+				a.devicesByToken[tokenHash], a.devicesByUser[device.User] = device, append(a.devicesByUser[device.User], device)
+			}
+		}
+	}
+	a.version = delta.Version
+	return revocations
+}
+
+func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	device := a.devicesByToken[tokenHash]
+	user := a.users[device.GetUser()]
+	if user == nil || user.IsDisabled || a.isSessionExpired(device) {
+		return Identity{}, false
+	}
+	return Identity{
+		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: user.IsAdministrator, IsOperator: a.isOperatorLocked(device.Id),
+	}, true
+}
+
+// isOperatorLocked reports whether the command that created the first administrator also created the device, which may be revoked.
+func (a *accountCache) isOperatorLocked(deviceID string) bool {
+	createdUnixMs, isCandidate := a.operatorCandidates[deviceID]
+	return isCandidate && createdUnixMs == a.users[AdministratorName].GetCreatedUnixMs()
+}
+
+// affectsOperator reports whether revocation can include the device with Identity.IsOperator.
+func (a *accountCache) affectsOperator(revocation Revocation) bool {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return revocation.User == AdministratorName && (revocation.DeviceID == "" || a.isOperatorLocked(revocation.DeviceID))
+}
+
+// forgetDevice removes a session whose record the control group has deleted.
+func (a *accountCache) forgetDevice(device *Device) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.removeDeviceLocked([sha256.Size]byte(device.TokenHash))
+}
+
+func (a *accountCache) removeDeviceLocked(tokenHash [sha256.Size]byte) {
+	if removed := a.devicesByToken[tokenHash]; removed != nil {
+		delete(a.devicesByToken, tokenHash)
+		a.devicesByUser[removed.User] = slices.DeleteFunc(a.devicesByUser[removed.User], func(device *Device) bool { return device == removed })
+	}
+}
+
+func (a *accountCache) findUser(name string) (*User, bool) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	user, found := a.users[name]
+	return user, found
+}
+
+// listUsers returns every user, ordered by name.
+func (a *accountCache) listUsers() []*User {
+	a.mutex.RLock()
+	users := slices.Collect(maps.Values(a.users))
+	a.mutex.RUnlock()
+	slices.SortFunc(users, func(x, y *User) int { return cmp.Compare(x.Name, y.Name) })
+	return users
+}
+
+// listUserDevices returns the devices and unexpired sessions of user, oldest first.
+func (a *accountCache) listUserDevices(user string) []*Device {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(a.devicesByUser[user]), a.isSessionExpired)
+}
+
+// listDevices returns the devices that satisfy isSelected, oldest first.
+func (a *accountCache) listDevices(isSelected func(*Device) bool) []*Device {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	var devices []*Device
+	for _, device := range a.devicesByToken {
+		if isSelected(device) {
+			devices = append(devices, device)
+		}
+	}
+	slices.SortFunc(devices, func(x, y *Device) int { return cmp.Compare(x.ChangedAt, y.ChangedAt) })
+	return devices
+}

@@ -1,0 +1,165 @@
+package accounts
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"strings"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/records"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// SessionSweepInterval bounds how long a watch stream outlives its expired session.
+const SessionSweepInterval = time.Minute
+
+// SessionSweepTimeout bounds the revocations of one sweep, including a leader election.
+const SessionSweepTimeout = 5 * time.Second
+
+// dailyInvitationLimit applies to each pair of issuer and invited user.
+var dailyInvitationLimit = dailyLimit{"invitations", 1000}
+
+// errInvalidInvitation is the same for every cause, so that it does not reveal which users exist.
+var errInvalidInvitation = rpc.Errorf(rpc.PermissionDenied, "the invitation is unknown, expired, replaced or already used")
+
+// CreateInvitation replaces the invitation of user. See CreateDevice for retrySecret.
+func (c *Client) CreateInvitation(ctx context.Context, actor Identity, user string, lifetime time.Duration, retrySecret string) (api.Invitation, error) {
+	secret, salt := c.deriveSecret(retrySecret, "invitation", user, lifetime.String()), rand.Text()
+	deriveCode := func(salt string) string { return c.signInvitationCode(user, c.applySalt(secret, salt)) }
+	codeHash := sha256.Sum256([]byte(deriveCode(salt)))
+	receipt, err := c.executeCommand(ctx, &controlpb.Command{
+		RequestId: c.deriveSecret(retrySecret, "create invitation"), RequestDigest: computeSecretID(deriveCode("")), Salt: salt,
+		CreateInvitation: &controlpb.Invitation{
+			User: user, CodeHash: codeHash[:], LifetimeMs: lifetime.Milliseconds(), Issuer: actor.User, IssuerDeviceId: actor.DeviceID,
+		},
+		AuditEvent: actor.NewEvent("invitation.create", user, "lifetime="+lifetime.String()),
+	})
+	return api.Invitation{User: user, Code: deriveCode(receipt.Salt), ExpiresAt: time.UnixMilli(receipt.UnixMs).Add(lifetime).UTC()}, err
+}
+
+// signInvitationCode appends a MAC to secret, so that a gateway refuses a guessed code without a Raft entry.
+func (c *Client) signInvitationCode(user, secret string) string {
+	const macLength = 10
+	return secret + "-" + c.deriveSecret(secret, "invitation MAC", user)[:macLength]
+}
+
+// RedeemInvitation deletes an invitation and creates a device, which is a browser session if
+// sessionLifetime is positive. A repeated call with the same non-empty idempotencyKey returns the
+// same device and token.
+func (c *Client) RedeemInvitation(ctx context.Context, request api.SignInRequest, sessionLifetime time.Duration, idempotencyKey string) (*Device, string, error) {
+	secret, _, _ := strings.Cut(request.Code, "-")
+	if !hmac.Equal([]byte(request.Code), []byte(c.signInvitationCode(request.User, secret))) {
+		return nil, "", errInvalidInvitation
+	}
+	token := tokenPrefix + c.deriveSecret(idempotencyKey, "redeem", request.User, request.Code, request.DeviceName, sessionLifetime.String())
+	codeHash := sha256.Sum256([]byte(request.Code))
+	command := &controlpb.Command{CreateDevice: NewDevice(request.User, request.DeviceName, token), InvitationCodeHash: codeHash[:]}
+	return command.CreateDevice, token, c.executeSignIn(ctx, command, "invitation", sessionLifetime)
+}
+
+func (c *Client) executeSignIn(ctx context.Context, command *controlpb.Command, method string, sessionLifetime time.Duration) error {
+	device := command.CreateDevice
+	if sessionLifetime > 0 {
+		device.ExpiresUnixMs = c.clock.Now().Add(sessionLifetime).UnixMilli()
+	}
+	command.RequestId = device.Id
+	command.AuditEvent = Identity{User: device.User}.NewEvent("sign_in."+method, device.User+"/"+device.Id, device.Name)
+	receipt, err := c.executeCommand(ctx, command)
+	device.CreatedUnixMs = receipt.UnixMs
+	return err
+}
+
+// isSessionExpired requires that the caller holds a.mutex.
+func (a *accountCache) isSessionExpired(device *Device) bool {
+	return device.ExpiresUnixMs != 0 && (a.clock.Now().UnixMilli() >= device.ExpiresUnixMs || isSessionEnded(device, a.users[device.User]))
+}
+
+// revokeExpiredSessions runs until ctx ends. Authenticate already refuses an expired session;
+// revoking it also ends its streams and removes it from the caches.
+func (c *Client) revokeExpiredSessions(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(SessionSweepInterval):
+		}
+		var err error
+		var unstored []Revocation
+		sweepContext, cancel := context.WithTimeout(ctx, SessionSweepTimeout)
+		for _, session := range c.cache.listDevices(c.cache.isSessionExpired) {
+			if err == nil {
+				_, err = c.executeCommand(sweepContext, &controlpb.Command{RevokeDevice: &Device{Id: session.Id, User: session.User}})
+			}
+			if err != nil {
+				unstored = append(unstored, Revocation{User: session.User, DeviceID: session.Id})
+			}
+			if rpc.GetCode(err) == rpc.NotFound {
+				c.cache.forgetDevice(session)
+				err = nil
+			}
+		}
+		cancel()
+		if len(unstored) > 0 {
+			c.runtime.Logger.Warn("expired sessions were not revoked; only their streams end", "session_count", len(unstored), "error", err)
+			c.applyMutex.Lock()
+			c.notifyRevocationsLocked(unstored)
+			c.applyMutex.Unlock()
+		}
+	}
+}
+
+func (w *accountWriter) createInvitation(invitation *controlpb.Invitation) error {
+	user, err := w.readUser(invitation.User)
+	if err != nil {
+		return err
+	}
+	if user.IsDisabled {
+		return rpc.Errorf(rpc.FailedPrecondition, "user %q is disabled", user.Name)
+	}
+	if err := w.countDailyUse(dailyInvitationLimit, invitation.Issuer+"/"+user.Name); err != nil {
+		return err
+	}
+	if !w.isVersion1 {
+		invitation.AccountVersion = w.version
+	}
+	records.Write(w.batch, prefixInvitation+user.Name, invitation)
+	return nil
+}
+
+func (w *accountWriter) redeemInvitation(codeHash []byte, device *Device) error {
+	key := prefixInvitation + device.User
+	invitation := records.Read[controlpb.Invitation](w.batch, key)
+	if invitation == nil || !bytes.Equal(invitation.CodeHash, codeHash) || !w.isIssuerAuthorized(invitation) ||
+		device.CreatedUnixMs >= invitation.CreatedUnixMs+invitation.LifetimeMs ||
+		!hasStayedEnabled(records.Read[User](w.batch, prefixUser+device.User), invitation.AccountVersion) {
+		return errInvalidInvitation
+	}
+	if err := w.createDevice(device); err != nil {
+		return err
+	}
+	w.batch.Delete([]byte(key))
+	return nil
+}
+
+// isIssuerAuthorized keeps a revoked device or a former administrator from regaining access with
+// an invitation that it created earlier.
+func (w *accountWriter) isIssuerAuthorized(invitation *controlpb.Invitation) bool {
+	if w.checkActor(invitation.IssuerDeviceId) != nil {
+		return false
+	}
+	if invitation.Issuer == invitation.User {
+		return true
+	}
+	issuer := records.Read[User](w.batch, prefixUser+invitation.Issuer)
+	return issuer.GetIsAdministrator() && issuer.PromotedAt <= invitation.AccountVersion && hasStayedEnabled(issuer, invitation.AccountVersion)
+}
+
+// hasStayedEnabled reports whether user has been enabled at all times since accountVersion.
+func hasStayedEnabled(user *User, accountVersion uint64) bool {
+	return !user.GetIsDisabled() && user.GetEnabledAt() <= accountVersion
+}

@@ -1,0 +1,27 @@
+package accounts
+
+// Keys of this package in the control group's state; package control declares the others.
+// Numbers in keys and counters are big-endian uint64.
+const (
+	keyAccountVersion  = "av" // counter
+	prefixUser         = "au" // name: User
+	prefixDevice       = "ad" // device ID: Device
+	prefixChange       = "ac" // changed_at: AccountChange
+	prefixDeviceCount  = "an" // user name: number of devices that are neither revoked nor browser sessions
+	prefixActiveAdmin  = "aa" // name of an enabled administrator with a device: empty
+	prefixSessionCount = "as" // user name: number of browser sessions that are not revoked
+	prefixInvitation   = "ai" // user name: Invitation
+	prefixShareLink    = "sl" // namespace ID and link ID: ShareLink
+	keyAuditSeq        = "lv" // counter
+	prefixAuditEvent   = "le" // seq: AuditEvent
+	prefixAuditID      = "li" // ID of an event: its seq
+
+	// Added in version 2.
+	keyDeletedVersion    = "ax" // counter: AccountDelta.deleted_version
+	prefixFoldedName     = "af" // result of foldUserName: user name
+	prefixOIDCIdentity   = "ao" // issuer, NUL, subject: user name
+	prefixDailyUsage     = "aq" // kind, slash, scope: DailyUsage
+	prefixNamespace      = "nr" // ID of a reserved namespace: a counter, which is added to the ID
+	prefixNamespaceCount = "nn" // user name: number of reserved namespaces
+	prefixDeletion       = "xd" // Unix milliseconds, and a key to delete at that time: empty
+)

@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+)
+
+// maxGroupAttemptCount bounds the downloads of a group that fail after they have begun. Each can take minutes.
+const maxGroupAttemptCount = 5
+
+// Source is the part of *client.Client that a Download uses.
+type Source interface {
+	PlanBackup(ctx context.Context) (api.BackupPlan, error)
+	DownloadBackupGroup(ctx context.Context, historyID string, group int, save func(io.Reader) error) error
+}
+
+// Download writes a backup file. Its checkpoint is a directory beside the file, with the plan and the finished groups.
+type Download struct {
+	Source Source
+	Path   string
+
+	// The counters may be read during Run. ReceivedBytes includes failed attempts.
+	DoneGroupCount, GroupCount, ReceivedBytes atomic.Int64
+}
+
+// checkpoint is stored as JSON.
+type checkpoint struct {
+	FormatVersion int `json:"format_version"`
+	api.BackupPlan
+}
+
+// GetCheckpointDirectory returns the directory that a failed Run leaves.
+func (d *Download) GetCheckpointDirectory() string { return d.Path + ".partial" }
+
+func (d *Download) getPlanPath() string {
+	return filepath.Join(d.GetCheckpointDirectory(), "plan.json")
+}
+
+// getGroupPath includes the backup's ID, so the groups of two backups never mix.
+func (d *Download) getGroupPath(plan api.BackupPlan, group int) string {
+	return filepath.Join(d.GetCheckpointDirectory(), fmt.Sprintf("%x-%d.group", plan.BackupID, group))
+}
+
+// Run replaces the file by a complete, verified backup. With isResumed it continues the backup of
+// an earlier Run, if there is one of the current history. Otherwise it discards that.
+func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
+	plan, err := d.loadPlan(ctx, isResumed)
+	if err != nil {
+		return Summary{}, err
+	}
+	d.GroupCount.Store(int64(plan.GroupCount))
+	var stateBytes atomic.Uint64
+	saveGroup := func(ctx context.Context, group int) error {
+		byteCount, err := d.saveGroup(ctx, plan, group)
+		if err != nil {
+			return fmt.Errorf("back up group %d: %w", group, err)
+		}
+		stateBytes.Add(byteCount)
+		d.DoneGroupCount.Add(1)
+		return nil
+	}
+	shards, shardContext := errgroup.WithContext(ctx)
+	shards.SetLimit(max(plan.ParallelCount, 1))
+	for group := 1; group < plan.GroupCount; group++ {
+		shards.Go(func() error { return saveGroup(shardContext, group) })
+	}
+	if err := shards.Wait(); err != nil {
+		return Summary{}, err
+	}
+	if err := saveGroup(ctx, 0); err != nil {
+		return Summary{}, err
+	}
+	if err := atomicfile.Write(d.Path, 0o600, func(file *os.File) error { return d.joinGroups(file, plan) }); err != nil {
+		return Summary{}, err
+	}
+	summary := summarizeHeader(makeHeader(plan))
+	summary.StateBytes = stateBytes.Load()
+	return summary, os.RemoveAll(d.GetCheckpointDirectory())
+}
+
+func (d *Download) loadPlan(ctx context.Context, isResumed bool) (api.BackupPlan, error) {
+	current, err := d.Source.PlanBackup(ctx)
+	if err != nil {
+		return current, err
+	}
+	var stored checkpoint
+	switch err := atomicfile.ReadVersionedJSON(d.getPlanPath(), formatVersion, &stored); {
+	case errors.Is(err, fs.ErrNotExist):
+		// Only a directory with a plan is this command's to delete.
+		if entries, _ := os.ReadDir(d.GetCheckpointDirectory()); len(entries) > 0 {
+			return current, fmt.Errorf("%s holds other files; move it away", d.GetCheckpointDirectory())
+		}
+	case err != nil:
+		return current, fmt.Errorf("%w; delete %s to begin a new backup", err, d.GetCheckpointDirectory())
+	case isResumed && stored.ClusterID == current.ClusterID && stored.HistoryID == current.HistoryID:
+		stored.ParallelCount = current.ParallelCount
+		return stored.BackupPlan, nil
+	default:
+		if err := os.RemoveAll(d.GetCheckpointDirectory()); err != nil {
+			return current, err
+		}
+	}
+	if err := os.Mkdir(d.GetCheckpointDirectory(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return current, err
+	}
+	return current, atomicfile.WriteJSON(d.getPlanPath(), checkpoint{formatVersion, current})
+}
+
+// saveGroup downloads group unless it has an intact file, and returns the size of its state.
+func (d *Download) saveGroup(ctx context.Context, plan api.BackupPlan, group int) (stateBytes uint64, err error) {
+	path := d.getGroupPath(plan, group)
+	if file, err := os.Open(path); err == nil {
+		stateBytes, err = verifyGroup(file, uint32(group))
+		if errors.Join(err, file.Close()) == nil {
+			return stateBytes, nil
+		}
+	}
+	// The control group must be later than every shard.
+	if err := os.Remove(d.getGroupPath(plan, 0)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		hasBegun := false
+		err = d.Source.DownloadBackupGroup(ctx, plan.HistoryID, group, func(body io.Reader) error {
+			hasBegun = true
+			return atomicfile.Write(path, 0o600, func(file *os.File) (err error) {
+				stateBytes, err = verifyGroup(io.TeeReader(body, countingWriter{file, &d.ReceivedBytes}), uint32(group))
+				return err
+			})
+		})
+		if _, isLocal := errors.AsType[*fs.PathError](err); err == nil || isLocal || !hasBegun || attemptCount == maxGroupAttemptCount {
+			return stateBytes, err
+		}
+	}
+}
+
+func (d *Download) joinGroups(output *os.File, plan api.BackupPlan) error {
+	return writeFile(output, makeHeader(plan), func(group uint32) error {
+		file, err := os.Open(d.getGroupPath(plan, int(group)))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(output, file)
+		return errors.Join(err, file.Close())
+	})
+}
+
+type countingWriter struct {
+	output io.Writer
+	count  *atomic.Int64
+}
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	w.count.Add(int64(len(data)))
+	return w.output.Write(data)
+}

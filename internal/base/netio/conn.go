@@ -1,0 +1,67 @@
+// Package netio holds the socket options and the TLS record sizes of connections between devices and gateways.
+package netio
+
+import (
+	"net"
+	"sync"
+
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+)
+
+// writeBufferSize holds the records of one batch of a channel.
+const writeBufferSize = 80 << 10
+
+// Conn is a TCP connection that can gather the small records of a message into one write.
+type Conn struct {
+	net.Conn
+
+	writeMutex  sync.Mutex
+	writeBuffer []byte // Non-nil between Cork and Uncork.
+}
+
+// NewConn wraps conn.
+func NewConn(conn net.Conn) *Conn { return &Conn{Conn: conn} }
+
+// Cork makes Write accumulate data until Uncork.
+func (c *Conn) Cork() {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.writeBuffer == nil {
+		c.writeBuffer = bufferpool.Get(writeBufferSize)[:0]
+	}
+}
+
+// Uncork writes the accumulated data and makes Write direct again.
+func (c *Conn) Uncork() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	err := c.flushLocked()
+	bufferpool.Put(c.writeBuffer)
+	c.writeBuffer = nil
+	return err
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if len(c.writeBuffer)+len(data) > cap(c.writeBuffer) {
+		if err := c.flushLocked(); err != nil {
+			return 0, err
+		}
+		if len(data) > cap(c.writeBuffer) {
+			return c.Conn.Write(data)
+		}
+	}
+	c.writeBuffer = append(c.writeBuffer, data...)
+	return len(data), nil
+}
+
+func (c *Conn) flushLocked() error {
+	if len(c.writeBuffer) == 0 {
+		return nil
+	}
+	_, err := c.Conn.Write(c.writeBuffer)
+	c.writeBuffer = c.writeBuffer[:0]
+	return err
+}

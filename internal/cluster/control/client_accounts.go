@@ -1,0 +1,27 @@
+package control
+
+import (
+	"context"
+
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+)
+
+// accountsControl implements accounts.Control.
+type accountsControl struct{ *Client }
+
+func (c accountsControl) RefreshFrom(ctx context.Context, address string) error {
+	return c.readChanges(ctx, address, methodReadChanges)
+}
+
+func (c accountsControl) Execute(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
+	receipt := &controlpb.Receipt{}
+	return receipt, c.router.Call(ctx, GroupID, methodExecuteUserCommand, command, receipt)
+}
+
+func (c accountsControl) SurveyLeaders(ctx context.Context) func(group uint32) *controlpb.ReplicaStatus {
+	survey := c.RunSurvey(ctx)
+	return func(group uint32) *controlpb.ReplicaStatus {
+		_, leader := survey.FindLeader(group)
+		return leader
+	}
+}

@@ -1,0 +1,92 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+)
+
+// updateMap commits update and events in one Raft entry.
+func (c *Client) updateMap(ctx context.Context, update *controlpb.MapUpdate, events ...*accounts.AuditEvent) error {
+	for _, event := range events {
+		event.Id, event.UnixMs = []byte(rand.Text()), c.Clock.Now().UnixMilli()
+	}
+	update.AuditEvents = events
+	return c.router.Call(ctx, GroupID, methodUpdateMap, update, nil)
+}
+
+// AdvanceGCEpoch increments the GC epoch and returns it. It fails with code FailedPrecondition
+// while GC is suspended. A retry after a leader change may skip an epoch.
+func (c *Client) AdvanceGCEpoch(ctx context.Context) (uint64, error) {
+	update := &controlpb.MapUpdate_AdvanceGcEpoch{AdvanceGcEpoch: &controlpb.Empty{}}
+	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update}); err != nil {
+		return 0, err
+	}
+	current, err := c.Refresh(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return current.GCEpoch, nil
+}
+
+// UpdateSettings sets the given settings and keeps the others. An empty value restores the default.
+// The audit log receives events if and only if the change is committed, as in SetDraining and RemoveNode.
+func (c *Client) UpdateSettings(ctx context.Context, values map[string]string, events ...*accounts.AuditEvent) error {
+	update := &controlpb.MapUpdate_Settings{Settings: &controlpb.SettingsUpdate{Values: values}}
+	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+}
+
+// SetDraining starts or cancels the move of a node's partitions and groups to other nodes.
+func (c *Client) SetDraining(ctx context.Context, nodeID string, isDraining bool, events ...*accounts.AuditEvent) error {
+	update := &controlpb.MapUpdate_Drain{Drain: &controlpb.DrainUpdate{NodeId: nodeID, IsDraining: isDraining}}
+	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+}
+
+// RemoveNode declares a node destroyed. A node that is up must be drained first. Without force, a
+// node that may hold the last copy of a block is refused.
+func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, events ...*accounts.AuditEvent) error {
+	// The map holds only the desired voters; the survey also counts the actual ones.
+	for _, node := range c.RunSurvey(ctx).describeNodes() {
+		if node.ID == nodeID && node.State == placement.Up.String() && node.AssignmentCount > 0 {
+			return newNotDrainedError(nodeID, node.AssignmentCount)
+		}
+	}
+	update := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force}}
+	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+}
+
+// StartNewHistory changes the history ID, suspends GC and returns the new ID. It returns once every
+// gateway that is up has the new ID, so that none serves a truncated journal under the old one.
+func (c *Client) StartNewHistory(ctx context.Context) (string, error) {
+	update := &controlpb.MapUpdate_NewHistoryId{NewHistoryId: generateID()}
+	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update}); err != nil {
+		return "", err
+	}
+	first, err := c.Refresh(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, gateway := range first.ListNodes(clustermap.RoleGateway) {
+		for c.Map().IsUp(gateway.ID) {
+			var reports controlpb.NodeReports
+			if err := c.router.Call(ctx, GroupID, methodListNodeReports, &controlpb.Empty{}, &reports); err != nil {
+				return "", err
+			}
+			if reports.ByNode[gateway.ID].GetMapVersion() >= first.Version {
+				break
+			}
+			wait.SleepUntil(ctx, time.Now().Add(minHeartbeatInterval))
+		}
+	}
+	return first.HistoryID, nil
+}
+
+// generateID returns 80 random bits as 16 characters.
+func generateID() string { return strings.ToLower(rand.Text()[:16]) }

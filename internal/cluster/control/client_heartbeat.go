@@ -1,0 +1,171 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	// heartbeatTimeout plus followerReadTimeout is below the 5 s within which a revocation must
+	// reach a gateway.
+	heartbeatTimeout    = 2500 * time.Millisecond
+	followerReadTimeout = 500 * time.Millisecond
+	statsInterval       = 500 * time.Millisecond
+)
+
+// AddStatsSource registers a function that fills in its part of the node's statistics about once
+// per second. It must not block, because it runs on the heartbeat goroutine.
+func (c *Client) AddStatsSource(source func(*NodeStats)) {
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	c.statsSources = append(c.statsSources, source)
+}
+
+// ReportReconciled reports that this member holds the union of the partition's holders at version.
+// It does not block; the report is batched and retried.
+func (c *Client) ReportReconciled(partition placement.PartitionID, version uint64) {
+	c.addReport(&controlpb.PartitionReport{Partition: uint32(partition), Version: version})
+}
+
+// ReportEmpty reports that this former member holds no block of the partition at version.
+// It does not block; the report is batched and retried.
+func (c *Client) ReportEmpty(partition placement.PartitionID, version uint64) {
+	c.addReport(&controlpb.PartitionReport{Partition: uint32(partition), Version: version, IsEmpty: true})
+}
+
+// ReportCopied reports that this incoming holder has a small backlog in the partition at version.
+// It does not block; the report is batched and retried.
+func (c *Client) ReportCopied(partition placement.PartitionID, version uint64) {
+	c.addReport(&controlpb.PartitionReport{Partition: uint32(partition), Version: version, IsCopied: true})
+}
+
+func (c *Client) addReport(report *controlpb.PartitionReport) {
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	if partition := placement.PartitionID(report.Partition); report.Version >= c.pendingReports[partition].GetVersion() {
+		c.pendingReports[partition] = report
+		wait.SendSignal(c.reportAdded)
+	}
+}
+
+// sendReports sends the pending reports and forgets those that the leader has committed.
+func (c *Client) sendReports(ctx context.Context) {
+	defer wait.SleepUntil(ctx, time.Now().Add(minHeartbeatInterval))
+	c.reportMutex.Lock()
+	sent := maps.Clone(c.pendingReports)
+	c.reportMutex.Unlock()
+	if len(sent) == 0 {
+		return
+	}
+	batch := &controlpb.ReportBatch{NodeId: c.runtime.NodeID, Incarnation: c.incarnation, Reports: slices.Collect(maps.Values(sent))}
+	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_Reports{Reports: batch}}); err != nil {
+		wait.SendSignal(c.reportAdded)
+		return
+	}
+	c.reportMutex.Lock()
+	defer c.reportMutex.Unlock()
+	maps.DeleteFunc(c.pendingReports, func(partition placement.PartitionID, report *controlpb.PartitionReport) bool {
+		return sent[partition] == report
+	})
+}
+
+func (c *Client) collectStats() *NodeStats {
+	c.reportMutex.Lock()
+	sources := c.statsSources
+	c.reportMutex.Unlock()
+	stats := &NodeStats{}
+	if disk := c.runtime.Disk.GetState(); disk.ID != 0 {
+		stats.Disk = &controlpb.DiskState{Id: disk.ID, StartGeneration: disk.OpenedGeneration + 1, Generation: disk.Generation}
+	}
+	for _, source := range sources {
+		source(stats)
+	}
+	return stats
+}
+
+// SetHeartbeatsSuspended stops or resumes heartbeats. Without them the node is marked down, and later out.
+func (c *Client) SetHeartbeatsSuspended(isSuspended bool) {
+	c.areHeartbeatsSuspended.Store(isSuspended)
+}
+
+func (c *Client) sendHeartbeats(ctx context.Context) error {
+	var stats *NodeStats
+	var statsTime time.Time
+	isFailing := false
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		if c.areHeartbeatsSuspended.Load() {
+			wait.SleepUntil(ctx, startTime.Add(heartbeatHoldTime))
+			continue
+		}
+		if startTime.Sub(statsTime) >= statsInterval {
+			stats, statsTime = c.collectStats(), startTime
+		}
+		err := c.sendHeartbeat(ctx, stats)
+		if rpc.GetCode(err) == rpc.FailedPrecondition {
+			return fmt.Errorf("register node %q: %w", c.runtime.NodeID, err)
+		}
+		if err != nil && ctx.Err() == nil {
+			if !isFailing {
+				c.runtime.Logger.Warn("heartbeats to the control group are failing", "error", err)
+			}
+			if c.runtime.Role == node.RoleGateway {
+				c.readFromAnyReplica(ctx)
+			}
+		}
+		isFailing = err != nil
+		wait.SleepUntil(ctx, startTime.Add(minHeartbeatInterval))
+	}
+	return nil
+}
+
+func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	heartbeat := &controlpb.Heartbeat{
+		Node: &controlpb.Node{
+			Id: c.runtime.NodeID, Role: string(c.runtime.Role), Address: c.runtime.Address, Url: c.runtime.URL, Domain: c.runtime.Domain,
+			Host: c.runtime.Host, Weight: c.runtime.Weight, DiskBytes: c.runtime.DiskBytes, Incarnation: c.incarnation, IsFull: stats.IsFull,
+		},
+		Position: c.getPosition(), Stats: stats,
+	}
+	if !c.Accounts.HasLoaded() {
+		heartbeat.Position.AccountVersion = nil
+	}
+	var changes controlpb.Changes
+	if err := c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodHeartbeat, heartbeat, changesReply{&changes}); err != nil {
+		return err
+	}
+	c.applyChanges(&changes)
+	return nil
+}
+
+// readFromAnyReplica updates the caches of a node that reaches a follower but not the leader, and
+// reports whether it did. The read is linearizable. A gateway also reads through nodes without a replica.
+func (c *Client) readFromAnyReplica(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, followerReadTimeout)
+	defer cancel()
+	var reads sync.WaitGroup
+	var isAnswered atomic.Bool
+	for _, address := range c.ListGroupAddresses(GroupID) {
+		reads.Go(func() {
+			if c.readChanges(ctx, address, methodReadChanges) == nil || (c.runtime.Role == node.RoleGateway && c.readChanges(ctx, address, methodRelayChanges) == nil) {
+				isAnswered.Store(true)
+				cancel()
+			}
+		})
+	}
+	reads.Wait()
+	return isAnswered.Load()
+}

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// MethodRemoveDestroyed takes a MapUpdate with a RemoveUpdate. Package metadata serves it without a quorum.
+const MethodRemoveDestroyed rpc.Method = 604
+
+// RemoveDestroyedNode ends the restart recoveries that wait only for nodeID, and then removes
+// that node. The history ID stays. force and event are as in Client.RemoveNode.
+func RemoveDestroyedNode(ctx context.Context, pool *rpc.Pool, addresses []string, nodeID string, force bool, event *accounts.AuditEvent) error {
+	removal := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force, IsDestroyed: true}}
+	update := &controlpb.MapUpdate{Update: removal, AuditEvents: []*accounts.AuditEvent{event}}
+	return callRecoveryCoordinator(ctx, pool, addresses, MethodRemoveDestroyed, update, nil)
+}
+
+// CommitRemoval commits the request of MethodRemoveDestroyed.
+func (c *Client) CommitRemoval(ctx context.Context, update *controlpb.MapUpdate) error {
+	return c.updateMap(ctx, update, update.AuditEvents...)
+}
+
+// RemoveDestroyedNode is the function RemoveDestroyedNode for the client's cluster.
+func (c *Client) RemoveDestroyedNode(ctx context.Context, nodeID string, force bool, event *accounts.AuditEvent) error {
+	return RemoveDestroyedNode(ctx, c.pool, c.ListGroupAddresses(GroupID), nodeID, force, event)
+}
+
+// describeDestroyableNodes returns the clause of the no_quorum alarm that names the commands which would end a wait.
+func (s *Survey) describeDestroyableNodes() string {
+	var clauses []string
+	for _, host := range s.Hosts {
+		for _, replica := range host.Replicas {
+			if nodeID := replica.DestroyableNode; nodeID != "" {
+				clauses = append(clauses, fmt.Sprintf("; if %s will not return, run `tessera node remove %[1]s --destroyed --yes`", nodeID))
+			}
+		}
+	}
+	slices.Sort(clauses)
+	return strings.Join(slices.Compact(clauses), "")
+}

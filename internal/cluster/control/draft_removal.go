@@ -1,0 +1,120 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+func (d *draft) setDraining(nodeID string, isDraining bool) error {
+	node := d.Nodes[nodeID]
+	if node == nil || node.State == placement.Removed {
+		return rpc.Errorf(rpc.NotFound, "node %q is not in the cluster", nodeID)
+	}
+	if isDraining {
+		if err := d.checkDrain(node); err != nil {
+			return err
+		}
+	}
+	d.updateNode(nodeID, func(node *clustermap.Node) { node.IsDraining = isDraining })
+	return nil
+}
+
+// checkDrain returns an error if a drain of node could not finish.
+func (d *draft) checkDrain(node *clustermap.Node) error {
+	if err := d.checkReplaceable(node); err != nil || node.Role != clustermap.RoleStorage {
+		return err
+	}
+	input := d.makePlacementInput()
+	input.Nodes[slices.Index(input.Nodes, node.Node)].IsDraining = true
+	if err := d.Table.CheckDrain(node.ID, input); err != nil {
+		return rpc.Errorf(rpc.FailedPrecondition, "%v", err)
+	}
+	return nil
+}
+
+func (d *draft) removeNode(request *controlpb.RemoveUpdate) error {
+	nodeID := request.GetNodeId()
+	node := d.Nodes[nodeID]
+	if node == nil {
+		return rpc.Errorf(rpc.NotFound, "node %q is not in the cluster", nodeID)
+	}
+	if node.State == placement.Removed {
+		return nil
+	}
+	if count := d.CountAssignments()[nodeID]; count > 0 && node.IsUp() {
+		return newNotDrainedError(nodeID, count)
+	}
+	// A destroyed voter keeps its position, without answering, until a node joins that can take it.
+	if err := d.checkReplaceable(node); err != nil && (node.Role != clustermap.RoleMetadata || !request.IsDestroyed) {
+		return err
+	}
+	if count := d.countPartitionsAtRisk(nodeID); count > 0 && !request.Force {
+		return rpc.Errorf(rpc.FailedPrecondition,
+			"node %q may hold the last copy of blocks in %d partitions; start it, wait for repair, or force the removal", nodeID, count)
+	}
+	d.updateNode(nodeID, func(node *clustermap.Node) { node.State, node.Fault = placement.Removed, "" })
+	return nil
+}
+
+// importNode reverses the removal of a storage node. The node drains, so it only hands off its blocks.
+func (d *draft) importNode(nodeID string) error {
+	node := d.Nodes[nodeID]
+	switch {
+	case node == nil || node.Role != clustermap.RoleStorage:
+		return rpc.Errorf(rpc.NotFound, "node %q was never a storage node of the cluster", nodeID)
+	case node.State != placement.Removed && node.IsDraining: // A retry.
+		return nil
+	case node.State != placement.Removed:
+		return rpc.Errorf(rpc.FailedPrecondition, "node %q is %s, not removed; its blocks are merged whenever it runs", nodeID, node.State)
+	}
+	imported := *node
+	// The disk may now be in another machine, whose name the registration checks.
+	imported.State, imported.IsDraining, imported.Host = placement.Out, true, ""
+	d.putNode(imported)
+	d.imported = append(d.imported, nodeID)
+	return nil
+}
+
+func newNotDrainedError(nodeID string, count int) error {
+	return rpc.Errorf(rpc.FailedPrecondition, "node %q is up and has %d partitions or groups; drain it first", nodeID, count)
+}
+
+// checkReplaceable returns an error if the other nodes of the role could not serve without node.
+func (d *draft) checkReplaceable(node *clustermap.Node) error {
+	others := slices.DeleteFunc(d.ListPlacementNodes(node.Role), func(other placement.Node) bool { return other.ID == node.ID })
+	if node.Role == clustermap.RoleGateway {
+		if node.IsUp() && !slices.ContainsFunc(others, func(other placement.Node) bool { return other.IsUp() && !other.IsDraining }) {
+			return rpc.Errorf(rpc.FailedPrecondition, "node %q is the last gateway in service; add a gateway first", node.ID)
+		}
+		return nil
+	}
+	if count, requiredCount := placement.CountDomains(others), d.countRequiredDomains(node.Role); count < requiredCount {
+		return rpc.Errorf(rpc.FailedPrecondition, "without node %q the %s nodes span %d failure domains, but %d are required; add a node first",
+			node.ID, node.Role, count, requiredCount)
+	}
+	return nil
+}
+
+func (d *draft) countRequiredDomains(role string) int {
+	if role == clustermap.RoleMetadata {
+		return len(d.Groups[GroupID].Voters)
+	}
+	return placement.MemberCount
+}
+
+// countPartitionsAtRisk counts the partitions that have not merged nodeID, and either are incomplete
+// or have no member whose copy is verified.
+func (d *draft) countPartitionsAtRisk(nodeID string) int {
+	count := 0
+	for _, partition := range d.Table {
+		if slices.Contains(partition.ListUnreachable(d.getPlannedLiveness), nodeID) &&
+			(partition.IsIncomplete(d.getPlannedLiveness) || d.CountUp(partition.Complete) == 0) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,34 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+)
+
+func TestPartitionReportedDuringItsCheckStaysSuspect(t *testing.T) {
+	current := &clustermap.Map{Table: make(placement.Table, 3), Settings: map[string]string{}}
+	applyEdit := func(edit func(*draft)) {
+		next := newDraft(current, time.Time{})
+		edit(next)
+		next.Losses = current.WithDelta(next.ComputeDelta(current)).Losses
+		current = &next.Map
+	}
+	applyEdit(func(d *draft) { d.startNewHistory("restored") })
+	require.Len(t, current.Losses.Suspects, 3)
+
+	report := &controlpb.LossReport{CheckedPartitions: []uint32{0, 1, 2}, MapVersion: current.Version}
+	applyEdit(func(d *draft) { d.addSuspects([]uint32{1, 3}) })
+	expected := map[placement.PartitionID]uint64{1: current.Version}
+	applyEdit(func(d *draft) { d.applyLossReport(report) })
+	require.Equal(t, expected, current.Losses.Suspects)
+
+	report.MapVersion = current.Version
+	applyEdit(func(d *draft) { d.applyLossReport(report) })
+	require.True(t, current.Losses.IsEmpty())
+}

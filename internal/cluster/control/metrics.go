@@ -1,0 +1,117 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+func describeGauge(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("tessera_cluster_"+name, help, labels, nil)
+}
+
+var (
+	healthyGauge       = describeGauge("healthy", "1 if every partition is reconciled and every group has all its voters.")
+	nodesGauge         = describeGauge("nodes", "Registered nodes.", "role", "state")
+	partitionsGauge    = describeGauge("partitions", "Partitions by state.", "state")
+	incompleteGauge    = describeGauge("incomplete_partitions", "Critical partitions whose live holders may lack an acknowledged block.")
+	groupsGauge        = describeGauge("groups", "Raft groups by state.", "state")
+	alarmsGauge        = describeGauge("alarms", "Active alarms.", "kind")
+	usedGauge          = describeGauge("used_bytes", "Disk space used on the storage nodes that are up.")
+	capacityGauge      = describeGauge("capacity_bytes", "Disk capacity of the storage nodes that are up.")
+	fillGauge          = describeGauge("disk_fill_ratio", "Used share of the capacity of each storage node that is up.", "node")
+	writableGauge      = describeGauge("writable_bytes", "New content whose three copies fit in distinct failure domains.")
+	untilFullGauge     = describeGauge("until_full_seconds", "Estimated time until saves are refused, or +Inf without measured growth.")
+	movingGauge        = describeGauge("rebalance_partitions", "Partitions that are being copied to an incoming holder.")
+	movingBytesGauge   = describeGauge("rebalance_pending_bytes", "Bytes that the incoming holders have yet to copy.")
+	pendingBlocksGauge = describeGauge("repair_pending_blocks", "Blocks that repair has yet to copy.")
+	remainingGauge     = describeGauge("repair_remaining_seconds", "Estimated time to the end of repair, or 0 if unknown.")
+	mapVersionGauge    = describeGauge("map_version", "Version of the cluster map.")
+	gcEpochGauge       = describeGauge("gc_epoch", "Current garbage collection epoch.")
+)
+
+type collector struct {
+	client   *Client
+	isLeader func() bool
+}
+
+// NewCollector returns the cluster-wide metrics. Only the node for which isLeader is true exports
+// them, so each has one series in the cluster.
+func NewCollector(client *Client, isLeader func() bool) prometheus.Collector {
+	return collector{client: client, isLeader: isLeader}
+}
+
+// Describe sends nothing, which makes the collector unchecked: its metrics come and go with leadership.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	if !c.isLeader() {
+		return
+	}
+	cluster := c.client.RunSurvey(context.Background()).DescribeCluster()
+	if cluster.IsStale {
+		return
+	}
+	sendGauge := func(gauge *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(gauge, prometheus.GaugeValue, value, labels...)
+	}
+	healthy := 0.0
+	if cluster.Healthy {
+		healthy = 1
+	}
+	sendGauge(healthyGauge, healthy)
+	sendGauge(mapVersionGauge, float64(cluster.MapVersion))
+	sendGauge(gcEpochGauge, float64(cluster.GCEpoch))
+	sendGauge(pendingBlocksGauge, float64(cluster.Repair.PendingBlocks))
+	sendGauge(remainingGauge, cluster.Repair.RemainingSeconds)
+	sendGauge(partitionsGauge, float64(cluster.Partitions.Healthy), "healthy")
+	sendGauge(partitionsGauge, float64(cluster.Partitions.Reconciling), "reconciling")
+	sendGauge(partitionsGauge, float64(cluster.Partitions.Degraded), "degraded")
+	sendGauge(partitionsGauge, float64(cluster.Partitions.Critical), "critical")
+	sendGauge(incompleteGauge, float64(cluster.Partitions.Incomplete))
+	for state, count := range countGroupStates(cluster.Groups) {
+		sendGauge(groupsGauge, count, state)
+	}
+	alarmCounts := map[api.AlarmKind]float64{api.AlarmLostBlocks: 0} // An alert depends on this series.
+	for _, alarm := range cluster.Alarms {
+		alarmCounts[alarm.Kind]++
+	}
+	for kind, count := range alarmCounts {
+		sendGauge(alarmsGauge, count, string(kind))
+	}
+	nodeCounts := make(map[[2]string]float64)
+	for _, node := range cluster.Nodes {
+		nodeCounts[[2]string{node.Role, node.State}]++
+		if node.State == "up" && node.CapacityBytes > 0 {
+			sendGauge(fillGauge, float64(node.UsedBytes)/float64(node.CapacityBytes), node.ID)
+		}
+	}
+	for labels, count := range nodeCounts {
+		sendGauge(nodesGauge, count, labels[:]...)
+	}
+	sendGauge(usedGauge, float64(cluster.Capacity.UsedBytes))
+	sendGauge(capacityGauge, float64(cluster.Capacity.CapacityBytes))
+	sendGauge(writableGauge, float64(cluster.Capacity.WritableBytes))
+	sendGauge(untilFullGauge, cmp.Or(cluster.Capacity.SecondsUntilFull, math.Inf(1)))
+	sendGauge(movingGauge, float64(cluster.Rebalance.MovingPartitions))
+	sendGauge(movingBytesGauge, float64(cluster.Rebalance.PendingBytes))
+}
+
+func countGroupStates(groups []api.Group) map[string]float64 {
+	counts := map[string]float64{"healthy": 0, "degraded": 0, "no_leader": 0}
+	for _, group := range groups {
+		switch {
+		case group.Healthy:
+			counts["healthy"]++
+		case group.Leader != "":
+			counts["degraded"]++
+		default:
+			counts["no_leader"]++
+		}
+	}
+	return counts
+}

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"context"
+
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+)
+
+// findRegistration serves node.PeerAuthorizer from the cached map.
+func (c *Client) findRegistration(nodeID string) node.Registration {
+	registered := c.Map().Nodes[nodeID]
+	if registered == nil {
+		return node.Registration{}
+	}
+	return node.Registration{Role: node.Role(registered.Role), IsRemoved: registered.State == placement.Removed}
+}
+
+// authorizeMapUpdate restricts a storage node to its own reports.
+func (s *Service) authorizeMapUpdate(ctx context.Context, update *controlpb.MapUpdate) error {
+	if reports := update.GetReports(); reports != nil && len(update.AuditEvents) == 0 {
+		return node.CheckCallerIdentity(ctx, reports.NodeId, node.RoleStorage)
+	}
+	if update.GetSuspects() != nil && len(update.AuditEvents) == 0 {
+		return nil // Any node may ask for a check.
+	}
+	return s.runtime.Peers.CheckCallerIsNotStorage(ctx)
+}

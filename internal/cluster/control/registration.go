@@ -1,0 +1,112 @@
+package control
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// applyHeartbeat returns n with the attributes that a node states about itself. The node becomes Up
+// unless it has a fault, which only sustained service clears.
+func applyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat) clustermap.Node {
+	sender := clustermap.DecodeNode(heartbeat.Node)
+	// A process reaches its start generation only after it has registered. Later generations wait for a batch.
+	disk := heartbeat.Stats.GetDisk()
+	if disk != nil && (disk.Id != n.DiskID || sender.Incarnation != n.Incarnation || n.DiskGeneration < disk.StartGeneration) {
+		n.DiskID, n.DiskGeneration = disk.Id, disk.Generation
+	}
+	n.ID, n.Role, n.Address, n.Domain, n.Host = sender.ID, sender.Role, sender.Address, sender.Domain, sender.Host
+	// Without --weight a node keeps its weight, in proportion to the size of its disk.
+	n.Weight, n.DiskBytes = cmp.Or(sender.Weight, n.ScaleWeight(sender.DiskBytes)), sender.DiskBytes
+	n.URL, n.Incarnation, n.IsFull = sender.URL, sender.Incarnation, sender.IsFull
+	if n.Fault == "" {
+		n.State, n.IsOverdue = placement.Up, false
+	}
+	return n
+}
+
+// hasLostDisk reports whether the sender of heartbeat lacks the disk that n records, or its recorded generation.
+func hasLostDisk(n *clustermap.Node, heartbeat *controlpb.Heartbeat) bool {
+	disk := heartbeat.Stats.GetDisk()
+	if disk == nil || n.DiskID == 0 {
+		return false
+	}
+	return disk.Id != n.DiskID || (heartbeat.Node.Incarnation != n.Incarnation && disk.StartGeneration <= n.DiskGeneration)
+}
+
+// registerNode records a node as it describes itself in a heartbeat.
+func (d *draft) registerNode(heartbeat *controlpb.Heartbeat) error {
+	var node clustermap.Node
+	previous := d.Nodes[heartbeat.Node.Id]
+	if previous != nil {
+		node = *previous
+	}
+	node = applyHeartbeat(node, heartbeat)
+	if previous == nil && node.Weight == 0 {
+		node.Weight = d.ComputeDefaultWeight(node.DiskBytes)
+	}
+	if err := d.checkRegistration(previous, node); err != nil {
+		return err
+	}
+	if previous != nil && previous.Domain != node.Domain && previous.Host == node.Host && node.Role != clustermap.RoleGateway {
+		if err := d.relabelHost(node); err != nil {
+			return err
+		}
+	}
+	if previous != nil && hasLostDisk(previous, heartbeat) {
+		d.lostDisks[node.ID], d.changedRoles[node.Role] = true, true
+	}
+	d.putNode(node)
+	return nil
+}
+
+// checkRegistration returns an error if node cannot follow previous, which is nil for a new node.
+func (d *draft) checkRegistration(previous *clustermap.Node, node clustermap.Node) error {
+	if node.ID == "" || node.Weight < 0 || math.IsNaN(node.Weight) || math.IsInf(node.Weight, 0) {
+		return rpc.Errorf(rpc.FailedPrecondition, "node ID %q or weight %v is invalid", node.ID, node.Weight)
+	}
+	if previous != nil && previous.State == placement.Removed {
+		return rpc.Errorf(rpc.FailedPrecondition,
+			"node %q was removed from the cluster; use a new node ID, or `tessera node import` to copy the blocks from its disk", node.ID)
+	}
+	if previous != nil && previous.Role != node.Role {
+		return rpc.Errorf(rpc.FailedPrecondition, "node %q is registered with role %s; use a new node ID to change it", node.ID, previous.Role)
+	}
+	if node.Role == clustermap.RoleGateway || (previous != nil && previous.Host == node.Host && previous.Domain == node.Domain) {
+		return nil
+	}
+	current := d.ListPlacementNodes(node.Role)
+	next := slices.DeleteFunc(slices.Clone(current), func(other placement.Node) bool {
+		return other.ID == node.ID || (previous != nil && previous.Host == node.Host && node.Host != "" && other.Host == node.Host)
+	})
+	next = append(next, node.Node)
+	if err := placement.CheckTopology(next); err != nil {
+		return rpc.Errorf(rpc.FailedPrecondition, "%v", err)
+	}
+	if count := placement.CountDomains(next); count < placement.CountDomains(current) && count < d.countRequiredDomains(node.Role) {
+		return rpc.Errorf(rpc.FailedPrecondition, "with node %q in domain %q the %s nodes span %d failure domains, but %d are required",
+			node.ID, node.Domain, node.Role, count, d.countRequiredDomains(node.Role))
+	}
+	return nil
+}
+
+// relabelHost gives the corrected domain of node to the other nodes of its role and host, because a host is in one domain.
+func (d *draft) relabelHost(node clustermap.Node) error {
+	siblings := slices.DeleteFunc(d.ListPlacementNodes(node.Role), func(other placement.Node) bool {
+		return other.ID == node.ID || node.Host == "" || other.Host != node.Host || other.State == placement.Removed
+	})
+	if index := slices.IndexFunc(siblings, func(other placement.Node) bool { return other.IsUp() }); index >= 0 {
+		// The node repeats its heartbeat after this code, until the sibling is marked down.
+		return rpc.Errorf(rpc.AlreadyExists, "node %q on host %q is up in domain %q; stop it before node %q moves the host to domain %q",
+			siblings[index].ID, node.Host, siblings[index].Domain, node.ID, node.Domain)
+	}
+	for _, sibling := range siblings {
+		d.updateNode(sibling.ID, func(other *clustermap.Node) { other.Domain = node.Domain })
+	}
+	return nil
+}

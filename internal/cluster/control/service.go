@@ -1,0 +1,253 @@
+package control
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/clock"
+	"github.com/tessera-drive/tessera/internal/base/observable"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/raft/group"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// Replica is the local replica of the control group. Its errors must carry RPC codes.
+type Replica interface {
+	Propose(ctx context.Context, command []byte) (any, error)
+	ReadIndex(ctx context.Context) error
+	View(read func(kv.Reader) error) error
+	Status() group.Status
+	StatusChanged() <-chan struct{}
+}
+
+// Service serves the control group's RPC methods on a metadata node, and maintains the map while
+// that node leads the group.
+type Service struct {
+	// Clock gives changes of the map their time. It may be replaced before Run.
+	Clock *clock.Clock
+
+	runtime *node.Runtime
+	replica Replica
+	state   observable.Value[*appliedState]
+	// mapVersion follows state.Version, for waiters that ignore account changes.
+	mapVersion observable.Value[uint64]
+	// leader is nil unless this node leads the group.
+	leader atomic.Pointer[leader]
+	// probePool serves the leaders of all terms.
+	probePool *rpc.Pool
+}
+
+// NewService returns a service without state. The caller must call Run.
+func NewService(runtime *node.Runtime) *Service {
+	s := &Service{Clock: new(clock.Clock), runtime: runtime}
+	s.state.Store(&appliedState{Map: &clustermap.Map{}})
+	s.mapVersion.Store(0)
+	rpc.HandleUnary(runtime.Server, methodReadClock, s.readClock)
+	return s
+}
+
+// NewStateMachine creates the control group's state machine over its stored state.
+func (s *Service) NewStateMachine(stored kv.Reader) (group.StateMachine, error) {
+	return loadStateMachine(stored, s.publishState)
+}
+
+func (s *Service) publishState(state *appliedState) {
+	if previous := s.state.Load(); state != previous {
+		s.state.Store(state)
+		if state.Map != previous.Map {
+			s.mapVersion.Store(state.Version)
+		}
+	}
+}
+
+// LocalMap returns the map in the local replica, which may be stale or empty.
+func (s *Service) LocalMap() *clustermap.Map { return s.state.Load().Map }
+
+// Run serves until ctx ends.
+func (s *Service) Run(ctx context.Context, replica Replica) {
+	s.replica, s.probePool = replica, s.runtime.NewPool()
+	server := s.runtime.Server
+	rpc.HandleUnary(server, methodHeartbeat, s.handleHeartbeat)
+	rpc.HandleUnary(server, methodReadChanges, s.readChanges)
+	rpc.HandleUnary(server, methodExecute, s.executeCommand)
+	rpc.HandleUnary(server, methodExecuteUserCommand, s.executeUserCommand)
+	rpc.HandleUnary(server, methodUpdateMap, s.updateMap)
+	accounts.HandleQueries(server, replica)
+	rpc.HandleUnary(server, methodListNodeReports, s.listNodeReports)
+	rpc.HandleUnary(server, methodReadLocalMap, s.selectChanges)
+	rpc.HandleUnary(server, methodCheckDisks, s.checkDisks)
+	for ctx.Err() == nil {
+		status := s.waitForStatus(ctx, func(status group.Status) bool { return status.Role == group.RoleLeader })
+		termContext, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			s.waitForStatus(ctx, func(next group.Status) bool { return next.Role != group.RoleLeader || next.Term != status.Term })
+		}()
+		current := newLeader(termContext, s, status.RecoveryEpoch)
+		s.leader.Store(current)
+		current.run()
+		s.leader.Store(nil)
+	}
+}
+
+func (s *Service) waitForStatus(ctx context.Context, condition func(group.Status) bool) group.Status {
+	for {
+		changed := s.replica.StatusChanged()
+		status := s.replica.Status()
+		if condition(status) {
+			return status
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return status
+		}
+	}
+}
+
+func (s *Service) getLeader() (*leader, error) {
+	if current := s.leader.Load(); current != nil {
+		return current, nil
+	}
+	return nil, s.newNotLeaderError()
+}
+
+func (s *Service) newNotLeaderError() error {
+	return &rpc.Error{Code: rpc.NotLeader, Message: "this node does not lead the control group", Hint: s.replica.Status().Leader.Address}
+}
+
+func (s *Service) handleHeartbeat(ctx context.Context, heartbeat *controlpb.Heartbeat) (*controlpb.Changes, error) {
+	if heartbeat.Node == nil || heartbeat.Position == nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "the heartbeat has no node or no position")
+	}
+	if err := node.CheckCallerIdentity(ctx, heartbeat.Node.Id, node.Role(heartbeat.Node.Role)); err != nil {
+		return nil, err
+	}
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	if err := current.recordHeartbeat(ctx, heartbeat); err != nil {
+		return nil, err
+	}
+	hold, cancel := context.WithTimeout(ctx, heartbeatHoldTime)
+	defer cancel()
+	defer context.AfterFunc(current.term, cancel)()
+	s.waitForChanges(hold, heartbeat.Position)
+	if ctx.Err() != nil {
+		current.detector.recordDisconnect(heartbeat.Node.Id, heartbeat.Stats)
+		return nil, ctx.Err()
+	}
+	return s.selectChanges(ctx, heartbeat.Position)
+}
+
+// waitForChanges returns when the state is ahead of position or ctx ends. Account changes wake only
+// the gateways.
+func (s *Service) waitForChanges(ctx context.Context, position *controlpb.Position) {
+	if position.AccountVersion == nil {
+		_, _ = s.mapVersion.WaitUntil(ctx, func(version uint64) bool { return version > position.MapVersion })
+		return
+	}
+	_, _ = s.state.WaitUntil(ctx, func(state *appliedState) bool {
+		return state.Version > position.MapVersion || state.accountVersion > *position.AccountVersion
+	})
+}
+
+func (s *Service) readChanges(ctx context.Context, position *controlpb.Position) (*controlpb.Changes, error) {
+	if _, err := s.readMap(ctx); err != nil {
+		return nil, err
+	}
+	return s.selectChanges(ctx, position)
+}
+
+// readMap returns the map linearizably.
+func (s *Service) readMap(ctx context.Context) (*clustermap.Map, error) {
+	if err := s.replica.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	if current := s.LocalMap(); current.Version > 0 {
+		return current, nil
+	}
+	return nil, rpc.Errorf(rpc.Unavailable, "the cluster is not bootstrapped")
+}
+
+// selectChanges returns what the local replica has applied beyond position. A storage node gets no key and no accounts.
+func (s *Service) selectChanges(ctx context.Context, position *controlpb.Position) (*controlpb.Changes, error) {
+	state := s.state.Load()
+	isStorage, err := isStorageCertificate(rpc.GetPeerCertificate(ctx), state.Map)
+	if err != nil {
+		return nil, err
+	}
+	mapVersion, accountVersion := position.MapVersion, position.GetAccountVersion()
+	if position.HistoryId != state.HistoryID {
+		mapVersion, accountVersion = 0, 0
+	}
+	delta, err := state.getPackedDelta(deltaKey{baseVersion: mapVersion, omitsKey: isStorage})
+	if err != nil {
+		return nil, err
+	}
+	changes := &controlpb.Changes{HistoryId: state.HistoryID, MapDelta: delta.plain, CompressedMapDelta: delta.compressed}
+	if isStorage || position.AccountVersion == nil || accountVersion >= state.accountVersion {
+		return changes, nil
+	}
+	if position.AllowsAccountGap && state.accountVersion-accountVersion > accounts.MaxRecentChanges {
+		accountVersion = state.accountVersion - accounts.MaxRecentChanges
+	}
+	return changes, s.replica.View(func(stored kv.Reader) error {
+		changes.AccountDelta = accounts.ReadDelta(stored, accountVersion)
+		return stored.Err()
+	})
+}
+
+func (s *Service) executeUserCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
+	if command.MapDelta != nil || command.DeltaFragment != nil {
+		return nil, rpc.Errorf(rpc.PermissionDenied, "method %d does not accept map_delta or delta_fragment", methodExecuteUserCommand)
+	}
+	return s.executeCommand(ctx, command)
+}
+
+func (s *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
+	if command.MapDelta != nil || command.DeltaFragment != nil {
+		if err := node.CheckCallerHoldsAuthority(ctx); err != nil {
+			return nil, err
+		}
+	}
+	command.FormatVersion = formatVersion
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.replica.Propose(ctx, encoded)
+	if refusal, isRefused := result.(error); isRefused {
+		return nil, refusal
+	}
+	receipt, _ := result.(*controlpb.Receipt)
+	return receipt, err
+}
+
+func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*controlpb.Empty, error) {
+	if err := s.authorizeMapUpdate(ctx, update); err != nil {
+		return nil, err
+	}
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	queue := current.edits
+	if update.GetReports() != nil {
+		queue = current.reports
+	}
+	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *draft) error { return next.applyUpdate(update) }, update.AuditEvents...)
+}
+
+func (s *Service) listNodeReports(context.Context, *controlpb.Empty) (*controlpb.NodeReports, error) {
+	current, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return current.listReports(), nil
+}

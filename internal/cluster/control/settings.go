@@ -1,0 +1,29 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+)
+
+// minDownDelay leaves room for one held heartbeat and one retry.
+const minDownDelay = 2 * heartbeatHoldTime
+
+// Settings of the control group.
+var (
+	DownDelay = settings.Declare("control.down_delay", 4*time.Second,
+		"Time without a heartbeat after which a node is marked down.", parseDownDelay)
+	OutDelay = settings.Duration("repair.out_delay", 10*time.Minute,
+		"Time after which a node that is down is replaced in its partitions and groups.")
+	SuspendOnMassFailure = settings.Bool("repair.suspend_on_mass_failure", true,
+		"Do not replace storage nodes while a whole domain or a third of them is down.")
+)
+
+func parseDownDelay(text string) (time.Duration, error) {
+	delay, err := time.ParseDuration(text)
+	if err == nil && delay < minDownDelay {
+		err = fmt.Errorf("expected at least %s", minDownDelay)
+	}
+	return delay, err
+}

@@ -1,0 +1,176 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/raft/group"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// surveyTimeout bounds each phase of a survey.
+const surveyTimeout = time.Second
+
+// Survey is what the reachable metadata nodes report about the cluster. It needs no quorum.
+type Survey struct {
+	// Map is empty if no reachable node has one.
+	Map *clustermap.Map
+	// IsStale is true if Map was not read linearizably.
+	IsStale bool
+	// Hosts holds the metadata nodes that answered.
+	Hosts []*controlpb.HostStatus
+	// reports is empty if IsStale is true.
+	reports map[string]*controlpb.NodeReport
+	// See controlpb.NodeReports.
+	mapError             string
+	growthBytesPerSecond float64
+	// The storage nodes that contradicted the map in confirmHealth, and those that did not answer.
+	damagedDisks, unconfirmedDisks []string
+}
+
+// RunSurvey surveys the cluster for a process that is not a node.
+func RunSurvey(ctx context.Context, pool *rpc.Pool, seeds []string) *Survey {
+	return runSurvey(ctx, &hostReader{pool: pool, usesRelays: true}, &clustermap.Map{}, seeds)
+}
+
+// RunSurvey surveys the cluster. It includes the nodes that only another metadata node can reach.
+func (c *Client) RunSurvey(ctx context.Context) *Survey {
+	return runSurvey(ctx, &hostReader{pool: c.pool, usesRelays: true}, c.Map(), c.runtime.Seeds)
+}
+
+// RunDirectSurvey includes only the nodes that this one can call, which a recovery then does.
+func (c *Client) RunDirectSurvey(ctx context.Context) *Survey {
+	return runSurvey(ctx, &hostReader{pool: c.pool}, c.Map(), c.runtime.Seeds)
+}
+
+func runSurvey(ctx context.Context, reader *hostReader, cached *clustermap.Map, seeds []string) *Survey {
+	s := &Survey{Map: cached, IsStale: true}
+	addresses := listGroupAddresses(cached, GroupID, seeds)
+	if cached.Version > 0 {
+		s.Hosts = reader.readStatuses(ctx, addresses)
+	}
+	if _, leader := s.FindLeader(GroupID); leader == nil {
+		s.Hosts = discoverHosts(ctx, reader, s.Hosts, slices.Concat(addresses, seeds))
+	}
+	s.readMap(ctx, reader)
+	if cached.Version == 0 && !s.IsStale {
+		// The map also lists the metadata nodes that share no group with a discovered one.
+		return runSurvey(ctx, reader, s.Map, seeds)
+	}
+	s.confirmHealth(ctx, reader)
+	return s
+}
+
+// discoverHosts adds to hosts the seeds and, transitively, all peers. It needs no map: after a restart
+// the map may exist only in a Raft log that cannot be applied without a quorum, and its
+// addresses may be out of date. Of two processes with one ID, the one at the earlier address counts.
+func discoverHosts(ctx context.Context, reader *hostReader, hosts []*controlpb.HostStatus, seeds []string) []*controlpb.HostStatus {
+	hostsByID, knownAddresses := make(map[string]*controlpb.HostStatus), make(map[string]bool)
+	for _, host := range hosts {
+		knownAddresses[host.Address] = true
+	}
+	for {
+		for _, host := range hosts {
+			if hostsByID[host.NodeId] == nil {
+				hostsByID[host.NodeId] = host
+			}
+			seeds = slices.Concat(seeds, host.PeerAddresses)
+		}
+		var unread []string
+		for _, address := range seeds {
+			if !knownAddresses[address] {
+				knownAddresses[address], unread = true, append(unread, address)
+			}
+		}
+		if len(unread) == 0 {
+			break
+		}
+		hosts, seeds = reader.readStatuses(ctx, unread), nil
+	}
+	return slices.SortedFunc(maps.Values(hostsByID), func(a, b *controlpb.HostStatus) int { return cmp.Compare(a.NodeId, b.NodeId) })
+}
+
+// CountGroups returns the number of groups according to the map or, without one, to the replicas.
+func (s *Survey) CountGroups() uint32 {
+	count := uint32(len(s.Map.Groups))
+	for _, host := range s.Hosts {
+		for _, replica := range host.Replicas {
+			count = max(count, replica.Group+1)
+		}
+	}
+	return count
+}
+
+// readMap updates s.Map from the control leader or, failing that, from the newest replica.
+func (s *Survey) readMap(ctx context.Context, reader *hostReader) {
+	readFrom := func(ctx context.Context, host *controlpb.HostStatus, method rpc.Method) error {
+		var changes controlpb.Changes
+		err := reader.callHost(ctx, host, method, &controlpb.Position{HistoryId: s.Map.HistoryID, MapVersion: s.Map.Version}, changesReply{&changes})
+		if err == nil && changes.MapDelta.GetVersion() > s.Map.Version {
+			s.Map = s.Map.WithDelta(changes.MapDelta)
+		}
+		return err
+	}
+	leaderContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	if host, _ := s.FindLeader(GroupID); host != nil && readFrom(leaderContext, host, methodReadChanges) == nil {
+		var reports controlpb.NodeReports
+		s.IsStale = reader.callHost(leaderContext, host, methodListNodeReports, &controlpb.Empty{}, &reports) != nil
+		s.reports, s.mapError, s.growthBytesPerSecond = reports.ByNode, reports.MapError, reports.GrowthBytesPerSecond
+	} else if len(s.Hosts) > 0 {
+		newest := slices.MaxFunc(s.Hosts, func(a, b *controlpb.HostStatus) int { return cmp.Compare(a.MapVersion, b.MapVersion) })
+		// A leader without a quorum exhausts leaderContext, so this read has its own timeout.
+		replicaContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		_ = readFrom(replicaContext, newest, methodReadLocalMap) // On failure the cached map is the best available.
+	}
+}
+
+// FindReplica returns the replica of groupID on host, or nil.
+func FindReplica(host *controlpb.HostStatus, groupID uint32) *controlpb.ReplicaStatus {
+	for _, replica := range host.Replicas {
+		if replica.Group == groupID {
+			return replica
+		}
+	}
+	return nil
+}
+
+// FindLeader returns the replica that leads groupID in the newest term and its host, or nils.
+func (s *Survey) FindLeader(groupID uint32) (leaderHost *controlpb.HostStatus, leader *controlpb.ReplicaStatus) {
+	for _, host := range s.Hosts {
+		if replica := FindReplica(host, groupID); replica.GetRole() == string(group.RoleLeader) && replica.Term > leader.GetTerm() {
+			leaderHost, leader = host, replica
+		}
+	}
+	return leaderHost, leader
+}
+
+// callRecoveryCoordinator calls the reachable metadata node with the lowest ID.
+// Concurrent requests thus pick the same node, which runs them one at a time.
+func callRecoveryCoordinator(ctx context.Context, pool *rpc.Pool, addresses []string, method rpc.Method, request rpc.Marshaler, response rpc.Unmarshaler) error {
+	hosts := discoverHosts(ctx, &hostReader{pool: pool}, nil, addresses)
+	if len(hosts) == 0 {
+		return rpc.Errorf(rpc.FailedPrecondition, "none of the metadata nodes at %v answers", addresses)
+	}
+	return pool.Call(ctx, hosts[0].Address, method, request, response)
+}
+
+// ForceRecover asks a reachable metadata node to rebuild every group that has no leader from the
+// replicas that survive. force changes the history ID even if there is no such group.
+func ForceRecover(ctx context.Context, pool *rpc.Pool, addresses []string, force bool) (api.ForceRecoverResult, error) {
+	var result controlpb.ForceRecoverResult
+	err := callRecoveryCoordinator(ctx, pool, addresses, MethodForceRecover, &controlpb.ForceRecoverRequest{Force: force}, &result)
+	return api.ForceRecoverResult{HistoryID: result.HistoryId, Groups: append([]uint32{}, result.Groups...)}, err
+}
+
+// ForceRecover is the function ForceRecover for the client's cluster.
+func (c *Client) ForceRecover(ctx context.Context, force bool) (api.ForceRecoverResult, error) {
+	return ForceRecover(ctx, c.pool, c.ListGroupAddresses(GroupID), force)
+}

@@ -1,0 +1,20 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+)
+
+// ReportUnusable shows reason in the cluster's status until ctx ends, for a node that cannot start.
+// It neither registers the process nor keeps the node up.
+func ReportUnusable(ctx context.Context, runtime *node.Runtime, reason string) {
+	client := NewClient(runtime)
+	for ctx.Err() == nil {
+		nextTime := time.Now().Add(heartbeatHoldTime)
+		_ = client.sendHeartbeat(ctx, &NodeStats{IsUnusable: true, Alarms: []string{reason}}) // The node's log has the reason too.
+		wait.SleepUntil(ctx, nextTime)
+	}
+}

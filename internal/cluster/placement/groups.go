@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Group is the desired membership of one Raft group, by node ID.
+type Group struct {
+	Voters []string
+	// PreferredLeader is empty if no voter is eligible.
+	PreferredLeader string
+}
+
+// Equal reports whether g and other have the same voters and preferred leader.
+func (g Group) Equal(other Group) bool {
+	return g.PreferredLeader == other.PreferredLeader && slices.Equal(g.Voters, other.Voters)
+}
+
+// newVoterBalancer returns a balancer that gives groups the same voters where it can. A node sends
+// one message per peer and round for all its groups, so its cost then does not grow with the cluster.
+func newVoterBalancer(nodes []Node, sets [][]string) *balancer {
+	voters := newBalancer(nodes, sets, 0)
+	voters.hasFixedOrder = true
+	return voters
+}
+
+// NewGroups assigns groupCount groups of voterCount voters in distinct domains to nodes.
+// The result depends only on the arguments.
+func NewGroups(groupCount, voterCount int, nodes []Node) ([]Group, error) {
+	if err := CheckTopology(nodes); err != nil {
+		return nil, err
+	}
+	voters := newVoterBalancer(nodes, nil)
+	groups := make([]Group, groupCount)
+	for index := range groups {
+		if groups[index].Voters = voters.createSet(voterCount); groups[index].Voters == nil {
+			return nil, fmt.Errorf("%w: a group needs metadata nodes in %d domains", ErrTooFewDomains, voterCount)
+		}
+	}
+	assignLeaders(groups, voters.byID)
+	return groups, nil
+}
+
+// PlanGroups returns groups with leaving voters replaced where a spare node exists, and with voters
+// and leaders balanced. nodes must contain every voter and must pass CheckTopology.
+func PlanGroups(groups []Group, nodes []Node) []Group {
+	next, sets := slices.Clone(groups), make([][]string, len(groups))
+	for index := range next {
+		sets[index] = slices.Clone(groups[index].Voters)
+		next[index].Voters = sets[index]
+	}
+	voters := newVoterBalancer(nodes, sets)
+	for _, set := range sets {
+		voters.replaceNodes(set, (*candidate).isLeaving, nil)
+	}
+	voters.rebalance(sets, allowMove)
+	assignLeaders(next, voters.byID)
+	return next
+}
+
+// assignLeaders sets PreferredLeader so that no leader has two groups more than another eligible
+// voter of its group. It keeps the current choice where that already holds.
+func assignLeaders(groups []Group, nodes map[string]*candidate) {
+	leaderCounts := make(map[string]int)
+	for index := range groups {
+		group := &groups[index]
+		if !slices.Contains(group.Voters, group.PreferredLeader) || !nodes[group.PreferredLeader].isEligible() {
+			group.PreferredLeader = ""
+		}
+		leaderCounts[group.PreferredLeader]++
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		// Descending order spreads the shards first; group 0 carries little load.
+		for index := range slices.Backward(groups) {
+			group := &groups[index]
+			best := ""
+			for _, nodeID := range group.Voters {
+				if nodes[nodeID].isEligible() && (best == "" || leaderCounts[nodeID] < leaderCounts[best]) {
+					best = nodeID
+				}
+			}
+			if best != "" && (group.PreferredLeader == "" || leaderCounts[best]+1 < leaderCounts[group.PreferredLeader]) {
+				leaderCounts[group.PreferredLeader]--
+				leaderCounts[best]++
+				group.PreferredLeader, hasChanged = best, true
+			}
+		}
+	}
+}

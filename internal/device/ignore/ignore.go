@@ -1,0 +1,86 @@
+// Package ignore decides which paths a device does not sync: device-local
+// names, the patterns of .tesseraignore, and selective-sync exclusions.
+package ignore
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/tessera-drive/tessera/internal/device/names"
+)
+
+const (
+	// FileName is the pattern file in the root of a synced directory.
+	FileName = ".tesseraignore"
+	// MaxFileBytes is the size limit of the pattern file.
+	MaxFileBytes = 1 << 20
+)
+
+// Rules is an immutable rule set. The zero value ignores only device-local names.
+type Rules struct {
+	// Problem describes the first line of the pattern file that may not mean what its author intended, or is nil.
+	Problem       error
+	patterns      []pattern
+	excludedPaths []string // Case-folded.
+	onlyPaths     []string // Case-folded.
+}
+
+// ParseRules builds rules from patterns in gitignore syntax and from excluded
+// paths relative to the root. It accepts CRLF, and UTF-8 or UTF-16 with a byte order mark.
+func ParseRules(patternFile []byte, excludedPaths []string) Rules {
+	rules := Rules{}.WithExclusions(excludedPaths)
+	text, hasMark := bytes.CutPrefix(patternFile, []byte("\ufeff"))
+	if !hasMark {
+		text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), patternFile) // The decoders replace invalid input.
+	}
+	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
+		if strings.TrimSpace(line) == "" || strings.HasPrefix(line, "#") {
+			continue
+		}
+		if rules.Problem == nil && (!utf8.ValidString(line) || strings.Contains(line, "\x00")) {
+			rules.Problem = fmt.Errorf("line %d, %.100q, is not UTF-8 text; save the file as UTF-8", index+1, line)
+		}
+		// Unknown characters match anything, so that the files which the line names stay on the device.
+		if parsed, isValid := parsePattern(norm.NFC.String(strings.ToValidUTF8(line, "?*"))); isValid {
+			rules.patterns = append(rules.patterns, parsed)
+		}
+	}
+	return rules
+}
+
+// IsIgnored reports whether path or one of its ancestors is ignored.
+func (r Rules) IsIgnored(path string, isDirectory bool) bool {
+	for name := range strings.SplitSeq(path, "/") {
+		if names.IsDeviceLocal(name) {
+			return true
+		}
+	}
+	if isExcluded := r.isExcluded(path) || !r.isSelected(path, isDirectory) || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 {
+		return isExcluded
+	}
+	// As in git, a negated pattern cannot include an entry of an ignored directory.
+	components := strings.Split(norm.NFC.String(path), "/")
+	for length := 1; length <= len(components); length++ {
+		if r.matchPatterns(components[:length], isDirectory || length < len(components)) {
+			return true
+		}
+	}
+	return false
+}
+
+// matchPatterns applies the last pattern that matches.
+func (r Rules) matchPatterns(components []string, isDirectory bool) (isIgnored bool) {
+	for _, current := range slices.Backward(r.patterns) {
+		if current.matchComponents(components, isDirectory) {
+			return !current.isNegated
+		}
+	}
+	return false
+}

@@ -1,0 +1,36 @@
+// Package localdb opens the Pebble databases that hold a device's state.
+package localdb
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Open opens or creates the database in directory.
+func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
+	options := &pebble.Options{
+		FS: filesystem, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatVirtualSSTables,
+		CacheSize: 24 << 20, MemTableSize: 8 << 20, MaxOpenFiles: 128,
+		// The default listener ends the process; the read that found the damage returns an error.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	return pebble.Open(directory, options)
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("state database error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. The next start recovers from the write-ahead log.
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	pebble.DefaultLogger.Fatalf("state database failed: "+format, arguments...)
+}

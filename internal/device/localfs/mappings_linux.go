@@ -1,0 +1,29 @@
+package localfs
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// HidesMappedWrites is true on volumes without writeback. There a read fault maps a page writable, so a later write causes no fault.
+func (l *linuxRoot) HidesMappedWrites(directoryPath string) bool {
+	stat, err := l.statVolume(directoryPath)
+	volumeType := uint32(stat.Type)
+	return err == nil && (volumeType == unix.TMPFS_MAGIC || volumeType == unix.RAMFS_MAGIC || volumeType == unix.HUGETLBFS_MAGIC)
+}
+
+// MayHaveHiddenWriter is true for a file of another user, on which this process cannot take
+// a lease, and on overlayfs, which grants a lease while a mapping holds only the upper file.
+func (f linuxFile) MayHaveHiddenWriter() bool {
+	var stat unix.Stat_t
+	var volume unix.Statfs_t
+	return userID != 0 && unix.Fstat(f.descriptor, &stat) == nil && int(stat.Uid) != userID ||
+		unix.Fstatfs(f.descriptor, &volume) == nil && volume.Type == unix.OVERLAYFS_SUPER_MAGIC
+}
+
+var userID = os.Geteuid()
+
+func (f linuxFile) KeepAccessTime() {
+	_, _ = unix.FcntlInt(uintptr(f.descriptor), unix.F_SETFL, unix.O_NOATIME) // It needs ownership of the file.
+}

@@ -1,0 +1,334 @@
+package localfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/names"
+)
+
+// Root is a Filesystem on a directory of the operating system.
+type Root interface {
+	Filesystem
+	io.Closer
+}
+
+// OpenRoot opens directory, which must contain names.StateDirectory.
+// hasWindowsNames enforces the name rules of Windows on any platform.
+func OpenRoot(directory string, hasWindowsNames bool) (Root, error) {
+	portable, err := openPortableRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	portable.traits.HasWindowsNames = hasWindowsNames || runtime.GOOS == "windows"
+	return wrapPortableRoot(portable)
+}
+
+// portableRoot uses only os.Root, which confines paths but follows symlinks
+// within the root. Every method therefore checks the ancestors first.
+type portableRoot struct {
+	root   *os.Root
+	traits Traits
+}
+
+func openPortableRoot(directory string) (*portableRoot, error) {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	var traits Traits
+	lower, lowerErr := root.Lstat(names.StateDirectory)
+	upper, upperErr := root.Lstat(strings.ToUpper(names.StateDirectory))
+	traits.IsCaseInsensitive = lowerErr == nil && upperErr == nil && os.SameFile(lower, upper)
+	traits.LacksExecutableBit = !probeExecutableBit(root)
+	return &portableRoot{root: root, traits: traits}, nil
+}
+
+func probeExecutableBit(root *os.Root) bool {
+	file, err := root.OpenFile(names.StateDirectory+"/probe", os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return runtime.GOOS != "windows"
+	}
+	defer file.Close()
+	for _, mode := range []fs.FileMode{0o700, 0o600} {
+		if file.Chmod(mode) != nil {
+			return false
+		}
+		if info, err := file.Stat(); err != nil || info.Mode()&0o100 != mode&0o100 {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *portableRoot) Close() error   { return p.root.Close() }
+func (p *portableRoot) Traits() Traits { return p.traits }
+
+func (p *portableRoot) checkAncestors(paths ...string) error {
+	for _, entryPath := range paths {
+		for index, character := range entryPath {
+			if character != '/' {
+				continue
+			}
+			ancestor := entryPath[:index]
+			info, err := p.root.Lstat(ancestor)
+			if err != nil {
+				return err
+			}
+			if !info.IsDir() {
+				return &fs.PathError{Op: "open", Path: ancestor, Err: syscall.ENOTDIR}
+			}
+		}
+	}
+	return nil
+}
+
+// checkKind fails with an error for which IsAbsent is true unless entryPath has the expected kind.
+func (p *portableRoot) checkKind(entryPath string, expected Kind) error {
+	info, err := p.Stat(entryPath)
+	if err == nil && info.Kind != expected {
+		return &fs.PathError{Op: "open", Path: entryPath, Err: fs.ErrNotExist}
+	}
+	return err
+}
+
+func (p *portableRoot) Stat(entryPath string) (Info, error) {
+	if err := p.checkAncestors(entryPath); err != nil {
+		return Info{}, err
+	}
+	return p.statEntry(entryPath)
+}
+
+func (p *portableRoot) statEntry(entryPath string) (Info, error) {
+	info, err := p.root.Lstat(entryPath)
+	if err != nil {
+		return Info{}, err
+	}
+	return p.convertInfo(entryPath, info), nil
+}
+
+func (p *portableRoot) convertInfo(entryPath string, source fs.FileInfo) Info {
+	info := Info{
+		Name: path.Base(entryPath), Kind: KindSpecial, Permissions: source.Mode().Perm(),
+		Size: source.Size(), ModifiedTime: ConvertTime(source.ModTime()),
+	}
+	switch source.Mode().Type() {
+	case 0:
+		info.Kind = KindFile
+	case fs.ModeDir:
+		info.Kind = KindDirectory
+	case fs.ModeSymlink:
+		info.Kind = KindSymlink
+	}
+	addPlatformInfo(&info, p.root, entryPath, source)
+	return info
+}
+
+func (p *portableRoot) ReadDirectory(directoryPath string) ([]Info, error) {
+	if err := p.checkKind(directoryPath, KindDirectory); err != nil {
+		return nil, err
+	}
+	directory, err := p.root.Open(directoryPath)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return statEntries(directory, func(name string) (Info, error) { return p.statEntry(JoinPath(directoryPath, name)) })
+}
+
+// statEntries lists directory, and skips the entries that are removed meanwhile.
+func statEntries(directory *os.File, statEntry func(name string) (Info, error)) ([]Info, error) {
+	entryNames, err := directory.Readdirnames(-1)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Info, 0, len(entryNames))
+	for _, name := range entryNames {
+		if info, err := statEntry(name); err == nil {
+			entries = append(entries, info)
+		} else if !IsAbsent(err) {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+func (p *portableRoot) ReadLink(linkPath string) (string, error) {
+	if err := p.checkAncestors(linkPath); err != nil {
+		return "", err
+	}
+	return p.root.Readlink(linkPath)
+}
+
+func (p *portableRoot) Open(filePath string) (File, error) {
+	if err := p.checkKind(filePath, KindFile); err != nil {
+		return nil, err
+	}
+	return p.openFile(filePath, os.O_RDONLY)
+}
+
+func (p *portableRoot) OpenWritable(filePath string) (File, error) {
+	if err := p.checkAncestors(filePath); err != nil {
+		return nil, err
+	}
+	return p.openFile(filePath, os.O_RDWR|os.O_CREATE)
+}
+
+func (p *portableRoot) openFile(filePath string, flags int) (File, error) {
+	file, err := p.root.OpenFile(filePath, flags, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	return portableFile{File: file, root: p, path: filePath}, nil
+}
+
+// runChecked calls operation if the ancestors of all paths are directories.
+func (p *portableRoot) runChecked(operation func() error, paths ...string) error {
+	if err := p.checkAncestors(paths...); err != nil {
+		return err
+	}
+	return operation()
+}
+
+func (p *portableRoot) MakeDirectory(directoryPath string) error {
+	return p.runChecked(func() error { return p.root.Mkdir(directoryPath, 0o777) }, directoryPath)
+}
+
+func (p *portableRoot) MakeSymlink(target, linkPath string) error {
+	return p.runChecked(func() error { return p.root.Symlink(target, linkPath) }, linkPath)
+}
+
+func (p *portableRoot) MakeHardLink(oldPath, newPath string) error {
+	return p.runChecked(func() error { return p.root.Link(oldPath, newPath) }, oldPath, newPath)
+}
+
+func (p *portableRoot) Rename(oldPath, newPath string) error {
+	source, err := p.Stat(oldPath)
+	if err != nil {
+		return err
+	}
+	if occupant, err := p.Stat(newPath); err == nil {
+		if occupant.Identity == source.Identity && api.FoldName(oldPath) == api.FoldName(newPath) {
+			return p.renameCase(oldPath, newPath, source)
+		}
+		return &fs.PathError{Op: "rename", Path: newPath, Err: fs.ErrExist}
+	}
+	// A hard link fails atomically if newPath has appeared since the check. Unlinking
+	// oldPath is safe only in the state directory, where no application replaces it.
+	if source.Kind == KindFile && strings.Contains("/"+oldPath, "/"+names.StateDirectory+"/") {
+		return p.renameByLink(oldPath, newPath)
+	}
+	return p.runChecked(func() error { return p.root.Rename(oldPath, newPath) }, newPath)
+}
+
+// renameCase uses an intermediate name, because rename(2) does nothing if both paths name one file, as on exFAT in Linux.
+func (p *portableRoot) renameCase(oldPath, newPath string, source Info) error {
+	temporaryPath := JoinPath(path.Dir(newPath), names.FormatTemporaryName(path.Base(newPath), int(source.Identity&math.MaxInt32)))
+	if err := p.Rename(oldPath, temporaryPath); err != nil {
+		return err
+	}
+	if err := p.Rename(temporaryPath, newPath); err != nil {
+		return errors.Join(err, p.Rename(temporaryPath, oldPath))
+	}
+	return nil
+}
+
+// renameByLink frees oldPath first, so that a crash cannot leave it as a second name of the file at newPath.
+func (p *portableRoot) renameByLink(oldPath, newPath string) error {
+	linkedPath := oldPath + ".link"
+	if err := p.root.Rename(oldPath, linkedPath); err != nil {
+		return err
+	}
+	err := p.MakeHardLink(linkedPath, newPath)
+	if err == nil {
+		return p.root.Remove(linkedPath)
+	}
+	if !errors.Is(err, fs.ErrExist) { // The volume may lack hard links.
+		err = p.runChecked(func() error { return p.root.Rename(linkedPath, newPath) }, newPath)
+	}
+	if err != nil {
+		return errors.Join(err, p.root.Rename(linkedPath, oldPath))
+	}
+	return nil
+}
+
+func (p *portableRoot) Exchange(stagedPath, targetPath string) error {
+	displacedPath := stagedPath + ExchangeSuffix
+	if err := p.Rename(targetPath, displacedPath); err != nil {
+		return err
+	}
+	if err := p.Rename(stagedPath, targetPath); err != nil {
+		return errors.Join(err, p.Rename(displacedPath, targetPath))
+	}
+	return p.Rename(displacedPath, stagedPath)
+}
+
+func (p *portableRoot) RemoveFile(filePath string) error {
+	return p.runChecked(func() error { return p.root.Remove(filePath) }, filePath)
+}
+
+func (p *portableRoot) RemoveDirectory(directoryPath string) error {
+	if err := p.checkKind(directoryPath, KindDirectory); err != nil {
+		return err
+	}
+	return p.root.Remove(directoryPath)
+}
+
+func (p *portableRoot) SetModifiedTime(filePath string, modifiedTime int64) error {
+	if err := p.checkKind(filePath, KindFile); err != nil {
+		return err
+	}
+	return p.root.Chtimes(filePath, time.Time{}, time.Unix(0, modifiedTime))
+}
+
+func (p *portableRoot) SetPermissions(filePath string, permissions fs.FileMode) error {
+	if err := p.checkKind(filePath, KindFile); err != nil {
+		return err
+	}
+	return p.root.Chmod(filePath, permissions)
+}
+
+func (p *portableRoot) SyncDirectory(directoryPath string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot flush a directory; NTFS journals its entries.
+	}
+	if err := p.checkKind(directoryPath, KindDirectory); err != nil {
+		return err
+	}
+	directory, err := p.root.Open(directoryPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (p *portableRoot) IsOpen(string, Usage) bool { return false }
+func (p *portableRoot) GetFreeBytes(string) int64 { return math.MaxInt64 }
+
+func (p *portableRoot) HidesMappedWrites(string) bool { return false }
+
+type portableFile struct {
+	*os.File
+	root *portableRoot
+	path string
+}
+
+func (f portableFile) Stat() (Info, error) {
+	info, err := f.File.Stat()
+	if err != nil {
+		return Info{}, err
+	}
+	return f.root.convertInfo(f.path, info), nil
+}
+
+func (portableFile) StartWriteback(_, _ int64) {}
+func (portableFile) Preallocate(_, _ int64)    {}

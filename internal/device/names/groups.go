@@ -1,0 +1,59 @@
+package names
+
+import (
+	"path"
+	"strings"
+)
+
+// isSharedMemoryIndex reports whether name is the index of a SQLite write-ahead log, which SQLite rebuilds.
+func isSharedMemoryIndex(name string) bool { return strings.HasSuffix(path.Ext(name), "-shm") }
+
+// IsPackage reports whether a directory called name is one document, whose files are valid only together.
+func IsPackage(name string) bool {
+	switch getPackageExtension(name) {
+	case ".fcpbundle", ".fcpxmld", ".imovielibrary", ".logicx", ".band", ".photoslibrary", ".cocatalog", ".lrlibrary", ".lrcat-data",
+		".key", ".pages", ".numbers", ".rtfd", ".scriv", ".sparsebundle", ".xcodeproj", ".app", ".git", ".hg", ".svn", ".jj", ".bzr":
+		return true
+	}
+	return false
+}
+
+// getPackageExtension drops the label of a name such as ".git (conflict ana laptop 2027-01-08)".
+func getPackageExtension(name string) string {
+	if strings.HasSuffix(name, ")") {
+		name = conflictSuffix.ReplaceAllString(name, "")
+	}
+	return strings.ToLower(path.Ext(name))
+}
+
+// findRepositoryPath returns the part of entryPath beneath the outermost git directory, or "".
+func findRepositoryPath(entryPath string) string {
+	for hasRemainder := strings.Contains(entryPath, ".git"); hasRemainder; {
+		var name string
+		if name, entryPath, hasRemainder = strings.Cut(entryPath, "/"); getPackageExtension(name) == ".git" {
+			return entryPath
+		}
+	}
+	return ""
+}
+
+// IsRepositoryLock reports whether entryPath exists only while a git command runs on this device.
+func IsRepositoryLock(entryPath string) bool {
+	innerPath := findRepositoryPath(entryPath)
+	return strings.HasSuffix(innerPath, ".lock") || innerPath == "gc.pid"
+}
+
+// IsRepositoryCache reports whether git rewrites entryPath without a change to the history, as in "git status".
+// A change to such a file yields to any other change of its repository.
+func IsRepositoryCache(entryPath string) bool {
+	innerPath := findRepositoryPath(entryPath)
+	directory, name := path.Split(innerPath)
+	isGitDirectory := directory == "" || strings.HasPrefix(directory, "modules/") || strings.HasPrefix(directory, "worktrees/")
+	return isGitDirectory && !strings.Contains(directory, "/refs/") && (name == "index" || name == "FETCH_HEAD")
+}
+
+// IsRepositoryInternal reports whether git deletes entryPath in its own maintenance, as in "git gc".
+func IsRepositoryInternal(entryPath string) bool {
+	innerPath := "/" + findRepositoryPath(entryPath)
+	return strings.Contains(innerPath, "/objects/") || strings.Contains(innerPath, "/refs/")
+}

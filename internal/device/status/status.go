@@ -1,0 +1,80 @@
+// Package status defines what a sync client reports about a directory.
+package status
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+// State summarizes a Report.
+type State string
+
+const (
+	// Synced means that the server has acknowledged every local change, and every known remote change is on disk.
+	Synced State = "synced"
+	// Pending means that changes are in transfer, or wait for an application to close a file.
+	Pending State = "pending"
+	// Blocked means that some entries cannot be synced until the user acts. The rest is synced.
+	Blocked State = "blocked"
+	// Offline means that the server is unreachable or refuses this device.
+	Offline State = "offline"
+	// Paused means that nothing is synced, because a volume is missing or full.
+	Paused State = "paused"
+)
+
+// MaxItemCount bounds each list in a Report.
+const MaxItemCount = 100
+
+// Item is an entry that is not synced, with the reason.
+type Item struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// Notice tells the user about a decision of the client or a change by someone else.
+type Notice struct {
+	Time    time.Time `json:"time"`
+	Path    string    `json:"path"`
+	Message string    `json:"message"`
+}
+
+// Report is the status of a synced directory.
+type Report struct {
+	Directory string          `json:"directory"`
+	Namespace api.NamespaceID `json:"namespace"`
+	IsRunning bool            `json:"running"`
+	State     State           `json:"state"`
+	Reason    string          `json:"reason,omitempty"`
+	Cursor    api.Seq         `json:"cursor"`
+	// PollingReason is set if the client polls because it cannot watch the directory.
+	PollingReason string `json:"polling_reason,omitempty"`
+	// VerificationNumber is set while the client compares the disk with its state for this request.
+	// A request that repeats the number gets the result of that comparison.
+	VerificationNumber uint64 `json:"verification_number,omitempty"`
+
+	EntryCount        int `json:"entry_count"`
+	PendingCount      int `json:"pending_count"`
+	BlockedCount      int `json:"blocked_count"`
+	HeldDeletionCount int `json:"held_deletion_count"`
+	HeldRewriteCount  int `json:"held_rewrite_count"`
+	LockedCount       int `json:"locked_count"`
+	ConflictCount     int `json:"conflict_count"`
+
+	// Totals since the client started. The byte counts cover block data only.
+	UploadedBytes     int64 `json:"uploaded_bytes"`
+	DownloadedBytes   int64 `json:"downloaded_bytes"`
+	ConflictCopyCount int   `json:"conflict_copy_count"`
+
+	Pending       []Item   `json:"pending,omitempty"`
+	Blocked       []Item   `json:"blocked,omitempty"`
+	Conflicts     []Item   `json:"conflicts,omitempty"`
+	Locked        []Item   `json:"locked,omitempty"` // By other users.
+	Notices       []Notice `json:"notices,omitempty"`
+	ExcludedPaths []string `json:"excluded_paths,omitempty"`
+	// OnlyPaths, if there are any, are all that is synced.
+	OnlyPaths []string `json:"only_paths,omitempty"`
+
+	// Mount is set if Directory is a mount point. Its paths start with the name of a namespace.
+	Mount *Mount `json:"mount,omitempty"`
+}

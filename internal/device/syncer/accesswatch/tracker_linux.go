@@ -1,0 +1,157 @@
+package accesswatch
+
+import (
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/readbase"
+)
+
+const (
+	writeMask = unix.IN_MODIFY | unix.IN_CREATE | unix.IN_MOVED_TO
+	watchMask = writeMask | unix.IN_OPEN | unix.IN_ACCESS | unix.IN_CLOSE | unix.IN_ONLYDIR | unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
+	// maxEventCount bounds the memory of a tracker whose events are not taken.
+	maxEventCount = 1 << 19
+)
+
+type entry struct {
+	directoryIdentity uint64
+	name              string
+}
+
+type tracker struct {
+	*monitor
+	root string
+
+	hasFailed bool
+	events    []readbase.Event
+	// undecided are the files that another process has opened, and has neither read nor written yet.
+	undecided map[entry]struct{}
+	// openCounts holds the opens, less the closes, since the last TakeEvents.
+	openCounts map[entry]int
+}
+
+// Start returns a tracker of the directory root.
+func Start(root string) (Tracker, error) {
+	shared, err := getMonitor()
+	if err != nil {
+		return nil, err
+	}
+	return &tracker{monitor: shared, root: root, undecided: map[entry]struct{}{}, openCounts: map[entry]int{}}, nil
+}
+
+func (t *tracker) Close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for watchID, target := range t.watches {
+		if target.tracker == t {
+			delete(t.watches, watchID)
+			_, _ = unix.InotifyRmWatch(t.descriptor, uint32(watchID)) // The kernel may have removed it already.
+		}
+	}
+}
+
+func (t *tracker) WatchDirectory(path string, identity uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if watchID, err := unix.InotifyAddWatch(t.descriptor, filepath.Join(t.root, path), watchMask); err == nil {
+		t.watches[int32(watchID)] = watch{t, identity}
+	} else if !localfs.IsAbsent(err) && !os.IsPermission(err) && !t.hasFailed {
+		t.hasFailed = true
+		t.discardEvents()
+	}
+}
+
+func (t *tracker) IsComplete() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !t.hasFailed
+}
+
+func (t *tracker) TakeEvents() (events []readbase.Event) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.drainQueue("", 0)
+	for file := range t.openCounts {
+		t.appendEvent(readbase.Opened, file)
+	}
+	clear(t.openCounts)
+	events, t.events = t.events, nil
+	return events
+}
+
+// IsUnread relies on relatime and strictatime, under which the first read after a change sets the atime.
+func (t *tracker) IsUnread(path string) bool {
+	var file unix.Stat_t
+	var volume unix.Statfs_t
+	path = filepath.Join(t.root, path)
+	return unix.Lstat(path, &file) == nil && unix.Statfs(path, &volume) == nil && volume.Flags&unix.ST_NOATIME == 0 && file.Atim.Nano() < file.Ctim.Nano()
+}
+
+// WasRead also counts the reads of this process.
+func (t *tracker) WasRead(path string) bool {
+	var file unix.Stat_t
+	return unix.Lstat(filepath.Join(t.root, path), &file) == nil && file.Atim.Nano() > file.Ctim.Nano()
+}
+
+func (t *tracker) recordEvent(file entry, mask uint32) {
+	if mask&unix.IN_OPEN != 0 {
+		t.undecided[file] = struct{}{}
+		t.openCounts[file]++
+		return
+	}
+	_, isUndecided := t.undecided[file]
+	if delete(t.undecided, file); mask&writeMask != 0 {
+		t.appendEvent(readbase.Written, file)
+	} else if isUndecided {
+		t.appendEvent(readbase.Read, file)
+	}
+	if mask&unix.IN_CLOSE != 0 {
+		if t.openCounts[file]--; t.openCounts[file] <= 0 {
+			delete(t.openCounts, file)
+		}
+	}
+	if mask&unix.IN_CLOSE_WRITE != 0 {
+		t.appendEvent(readbase.Released, file)
+	}
+}
+
+func (t *tracker) appendEvent(kind readbase.EventKind, file entry) {
+	event := readbase.Event{Kind: kind, DirectoryIdentity: file.directoryIdentity, Name: file.name}
+	if len(t.events) >= maxEventCount {
+		t.discardEvents()
+	} else if len(t.events) == 0 || t.events[len(t.events)-1] != event {
+		t.events = append(t.events, event)
+	}
+}
+
+func (t *tracker) discardEvents() {
+	t.events = []readbase.Event{{Kind: readbase.Lost}}
+	clear(t.undecided)
+}
+
+func (t *tracker) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
+	return hiddenFilesystem{filesystem, t.monitor}
+}
+
+// hiddenFilesystem overrides the methods that open a synced file.
+type hiddenFilesystem struct {
+	localfs.Filesystem
+	monitor *monitor
+}
+
+func (h hiddenFilesystem) Open(path string) (file localfs.File, err error) {
+	h.monitor.hideEvents(path, unix.IN_OPEN, func() { file, err = h.Filesystem.Open(path) })
+	return file, err
+}
+
+func (h hiddenFilesystem) IsOpen(path string, usage localfs.Usage) (isOpen bool) {
+	if usage == localfs.OpenForUpdate { // Slow, and opens nothing.
+		return h.Filesystem.IsOpen(path, usage)
+	}
+	h.monitor.hideEvents(path, unix.IN_OPEN|unix.IN_CLOSE_NOWRITE, func() { isOpen = h.Filesystem.IsOpen(path, usage) })
+	return isOpen
+}

@@ -1,0 +1,290 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/readbase"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// maxVacatedPathCount bounds accessLog.vacatedPaths.
+const maxVacatedPathCount = 1 << 16
+
+// accessLog keeps tree.Node.Base of each document in step with what applications read and write.
+// A document is a package, or a file outside any package.
+type accessLog struct {
+	source     readbase.Source // Nil if accesses cannot be observed.
+	trees      *tree.Tree
+	filesystem localfs.Filesystem
+	// onUnpin is called when the revision on disk becomes the base of a document.
+	onUnpin func(document *tree.Node)
+	// onDescriptorEvent is called for readbase.Opened and readbase.Released.
+	onDescriptorEvent func(node *tree.Node, kind readbase.EventKind)
+
+	directories map[uint64]*tree.Node // By identity.
+	// overwritten holds the files of each pinned document that were written here. Reading one of them says nothing about the base.
+	overwritten map[*tree.Node]map[*tree.Node]struct{}
+	// modified holds the files that a scan found changed, until the events that preceded the scan are applied.
+	modified map[*tree.Node]struct{}
+	// unresolved events name files that the next scan may find.
+	unresolved []readbase.Event
+	// deferred events were taken from source and are not yet applied.
+	deferred []readbase.Event
+	// vacatedPaths holds the bases of documents that remote changes moved or deleted, because applications save by path.
+	vacatedPaths map[string]readbase.Base
+	// movedDocuments indexes the documents by tree.Node.ReadPath.
+	movedDocuments map[string]*tree.Node
+}
+
+func newAccessLog(config Config, trees *tree.Tree) *accessLog {
+	return &accessLog{
+		source: config.Accesses, trees: trees, filesystem: config.Filesystem,
+		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]map[*tree.Node]struct{}{},
+		modified: map[*tree.Node]struct{}{}, vacatedPaths: map[string]readbase.Base{}, movedDocuments: map[string]*tree.Node{},
+	}
+}
+
+func findDocument(node *tree.Node) *tree.Node {
+	for _, side := range [...]tree.Side{tree.Local, tree.Remote} {
+		if root := planner.FindPackage(side, node); root != nil {
+			return root
+		}
+	}
+	return node
+}
+
+func hasSyncedMetadata(node *tree.Node, size, modifiedTime int64) bool {
+	return node.Synced != nil && size == node.Synced.Size && (modifiedTime == node.Synced.ModifiedTime || isRoundedTime(modifiedTime, node.Synced.ModifiedTime))
+}
+
+func (l *accessLog) isObserving() bool { return l.source != nil && l.source.IsComplete() }
+
+func (l *accessLog) watchDirectory(path string, identity uint64) {
+	if l.source != nil {
+		l.source.WatchDirectory(path, identity)
+	}
+}
+
+func (l *accessLog) trackNode(node *tree.Node) {
+	switch identity := node.Fingerprint.Identity; {
+	case l.source == nil:
+	case node.IsDirectory() && node.Local != nil:
+		l.directories[identity] = node
+	case node.IsDirectory() && l.directories[identity] == node:
+		delete(l.directories, identity)
+	case node.Kind == localfs.KindFile:
+		setMembership(l.modified, node, node.Local != nil && node.Synced != nil && !hasSyncedMetadata(node, node.Local.Size, node.Local.ModifiedTime))
+	}
+	isGone := node.Local == nil && node.IsInSync()
+	if isGone {
+		delete(l.overwritten, node)
+	}
+	if node.ReadPath != nil && !isGone {
+		l.movedDocuments[*node.ReadPath] = node
+	} else if node.ReadPath != nil && l.movedDocuments[*node.ReadPath] == node {
+		delete(l.movedDocuments, *node.ReadPath)
+	}
+}
+
+// applyEventsBeforeScan and applyEventsAfterScan surround each scan.
+func (l *accessLog) applyEventsBeforeScan() {
+	l.flushModified()
+	l.unresolved = l.applyEvents(append(l.unresolved, l.takeEvents()...))
+}
+
+func (l *accessLog) applyEventsAfterScan() {
+	l.applyEvents(l.unresolved)
+	l.unresolved = l.applyEvents(l.takeEvents())
+	l.flushModified()
+}
+
+func (l *accessLog) takeEvents() []readbase.Event {
+	if l.source == nil {
+		return nil
+	}
+	events := append(l.deferred, l.source.TakeEvents()...)
+	l.deferred = nil
+	return events
+}
+
+func (l *accessLog) flushModified() {
+	for node := range l.modified {
+		l.setOverwritten(node, true)
+	}
+	clear(l.modified)
+}
+
+func (l *accessLog) setOverwritten(node *tree.Node, isOverwritten bool) {
+	if document := findDocument(node); document.Base.IsPinned() {
+		if l.overwritten[document] == nil {
+			l.overwritten[document] = map[*tree.Node]struct{}{}
+		}
+		setMembership(l.overwritten[document], node, isOverwritten)
+	}
+}
+
+// findFile falls back to the remote tree for a file that is absent between the steps of a save.
+func (l *accessLog) findFile(event readbase.Event) *tree.Node {
+	location := tree.Location{Parent: l.directories[event.DirectoryIdentity], Name: event.Name}
+	if event.DirectoryIdentity == l.trees.Root().Fingerprint.Identity {
+		location.Parent = l.trees.Root()
+	}
+	if location.Parent == nil {
+		return nil
+	}
+	node := l.trees.FindChild(tree.Local, location)
+	if node == nil {
+		if node = l.trees.FindChild(tree.Remote, location); node != nil && !node.IsDeletedLocally() {
+			return nil
+		}
+	}
+	return node
+}
+
+// applyEvents returns the events of unknown files.
+func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.Event) {
+	for _, event := range events {
+		switch node := l.findFile(event); {
+		case event.Kind == readbase.Lost:
+			l.unpinBases()
+		case node == nil:
+			unresolved = append(unresolved, event)
+		case node.Kind != localfs.KindFile:
+		case event.Kind == readbase.Read:
+			document := findDocument(node)
+			l.clearReadPath(document)
+			if _, isOverwritten := l.overwritten[document][node]; !isOverwritten {
+				l.setBase(document, readbase.Current)
+			}
+		case event.Kind != readbase.Written:
+			l.onDescriptorEvent(node, event.Kind)
+		case findDocument(node).Base.IsPinned():
+			l.setOverwritten(node, !l.isSyncedOnDisk(node)) // Setting the mtime causes this event too.
+		}
+	}
+	return unresolved
+}
+
+func (l *accessLog) isSyncedOnDisk(node *tree.Node) bool {
+	if node.Local == nil {
+		return false
+	}
+	info, err := l.filesystem.Stat(node.GetPath(tree.Local))
+	return err == nil && hasSyncedMetadata(node, info.Size, info.ModifiedTime)
+}
+
+func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
+	if base.IsPinned() && !l.isObserving() {
+		base = readbase.Current
+	} else if document.Base.IsPinned() && !base.IsPinned() {
+		l.onUnpin(document)
+	}
+	if delete(l.overwritten, document); document.Base != base {
+		document.Base = base
+		l.trees.MarkChanged(document)
+	}
+}
+
+// unpinBases follows a period without events. A document keeps its base only if it was saved before, or if all its files are unread.
+func (l *accessLog) unpinBases() {
+	l.flushModified()
+	for document := range l.trees.All() {
+		if !document.Base.IsPinned() || len(l.overwritten[document]) > 0 || document.Synced == nil {
+			continue
+		}
+		for _, member := range l.trees.ListSubtree(tree.Local, document) {
+			if member.Local == nil || member.Kind == localfs.KindFile && !l.isUnread(member) {
+				l.setBase(document, readbase.Current)
+				break
+			}
+		}
+	}
+}
+
+// restoreBases runs at start-up, before the first scan.
+func (l *accessLog) restoreBases() {
+	for node := range l.trees.All() {
+		node.SetFlag(tree.OwnConflictCopy, false) // A save may have begun from another version meanwhile.
+		if l.isObserving() && node.Kind == localfs.KindFile && node.Local != nil && node.Base == readbase.Unused && l.source.WasRead(node.GetPath(tree.Local)) {
+			l.recordUse(node)
+		}
+	}
+	l.unpinBases()
+}
+
+func (l *accessLog) isUnread(file *tree.Node) bool {
+	path := file.GetPath(tree.Local)
+	_, err := localfs.StatExpected(l.filesystem, path, file.Fingerprint)
+	return err == nil && l.isObserving() && l.source.IsUnread(path)
+}
+
+// recordUse notes that an application has node open, which it may have read before the client started.
+func (l *accessLog) recordUse(node *tree.Node) {
+	if document := findDocument(node); document.Base == readbase.Unused {
+		l.setBase(document, readbase.Current)
+	}
+}
+
+// recordReplacement runs when a remote revision of node has just been put on disk, before the local tree shows it.
+// The events of the previous revision must have been applied, and none of the new one.
+func (l *accessLog) recordReplacement(node *tree.Node) {
+	if document := findDocument(node); document != node {
+		l.setBase(document, document.Base.ApplyReplacement(block.Hash{}))
+	} else if node.Local != nil {
+		l.setBase(node, node.Base.ApplyReplacement(node.Local.ID))
+	} else {
+		l.inheritBase(node, node.Remote.GetPath(tree.Local))
+	}
+}
+
+// applyEventsUntilRename applies the events that precede the engine's rename to location. They concern the previous entry.
+func (l *accessLog) applyEventsUntilRename(location tree.Location) {
+	rename := readbase.Event{Kind: readbase.Written, DirectoryIdentity: location.Parent.Fingerprint.Identity, Name: location.Name}
+	l.unresolved = l.applyEvents(l.unresolved) // They are earlier, and may name a package that was just installed.
+	events := l.takeEvents()
+	splitIndex := slices.Index(events, rename) + 1 // After an earlier write, the rename would have been undone.
+	for _, event := range l.applyEvents(events[:splitIndex]) {
+		if event.DirectoryIdentity != rename.DirectoryIdentity || event.Name != rename.Name {
+			l.unresolved = append(l.unresolved, event)
+		}
+	}
+	l.deferred = events[splitIndex:]
+}
+
+// recordDeparture runs before a remote change moves or deletes the local entry of node.
+func (l *accessLog) recordDeparture(node *tree.Node) {
+	if node.Base != readbase.Unused {
+		if len(l.vacatedPaths) >= maxVacatedPathCount {
+			clear(l.vacatedPaths)
+		}
+		l.vacatedPaths[node.GetPath(tree.Local)] = node.Base.ApplyReplacement(node.Local.ID)
+	}
+}
+
+// recordMove runs when a remote change has moved node to location on disk, before the local tree shows it.
+func (l *accessLog) recordMove(node *tree.Node, location tree.Location) {
+	l.applyEventsUntilRename(location)
+	l.recordDeparture(node)
+	l.recordReadPaths(node, node.GetPath(tree.Local))
+	oldPath, newPath := node.GetPath(tree.Local), location.GetPath(tree.Local)
+	for _, moved := range l.trees.ListSubtree(tree.Local, node) {
+		if moved == node || len(l.vacatedPaths)+len(l.movedDocuments) > 0 && findDocument(moved) == moved {
+			l.inheritBase(moved, newPath+moved.GetPath(tree.Local)[len(oldPath):])
+		}
+	}
+}
+
+// inheritBase gives node the base of the document that was last used at path, if there was one.
+func (l *accessLog) inheritBase(node *tree.Node, path string) {
+	base := node.Base
+	if vacated, isVacated := l.vacatedPaths[path]; isVacated {
+		base = vacated
+		delete(l.vacatedPaths, path)
+	} else if moved := l.movedDocuments[path]; moved != nil && moved != node && moved.Kind == node.Kind {
+		base = readbase.Pin(block.Hash{})
+	}
+	l.setBase(node, base)
+}

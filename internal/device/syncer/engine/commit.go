@@ -1,0 +1,306 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// A commit is sent at a quarter of the server's limits. The rest is room for a whole package.
+const (
+	preferredOperationCount = api.MaxOperationsPerCommit / 4
+	preferredRefCount       = api.MaxRefsPerCommit / 4
+	guardOperationCount     = 2
+)
+
+// commitBatch is the commit that a planning pass assembles.
+type commitBatch struct {
+	commit   statedb.PendingCommit
+	actions  map[*tree.Node]planner.Kind
+	refCount int
+	// halvingCount is the number of commits that a proxy has refused as too large.
+	halvingCount int
+}
+
+func (b *commitBatch) isFull() bool {
+	return len(b.commit.Operations) > (preferredOperationCount-1)>>b.halvingCount || b.refCount > (preferredRefCount-1)>>b.halvingCount
+}
+
+// addOperation appends the operation after which node has the base synced.
+func (b *commitBatch) addOperation(kind planner.Kind, node *tree.Node, operation api.Operation, synced *tree.Entry) error {
+	refCount := len(operation.Blocks) + len(operation.Pages)
+	if len(b.commit.Operations) >= api.MaxOperationsPerCommit-guardOperationCount || b.refCount > 0 && b.refCount+refCount > api.MaxRefsPerCommit {
+		return errPostponed
+	}
+	if node.HasFlag(tree.UnsentConflict) && kind != planner.DeleteRemote {
+		operation.ConflictOf = node.ConflictOf
+	}
+	if b.actions == nil {
+		b.actions = map[*tree.Node]planner.Kind{}
+	}
+	b.actions[node], b.refCount = kind, b.refCount+refCount
+	b.appendOperation(operation, node, synced)
+	return nil
+}
+
+// appendOperation takes the root as node for the guard of a package, which has no effect.
+func (b *commitBatch) appendOperation(operation api.Operation, node *tree.Node, synced *tree.Entry) {
+	b.commit.Operations = append(b.commit.Operations, operation)
+	b.commit.Effects = append(b.commit.Effects, statedb.Effect{Node: node, Synced: synced})
+}
+
+// appendBatch adds all of other, or returns false if b has too little room.
+func (b *commitBatch) appendBatch(other *commitBatch) bool {
+	if b.isFull() || len(b.commit.Operations)+len(other.commit.Operations) > api.MaxOperationsPerCommit || b.refCount+other.refCount > api.MaxRefsPerCommit {
+		return false
+	}
+	if b.actions == nil {
+		b.actions = map[*tree.Node]planner.Kind{}
+	}
+	maps.Copy(b.actions, other.actions)
+	b.refCount += other.refCount
+	b.commit.Operations, b.commit.Effects = append(b.commit.Operations, other.commit.Operations...), append(b.commit.Effects, other.commit.Effects...)
+	b.commit.AttachedBlocks = append(b.commit.AttachedBlocks, other.commit.AttachedBlocks...)
+	return true
+}
+
+// takeCommit empties the batch. It returns nil if there is no operation.
+func (b *commitBatch) takeCommit() *statedb.PendingCommit {
+	commit := b.commit
+	if *b = (commitBatch{halvingCount: b.halvingCount}); len(commit.Operations) == 0 {
+		return nil
+	}
+	// A random key cannot repeat after the state is restored from a backup, as a counter would.
+	commit.IdempotencyKey = client.NewIdempotencyKey()
+	return &commit
+}
+
+// getRemoteAddress expresses location relative to its nearest ancestor that exists on the server.
+func getRemoteAddress(location tree.Location) (parentID api.FileID, path string) {
+	for path = location.Name; location.Parent.Remote == nil; {
+		location = location.Parent.Local.Location
+		path = location.Name + "/" + path
+	}
+	return location.Parent.FileID, path
+}
+
+// committer assembles commits, sends them and applies their results.
+type committer struct {
+	*syncedDirectory
+	holds *changeGuard
+	jobs  *jobScheduler
+
+	batch commitBatch
+}
+
+func (c *committer) getBaseRevision(node *tree.Node) api.Seq {
+	if node.IsDirectory() {
+		return c.state.Cursor
+	}
+	return node.Revision
+}
+
+func (c *committer) batchPut(node *tree.Node, version *tree.Entry, uploaded upload) error {
+	operation := api.Operation{Op: api.OpPut, Blocks: uploaded.content.Blocks, Pages: uploaded.content.Pages}
+	operation.ModifiedTime, operation.IsExecutable = time.Unix(0, version.ModifiedTime).UTC(), version.IsExecutable
+	if err := c.batchVersion(node, version, operation); err != nil {
+		return err
+	}
+	c.batch.commit.AttachedBlocks = append(c.batch.commit.AttachedBlocks, uploaded.attachedBlocks...)
+	return nil
+}
+
+// batchVersion addresses operation, which creates or replaces the remote entry of node with version.
+func (c *committer) batchVersion(node *tree.Node, version *tree.Entry, operation api.Operation) error {
+	if node.Remote == nil {
+		operation.ParentID, operation.Path = getRemoteAddress(version.Location)
+	} else {
+		operation.FileID, operation.BaseRevision, version = node.FileID, node.Revision, node.Synced.WithContent(version.Content)
+	}
+	return c.batch.addOperation(planner.Upload, node, operation, version)
+}
+
+func (c *committer) newMoveOperation(node *tree.Node, destination tree.Location) api.Operation {
+	operation := api.Operation{Op: api.OpMove, BaseRevision: c.getBaseRevision(node)}
+	if node.Remote != nil {
+		operation.FileID = node.FileID
+	} else {
+		operation.ParentID, operation.Path = getRemoteAddress(node.Local.Location)
+	}
+	operation.DestinationParentID, operation.Destination = getRemoteAddress(destination)
+	return operation
+}
+
+func (c *committer) batchMove(kind planner.Kind, node *tree.Node, destination tree.Location) error {
+	return c.batch.addOperation(kind, node, c.newMoveOperation(node, destination), node.Synced.WithLocation(destination))
+}
+
+// batchDeletion checks once more that node is absent from a directory that is itself intact.
+func (c *committer) batchDeletion(node *tree.Node) error {
+	if err := c.holds.checkDeletable(node); err != nil {
+		return err
+	}
+	location := node.Remote.Location
+	if location.Parent.Local != nil {
+		if err := errors.Join(c.scanner.GetListingError(location.Parent), c.verifyDirectory(location.Parent)); err != nil {
+			return err
+		}
+		path := location.GetPath(tree.Local)
+		if info, err := c.config.Filesystem.Stat(path); err != nil && !localfs.IsAbsent(err) {
+			return err
+		} else if err == nil && c.scanner.IsSyncable(path, info) && !c.isOccupied(tree.Local, location) {
+			return localfs.ErrChanged
+		}
+	}
+	return c.batch.addOperation(planner.DeleteRemote, node, api.Operation{Op: api.OpDelete, FileID: node.FileID, BaseRevision: c.getBaseRevision(node)}, nil)
+}
+
+// sendPendingCommit returns nil once the outcome of the pending commit, if any, is known.
+func (c *committer) sendPendingCommit(ctx context.Context) error {
+	commit := c.state.Commit
+	if commit == nil {
+		return nil
+	}
+	result, err := c.sendCommit(ctx, commit)
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && isRefusalOfOperations(problem) {
+		c.handleRefusal(commit, problem)
+	} else if err != nil {
+		return err
+	} else {
+		c.state.CommittedSeq = max(c.state.CommittedSeq, result.Seq)
+		for index, effect := range commit.Effects {
+			c.applyEffect(commit.Operations[index], effect, result.Files[index])
+		}
+	}
+	c.state.Commit, c.queue.hasProgress = nil, true
+	return nil
+}
+
+// sendCommit attaches blocks to the first attempt only. Unless that was applied, the next one gives
+// api.CodeMissingBlocks and a job uploads them, so that unavailable storage does not block the engine.
+func (c *committer) sendCommit(ctx context.Context, commit *statedb.PendingCommit) (api.CommitResult, error) {
+	request := client.Commit{Operations: commit.Operations, HistoryID: c.state.HistoryID, IdempotencyKey: commit.IdempotencyKey, KeepLogs: true}
+	request.Blocks, commit.AttachedBlocks = commit.AttachedBlocks, nil
+	for _, attached := range request.Blocks {
+		c.transfers.UploadedBytes.Add(int64(attached.Size))
+	}
+	result, err := c.config.Server.Commit(ctx, c.config.Namespace, request)
+	switch code := api.GetCode(err); {
+	case len(request.Blocks) > 0 && (code == api.CodeStorageFull || code == api.CodeInvalidBlock || code == api.CodeTooLarge):
+		return c.sendCommit(ctx, commit)
+	case code == api.CodeMissingBlocks || code == api.CodeStorageFull:
+		return c.cancelCommit(ctx, request, err)
+	}
+	return result, err
+}
+
+// cancelCommit makes refusal final. The server does not record it under the idempotency key, so a delayed attempt
+// of request could still be applied. Deleting a file ID that never exists records a refusal under that key.
+// If a delayed attempt has used the key first, cancelCommit returns the outcome of that attempt instead.
+func (c *committer) cancelCommit(ctx context.Context, request client.Commit, refusal error) (api.CommitResult, error) {
+	cancellation := client.Commit{
+		Operations: []api.Operation{{Op: api.OpDelete, FileID: math.MaxInt64, BaseRevision: 1}},
+		HistoryID:  request.HistoryID, IdempotencyKey: request.IdempotencyKey,
+	}
+	_, err := c.config.Server.Commit(ctx, c.config.Namespace, cancellation)
+	switch code := api.GetCode(err); {
+	case code == api.CodeIdempotencyKeyReused:
+		return c.config.Server.Commit(ctx, c.config.Namespace, request)
+	case err == nil || code == api.CodeConflict || code == api.CodeNotFound:
+		err = refusal
+	}
+	return api.CommitResult{}, err
+}
+
+// isRefusalOfOperations is false for refusals that say nothing about an earlier attempt.
+func isRefusalOfOperations(problem *api.Problem) bool {
+	switch problem.Code {
+	case api.CodeUnauthenticated, api.CodeNamespaceNotFound, api.CodeHistoryMismatch, api.CodeOverloaded:
+		return false
+	}
+	return problem.Status < http.StatusInternalServerError || problem.Code == api.CodeStorageFull
+}
+
+func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, result api.FileResult) {
+	node := effect.Node
+	// Creating a directory that another device has just created succeeds with that device's revision.
+	c.state.CommittedSeq = max(c.state.CommittedSeq, result.Revision)
+	if node.ID == tree.RootID {
+		return
+	}
+	c.queue.pushNode(node)
+	if owner := c.trees.FindByFileID(result.FileID); owner != nil && owner != node {
+		return // The other device moved a known directory there; the planner sees a name collision.
+	}
+	if operation.Op == api.OpDelete {
+		for _, descendant := range c.trees.ListSubtree(tree.Remote, node) {
+			c.trees.SetSynced(descendant, nil)
+		}
+	}
+	if node.Local == nil {
+		node.Fingerprint.Stamp = 0 // It vouched for the previous synced content.
+	}
+	node.SetFlag(tree.UnsentConflict|tree.OverwrittenByMove, false)
+	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
+	c.jobs.forgetNode(node)
+	c.trees.SetFileID(node, result.FileID)
+	c.trees.SetSynced(node, effect.Synced)
+}
+
+// handleRefusal delays the refused operation and queues the others, so that one bad entry does not stall the rest.
+func (c *committer) handleRefusal(commit *statedb.PendingCommit, problem *api.Problem) {
+	c.remote.needsJournalRead = true
+	canShrink := problem.Code == api.CodeTooLarge && problem.OperationIndex == nil && len(commit.Effects) > 1 && preferredOperationCount>>c.batch.halvingCount > 1
+	if canShrink {
+		c.batch.halvingCount++
+	}
+	for index, effect := range slices.Backward(commit.Effects) {
+		switch node := effect.Node; {
+		case node.ID == tree.RootID:
+			// The guard of a package follows its operations. Delaying one of them delays the package.
+			if problem.OperationIndex != nil && *problem.OperationIndex == index {
+				problem.OperationIndex = new(index - 1)
+			}
+		case canShrink, problem.OperationIndex != nil && *problem.OperationIndex != index:
+			c.queue.pushNode(node)
+		case problem.Code == api.CodeMissingBlocks:
+			c.jobs.forgetNode(node)
+			c.jobs.missingBlocks[node] = problem.MissingBlocks
+			fallthrough
+		case problem.Code == api.CodeConflict, problem.Code == api.CodeIdempotencyKeyReused: // See cancelCommit.
+			c.queue.delayNode(node, delayBrief, problem.Error(), c.config.Now())
+		default:
+			c.handleFailure(node, problem)
+		}
+	}
+}
+
+// batchSupersededUpload commits the uploaded version of a file that has been saved again,
+// if nothing else has changed since the planner chose to upload it. It reports whether it did.
+func (c *committer) batchSupersededUpload(node *tree.Node) bool {
+	uploaded, isUploaded := c.jobs.uploads[node]
+	if !isUploaded || !c.jobs.standaloneUploads[node] {
+		return false
+	}
+	delete(c.jobs.standaloneUploads, node)
+	start := uploaded.startState
+	isRewritten := node.Local.Size != start.local.Size || node.Local.ModifiedTime != start.local.ModifiedTime
+	if !isRewritten || node.Local.Location != start.local.Location || !node.Synced.Equal(start.synced) || node.Revision != start.revision {
+		return false
+	}
+	if node.Remote == nil && (node.Synced != nil || node.Local.Parent.Remote == nil || c.isOccupied(tree.Remote, node.Local.Location)) {
+		return false
+	}
+	return c.batchPut(node, start.local, uploaded) == nil
+}

@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// addComponents creates the components in the order of their dependencies, which have no cycle.
+func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
+	directory := e.syncedDirectory
+	e.usage = &usageMonitor{syncedDirectory: directory, writers: newWriterState(), lastUses: map[*tree.Node]usage{}}
+	e.holds = newChangeGuard(directory)
+	e.permissions = &permissionKeeper{syncedDirectory: directory, readOnlyIdentities: map[*tree.Node]uint64{}}
+	e.selection = &pathSelection{syncedDirectory: directory}
+	e.jobs = newJobScheduler(directory, e.usage, e.holds)
+	e.restoration = &restoreDetector{syncedDirectory: directory, holds: e.holds, jobs: e.jobs, watchedEdits: findWatchedEdits(directory.state)}
+	e.copies = newCopyRegistry(directory, e.usage)
+	e.aliases = &aliasTable{syncedDirectory: directory, copies: e.copies, filesystem: aliasedFilesystem}
+	e.saves = &saveChecker{
+		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, copies: e.copies, stagedChanges: map[*tree.Node]map[bool]stagedChange{},
+	}
+	e.disk = &diskWriter{syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
+	e.commits = &committer{syncedDirectory: directory, holds: e.holds, jobs: e.jobs}
+	e.journal = &journalFollower{syncedDirectory: directory, permissions: e.permissions, selection: e.selection, commits: e.commits}
+	e.downloads = &packageDownloader{
+		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, jobs: e.jobs, copies: e.copies,
+		disk: e.disk, versions: map[*tree.Node]packageVersion{},
+	}
+	e.conflicts = &conflictResolver{
+		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, jobs: e.jobs, restoration: e.restoration,
+		copies: e.copies, disk: e.disk, downloads: e.downloads, waitCounts: map[*tree.Node]int{},
+	}
+	e.uploads = newUploader(directory, e.holds, e.jobs, e.saves, e.commits)
+	e.executor = &executor{
+		syncedDirectory: directory, usage: e.usage, holds: e.holds, jobs: e.jobs, restoration: e.restoration,
+		aliases: e.aliases, saves: e.saves, disk: e.disk, commits: e.commits, downloads: e.downloads, conflicts: e.conflicts,
+		uploads: e.uploads, renamedFiles: newRenamedFiles(),
+	}
+	e.local = &localObserver{syncedDirectory: directory, usage: e.usage, holds: e.holds, selection: e.selection}
+	e.reporter = &reporter{
+		syncedDirectory: directory, usage: e.usage, holds: e.holds, permissions: e.permissions, jobs: e.jobs,
+		copies: e.copies, uploads: e.uploads, local: e.local,
+	}
+
+	directory.isBusy, directory.advanceMembers = conditions{e.executor}.IsBusy, e.executor.advanceMembers
+	e.accesses.onUnpin, e.accesses.onDescriptorEvent = e.copies.releaseOwnCopy, e.usage.handleDescriptorEvent
+	e.scanner.OnDirectory, e.scanner.OnProgress = e.local.watchDirectory, e.local.saveScanProgress
+}
+
+// UpdateLocalTree applies the accesses and changes that applications have made. RunStep calls it.
+func (e *Engine) UpdateLocalTree() error { return e.local.updateLocalTree() }
+
+// SetSelection replaces ExcludedPaths and OnlyPaths. The caller stores them.
+func (e *Engine) SetSelection(excludedPaths, onlyPaths []string) {
+	e.selection.setSelection(excludedPaths, onlyPaths)
+}
+
+// VerifyLocalTree finds every change made before the call, without relying on notifications.
+func (e *Engine) VerifyLocalTree() error { return e.local.verifyLocalTree() }
+
+// RejectHeldChanges undoes the uncommitted deletions and the held rewrites and renames.
+// A rewritten file moves into the state directory, because it may be a real edit.
+func (e *Engine) RejectHeldChanges() error { return e.holds.rejectHeldChanges() }
+
+// ConfirmDeletions lets the held changes, and the deletions caused by a mount change, proceed.
+func (e *Engine) ConfirmDeletions() { e.holds.confirmDeletions() }
+
+// RestoreDeletions cancels all uncommitted local deletions, so the entries are downloaded again.
+func (e *Engine) RestoreDeletions() { e.holds.restoreDeletions() }
+
+// BuildOfflineReport returns the status of a stopped client, without contacting the server or saving. The engine is then discarded.
+func (e *Engine) BuildOfflineReport() (status.Report, error) { return e.reporter.buildOfflineReport() }
+
+// BuildReport returns the current status. Its cost is linear in the number of entries.
+func (e *Engine) BuildReport() status.Report { return e.reporter.buildReport() }
+
+// IsRescanDue reports whether the last full scan is older than interval, and much older than it took.
+func (e *Engine) IsRescanDue(interval time.Duration) bool { return e.local.isRescanDue(interval) }
+
+// ScanChanges updates the local tree from the inbox. RunStep calls it.
+func (e *Engine) ScanChanges() error { return e.local.scanChanges() }

@@ -1,0 +1,277 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/companions"
+	"github.com/tessera-drive/tessera/internal/device/conflict"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// errCopyUnsettled means that the previous losing save of a file is not yet committed.
+var errCopyUnsettled = errors.New("waiting for its conflict copy to sync")
+
+// conflictWaitFormat wraps the reason why a package or group cannot yet be moved aside. Its application would go on writing to both versions.
+const conflictWaitFormat = "conflicts with another device's change, and becomes a conflict copy once it is closed: %w"
+
+// conflictResolver executes the resolutions of package conflict.
+type conflictResolver struct {
+	*syncedDirectory
+	usage       *usageMonitor
+	permissions *permissionKeeper
+	jobs        *jobScheduler
+	restoration *restoreDetector
+	copies      *copyRegistry
+	disk        *diskWriter
+	downloads   *packageDownloader
+
+	// waitCounts limits how often a losing save waits for the previous one to sync.
+	waitCounts map[*tree.Node]int
+}
+
+// resolveEditConflict executes planner.CopyConflict, unless one version turns out to precede the other.
+// That happens when the base is lost or stale: after a crash, or a restore of the client or the server.
+func (r *conflictResolver) resolveEditConflict(ctx context.Context, node *tree.Node) error {
+	if node.Kind != localfs.KindFile {
+		return r.makeConflictCopy(ctx, node)
+	}
+	changes := planner.DescribeChanges(node)
+	if changes.IsLockFile = r.usage.isLockFile(node); conflict.Resolve(changes) == conflict.KeepSeparate {
+		return errLockContended
+	}
+	base := node.Local
+	if node.Synced != nil {
+		base = node.Synced
+	} else if r.config.Database.IsFormerVersion(node.GetPath(tree.Local), node.Remote.Content) {
+		r.trees.SetSynced(node, base.WithContent(node.Remote.Content))
+		return nil
+	}
+	if isDownloaded, err := r.restoration.isUnrecordedDownload(ctx, node); err != nil {
+		return err
+	} else if isDownloaded {
+		r.trees.SetSynced(node, base.WithContent(node.Local.Content))
+		return nil
+	}
+	return r.makeConflictCopy(ctx, node)
+}
+
+// makeConflictCopy moves the local version of a file or package aside, and puts the remote one at its path.
+// The version becomes the next revision of this device's unresolved copy if it continues that copy.
+func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node) error {
+	winner, err := r.stageWinner(ctx, node, r.trees.ListSubtree(tree.Remote, node))
+	if err != nil {
+		return err
+	}
+	if node.IsDirectory() {
+		if err := r.usage.checkUnused(node); err != nil {
+			return fmt.Errorf(conflictWaitFormat, err)
+		}
+	}
+	// A file that was created while the name was vacant may be a new document.
+	if (!node.Base.IsPinned() || node.Synced == nil) && !r.copies.isStaleEditorOpen(node) {
+		r.copies.releaseOwnCopy(node)
+	}
+	if _, err := localfs.StatExpected(r.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint); err != nil {
+		return err
+	}
+	snapshot, err := r.getStagingArea(node.Local.Parent).TakeSnapshot(node.GetPath(tree.Local))
+	if err != nil {
+		return err
+	}
+	conflictCopy, location, err := r.vacateOwnCopy(node)
+	if err != nil {
+		return err
+	}
+	recordWinner, err := r.exchangeWithWinner(node, winner, location)
+	if err != nil {
+		if conflictCopy != nil {
+			r.forgetLocalDeletions(r.trees.ListSubtree(tree.Remote, conflictCopy)) // No user has deleted it.
+		}
+		return err
+	}
+	if conflictCopy == nil {
+		conflictCopy = r.trees.AddNode(node.Kind)
+		conflictCopy.SetFlag(tree.OwnConflictCopy, true)
+		r.copies.linkConflict(conflictCopy, node)
+	}
+	delete(r.waitCounts, node)
+	r.copies.rememberStaleEditor(node)
+	r.copies.reportConflictCopy(node, location, "was changed here and on another device")
+	if moved, err := r.getStagingArea(location.Parent).TakeSnapshot(location.GetPath(tree.Local)); err != nil || moved.ComputeChecksum() != snapshot.ComputeChecksum() {
+		// After a save just before the exchange, no event says which version a read has seen.
+		r.accesses.applyEventsBeforeScan()
+		conflictCopy.SetFlag(tree.OwnConflictCopy, false)
+	}
+	r.transferToCopy(node, conflictCopy, location)
+	r.copies.recordCopyChecksum(conflictCopy, snapshot.ComputeChecksum())
+	delete(r.downloads.versions, node)
+	recordWinner()
+	return nil
+}
+
+// transferToCopy records that the local entry of node was renamed to location, where it belongs to conflictCopy.
+func (r *conflictResolver) transferToCopy(node, conflictCopy *tree.Node, location tree.Location) {
+	var previousID block.Hash
+	if node.Synced != nil {
+		previousID = node.Synced.ID
+	}
+	if findDocument(node) == node {
+		r.accesses.setBase(node, node.Base.ApplyConflict(previousID))
+		r.accesses.recordDeparture(node) // The server may give its path to another entry before it is downloaded.
+		if node.Remote != nil && node.Remote.Location != node.Local.Location {
+			r.accesses.recordReadPaths(node, node.GetPath(tree.Local))
+		}
+	}
+	r.permissions.restoreCopyPermissions(node, location)
+	entry := node.Local.WithLocation(location)
+	conflictCopy.Fingerprint = node.Fingerprint
+	conflictCopy.SetFlag(tree.HashedWhileOpen, node.HasFlag(tree.HashedWhileOpen))
+	// The requested scan finds the members of a package again as new entries. The copy waits for it.
+	r.queue.delayNode(conflictCopy, delayBrief, "new conflict copy", r.config.Now())
+	for _, member := range slices.Backward(r.trees.ListSubtree(tree.Local, node)) {
+		member.Fingerprint = localfs.Fingerprint{}
+		member.SetFlag(tree.HashedWhileOpen, false)
+		r.trees.SetEntries(member, nil, nil, member.Remote)
+	}
+	r.forgetLocalDeletions(r.trees.ListSubtree(tree.Remote, node))
+	r.trees.SetLocal(conflictCopy, entry)
+}
+
+// vacateOwnCopy returns the location for a losing version of node. If that is the location
+// of an existing copy, it removes the copy's committed version from disk and returns its node.
+func (r *conflictResolver) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Location, error) {
+	ownCopy := r.copies.findOwnCopy(node)
+	if ownCopy == nil || r.queue.isDelayed(ownCopy) && r.queue.delays[ownCopy].class != delayBrief {
+		return nil, r.copies.findConflictLocation(node.Local.Location), nil
+	}
+	if !ownCopy.IsInSync() || r.isBusy(ownCopy) {
+		if r.waitCounts[node]++; r.waitCounts[node] < maxBriefAttempts || r.jobs.running[ownCopy] != "" {
+			return nil, tree.Location{}, errCopyUnsettled
+		}
+		return nil, r.copies.findConflictLocation(node.Local.Location), nil
+	}
+	members := r.trees.ListSubtree(tree.Local, ownCopy)
+	snapshot, err := r.downloads.takeVerifiedSnapshot(ownCopy)
+	hasUncommittedData := len(snapshot) != len(members) || slices.ContainsFunc(members, func(member *tree.Node) bool { return !member.IsInSync() })
+	if err != nil || hasUncommittedData || snapshot.ComputeChecksum() != r.state.CopyChecksums[ownCopy.ID] {
+		return nil, r.copies.findConflictLocation(node.Local.Location), nil // Someone is working on the copy.
+	}
+	location := ownCopy.Local.Location
+	if err := r.getStagingArea(location.Parent).RemoveEntry(ownCopy.GetPath(tree.Local), snapshot); err != nil {
+		return nil, tree.Location{}, err
+	}
+	for _, member := range slices.Backward(members) {
+		r.trees.SetLocal(member, nil)
+	}
+	return ownCopy, location, nil
+}
+
+func (r *conflictResolver) renameCollision(node, occupant *tree.Node) error {
+	location := r.copies.findConflictLocation(node.Local.Location)
+	if err := r.disk.renameEntry(node, location); err != nil {
+		return err
+	}
+	r.copies.reportConflictCopy(node, location, "has a name that another entry uses")
+	node.SetFlag(tree.OwnConflictCopy, false)
+	r.copies.linkConflict(node, occupant)
+	r.trees.SetLocal(node, node.Local.WithLocation(location))
+	return nil
+}
+
+// keepLocal executes planner.KeepLocal. The conflict link tells both users; of nested directories only the topmost gets one.
+func (r *conflictResolver) keepLocal(node *tree.Node, members []*tree.Node) {
+	if !node.IsDirectory() || node.Local.Parent.Remote != nil {
+		node.SetFlag(tree.OwnConflictCopy, false)
+		r.copies.linkConflict(node, node)
+		r.addNotice(node.GetPath(tree.Local), conflict.KeptLocalNotice)
+	}
+	for _, member := range members {
+		if member.Remote == nil {
+			r.trees.SetFileID(member, 0)
+			r.trees.SetSynced(member, nil)
+		}
+	}
+}
+
+// keepRemote executes planner.KeepRemote.
+func (r *conflictResolver) keepRemote(node *tree.Node, members []*tree.Node) {
+	if node.IsMoved(tree.Remote) && isBeneath(node.Synced.Parent, r.trees.Root()) {
+		r.accesses.recordReadPath(node, node.Synced.GetPath(tree.Local)) // The deletion may be part of a save.
+	}
+	if !node.IsDirectory() || node.Remote.Parent.Local != nil {
+		if node.ConflictOf == 0 && !node.IsMoved(tree.Remote) && r.hasRemoteChangeBeneath(node) {
+			r.copies.linkConflict(node, node)
+		}
+		r.addNotice(node.GetPath(tree.Remote), conflict.KeptRemoteNotice)
+	}
+	r.forgetLocalDeletions(members)
+}
+
+func (r *conflictResolver) hasRemoteChangeBeneath(node *tree.Node) bool {
+	return slices.ContainsFunc(r.trees.ListSubtree(tree.Remote, node), func(member *tree.Node) bool {
+		return member.Remote.DiffersFrom(member.Synced) && !r.isExcluded(member)
+	})
+}
+
+// makeGroupCopy executes planner.CopyGroup. The copies have names under which they are again a group.
+// The primary file moves first. After a crash it counts as renamed, so the group still conflicts and is reunited.
+func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.Node) error {
+	winner, err := r.stageWinner(ctx, members[0], members)
+	if err != nil {
+		return err
+	}
+	if err := r.downloads.checkGroupReplaceable(members); err != nil {
+		return fmt.Errorf(conflictWaitFormat, err)
+	}
+	primary := members[0]
+	onDisk := slices.DeleteFunc(slices.Clone(members), func(member *tree.Node) bool { return member.Local == nil })
+	current := tree.Location{Parent: onDisk[0].Local.Parent, Name: companions.GetPrimaryName(onDisk[0].Local.Name)}
+	// After a crash, the saved state is what recognizes the renamed primary file.
+	r.unsyncedDirectories[current.Parent] = struct{}{}
+	if err := r.saveState(); err != nil {
+		return err
+	}
+	copyLocation := current // After a crash, the primary file may have its conflict name already.
+	if primary.Local == nil || r.isOccupied(tree.Remote, current) || !names.IsConflictName(current.Name, r.copies.getAuthor()) {
+		copyLocation = r.copies.findConflictLocation(current)
+	}
+	// A companion beside another primary file is valid with that one, whatever the server knows it as.
+	onDisk = slices.DeleteFunc(onDisk, func(member *tree.Node) bool {
+		owner := r.trees.FindChild(tree.Local, tree.Location{Parent: member.Local.Parent, Name: companions.GetPrimaryName(member.Local.Name)})
+		isForeign := member != primary && owner != nil && owner != primary
+		if isForeign {
+			r.transferToCopy(member, r.trees.AddNode(member.Kind), member.Local.Location)
+		}
+		return isForeign
+	})
+	for _, member := range onDisk {
+		location := copyLocation
+		if member != primary {
+			location.Name = companions.RenameCompanion(member.Local.Name, copyLocation.Name)
+		}
+		if location != member.Local.Location {
+			if !r.isFree(location) { // The primary file moved, and has this companion under both names.
+				location = r.copies.findConflictLocation(member.Local.Location)
+			}
+			if err := r.disk.renameEntry(member, location); err != nil {
+				return err
+			}
+		}
+		conflictCopy := r.trees.AddNode(member.Kind)
+		if member == onDisk[0] {
+			r.copies.linkConflict(conflictCopy, primary)
+			r.copies.reportConflictCopy(member, location, "was changed here and on another device")
+		}
+		r.transferToCopy(member, conflictCopy, location)
+	}
+	r.forgetLocalDeletions(members)
+	delete(r.downloads.versions, primary)
+	return r.downloads.installSupersededGroup(members, winner)
+}

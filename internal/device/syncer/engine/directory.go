@@ -1,0 +1,257 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// syncedDirectory is what all components of an Engine share: its dependencies, the stored state, and the queue of changed nodes.
+type syncedDirectory struct {
+	*Inbox
+	config    Config
+	state     *statedb.State
+	trees     *tree.Tree
+	scanner   *scanner.Scanner
+	transfers *transfer.Manager
+	queue     workQueue
+	accesses  *accessLog
+	remote    remoteState
+
+	// isBusy and advanceMembers are those of the executor, which depends on their callers.
+	isBusy         func(node *tree.Node) bool
+	advanceMembers func(ctx context.Context, members []*tree.Node)
+
+	mountPoints map[*tree.Node]struct{}
+	// trackingStartTime is when the engine started, or last discarded the synced tree.
+	trackingStartTime time.Time
+	durableCursor     api.Seq
+	// unsyncedDirectories have entries that the engine changed and has not fsynced.
+	unsyncedDirectories map[*tree.Node]struct{}
+	saveError           error // Of saveScanProgress and addExclusion.
+}
+
+// remoteState is what the engine knows about the server besides the remote tree.
+type remoteState struct {
+	identity         api.Identity
+	needsJournalRead bool
+	isRootVerified   bool
+	offlineError     error
+	retryTime        time.Time
+}
+
+// isExcluded is false for an entry that is on disk at its remote path: a new rule never removes a file.
+func (d *syncedDirectory) isExcluded(node *tree.Node) bool {
+	if node.Remote == nil {
+		return false
+	}
+	remotePath := node.GetPath(tree.Remote)
+	isExcluded := d.scanner.IsIgnored(remotePath, node.IsDirectory()) || d.validateLocalPath(remotePath) != nil
+	isExcluded = isExcluded || d.config.IsUploadOnly && node.Local == nil
+	return isExcluded && (node.Local == nil || node.GetPath(tree.Local) != remotePath)
+}
+
+const maxLoggedFailures = 100
+
+// saveState makes the engine's changes to directories durable, and then records them.
+func (d *syncedDirectory) saveState() error {
+	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor
+	for _, directory := range listSortedNodes(d.unsyncedDirectories) {
+		var err error
+		if directory.Local != nil {
+			err = d.config.Filesystem.SyncDirectory(directory.GetPath(tree.Local))
+		}
+		switch {
+		case localfs.IsAbsent(err) && d.state.Commit == nil:
+			// The directory has just moved. Nothing is saved until a scan has found it.
+			d.RequestScan(directory.GetPath(tree.Local), false)
+			return nil
+		case localfs.IsAbsent(err), errors.Is(err, fs.ErrPermission), errors.Is(err, errors.ErrUnsupported), errors.Is(err, syscall.EINVAL):
+			// A directory that cannot be fsynced must not stop the others from syncing.
+		case err != nil:
+			return err
+		}
+		delete(d.unsyncedDirectories, directory)
+	}
+	d.durableCursor = d.state.Cursor
+	return d.config.Database.Save(d.state, isDurable)
+}
+
+func (d *syncedDirectory) saveStateDurably() error {
+	d.unsyncedDirectories[d.trees.Root()] = struct{}{}
+	return d.saveState()
+}
+
+// transferLocal gives the local entry of source to target, with any fsync that is pending for it.
+func (d *syncedDirectory) transferLocal(source, target *tree.Node) {
+	if _, isUnsynced := d.unsyncedDirectories[source]; isUnsynced {
+		d.unsyncedDirectories[target] = struct{}{}
+	}
+	d.trees.TransferLocal(source, target, source.Local.Location)
+}
+
+// GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.
+func (d *syncedDirectory) GetCursor() (cursor api.Cursor, isValid bool) {
+	isValid = d.state.HasRemoteTree && api.GetCode(d.remote.offlineError) != api.CodeNamespaceNotFound
+	return api.Cursor{Namespace: d.config.Namespace, Seq: d.state.Cursor, HistoryID: d.state.HistoryID}, isValid
+}
+
+func (d *syncedDirectory) setOfflineError(err error) {
+	if d.remote.offlineError = err; err != nil {
+		d.remote.needsJournalRead, d.remote.retryTime = true, d.config.Now().Add(offlineRetryInterval)
+	}
+}
+
+// addNotice logs a message and keeps it for status.
+func (d *syncedDirectory) addNotice(path, message string) {
+	d.config.Logger.Info("notice", "path", path, "message", message)
+	notices := slices.DeleteFunc(d.state.Notices, func(notice status.Notice) bool { return notice.Path == path && notice.Message == message })
+	notices = append(notices, status.Notice{Time: d.config.Now(), Path: path, Message: message})
+	d.state.Notices = notices[max(0, len(notices)-status.MaxItemCount):]
+}
+
+// findFreeLocation returns the first name from formatName that neither tree uses in parent.
+func (d *syncedDirectory) findFreeLocation(parent *tree.Node, formatName func(attempt int) string) tree.Location {
+	for attempt := 1; ; attempt++ {
+		if location := (tree.Location{Parent: parent, Name: formatName(attempt)}); d.isFree(location) {
+			return location
+		}
+	}
+}
+
+func (d *syncedDirectory) findTemporaryLocation(current tree.Location) tree.Location {
+	return d.findFreeLocation(current.Parent, func(attempt int) string { return names.FormatTemporaryName(current.Name, attempt) })
+}
+
+func (d *syncedDirectory) isFree(location tree.Location) bool {
+	return !d.isOccupied(tree.Local, location) && !d.isOccupied(tree.Remote, location)
+}
+
+func (d *syncedDirectory) isOccupied(side tree.Side, location tree.Location) bool {
+	for range d.trees.FindOccupants(side, location) {
+		return true
+	}
+	return false
+}
+
+// getStagingArea returns the area on the volume of the local directory parent, or of its nearest local ancestor.
+func (d *syncedDirectory) getStagingArea(parent *tree.Node) staging.Area {
+	for parent.Local == nil {
+		parent = parent.Remote.Parent
+	}
+	for parent.ID != tree.RootID && !parent.HasFlag(tree.MountPoint) {
+		parent = parent.Local.Parent
+	}
+	return staging.Area{Filesystem: d.config.Filesystem, VolumePath: parent.GetPath(tree.Local), WatchDirectory: d.accesses.watchDirectory}
+}
+
+func (d *syncedDirectory) listStagingAreas() (areas []staging.Area) {
+	for _, volume := range append(listSortedNodes(d.mountPoints), d.trees.Root()) {
+		areas = append(areas, d.getStagingArea(volume))
+	}
+	return areas
+}
+
+// forgetLocalDeletions makes the locally deleted ones among nodes download again.
+func (d *syncedDirectory) forgetLocalDeletions(nodes []*tree.Node) {
+	for _, node := range nodes {
+		if node.IsDeletedLocally() {
+			d.trees.SetSynced(node, nil)
+		}
+	}
+}
+
+// handleFailure schedules the retry of node after err, which may be nil.
+func (d *syncedDirectory) handleFailure(node *tree.Node, err error) {
+	class := delayBlocked
+	unsettled, isUnsettled := errors.AsType[transfer.UnsettledError](err)
+	switch {
+	case err == nil || errors.Is(err, errPostponed):
+		return
+	case errors.Is(err, localfs.ErrChanged):
+		class = delayBrief
+		d.requestNodeScan(node)
+	case isUnsettled, errors.Is(err, transfer.ErrNeedsHash), errors.Is(err, errCopyUnsettled):
+		class = delayBrief
+	case errors.Is(err, staging.ErrInUse), errors.Is(err, transfer.ErrBeingWritten):
+		class = delayInUse
+	case d.queue.delays[node] == nil && len(d.queue.delays) < maxLoggedFailures && !errors.Is(err, context.Canceled):
+		d.config.Logger.Warn("entry is blocked and will be retried", "path", getDisplayPath(node), "error", err)
+	}
+	d.queue.delayNode(node, class, err.Error(), d.config.Now())
+	if isUnsettled {
+		d.queue.setRetryTime(node, d.config.Now().Add(unsettled.Remaining))
+	}
+}
+
+// requestNodeScan rescans the places where node is, and where it is to go.
+func (d *syncedDirectory) requestNodeScan(node *tree.Node) {
+	for _, entry := range [...]*tree.Entry{node.Local, node.Remote} {
+		if entry != nil && entry.Parent.Local != nil {
+			d.RequestScan(entry.GetPath(tree.Local), true)
+		}
+	}
+}
+
+// validateLocalPath returns an error if this device cannot store an entry at path.
+func (d *syncedDirectory) validateLocalPath(path string) error {
+	if !d.config.Filesystem.Traits().HasWindowsNames {
+		return nil
+	}
+	for name := range strings.SplitSeq(path, "/") {
+		if err := names.ValidateWindowsName(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *syncedDirectory) isBlocked(node *tree.Node) bool {
+	failure := d.queue.delays[node]
+	return failure != nil && failure.class == delayBlocked
+}
+
+// verifyDirectory returns localfs.ErrChanged unless the directory is where the local tree has it.
+func (d *syncedDirectory) verifyDirectory(directory *tree.Node) error {
+	_, err := localfs.StatExpected(d.config.Filesystem, directory.GetPath(tree.Local), directory.Fingerprint)
+	return err
+}
+
+// openLocalFile returns localfs.ErrChanged unless the file of node is as it was scanned.
+func (d *syncedDirectory) openLocalFile(node *tree.Node) (localfs.File, error) {
+	file, err := d.config.Filesystem.Open(node.GetPath(tree.Local))
+	if localfs.IsAbsent(err) {
+		return nil, localfs.ErrChanged
+	} else if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err != nil || info.Fingerprint() != node.Fingerprint {
+		_ = file.Close()
+		return nil, localfs.ErrChanged
+	}
+	return file, nil
+}
+
+func (d *syncedDirectory) readLocalFile(node *tree.Node) ([]byte, error) {
+	file, err := d.openLocalFile(node)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, node.Local.Size))
+}

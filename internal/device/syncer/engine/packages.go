@@ -1,0 +1,177 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// errCannotAssemble means that a package is updated entry by entry.
+var errCannotAssemble = errors.New("package cannot be assembled")
+
+// packageDownloader stages and installs whole versions of packages and groups.
+type packageDownloader struct {
+	*syncedDirectory
+	usage       *usageMonitor
+	permissions *permissionKeeper
+	jobs        *jobScheduler
+	copies      *copyRegistry
+	disk        *diskWriter
+
+	versions map[*tree.Node]packageVersion // By root.
+}
+
+// stageMembers starts a job for each file of version that is neither on disk nor staged, and then returns errPostponed.
+func (d *packageDownloader) stageMembers(ctx context.Context, version packageVersion) (err error) {
+	for _, member := range version.nodes {
+		state := version.states[member]
+		if member.Kind != localfs.KindFile || !version.needsDownload(member) || d.jobs.findStagedPath(member, state.remote) != "" || d.isExcluded(member) {
+			continue
+		}
+		if err = errPostponed; d.jobs.running[member] == "" {
+			file := d.jobs.describeFile(downloadJob, member)
+			file.Content, file.Revision = state.remote.Content, state.revision
+			// If its lane is full, a later pass starts it.
+			if d.jobs.startFileJob(ctx, downloadJob, member, file) == nil && version.isWinner() {
+				version.downloadCounts[member]++
+			}
+		}
+	}
+	return err
+}
+
+// downloadPackage replaces a package in one step, once all its changed files are staged.
+func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node, members []*tree.Node) (err error) {
+	for _, member := range members {
+		if member.Local != nil {
+			d.permissions.recordModeChange(member, member.Local.IsExecutable)
+		}
+	}
+	version := d.selectPackageVersion(root, d.trees.ListSubtree(tree.Remote, root), false)
+	if err := d.stageMembers(ctx, version); err != nil {
+		return err
+	}
+	var current staging.Snapshot
+	if root.Local != nil {
+		if err := d.usage.checkUnused(root); err != nil {
+			return err
+		}
+		if current, err = d.takeVerifiedSnapshot(root); err != nil {
+			return err
+		}
+	}
+	delete(d.versions, root)
+	err = d.installPackage(root, version, current)
+	if errors.Is(err, errCannotAssemble) || errors.Is(err, staging.ErrCannotLink) {
+		d.advanceMembers(ctx, members)
+		return nil
+	}
+	for _, member := range members {
+		delete(d.jobs.staged, member)
+	}
+	return err
+}
+
+func getRelativePath(side tree.Side, root, member *tree.Node) string {
+	if member == root {
+		return "."
+	}
+	return member.GetPath(side)[len(root.GetPath(side))+1:]
+}
+
+// takeVerifiedSnapshot returns the state on disk of a subtree that matches the local tree and has no open file.
+func (d *packageDownloader) takeVerifiedSnapshot(root *tree.Node) (staging.Snapshot, error) {
+	rootPath := root.GetPath(tree.Local)
+	snapshot, err := d.getStagingArea(root.Local.Parent).TakeSnapshot(rootPath)
+	if err != nil {
+		return nil, err
+	}
+	unmatched := maps.Clone(snapshot)
+	for _, member := range d.trees.ListSubtree(tree.Local, root) {
+		relativePath := getRelativePath(tree.Local, root, member)
+		if delete(unmatched, relativePath); snapshot[relativePath].Fingerprint() != member.Fingerprint {
+			return nil, localfs.ErrChanged
+		}
+		if member.Kind == localfs.KindFile && d.config.Filesystem.IsOpen(member.GetPath(tree.Local), localfs.OpenForReading) {
+			return nil, staging.ErrInUse
+		}
+	}
+	for _, relativePath := range slices.Sorted(maps.Keys(unmatched)) {
+		if d.scanner.IsSyncable(rootPath+"/"+relativePath, unmatched[relativePath]) {
+			return nil, localfs.ErrChanged
+		}
+	}
+	return snapshot, nil
+}
+
+func (d *packageDownloader) installPackage(root *tree.Node, version packageVersion, current staging.Snapshot) error {
+	targetPath, err := d.disk.prepareLocation(root.Remote.Location)
+	if err != nil {
+		return err
+	}
+	installed, entries := d.listPackageEntries(root, version)
+	if entries, err = d.appendUnsyncedEntries(entries, targetPath, current); err != nil {
+		return err
+	}
+	fingerprints, err := d.copies.getReplacementArea(root).InstallPackage(entries, targetPath, current)
+	if err != nil {
+		return d.disk.convertCreationError(targetPath, err)
+	}
+	d.recordInstalledPackage(root, version, installed, fingerprints)
+	return nil
+}
+
+// listPackageEntries returns the members of version that belong on this device, and an entry for each.
+func (d *packageDownloader) listPackageEntries(root *tree.Node, version packageVersion) (installed []*tree.Node, entries []staging.PackageEntry) {
+	installed = slices.DeleteFunc(slices.Clone(version.nodes), d.isExcluded)
+	entries = make([]staging.PackageEntry, len(installed))
+	for index, member := range installed {
+		entry := staging.PackageEntry{Path: getRelativePath(tree.Remote, root, member), Kind: member.Kind, Source: version.states[member].remote.Target}
+		if member.Kind == localfs.KindFile {
+			if entry.IsDownload = version.needsDownload(member); entry.IsDownload {
+				entry.Source = d.jobs.findStagedPath(member, version.states[member].remote)
+			} else {
+				entry.Source = member.GetPath(tree.Local)
+			}
+		}
+		entries[index] = entry
+	}
+	return installed, entries
+}
+
+func (d *packageDownloader) recordInstalledPackage(root *tree.Node, version packageVersion, installed []*tree.Node, fingerprints map[string]localfs.Fingerprint) {
+	// The directories of the new package have new identities, so its events stay unresolved until all members are recorded.
+	d.accesses.applyEventsBeforeScan()
+	for _, member := range slices.Backward(d.trees.ListSubtree(tree.Local, root)) {
+		d.trees.SetEntries(member, nil, nil, member.Remote)
+	}
+	for _, member := range installed {
+		d.disk.setInstalledEntry(member, version.states[member].remote, fingerprints[getRelativePath(tree.Remote, root, member)])
+	}
+}
+
+// appendUnsyncedEntries carries the ignored entries of the current package over into the new one.
+func (d *packageDownloader) appendUnsyncedEntries(entries []staging.PackageEntry, rootPath string, current staging.Snapshot) ([]staging.PackageEntry, error) {
+	isDirectory := map[string]bool{}
+	for _, entry := range entries {
+		isDirectory[entry.Path] = entry.Kind == localfs.KindDirectory
+	}
+	for _, relativePath := range slices.Sorted(maps.Keys(current)) {
+		info, fullPath := current[relativePath], path.Join(rootPath, relativePath)
+		if d.scanner.IsSyncable(fullPath, info) {
+			continue
+		}
+		if !isDirectory[path.Dir(relativePath)] || info.Kind != localfs.KindFile && info.Kind != localfs.KindDirectory {
+			return nil, errCannotAssemble
+		}
+		isDirectory[relativePath] = info.Kind == localfs.KindDirectory
+		entries = append(entries, staging.PackageEntry{Path: relativePath, Kind: info.Kind, Source: fullPath})
+	}
+	return entries, nil
+}

@@ -1,0 +1,269 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+const (
+	offlineRetryInterval = time.Second
+	listingPageLength    = 5000
+	journalPageLength    = 1000
+)
+
+// errInconsistentJournal means that an entry does not fit the remote tree, which is then listed again.
+var errInconsistentJournal = errors.New("entry does not match the remote tree")
+
+var localKinds = map[api.Kind]localfs.Kind{
+	api.KindFile: localfs.KindFile, api.KindDirectory: localfs.KindDirectory, api.KindSymlink: localfs.KindSymlink,
+}
+
+// journalFollower keeps the remote tree up to date.
+type journalFollower struct {
+	*syncedDirectory
+	permissions *permissionKeeper
+	selection   *pathSelection
+	commits     *committer
+}
+
+// updateRemoteTree settles the pending commit and brings the remote tree up to date. It reports whether planning may follow.
+func (f *journalFollower) updateRemoteTree(ctx context.Context) bool {
+	delivered := f.takeDelivery()
+	f.remote.needsJournalRead = f.remote.needsJournalRead || delivered.needsJournalRead
+	if delivered.isReconnected {
+		f.queue.requeueDelayed(never)
+	} else if f.config.Now().Before(f.remote.retryTime) {
+		return false
+	}
+	err := f.exchangeChanges(ctx, delivered.entries)
+	if code := api.GetCode(err); code == api.CodeHistoryMismatch || code == api.CodeFutureCursor || errors.Is(err, errInconsistentJournal) {
+		f.addNotice(".", "the server's history changed; nothing is deleted, and newer local files are uploaded again")
+		if err = f.config.Database.ArchiveVersions(f.trees); err == nil {
+			f.state.HasRemoteTree, f.state.Commit = false, nil
+			err = f.exchangeChanges(ctx, nil)
+		}
+	}
+	f.setOfflineError(err)
+	return err == nil
+}
+
+func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.JournalEntry) (err error) {
+	if f.remote.identity.User == "" {
+		if f.remote.identity, err = f.config.Server.GetIdentity(ctx); err != nil {
+			return err
+		}
+		f.transfers.Chunking = f.remote.identity.Chunking
+	}
+	if !f.state.HasRemoteTree {
+		f.remote.needsJournalRead, pushed = true, nil // They may belong to the former history.
+		if err := f.listRemoteTree(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.permissions.listServerLocks(ctx); err != nil {
+		return err
+	}
+	// The result of a commit binds file IDs, so it must precede the commit's journal entry.
+	if err := f.commits.sendPendingCommit(ctx); err != nil {
+		return err
+	}
+	if f.state.IsRestoreCheckPending && f.state.Cursor >= f.state.CommittedSeq {
+		f.remote.needsJournalRead = true
+		return nil
+	}
+	if err := f.applyEntries(ctx, pushed); err != nil {
+		return err
+	}
+	for f.remote.needsJournalRead || f.state.Cursor < f.state.CommittedSeq {
+		cursor, _ := f.GetCursor()
+		page, err := f.config.Server.ReadJournal(ctx, cursor, journalPageLength)
+		if err != nil {
+			return err
+		}
+		f.remote.needsJournalRead = page.HasMore
+		if err := f.applyEntries(ctx, page.Entries); err != nil {
+			return err
+		}
+		if err := f.saveState(); err != nil {
+			return err
+		}
+	}
+	if !f.remote.isRootVerified {
+		return f.verifyRoot(ctx, false)
+	}
+	return nil
+}
+
+// listRemoteTree replaces the remote tree with a listing. It discards the synced
+// tree, so entries are matched by path and an absence on either side is no deletion.
+func (f *journalFollower) listRemoteTree(ctx context.Context) error {
+	for node := range f.trees.All() {
+		if node.FileID != 0 || node.ConflictOf != 0 {
+			node.ConflictOf, node.Flags = 0, node.Flags&tree.MountPoint
+			f.trees.SetFileID(node, 0)
+			f.trees.SetEntries(node, node.Local, nil, nil)
+		}
+	}
+	f.state.Locks = nil
+	f.state.Cursor, f.state.CommittedSeq, f.trackingStartTime = 0, 0, f.config.Now()
+	for query := (client.Query{FileID: f.config.RootID, Limit: listingPageLength}); ; {
+		page, err := f.config.Server.ListPage(ctx, f.config.Namespace, client.Tree, query)
+		if query.PageToken == "" && (err == nil || api.GetCode(err) == api.CodeNotFound) {
+			err = cmp.Or(f.verifyRoot(ctx, f.state.HistoryID != "" && page.HistoryID != f.state.HistoryID), err)
+		}
+		if err != nil {
+			return err
+		}
+		for _, file := range page.Files {
+			if err := f.applyFileState(file); err != nil {
+				return err
+			}
+		}
+		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			f.state.HasRemoteTree, f.state.HistoryID, f.state.Cursor = true, page.HistoryID, page.Seq
+		}
+		if err := f.saveState(); err != nil || f.state.HasRemoteTree {
+			return err
+		}
+	}
+}
+
+func (f *journalFollower) applyEntries(ctx context.Context, entries []api.JournalEntry) error {
+	for _, entry := range entries {
+		if entry.Seq != f.state.Cursor+1 {
+			f.remote.needsJournalRead = f.remote.needsJournalRead || entry.Seq > f.state.Cursor
+			continue
+		}
+		arrivals, err := f.listArrivals(ctx, entry)
+		if err != nil {
+			return err
+		}
+		for _, change := range entry.Changes {
+			if err := f.applyChange(entry, change); err != nil {
+				return err
+			}
+		}
+		if err := f.applyArrivals(arrivals); err != nil {
+			return err
+		}
+		f.state.Cursor = entry.Seq
+	}
+	return nil
+}
+
+func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change) error {
+	change, err := f.convertChange(change)
+	if err != nil {
+		return err
+	}
+	switch change.Op {
+	case api.ChangeCreate, api.ChangeUpdate, api.ChangeMkdir, api.ChangeMove:
+		if change.Op == api.ChangeMove {
+			if err := errors.Join(f.selection.followOnlyPaths(change), f.selection.followExclusions(change)); err != nil {
+				return err
+			}
+		}
+		if change.Op == api.ChangeMove && change.Kind == api.KindDirectory {
+			f.queue.requeueSkipped()
+		}
+		if node := f.trees.FindByFileID(change.FileID); change.Op == api.ChangeUpdate && entry.Device != f.remote.identity.Device && node != nil && node.IsDeletedLocally() {
+			// A new revision wins over the deletion even if its data is the same; see tree.OverwrittenByMove.
+			node.SetFlag(tree.RewrittenRemotely, true)
+		}
+		return f.applyFileState(api.FileInfo{FileState: change.FileState, Revision: entry.Seq, User: entry.User, Device: entry.Device, Time: entry.Time})
+	case api.ChangeDelete, api.ChangePurge:
+		if node := f.trees.FindByFileID(change.FileID); node != nil && node.Remote != nil && node.ID != tree.RootID {
+			for _, descendant := range slices.Backward(f.trees.ListSubtree(tree.Remote, node)) {
+				f.trees.SetRemote(descendant, nil)
+				f.queue.cancelDelay(descendant)
+			}
+		}
+	case api.ChangeLock, api.ChangeUnlock, api.ChangeBreakLock:
+		f.permissions.applyLockChange(entry, change)
+	}
+	return nil
+}
+
+// applyFileState records one entry of a listing or of the journal in the remote tree.
+func (f *journalFollower) applyFileState(file api.FileInfo) error {
+	kind, isKnownKind := localKinds[file.Kind]
+	location := tree.Location{Parent: f.trees.FindByFileID(file.ParentID), Name: path.Base(file.Path)}
+	if !isKnownKind || file.FileID <= api.RootID || location.Parent == nil || location.Parent.Remote == nil || api.ValidateName(location.Name) != nil {
+		return fmt.Errorf("%s %q with ID %d and parent %d: %w", file.Kind, file.Path, file.FileID, file.ParentID, errInconsistentJournal)
+	}
+	location.Name = strings.Clone(location.Name) // Frees the rest of the path.
+	node := f.trees.FindByFileID(file.FileID)
+	if node == nil {
+		node = f.trees.AddNode(kind)
+		f.trees.SetFileID(node, file.FileID)
+	}
+	entry := &tree.Entry{Location: location, Content: convertContent(file, node.Remote)}
+	if err := f.recordNewContent(node, entry.Content, file); err != nil {
+		return err
+	}
+	if node.Revision = file.Revision; !node.HasFlag(tree.UnsentConflict) {
+		node.ConflictOf = file.ConflictOf
+	}
+	f.trees.SetRemote(node, entry)
+	f.queue.cancelDelay(node)
+	return nil
+}
+
+func convertContent(file api.FileInfo, previous *tree.Entry) tree.Content {
+	switch file.Kind {
+	case api.KindDirectory:
+		return tree.Content{}
+	case api.KindSymlink:
+		return tree.Content{Target: file.Target}
+	}
+	content := tree.Content{ID: file.ContentID, Size: file.Size, IsExecutable: file.IsExecutable}
+	switch {
+	case !file.ModifiedTime.IsZero():
+		content.ModifiedTime = localfs.ConvertTime(file.ModifiedTime)
+	case previous != nil && previous.HasSameData(content):
+		content.ModifiedTime = previous.ModifiedTime
+	default:
+		content.ModifiedTime = localfs.ConvertTime(file.Time)
+	}
+	return content
+}
+
+// recordNewContent stores the hints that a change of a remote file's data provides.
+func (f *journalFollower) recordNewContent(node *tree.Node, content tree.Content, file api.FileInfo) error {
+	if node.Kind != localfs.KindFile || node.Remote != nil && node.Remote.HasSameData(content) {
+		return nil
+	}
+	if node.Remote != nil {
+		f.reportSupersession(node, file)
+		if err := f.config.Database.RecordSupersededVersion(node.FileID, node.Remote.Content); err != nil {
+			return err
+		}
+	}
+	if len(file.Blocks) > 0 && (node.Local == nil || !node.Local.HasSameData(content)) {
+		return f.config.Database.RecordRemoteBlocks(node.ID, file.Blocks)
+	}
+	return nil
+}
+
+// reportSupersession tells the author when another device replaces a recent save. An application
+// that holds neither a descriptor nor a lock file may have saved over it without having loaded it.
+func (f *journalFollower) reportSupersession(node *tree.Node, replacement api.FileInfo) {
+	if !node.HasFlag(tree.AuthoredHere) || node.Synced != nil && node.Synced.ID == replacement.ContentID {
+		return
+	}
+	node.SetFlag(tree.AuthoredHere, false)
+	if replacement.Time.Sub(time.Unix(0, node.Remote.ModifiedTime)) < supersessionWindow {
+		f.addNotice(replacement.Path, fmt.Sprintf("%s saved a newer revision; tessera log has yours, which it superseded", replacement.User))
+	}
+}

@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+const (
+	noticeLifetime = 7 * 24 * time.Hour
+	// supersessionWindow is how long after a save another editor may still have had the previous version open.
+	supersessionWindow = 24 * time.Hour
+)
+
+func getDisplayPath(node *tree.Node) string {
+	switch {
+	case node.Local != nil:
+		return node.GetPath(tree.Local)
+	case node.Remote != nil:
+		return node.GetPath(tree.Remote)
+	}
+	return ""
+}
+
+// reporter describes the state of the other components for status.
+type reporter struct {
+	*syncedDirectory
+	usage       *usageMonitor
+	holds       *changeGuard
+	permissions *permissionKeeper
+	jobs        *jobScheduler
+	copies      *copyRegistry
+	uploads     *uploader
+	local       *localObserver
+}
+
+func (r *reporter) buildOfflineReport() (status.Report, error) {
+	r.state.IsRestoreCheckPending, r.remote.needsJournalRead = false, false
+	err := r.local.scanChanges()
+	return r.buildReport(), err
+}
+
+func (r *reporter) buildReport() status.Report {
+	report := status.Report{
+		Namespace: r.config.Namespace, Cursor: r.state.Cursor, ExcludedPaths: r.config.ExcludedPaths, OnlyPaths: r.config.OnlyPaths,
+		HeldDeletionCount: r.holds.countHeldDeletions(), HeldRewriteCount: r.holds.countHeldRewrites(), ConflictCopyCount: r.copies.createdCount,
+		UploadedBytes: r.transfers.UploadedBytes.Load(), DownloadedBytes: r.transfers.DownloadedBytes.Load(),
+	}
+	for node := range r.trees.All() {
+		if node.Local != nil {
+			report.EntryCount++
+		}
+		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !r.usage.isContendedLock(node) {
+			r.reportUnsyncedNode(&report, node)
+		}
+	}
+	for path, problem := range r.scanner.ListProblems() {
+		if report.BlockedCount++; len(report.Blocked) < status.MaxItemCount {
+			report.Blocked = append(report.Blocked, status.Item{Path: path, Reason: problem.Error()})
+		}
+	}
+	for _, node := range listSortedNodes(r.copies.linkedNodes) {
+		addItem(&report.Conflicts, &report.ConflictCount, node, r.copies.describeConflict(node))
+	}
+	r.permissions.reportServerLocks(&report)
+	for _, items := range [][]status.Item{report.Locked, report.Pending, report.Blocked, report.Conflicts} {
+		slices.SortFunc(items, func(left, right status.Item) int { return cmp.Compare(left.Path, right.Path) })
+	}
+	report.Notices = slices.DeleteFunc(slices.Clone(r.state.Notices), func(notice status.Notice) bool {
+		return r.config.Now().Sub(notice.Time) > noticeLifetime
+	})
+	report.State, report.Reason = r.summarizeReport(report)
+	return report
+}
+
+func addItem(items *[]status.Item, count *int, node *tree.Node, reason string) {
+	if *count++; len(*items) < status.MaxItemCount {
+		*items = append(*items, status.Item{Path: getDisplayPath(node), Reason: reason})
+	}
+}
+
+func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
+	if node.Local == nil {
+		remotePath := node.GetPath(tree.Remote)
+		if r.config.IsUploadOnly || r.scanner.IsIgnored(remotePath, node.IsDirectory()) {
+			return
+		}
+		if err := r.validateLocalPath(remotePath); err != nil {
+			addItem(&report.Blocked, &report.BlockedCount, node, err.Error())
+			return
+		}
+	}
+	reason := "changed on the server"
+	switch pending := r.queue.delays[node]; {
+	case pending != nil && pending.class == delayBlocked:
+		addItem(&report.Blocked, &report.BlockedCount, node, pending.reason)
+		return
+	case r.holds.awaitsBlockedDeletion(node):
+		return
+	case r.jobs.running[node] != "":
+		reason = string(r.jobs.running[node])
+	case r.queue.isDelayed(node):
+		reason = pending.reason
+	case node.IsDeletedLocally():
+		reason = "deleted here"
+	case node.Local != node.Synced:
+		reason = "changed here"
+	}
+	addItem(&report.Pending, &report.PendingCount, node, reason)
+}
+
+func (r *reporter) summarizeReport(report status.Report) (state status.State, reason string) {
+	switch {
+	case r.local.pauseError != nil:
+		return status.Paused, r.local.pauseError.Error()
+	case r.remote.offlineError != nil:
+		return status.Offline, r.remote.offlineError.Error()
+	case report.HeldDeletionCount+report.HeldRewriteCount > 0:
+		return status.Blocked, describeHolds(report)
+	case report.PendingCount > 0 || !r.state.HasRemoteTree || r.state.Commit != nil || len(r.uploads.uploads) > 0 || r.remote.needsJournalRead || r.hasChanges():
+		return status.Pending, ""
+	case report.BlockedCount > 0:
+		return status.Blocked, english.Plural(report.BlockedCount, "entry", "entries") + " cannot be synced"
+	}
+	return status.Synced, ""
+}

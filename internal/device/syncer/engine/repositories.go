@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/tessera-drive/tessera/internal/device/gitindex"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// stagedChange is a version of git's index whose entries differ from those of base.
+type stagedChange struct{ base, changed tree.Content }
+
+func newStagedChange(node *tree.Node, changed *tree.Entry) stagedChange {
+	if node.Synced == nil {
+		return stagedChange{changed: changed.Content}
+	}
+	return stagedChange{node.Synced.Content, changed.Content}
+}
+
+func (c conditions) HasStagedChange(node *tree.Node, changed *tree.Entry) bool {
+	return c.saves.stagedChanges[node][changed == node.Local] == newStagedChange(node, changed)
+}
+
+// dropCacheChange executes planner.DropCacheChange.
+func (c *saveChecker) dropCacheChange(ctx context.Context, node *tree.Node, changed *tree.Entry) error {
+	isRefresh, err := c.isCacheRefresh(ctx, node, changed)
+	if err != nil {
+		return err
+	}
+	if isRefresh {
+		c.setSyncedEntry(node, changed)
+		return nil
+	}
+	if c.stagedChanges[node] == nil {
+		c.stagedChanges[node] = map[bool]stagedChange{}
+	}
+	c.stagedChanges[node][changed == node.Local], c.queue.hasProgress = newStagedChange(node, changed), true
+	return nil
+}
+
+// isCacheRefresh reports whether changed, the local or remote entry of node, is certain to stage what the synced entry does.
+func (c *saveChecker) isCacheRefresh(ctx context.Context, node *tree.Node, changed *tree.Entry) (bool, error) {
+	if node.Kind != localfs.KindFile {
+		return false, nil
+	}
+	describe := func(entry *tree.Entry) gitindex.Version {
+		if entry == nil {
+			return gitindex.Version{}
+		}
+		return gitindex.Version{Size: entry.Size, Read: func() ([]byte, bool, error) {
+			if entry != node.Local {
+				return c.transfers.ReadVersion(ctx, transfer.Version{Content: entry.Content, FileID: node.FileID, NodeID: node.ID})
+			}
+			data, err := c.readLocalFile(node)
+			return data, true, err
+		}}
+	}
+	return gitindex.IsRefresh(changed.Name, describe(node.Synced), describe(changed))
+}

@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/companions"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/readbase"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+func isRewritten(node *tree.Node) bool {
+	return node.Kind == localfs.KindFile && node.Local != nil && node.Synced != nil && node.Remote != nil && !node.Local.HasSameData(node.Synced.Content)
+}
+
+// errStaleSave makes a save wait until its base is durable. The planner then finds a conflict.
+var errStaleSave = fmt.Errorf("based on an earlier revision; %w", errCopyUnsettled)
+
+// saveChecker finds the local saves that conflict although the server would accept them.
+type saveChecker struct {
+	*syncedDirectory
+	usage       *usageMonitor
+	permissions *permissionKeeper
+	copies      *copyRegistry
+
+	// stagedChanges holds the refusals of dropCacheChange, by whether the change is local.
+	stagedChanges map[*tree.Node]map[bool]stagedChange
+}
+
+// checkFileSave is checkSave for a single file. The save of a package is checked as a whole.
+func (c *saveChecker) checkFileSave(ctx context.Context, node *tree.Node) error {
+	if findDocument(node) != node {
+		return nil
+	}
+	return c.checkSave(ctx, node, []*tree.Node{node})
+}
+
+// checkSave returns errStaleSave if the changes of members would replace a revision
+// of document that their application has not read. Otherwise it makes them the base.
+func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
+	for _, member := range members {
+		if isStale, err := c.isStaleSave(ctx, document, member); err != nil {
+			return err
+		} else if isStale {
+			// If the file were renamed first, a crash would make the conflict copy look like a user's rename.
+			content := member.Synced.Content
+			content.ID = readbase.UnknownContentID
+			c.trees.SetSynced(member, member.Synced.WithContent(content))
+			c.unsyncedDirectories[member.Local.Parent] = struct{}{}
+			return errStaleSave
+		}
+	}
+	hasNewData := slices.ContainsFunc(members, func(member *tree.Node) bool { return member.Synced == nil || isRewritten(member) })
+	isUnreadPackage := document.IsDirectory() && document.Base.IsPinned() // A new file in it says nothing about the others.
+	if len(c.accesses.overwritten[document]) > 0 || hasNewData && !isUnreadPackage {
+		c.accesses.setBase(document, readbase.Current)
+	}
+	return nil
+}
+
+func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.Node) (bool, error) {
+	// A log is rewritten without being read.
+	if !isRewritten(member) || companions.GetPrimaryName(member.Local.Name) != member.Local.Name {
+		return false, nil
+	}
+	if c.copies.isSavedByStaleEditor(member) {
+		return true, nil
+	}
+	if document.Synced == nil || !document.Base.IsStale(document.Synced.ID) {
+		return false, nil
+	}
+	isAppend, err := c.isPureAppend(ctx, member)
+	return !isAppend, err
+}
+
+// isPureAppend reports whether the local file of node starts with its remote content. It reads only the blocks that differ.
+func (c *saveChecker) isPureAppend(ctx context.Context, node *tree.Node) (bool, error) {
+	if node.Local.Size <= node.Remote.Size {
+		return false, nil
+	}
+	state := api.FileState{FileID: node.FileID, Size: node.Remote.Size, ContentID: node.Remote.ID}
+	previous, err := c.config.Server.GetBlockList(ctx, c.config.Namespace, api.FileInfo{FileState: state, Revision: node.Revision})
+	if err != nil {
+		return false, err
+	}
+	saved, isFound := c.config.Database.FindBlockList(node.ID, tree.Local, node.Local.ID)
+	if !isFound {
+		saved = nil
+	}
+	file, err := c.openLocalFile(node)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	for offset, ref := range readbase.ListUnmatchedBlocks(previous, saved) {
+		data := make([]byte, ref.Size)
+		if count, _ := file.ReadAt(data, offset); block.Sum(data[:count]) != ref.Hash {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// setSyncedEntry executes planner.SetBase, which may find that this device wrote what the server already has.
+func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
+	if node.Local != nil && synced != nil && node.Local.HasSameData(synced.Content) && (node.Synced == nil || !node.Synced.HasSameData(synced.Content)) {
+		node.SetFlag(tree.AuthoredHere, node.HasFlag(tree.AuthoredHere) || c.usage.isLockFile(node))
+		if document := findDocument(node); document.Base.IsPinned() {
+			c.accesses.setBase(document, readbase.Current)
+		}
+	}
+	if synced != nil && node.IsMoved(tree.Remote) && synced.Location == node.Remote.Location && node.Local != nil && isBeneath(node.Synced.Parent, c.trees.Root()) {
+		c.accesses.recordReadPaths(node, node.Synced.GetPath(tree.Local)) // A crash may have left a planner.MoveLocal unrecorded.
+	}
+	if synced != nil {
+		c.permissions.recordModeChange(node, synced.IsExecutable)
+	}
+	c.trees.SetSynced(node, synced)
+}

@@ -1,0 +1,69 @@
+package planner
+
+import (
+	"github.com/tessera-drive/tessera/internal/device/conflict"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// cancelDeletion returns KeepLocal or KeepRemote for one node.
+func (p *Planner) cancelDeletion(kind Kind, node *tree.Node) Action {
+	if p.conditions.IsBusy(node) || kind == KeepRemote && p.conditions.IsRemovalHeld(node) {
+		return Action{Kind: Wait, Node: node}
+	}
+	return Action{Kind: kind, Node: node, Members: []*tree.Node{node}}
+}
+
+func (p *Planner) decideRemotelyDeleted(node *tree.Node) Action {
+	if node.IsMoved(tree.Local) && node.Local.Name == names.FormatTemporaryName(node.Synced.Name, 1) {
+		return setBase(node, node.Synced.WithLocation(node.Local.Location)) // A VacateLocal that a crash left unrecorded.
+	}
+	if resolveNode(node) == conflict.KeepLocal {
+		return p.cancelDeletion(KeepLocal, node)
+	}
+	return p.decideLocalRemoval(node)
+}
+
+// decideLocalRemoval waits until a directory is empty. A child that stays cancels the deletion itself.
+func (p *Planner) decideLocalRemoval(node *tree.Node) Action {
+	if children := p.trees.ListChildren(tree.Local, node); len(children) > 0 {
+		return Action{Kind: awaitDescendant, Node: node, Other: children[0]}
+	}
+	return Action{Kind: DeleteLocal, Node: node}
+}
+
+// decideLocallyDeleted deletes the topmost deleted directory in one operation.
+func (p *Planner) decideLocallyDeleted(node *tree.Node) Action {
+	switch parent := node.Remote.Parent; {
+	case p.conditions.IsRemovalHeld(node):
+		// Downloading now would also be wrong: an application that is between the
+		// steps of a save would replace the newer revision without a conflict.
+		return Action{Kind: Wait, Node: node}
+	case resolveNode(node) == conflict.KeepRemote:
+		return p.cancelDeletion(KeepRemote, node)
+	case parent.IsDeletedLocally():
+		return Action{Kind: awaitNode, Node: node, Other: parent}
+	}
+	if action, isWaiting := p.waiting[node]; isWaiting && (action.Other == nil || action.Other.Local != nil && !action.Other.IsInSync()) {
+		return action
+	}
+	action := p.decideSubtreeDeletion(node)
+	if action.Kind == Wait || action.Kind == awaitDescendant {
+		p.waiting[node] = action
+	}
+	return action
+}
+
+func (p *Planner) decideSubtreeDeletion(node *tree.Node) Action {
+	for _, descendant := range p.trees.ListSubtree(tree.Remote, node)[1:] {
+		switch {
+		case descendant.Local != nil:
+			return Action{Kind: awaitDescendant, Node: node, Other: descendant}
+		case resolveNode(descendant) == conflict.KeepRemote:
+			return p.cancelDeletion(KeepRemote, node)
+		case p.conditions.IsBusy(descendant), p.conditions.IsRemovalHeld(descendant):
+			return Action{Kind: Wait, Node: node}
+		}
+	}
+	return Action{Kind: DeleteRemote, Node: node}
+}

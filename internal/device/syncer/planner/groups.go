@@ -1,0 +1,108 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/base/companions"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+var bothSides = [...]tree.Side{tree.Local, tree.Remote}
+
+// FindGroup returns the sibling files that are valid only together with node, such as a database
+// and its write-ahead log. The primary file comes first. It returns nil if node is alone.
+func FindGroup(trees *tree.Tree, node *tree.Node) []*tree.Node {
+	for _, side := range bothSides {
+		entry := node.GetEntry(side)
+		if entry == nil || node.Kind != localfs.KindFile {
+			continue
+		}
+		primaries := []*tree.Node{node}
+		if primaryName := companions.GetPrimaryName(entry.Name); primaryName != entry.Name {
+			primaries = appendFiles(nil, trees, tree.Location{Parent: entry.Parent, Name: primaryName})
+		}
+		for _, primary := range primaries {
+			if members := listMembers(trees, primary); len(members) > 1 && slices.Contains(members, node) {
+				return members
+			}
+		}
+	}
+	return nil
+}
+
+func listMembers(trees *tree.Tree, primary *tree.Node) []*tree.Node {
+	members := []*tree.Node{primary}
+	for _, side := range bothSides {
+		if entry := primary.GetEntry(side); entry != nil {
+			for _, name := range companions.ListCompanionNames(entry.Name) {
+				members = appendFiles(members, trees, tree.Location{Parent: entry.Parent, Name: name})
+			}
+		}
+	}
+	return members
+}
+
+// appendFiles appends the files that either side has at location, unless nodes has them.
+func appendFiles(nodes []*tree.Node, trees *tree.Tree, location tree.Location) []*tree.Node {
+	for _, side := range bothSides {
+		if node := trees.FindChild(side, location); node != nil && node.Kind == localfs.KindFile && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// decideWithGroup replaces action, which is that of node alone, with one for the whole group of node.
+func (p *Planner) decideWithGroup(node *tree.Node, action Action) Action {
+	members := FindGroup(p.trees, node)
+	if members == nil {
+		return action
+	}
+	primary := members[0]
+	if p.groups[primary] || slices.ContainsFunc(members, p.isMemberUnsettled) {
+		return Action{Kind: Wait, Node: node}
+	}
+	var isLocal, isRemote, isMoved, isOnDisk bool
+	for _, member := range members {
+		if member.Local == nil && p.conditions.IsExcluded(member) {
+			continue
+		}
+		isLocal = isLocal || member.Local.DiffersFrom(member.Synced) && (member == primary || !isIncidentalChange(member))
+		isRemote = isRemote || member.Remote.DiffersFrom(member.Synced)
+		isMoved = isMoved || member.IsMoved(tree.Local) || member.IsMoved(tree.Remote)
+		isOnDisk = isOnDisk || member.Local != nil
+	}
+	var kind Kind
+	// The companions of a new primary file go nowhere without it, because the server may have another file under its name.
+	var creation Action
+	if primary.Local != nil && primary.Synced == nil && primary.Remote == nil {
+		creation = p.decideNode(primary)
+	}
+	switch isConcurrent := isLocal && isRemote; {
+	case creation.Kind == RenameCollision && creation.Other.Remote.Name == primary.Local.Name:
+		kind = CopyGroup
+	case !isConcurrent && (creation.Kind == Wait || creation.isDependency()):
+		return creation
+	case isConcurrent:
+		isDeletedLocally := primary.IsDeletedLocally() || !isOnDisk
+		kind = resolveDocument(isDeletedLocally, !isDeletedLocally && primary.Synced != nil && primary.Remote == nil, CopyGroup)
+	case isMoved || action.isDependency() || !isLocal && !isRemote:
+		return action
+	case isLocal:
+		kind = UploadPackage
+	default:
+		kind = DownloadGroup
+	}
+	p.groups[primary] = true // One attempt per pass.
+	return Action{Kind: kind, Node: primary, Members: members}
+}
+
+// isIncidentalChange reports whether the local change of companion is no edit. Reading a database creates
+// an empty log, and a download that was interrupted has removed the log that it was about to replace.
+func isIncidentalChange(companion *tree.Node) bool {
+	if companion.Local == nil {
+		return companion.Remote.DiffersFrom(companion.Synced)
+	}
+	return companion.Synced == nil && companion.Remote == nil && companion.Local.Size == 0
+}

@@ -1,0 +1,129 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// FindPackage returns the outermost package that is or contains node on side, or nil.
+func FindPackage(side tree.Side, node *tree.Node) *tree.Node {
+	var outermost *tree.Node
+	for ; node.ID != tree.RootID && node.GetEntry(side) != nil; node = node.GetEntry(side).Parent {
+		if node.IsDirectory() && names.IsPackage(node.GetEntry(side).Name) {
+			outermost = node
+		}
+	}
+	return outermost
+}
+
+// isPreparation reports whether an action only establishes what has changed.
+func isPreparation(kind Kind) bool { return kind == Hash || kind == SetBase || kind == Rebind }
+
+// decideWithPackage replaces the action of a package member with one for the whole package, and likewise for a group.
+func (p *Planner) decideWithPackage(node *tree.Node) Action {
+	action := p.decideNode(node)
+	if action.Kind == None || action.Kind == Wait || action.Kind == Skip || isPreparation(action.Kind) {
+		return action
+	}
+	root := FindPackage(tree.Local, node)
+	if root == nil {
+		root = FindPackage(tree.Remote, node)
+	}
+	if root == nil {
+		return p.decideWithGroup(node, action)
+	}
+	decision, isCached := p.packages[root]
+	if !isCached {
+		if p.needsLocation(root) {
+			if node == root {
+				return action
+			}
+			return Action{Kind: awaitPackage, Node: node, Other: root}
+		}
+		packageAction := p.decidePackage(root)
+		if decision = packageAction.Kind; decision != None && decision != Wait {
+			p.packages[root] = Wait // One attempt per pass.
+			return packageAction
+		}
+		p.packages[root] = decision
+	}
+	if decision == Wait {
+		return Action{Kind: Wait, Node: node}
+	}
+	return action
+}
+
+// needsLocation reports whether the package directory must be moved, or its location freed, before its contents sync.
+func (p *Planner) needsLocation(root *tree.Node) bool {
+	if root.Synced != nil && (root.Local == nil || root.Remote == nil) {
+		return false
+	}
+	kind := p.decideNode(root).Kind
+	isRemoval := kind == awaitDescendant && p.conditions.IsExcluded(root)
+	return kind != None && kind != Skip && kind != Upload && kind != Download && !isRemoval
+}
+
+// decidePackage returns None if the members are to be planned one by one.
+func (p *Planner) decidePackage(root *tree.Node) Action {
+	changes := p.findPackageChanges(root)
+	action := Action{Node: root, Members: changes.members}
+	switch isConcurrent := changes.isLocal && changes.isRemote; {
+	case slices.ContainsFunc(changes.members, p.isMemberUnsettled):
+		action.Kind = Wait
+	case isConcurrent && (root.Synced != nil || root.Local != nil && root.Remote != nil):
+		if action.Kind = resolveDocument(root.Local == nil, root.Remote == nil, CopyConflict); action.Kind == CopyConflict {
+			if cacheAction, isFound := p.decideCacheChange(changes.members); isFound {
+				return cacheAction
+			}
+		}
+	case isConcurrent || changes.crossesBoundary:
+	case changes.isLocal && root.Local != nil:
+		action.Kind = UploadPackage
+	case changes.isRemote && root.Remote != nil && !p.conditions.IsExcluded(root):
+		action.Kind = DownloadPackage
+	}
+	return action
+}
+
+func (p *Planner) isMemberUnsettled(member *tree.Node) bool {
+	hasLeft := member.IsDeletedLocally() || member.IsMoved(tree.Local)
+	return p.conditions.IsBusy(member) || hasLeft && p.conditions.IsRemovalHeld(member) || isPreparation(p.decideNode(member).Kind)
+}
+
+// packageChanges describes how a package differs between the trees.
+type packageChanges struct {
+	// members are the nodes that are not in sync, the package directory included.
+	members           []*tree.Node
+	isLocal, isRemote bool
+	// crossesBoundary is set if an entry moves into or out of the package.
+	crossesBoundary bool
+}
+
+func (p *Planner) findPackageChanges(root *tree.Node) (changes packageChanges) {
+	subtrees := slices.Concat(p.trees.ListSubtree(tree.Local, root), p.trees.ListSubtree(tree.Remote, root))
+	sideCounts := map[*tree.Node]int{}
+	for _, node := range subtrees {
+		if sideCounts[node]++; sideCounts[node] == 1 && !node.IsInSync() && (node.Local != nil || !p.conditions.IsExcluded(node)) {
+			changes.members = append(changes.members, node)
+		}
+	}
+	// What the other side did to an entry that one side moved in is no change to the package.
+	isMovedIn := func(side tree.Side, node *tree.Node) bool {
+		for ; node != root && sideCounts[node] == 1 && node.GetEntry(side) != nil; node = node.GetEntry(side).Parent {
+			if node.IsMoved(side) && sideCounts[node.Synced.Parent] == 0 && sideCounts[node.GetEntry(side).Parent] > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	for _, node := range changes.members {
+		isMovedInLocally, isMovedInRemotely := isMovedIn(tree.Local, node), isMovedIn(tree.Remote, node)
+		changes.isLocal = changes.isLocal || node.Local.DiffersFrom(node.Synced) && !isMovedInRemotely
+		changes.isRemote = changes.isRemote || node.Remote.DiffersFrom(node.Synced) && !isMovedInLocally
+		changes.crossesBoundary = changes.crossesBoundary || isMovedInLocally || isMovedInRemotely ||
+			node.Local != nil && node.Remote != nil && (sideCounts[node] == 1 || p.conditions.IsExcluded(node))
+	}
+	return changes
+}

@@ -1,0 +1,122 @@
+package scanner
+
+import (
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// errIgnored marks an entry in Scanner.problems that the rules omit. ListProblems skips it.
+var errIgnored = errors.New("is ignored or excluded")
+
+// isIgnored also applies an exclusion to the local path that corresponds to it while the move of an ancestor is not yet synced.
+func (s *Scanner) isIgnored(entryPath string, isDirectory bool) bool {
+	if s.IsIgnored(entryPath, isDirectory) {
+		return true
+	}
+	if !s.Rules.HasExclusionNamed(path.Base(entryPath)) {
+		return false
+	}
+	node, remotePath := s.trees.Root(), "."
+	for name := range strings.SplitSeq(entryPath, "/") {
+		if remotePath = localfs.JoinPath(remotePath, name); node == nil {
+			continue
+		}
+		if node = s.trees.FindChild(tree.Local, tree.Location{Parent: node, Name: name}); node != nil && node.Remote != nil {
+			remotePath = node.GetPath(tree.Remote)
+		}
+	}
+	return (node == nil || node.Remote == nil) && s.Rules.HasExclusion(remotePath)
+}
+
+// IsIgnored is Rules.IsIgnored that also recognizes, by content, the shared-memory file of a SQLite database without an extension.
+func (s *Scanner) IsIgnored(entryPath string, isDirectory bool) bool {
+	if s.Rules.IsIgnored(entryPath, isDirectory) {
+		return true
+	}
+	databasePath, hasSuffix := strings.CutSuffix(entryPath, names.SharedMemorySuffix)
+	return hasSuffix && !isDirectory && (names.HasDatabaseSignature(s.readHeader(databasePath)) || names.HasSharedMemorySignature(s.readHeader(entryPath)))
+}
+
+// readHeader returns zeros for what it cannot read.
+func (s *Scanner) readHeader(filePath string) (header names.DatabaseHeader) {
+	if info, err := s.filesystem.Stat(filePath); err != nil || info.Kind != localfs.KindFile {
+		return header
+	}
+	if file, err := s.filesystem.Open(filePath); err == nil {
+		_, _ = file.ReadAt(header[:], 0)
+		file.Close()
+	}
+	return header
+}
+
+// isInTransit reports whether info is a synced node, which may be nil, that has another path on the
+// server. Rules do not apply to its local path, which may be one step of a series of moves.
+func isInTransit(node *tree.Node, localPath string, info localfs.Info) bool {
+	return node != nil && node.Synced != nil && node.Fingerprint.Identity == info.Identity && (node.Remote == nil || node.GetPath(tree.Remote) != localPath)
+}
+
+// isIncludedAfterRemoteMove reports whether the server has entry at an included path, to which the pending move of an
+// ancestor will take it. The planner installs such an entry, and after a crash the local tree has no record of that.
+func (s *Scanner) isIncludedAfterRemoteMove(entry arrival) bool {
+	for ancestor := entry.parent.node; ancestor.ID != tree.RootID; ancestor = ancestor.Local.Parent {
+		if ancestor.IsMoved(tree.Remote) && ancestor.Local.Location != ancestor.Remote.Location {
+			remote := s.trees.FindRemoteAtLocation(entry.getLocation())
+			return remote != nil && remote.Kind == entry.info.Kind && !s.IsIgnored(remote.GetPath(tree.Remote), remote.IsDirectory())
+		}
+	}
+	return false
+}
+
+// FindOmittedPath returns the path at which a locally deleted node still exists, in or as an entry
+// that scans omit, or "". One search of those entries serves every node that vanished before it.
+func (s *Scanner) FindOmittedPath(node *tree.Node) string {
+	identity := node.Fingerprint.Identity
+	foundPath, isSearched := s.omittedPaths[identity]
+	if foundPath != "" {
+		info, err := s.filesystem.Stat(foundPath)
+		isSearched = err == nil && info.Identity == identity && s.isOmitted(foundPath, info)
+	}
+	if !isSearched || s.hasStaleUnreadablePath() {
+		s.searchOmittedEntries(identity)
+	}
+	return s.omittedPaths[identity]
+}
+
+// isOmitted reports whether the entry at entryPath, or one of its ancestors, is not syncable.
+func (s *Scanner) isOmitted(entryPath string, info localfs.Info) bool {
+	return !s.IsSyncable(entryPath, info) || path.Dir(entryPath) != "." && s.isOmitted(path.Dir(entryPath), localfs.Info{Name: path.Base(path.Dir(entryPath)), Kind: localfs.KindDirectory})
+}
+
+func (s *Scanner) searchOmittedEntries(requiredIdentity uint64) {
+	s.omittedPaths, s.unreadablePaths = map[uint64]string{requiredIdentity: ""}, s.listUnlistedDirectories()
+	for identity := range s.vanished {
+		s.omittedPaths[identity] = ""
+	}
+	for _, entryPath := range slices.Sorted(maps.Keys(maps.Collect(s.listOmittedEntries()))) {
+		if info, err := s.filesystem.Stat(entryPath); err == nil && !s.IsSyncable(entryPath, info) {
+			s.searchSubtree(entryPath, info)
+		}
+	}
+}
+
+func (s *Scanner) searchSubtree(entryPath string, info localfs.Info) {
+	if _, isVanished := s.omittedPaths[info.Identity]; isVanished {
+		s.omittedPaths[info.Identity] = entryPath
+	}
+	if info.Kind == localfs.KindDirectory && path.Base(entryPath) != names.StateDirectory {
+		entries, err := s.filesystem.ReadDirectory(entryPath)
+		if err != nil {
+			s.unreadablePaths = append(s.unreadablePaths, entryPath)
+		}
+		for _, entry := range entries {
+			s.searchSubtree(entryPath+"/"+entry.Name, entry)
+		}
+	}
+}

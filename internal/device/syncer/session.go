@@ -1,0 +1,204 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/watcher"
+)
+
+const (
+	// rescanInterval finds the changes that cause no notification, such as writes through a new hard link outside the root.
+	rescanInterval = 5 * time.Minute
+	pollInterval   = time.Second
+	// The time between periodic reports is at least this multiple of their duration.
+	reportIdleFactor = 200
+)
+
+var errPollingRequested = errors.New("--poll is set")
+
+// session is an engine running on a directory that is present.
+type session struct {
+	*supervisor
+	*workspace
+	watcher    *watcher.Watcher
+	marker     os.FileInfo // Of the process lock, which identifies the root.
+	reportTime time.Time
+}
+
+func (s *supervisor) runSession(ctx context.Context) (err error) {
+	inbox := engine.NewInbox()
+	current := &session{supervisor: s, watcher: watcher.NewInactive(errPollingRequested, inbox.RequestScan)}
+	if current.marker, err = os.Stat(s.directory.getStatePath(processLockName)); err != nil {
+		return errRootMissing
+	}
+	var jobs sync.WaitGroup
+	config := engine.Config{Options: s.config.Options, Server: s.config.Client, Logger: s.logger, StartJob: jobs.Go, Siblings: s.siblings}
+	if !s.config.IsOnce && !s.config.IsPolling {
+		current.watcher = watcher.Start(s.directory.Path, inbox.RequestScan)
+		defer current.watcher.Close()
+		config.WatchDirectory = current.watcher.WatchDirectory
+		if tracker, err := accesswatch.Start(s.directory.Path); err == nil {
+			config.Accesses = tracker
+			defer tracker.Close()
+		} else if !errors.Is(err, errors.ErrUnsupported) {
+			s.logger.Warn("reads are not observed, so a save is based on the revision on disk", "error", err)
+		}
+	}
+	config.StoreExclusions = func(excludedPaths []string) error {
+		s.directory.ExcludedPaths = slices.Compact(slices.Sorted(slices.Values(excludedPaths)))
+		return writeBinding(s.directory)
+	}
+	config.StoreOnlyPaths = func(onlyPaths []string) error {
+		s.directory.OnlyPaths = onlyPaths
+		return writeBinding(s.directory)
+	}
+	config.IsConfirmed, s.hasStarted = config.IsConfirmed && !s.hasStarted, true
+	opener := workspaceOpener{directory: s.directory, stateFS: s.stateFS, hasWindowsNames: s.config.HasWindowsNames, config: config, inbox: inbox}
+	if current.workspace, err = opener.openWorkspace(ctx); errors.Is(err, statedb.ErrCorrupt) {
+		s.logger.Warn("rebuilding the sync state from the disk and the server; nothing is deleted", "error", err)
+		if err = os.RemoveAll(s.directory.getStatePath(databaseName)); err == nil {
+			current.workspace, err = opener.openWorkspace(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var filesystem localfs.Filesystem = current.filesystem
+	if config.Accesses != nil {
+		filesystem = config.Accesses.WrapFilesystem(filesystem)
+	}
+	if !s.config.IsOnce {
+		jobs.Go(func() { s.restoreLostBlocks(ctx, filesystem) })
+	}
+	if err = current.runSteps(ctx); err == nil && s.config.IsOnce && s.lastReport.Load().State != status.Offline {
+		s.restoreLostBlocks(ctx, filesystem)
+	}
+	cancel()
+	jobs.Wait()
+	s.stream.removeSubscriber(s.directory.Namespace)
+	if err = errors.Join(err, current.Close()); err != nil && !current.isRootPresent() {
+		return errRootMissing
+	}
+	return err
+}
+
+func (s *session) isRootPresent() bool {
+	marker, err := os.Stat(s.directory.getStatePath(processLockName))
+	return err == nil && os.SameFile(marker, s.marker)
+}
+
+func (s *session) runSteps(ctx context.Context) error {
+	for ctx.Err() == nil {
+		idleTime, err := s.runStep(ctx)
+		if err != nil {
+			return err
+		}
+		if s.config.IsOnce && s.engine.IsSettled() {
+			break
+		}
+		if time.Now().After(s.reportTime) {
+			s.publishReport()
+		}
+		select {
+		case pending := <-s.requests:
+			if err := s.executeRequest(ctx, pending); err != nil {
+				return err
+			}
+		case <-s.engine.Wakeups():
+		case <-time.After(idleTime):
+		case <-ctx.Done():
+		}
+	}
+	s.publishReport()
+	return nil
+}
+
+func (s *session) runStep(ctx context.Context) (idleTime time.Duration, err error) {
+	if !s.isRootPresent() {
+		return 0, errRootMissing
+	}
+	interval := rescanInterval
+	if s.watcher.GetFailure() != nil {
+		interval = pollInterval
+	}
+	if !s.config.IsOnce && s.engine.IsRescanDue(interval) {
+		s.watcher.PruneWatches(s.filesystem)
+		s.engine.RequestScan(".", true)
+	}
+	idleTime, err = s.engine.RunStep(ctx)
+	if cursor, isValid := s.engine.GetCursor(); isValid {
+		s.stream.updateSubscriber(cursor, s.engine.Inbox)
+	} else {
+		s.stream.removeSubscriber(s.directory.Namespace)
+	}
+	return idleTime, err
+}
+
+// executeRequest scans first, so that the report covers every change made before the request.
+func (s *session) executeRequest(ctx context.Context, pending request) error {
+	defer close(pending.reply)
+	s.watcher.FlushEvents(ctx)
+	switch pending.kind {
+	case ipc.ConfirmDeletions:
+		s.engine.ConfirmDeletions()
+	case ipc.RestoreDeletions:
+		if err := errors.Join(s.engine.ScanChanges(), s.engine.RejectHeldChanges()); err != nil {
+			return err
+		}
+	default:
+		if err := s.applySelection(pending.kind); err != nil {
+			return err
+		}
+	}
+	if !s.isRootPresent() {
+		s.isMissing.Store(true)
+		return errRootMissing
+	}
+	if err := s.engine.UpdateLocalTree(); err != nil {
+		return err
+	}
+	// Notifications miss some writes, so only a verification can show that everything is synced.
+	if s.publishReport(); s.lastReport.Load().State == status.Synced && s.verificationCount.Load() < pending.verificationNumber {
+		s.isVerifying.Store(true)
+		defer s.isVerifying.Store(false)
+		s.verificationCount.Add(1)
+		if err := s.engine.VerifyLocalTree(); err != nil {
+			return err
+		}
+		s.publishReport()
+	}
+	pending.reply <- *s.lastReport.Load()
+	return nil
+}
+
+// publishReport also logs each change of state, other than to and from a transfer.
+func (s *session) publishReport() {
+	startTime := time.Now()
+	report, previous := s.engine.BuildReport(), s.lastReport.Load()
+	s.reportTime = time.Now().Add(max(time.Second, reportIdleFactor*time.Since(startTime)))
+	if err := s.watcher.GetFailure(); err != nil && !s.config.IsOnce {
+		if report.PollingReason = err.Error(); previous.PollingReason == "" {
+			s.logger.Warn("polling for local changes", "reason", err)
+		}
+	}
+	s.lastReport.Store(&report)
+	switch {
+	case s.config.IsOnce || report.State == previous.State || report.State == status.Pending:
+	case report.State == status.Synced:
+		s.logger.Info("synced", "entries", report.EntryCount, "revision", report.Cursor)
+	default:
+		s.logger.Warn("sync is "+string(report.State), "reason", report.Reason)
+	}
+}

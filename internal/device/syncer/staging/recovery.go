@@ -1,0 +1,142 @@
+package staging
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+)
+
+// keepEntry moves an entry with unsynced changes back into the synced directory, beside originalPath if possible.
+func (a Area) keepEntry(swapPath, originalPath string) error {
+	a.separateFromSuccessor(swapPath)
+	directory := path.Dir(originalPath)
+	for attempt := 1; ; attempt++ {
+		name := names.AddLabel(path.Base(originalPath), fmt.Sprintf("recovered %d", attempt))
+		switch err := a.Filesystem.Rename(swapPath, localfs.JoinPath(directory, name)); {
+		case err == nil:
+			return a.Filesystem.SyncDirectory(directory)
+		case errors.Is(err, fs.ErrExist):
+		case directory != a.VolumePath:
+			directory = a.VolumePath
+		default:
+			return err
+		}
+	}
+}
+
+// separateFromSuccessor replaces the files of a displaced package with copies, because its successor
+// shares their inodes. A file that cannot be copied stays linked: keeping it matters more.
+func (a Area) separateFromSuccessor(swapPath string) {
+	snapshot, _ := a.TakeSnapshot(swapPath)
+	for _, relativePath := range slices.Sorted(maps.Keys(snapshot)) {
+		filePath, info := path.Join(swapPath, relativePath), snapshot[relativePath]
+		if relativePath != "." && info.Kind == localfs.KindFile && !a.Filesystem.IsOpen(filePath, localfs.OpenForWriting) {
+			if copyPath, err := a.stageCopy(filePath, info); err == nil {
+				_, _ = a.Filesystem.Exchange(copyPath, filePath), a.Filesystem.RemoveFile(copyPath)
+			}
+		}
+	}
+	if snapshot["."].Kind == localfs.KindDirectory {
+		_ = a.renewDirectories(swapPath)
+	}
+}
+
+// renewDirectories gives the directories of a displaced package new identities.
+// After a crash, a scan would otherwise take the kept package for a user's rename of its successor.
+func (a Area) renewDirectories(swapPath string) error {
+	snapshot, snapshotErr := a.TakeSnapshot(swapPath)
+	assemblyPath, err := a.prepareStagedPath("renewed")
+	if err = errors.Join(err, snapshotErr); err != nil {
+		return err
+	}
+	entries := []PackageEntry{{Path: ".", Kind: localfs.KindDirectory}}
+	for _, relativePath := range slices.Sorted(maps.Keys(snapshot)) {
+		entry := PackageEntry{Path: relativePath, Kind: snapshot[relativePath].Kind, Source: path.Join(swapPath, relativePath)}
+		if entry.Kind == localfs.KindSymlink {
+			if entry.Source, err = a.Filesystem.ReadLink(entry.Source); err != nil {
+				return err
+			}
+		}
+		if relativePath != "." {
+			entries = append(entries, entry)
+		}
+	}
+	if _, err = a.assemblePackage(entries, assemblyPath, swapPath, snapshot); err == nil {
+		err = a.Filesystem.Exchange(assemblyPath, swapPath)
+	}
+	// A process with a descriptor of a directory may have changed its entries meanwhile.
+	isSameEntry := func(left, right localfs.Info) bool { return left.Identity == right.Identity }
+	if previous, _ := a.TakeSnapshot(assemblyPath); err == nil && !maps.EqualFunc(previous, snapshot, isSameEntry) {
+		if err := a.Filesystem.Exchange(assemblyPath, swapPath); err != nil {
+			return err
+		}
+	}
+	return errors.Join(err, a.removeRecursively(assemblyPath))
+}
+
+func (a Area) stageCopy(sourcePath string, info localfs.Info) (string, error) {
+	copyPath, err := a.prepareStagedPath("copy")
+	if err != nil {
+		return "", err
+	}
+	source, err := a.Filesystem.Open(sourcePath)
+	if err != nil {
+		return "", err
+	}
+	defer source.Close()
+	output, err := a.Filesystem.OpenWritable(copyPath)
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(output, 0), io.NewSectionReader(source, 0, info.Size))
+	err = errors.Join(err, a.Filesystem.SetPermissions(copyPath, info.Permissions), a.Filesystem.SetModifiedTime(copyPath, info.ModifiedTime))
+	return copyPath, errors.Join(err, output.Sync(), output.Close())
+}
+
+func (a Area) listEntries() ([]localfs.Info, error) {
+	entries, err := a.Filesystem.ReadDirectory(a.getDirectory())
+	if localfs.IsAbsent(err) {
+		return nil, nil
+	}
+	return entries, err
+}
+
+// RecoverDisplaced examines the entries that a crash left displaced. It removes those
+// that are unchanged, moves the others to the root of the volume, and returns their original names.
+func (a Area) RecoverDisplaced() (recoveredNames []string, err error) {
+	entries, err := a.listEntries()
+	for _, entry := range entries {
+		fields := strings.SplitN(entry.Name, "-", 4)
+		if !strings.HasPrefix(entry.Name, swapPrefix) || len(fields) != 4 {
+			continue
+		}
+		swapPath := a.getDirectory() + "/" + entry.Name
+		snapshot, snapshotErr := a.TakeSnapshot(swapPath)
+		if checksum := fmt.Sprintf("%x", snapshot.ComputeChecksum()); snapshotErr == nil && (checksum == fields[1] || checksum == fields[2]) {
+			err = errors.Join(err, a.discardEntry(swapPath, snapshot))
+			continue
+		}
+		err = errors.Join(err, a.keepEntry(swapPath, localfs.JoinPath(a.VolumePath, fields[3])))
+		recoveredNames = append(recoveredNames, fields[3])
+	}
+	return recoveredNames, err
+}
+
+// RemoveDownloads removes all temporary files of downloads. None may be in progress.
+func (a Area) RemoveDownloads() error {
+	entries, err := a.listEntries()
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name, swapPrefix) && !strings.Contains(entry.Name, localfs.ExchangeSuffix) {
+			err = errors.Join(err, a.removeRecursively(a.getDirectory()+"/"+entry.Name))
+		}
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package staging
+
+import (
+	"fmt"
+	"hash/fnv"
+	"path"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+)
+
+// Snapshot is the metadata of an entry and its subtree, by path relative to the entry, which is ".".
+type Snapshot map[string]localfs.Info
+
+// TakeSnapshot reads the metadata of rootPath and everything beneath it.
+func (a Area) TakeSnapshot(rootPath string) (Snapshot, error) {
+	info, err := a.Filesystem.Stat(rootPath)
+	if err != nil {
+		return nil, convertRaceError(err)
+	}
+	snapshot := Snapshot{}
+	return snapshot, convertRaceError(a.addToSnapshot(snapshot, rootPath, ".", info))
+}
+
+func (a Area) addToSnapshot(snapshot Snapshot, rootPath, relativePath string, info localfs.Info) error {
+	if snapshot[relativePath] = info; info.Kind != localfs.KindDirectory {
+		return nil
+	}
+	entries, err := a.Filesystem.ReadDirectory(path.Join(rootPath, relativePath))
+	for _, entry := range entries {
+		if err := a.addToSnapshot(snapshot, rootPath, localfs.JoinPath(relativePath, entry.Name), entry); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// matchesSnapshot reports whether the subtree at rootPath is as expected, and no process can still write to it.
+func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
+	// Usage comes first: a writer that closes before this check has already changed the mtime.
+	for relativePath, info := range expected {
+		if info.Kind == localfs.KindFile && a.Filesystem.IsOpen(path.Join(rootPath, relativePath), localfs.OpenForWriting) {
+			return false
+		}
+	}
+	actual, err := a.TakeSnapshot(rootPath)
+	if err != nil || len(actual) != len(expected) {
+		return false
+	}
+	for relativePath, info := range actual {
+		if info.Identity != expected[relativePath].Identity || info.Kind != localfs.KindDirectory && !info.MatchesAfterRename(expected[relativePath]) {
+			return false
+		}
+	}
+	return true
+}
+
+// ComputeChecksum covers the paths, sizes and mtimes of the files and symlinks, in any order.
+func (s Snapshot) ComputeChecksum() (checksum uint64) {
+	for relativePath, info := range s {
+		if info.Kind != localfs.KindDirectory {
+			hash := fnv.New64a()
+			fmt.Fprint(hash, relativePath, "/", info.Size, info.ModifiedTime)
+			checksum += hash.Sum64()
+		}
+	}
+	return checksum
+}

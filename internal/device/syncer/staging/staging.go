@@ -1,0 +1,208 @@
+// Package staging replaces and removes local entries without destroying a
+// concurrent write.
+//
+// A check followed by a rename would lose a write that falls between the two.
+// The old entry is therefore first displaced into the staging directory, where no
+// application can open it, and examined there. If it changed, it is kept.
+// Its name in the staging directory has checksums of the two states that are safe to discard,
+// so that RecoverDisplaced can finish the examination after a crash.
+package staging
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+)
+
+const (
+	downloadSuffix        = ".partial"
+	swapPrefix            = "swap-"
+	maxDisplacedNameBytes = 180
+)
+
+// ErrInUse means that an application holds the entry open.
+var ErrInUse = errors.New("open in an application")
+
+// Area is the staging directory of one volume.
+type Area struct {
+	Filesystem localfs.Filesystem
+	// VolumePath is "." or the path of a nested mount point.
+	VolumePath string
+	// KeepChangedEntry, if set, moves an entry that changed just before its replacement out of the staging directory.
+	// The replacement then stands. Undoing it would let an application that has just loaded the new entry save over the old one.
+	KeepChangedEntry func(displacedPath string) error
+	// InheritedPath, if set, is a target path whose attributes the staged file has already inherited.
+	InheritedPath string
+	// CopyPath, if set, receives the replaced entry in whatever state it is, as a conflict copy.
+	CopyPath string
+	// WatchDirectory, if set, is called for each directory of an assembled package before an application can open it.
+	WatchDirectory func(path string, identity uint64)
+}
+
+func (a Area) getDirectory() string {
+	return localfs.JoinPath(a.VolumePath, names.StateDirectory+"/staging")
+}
+
+// StageSymlink creates a symlink for InstallFile and returns its path.
+func (a Area) StageSymlink(target string) (string, error) {
+	stagedPath, err := a.prepareStagedPath("symlink")
+	if err != nil {
+		return "", err
+	}
+	return stagedPath, a.Filesystem.MakeSymlink(target, stagedPath)
+}
+
+// prepareStagedPath returns an unoccupied path in the staging directory.
+func (a Area) prepareStagedPath(name string) (string, error) {
+	stagedPath := a.getDirectory() + "/" + name + downloadSuffix
+	if err := a.removeRecursively(stagedPath); err != nil && !localfs.IsAbsent(err) {
+		return "", err
+	}
+	return stagedPath, localfs.MakeDirectories(a.Filesystem, a.getDirectory())
+}
+
+// GetDownloadPath returns the temporary file of a download. It is the same after a restart and for a newer revision, so downloads resume.
+func (a Area) GetDownloadPath(nodeID uint32, fileID api.FileID) string {
+	return fmt.Sprintf("%s/%d-%d%s", a.getDirectory(), nodeID, fileID, downloadSuffix)
+}
+
+func (a Area) getSwapPath(targetPath string, current, staged Snapshot) string {
+	name := names.TruncateName(path.Base(targetPath), maxDisplacedNameBytes)
+	return fmt.Sprintf("%s/%s%x-%x-%s", a.getDirectory(), swapPrefix, current.ComputeChecksum(), staged.ComputeChecksum(), name)
+}
+
+// InstallFile moves a durable staged file or symlink to targetPath. current is
+// the entry that it replaces, or nil. It returns the fingerprint of the installed
+// entry, or localfs.ErrChanged if targetPath was not in the expected state.
+func (a Area) InstallFile(stagedPath, targetPath string, current *localfs.Info) (localfs.Fingerprint, error) {
+	staged, err := a.Filesystem.Stat(stagedPath)
+	if err != nil {
+		return localfs.Fingerprint{}, err
+	}
+	if err := a.setLocalAttributes(staged.Kind, stagedPath, targetPath, targetPath, current != nil); err != nil {
+		return localfs.Fingerprint{}, err
+	}
+	if current == nil {
+		err = a.Filesystem.Rename(stagedPath, targetPath)
+	} else {
+		err = a.exchangeEntries(stagedPath, targetPath, Snapshot{".": staged}, Snapshot{".": *current})
+	}
+	if err != nil {
+		return localfs.Fingerprint{}, convertRaceError(err)
+	}
+	return a.getInstalledFingerprint(targetPath, staged), nil
+}
+
+// getInstalledFingerprint returns a fingerprint that cannot match if the entry was changed right after its installation.
+func (a Area) getInstalledFingerprint(targetPath string, staged localfs.Info) localfs.Fingerprint {
+	if installed, err := a.Filesystem.Stat(targetPath); err == nil && installed.MatchesAfterRename(staged) {
+		return installed.Fingerprint()
+	}
+	return localfs.Fingerprint{Identity: staged.Identity}
+}
+
+func convertRaceError(err error) error {
+	if errors.Is(err, fs.ErrExist) || localfs.IsAbsent(err) {
+		return localfs.ErrChanged
+	}
+	return err
+}
+
+// exchangeEntries replaces the entry at targetPath with the one at stagedPath.
+func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Snapshot) error {
+	if a.CopyPath != "" {
+		current = staged // No state of the replaced entry is safe to discard.
+	} else if !a.matchesSnapshot(targetPath, current) {
+		return localfs.ErrChanged
+	}
+	swapPath := a.getSwapPath(targetPath, current, staged)
+	if err := a.Filesystem.Rename(stagedPath, swapPath); err != nil {
+		return err
+	}
+	err := a.Filesystem.Exchange(swapPath, targetPath)
+	if err == nil && a.CopyPath != "" {
+		if a.Filesystem.Rename(swapPath, a.CopyPath) == nil {
+			return nil
+		}
+		return a.keepEntry(swapPath, a.CopyPath)
+	} else if err == nil {
+		if a.matchesSnapshot(swapPath, current) {
+			_ = a.discardEntry(swapPath, current) // The exchange stands; RecoverDisplaced removes what is left.
+			return nil
+		}
+		if a.KeepChangedEntry != nil && !a.hasChangedSharedFile(swapPath, staged, current) {
+			if a.separateFromSuccessor(swapPath); a.KeepChangedEntry(swapPath) == nil {
+				return nil
+			}
+		}
+		err = errors.Join(localfs.ErrChanged, a.Filesystem.Exchange(swapPath, targetPath))
+	}
+	if a.matchesSnapshot(swapPath, staged) {
+		return errors.Join(err, a.Filesystem.Rename(swapPath, stagedPath))
+	}
+	return errors.Join(err, a.keepEntry(swapPath, targetPath))
+}
+
+// hasChangedSharedFile reports whether a write to the displaced package at swapPath has also reached staged, through a hard link.
+func (a Area) hasChangedSharedFile(swapPath string, staged, current Snapshot) bool {
+	isStaged := map[uint64]bool{}
+	for _, info := range staged {
+		isStaged[info.Identity] = true
+	}
+	for relativePath, info := range current {
+		if isStaged[info.Identity] && !a.matchesSnapshot(path.Join(swapPath, relativePath), Snapshot{".": info}) {
+			return true
+		}
+	}
+	return false
+}
+
+// RemoveEntry removes the entry at targetPath with its subtree, or returns localfs.ErrChanged if it differs from current.
+func (a Area) RemoveEntry(targetPath string, current Snapshot) error {
+	if err := localfs.MakeDirectories(a.Filesystem, a.getDirectory()); err != nil {
+		return err
+	}
+	swapPath := a.getSwapPath(targetPath, current, current)
+	if err := a.Filesystem.Rename(targetPath, swapPath); err != nil {
+		return convertRaceError(err)
+	}
+	if a.matchesSnapshot(swapPath, current) {
+		return a.discardEntry(swapPath, current)
+	}
+	if a.Filesystem.Rename(swapPath, targetPath) != nil {
+		return errors.Join(localfs.ErrChanged, a.keepEntry(swapPath, targetPath))
+	}
+	return localfs.ErrChanged
+}
+
+// discardEntry renames a directory first. Half removed, it would not match its checksum after a crash.
+func (a Area) discardEntry(swapPath string, snapshot Snapshot) error {
+	if snapshot["."].Kind != localfs.KindDirectory {
+		return a.Filesystem.RemoveFile(swapPath)
+	}
+	discardedPath, err := a.prepareStagedPath("discarded")
+	if err != nil {
+		return err
+	}
+	return errors.Join(a.Filesystem.Rename(swapPath, discardedPath), a.removeRecursively(discardedPath))
+}
+
+func (a Area) removeRecursively(entryPath string) error {
+	info, err := a.Filesystem.Stat(entryPath)
+	if err != nil {
+		return err
+	}
+	if info.Kind != localfs.KindDirectory {
+		return a.Filesystem.RemoveFile(entryPath)
+	}
+	entries, err := a.Filesystem.ReadDirectory(entryPath)
+	for _, entry := range entries {
+		err = errors.Join(err, a.removeRecursively(entryPath+"/"+entry.Name))
+	}
+	return errors.Join(err, a.Filesystem.RemoveDirectory(entryPath))
+}

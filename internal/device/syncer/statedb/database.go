@@ -1,0 +1,267 @@
+// Package statedb stores a synced directory's state in Pebble.
+//
+//	"m"                   Metadata as JSON
+//	"c"                   PendingCommit as JSON
+//	"n" node ID           node record
+//	"l" node ID           packed block list of the local file
+//	"i" node ID           packed block list of a small remote file
+//	"b" hash prefix       node ID and offset of a block on this device
+//	"v" file ID           superseded versions
+//	"f" hash of a path    versions in a former history
+//
+// A node record is kind and flags (one byte each); file ID, revision, conflict
+// link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
+// An entry is a tag; parent node ID, size, mtime and executable bit (uvarints);
+// the content ID; then name and symlink target, each with a uvarint length.
+//
+// The first three kinds of keys are written together in atomic batches. The rest are
+// hints: readers verify them, and losing one costs a transfer or a conflict copy.
+package statedb
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/bits"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/localdb"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/locks"
+	"github.com/tessera-drive/tessera/internal/device/masschange"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+const (
+	metadataPrefix      = 'm'
+	commitPrefix        = 'c'
+	nodePrefix          = 'n'
+	localListPrefix     = 'l'
+	remoteListPrefix    = 'i'
+	blockPrefix         = 'b'
+	versionPrefix       = 'v'
+	formerVersionPrefix = 'f'
+)
+
+// ErrCorrupt means that the database is damaged. The state can be rebuilt from the disk and the server.
+var ErrCorrupt = errors.New("state database is corrupt")
+
+// Metadata is the state besides the trees.
+type Metadata struct {
+	// HistoryID and Cursor are the journal position of the remote tree, if HasRemoteTree.
+	HasRemoteTree bool    `json:"has_remote_tree"`
+	HistoryID     string  `json:"history_id"`
+	Cursor        api.Seq `json:"cursor"`
+	// CommittedSeq is this device's last commit. Nothing is planned until Cursor reaches it.
+	CommittedSeq api.Seq `json:"committed_seq"`
+	// RootPath is where the synced subdirectory was last seen on the server.
+	RootPath string `json:"root_path,omitempty"`
+	// NodeIDLimit is at least every stored node ID. It bounds the memory that a damaged record can allocate.
+	NodeIDLimit tree.NodeID `json:"node_id_limit,omitempty"`
+	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
+	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
+	// IsRestoreCheckPending means that the local changes were found at start-up and may come from a backup.
+	IsRestoreCheckPending bool `json:"audit_pending,omitempty"`
+	// AreAllFilesReplaced records that a start-up scan found only new inodes, until the files are examined.
+	AreAllFilesReplaced bool            `json:"all_files_replaced,omitempty"`
+	Notices             []status.Notice `json:"notices,omitempty"`
+	// PresenceTime is the start, in Unix nanoseconds, of the last full scan that found every synced entry. Version 1 has none.
+	PresenceTime int64 `json:"presence_time,omitempty"`
+	masschange.Alarm
+	// HeldDeletionCount and HeldRewriteCount keep a hold of package masschange across restarts.
+	HeldDeletionCount int         `json:"held_deletion_count,omitempty"`
+	HeldRewriteCount  int         `json:"held_rewrite_count,omitempty"`
+	Locks             locks.Table `json:"locks"`
+	// PendingModes holds the executable bit that each file gets once a concurrent edit of it is synced.
+	PendingModes map[api.FileID]bool `json:"pending_modes,omitempty"`
+	// RemovedPermissions holds the write permissions that each locked file gets back after its lock.
+	RemovedPermissions map[tree.NodeID]fs.FileMode `json:"removed_permissions,omitempty"`
+}
+
+// PendingCommit is a commit whose outcome is unknown. It is durable before it is sent.
+type PendingCommit struct {
+	IdempotencyKey string
+	Operations     []api.Operation
+	// Effects has one element for each operation.
+	Effects []Effect
+	// AttachedBlocks travel with the first attempt only, and are not stored.
+	AttachedBlocks []block.Block
+}
+
+// Effect is the synced entry that a node has once its operation is acknowledged.
+type Effect struct {
+	Node   *tree.Node
+	Synced *tree.Entry
+}
+
+type storedCommit struct {
+	IdempotencyKey string          `json:"idempotency_key"`
+	Operations     []api.Operation `json:"operations"`
+	Effects        []byte          `json:"effects"` // Node ID, kind and entry of each.
+}
+
+// State is everything that Save writes atomically.
+type State struct {
+	Metadata
+	Trees  *tree.Tree
+	Commit *PendingCommit
+}
+
+// Database is an open state database. Load and Save belong to one goroutine; any may call the other methods.
+type Database struct {
+	store         *pebble.DB
+	savedMetadata string
+	savedCommit   *PendingCommit
+	// hasUnsyncedSave is set while the last batch of Save has had no fsync.
+	hasUnsyncedSave bool
+}
+
+// Open opens or creates the database in directory.
+func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Database, error) {
+	store, err := localdb.Open(filesystem, directory, logger)
+	if err == nil {
+		return &Database{store: store}, nil
+	}
+	// Pebble does not mark every inconsistency, such as a table of the wrong size, as corruption.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil, err
+}
+
+func classifyError(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// Close closes the database.
+func (d *Database) Close() error { return d.store.Close() }
+
+func encodeNodeKey(prefix byte, id tree.NodeID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{prefix}, uint32(id))
+}
+
+// readValue returns a copy of the value at key, or nil if there is none.
+func (d *Database) readValue(key []byte) ([]byte, error) {
+	value, closer, err := d.store.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+func (d *Database) readJSON(prefix byte, output any) error {
+	value, err := d.readValue([]byte{prefix})
+	if err != nil || value == nil {
+		return err
+	}
+	if err := json.Unmarshal(value, output); err != nil {
+		return fmt.Errorf("%w: key %q: %w", ErrCorrupt, prefix, err)
+	}
+	return nil
+}
+
+// Load reads the state.
+func (d *Database) Load() (*State, error) {
+	state := &State{Trees: tree.New(), Metadata: Metadata{NodeIDLimit: defaultNodeIDLimit}}
+	if err := errors.Join(d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state)); err != nil {
+		return nil, err
+	}
+	state.Trees.FinishLoading()
+	d.savedCommit = state.Commit
+	return state, nil
+}
+
+func (d *Database) loadNodes(state *State) error {
+	iterator, err := d.store.NewIter(&pebble.IterOptions{LowerBound: []byte{nodePrefix}, UpperBound: []byte{nodePrefix + 1}})
+	if err != nil {
+		return classifyError(err)
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = decodeNode(state.Trees, state.NodeIDLimit, binary.BigEndian.Uint32(iterator.Key()[1:]), iterator.Value())
+	}
+	return errors.Join(err, classifyError(iterator.Close()))
+}
+
+func (d *Database) loadCommit(state *State) error {
+	var stored storedCommit
+	if err := d.readJSON(commitPrefix, &stored); err != nil || len(stored.Operations) == 0 {
+		return err
+	}
+	state.Commit = &PendingCommit{IdempotencyKey: stored.IdempotencyKey, Operations: stored.Operations}
+	reader := recordReader{trees: state.Trees, idLimit: state.NodeIDLimit, data: stored.Effects}
+	for range stored.Operations {
+		node := reader.loadNode(reader.readInteger())
+		node.Kind = localfs.Kind(reader.readInteger())
+		state.Commit.Effects = append(state.Commit.Effects, Effect{Node: node, Synced: reader.readEntry(nil)})
+	}
+	return reader.err
+}
+
+// Save writes what changed in state as one atomic batch. With isDurable it returns after an fsync.
+func (d *Database) Save(state *State, isDurable bool) error {
+	state.NodeIDLimit = 1 << bits.Len32(uint32(state.Trees.GetMaxID())) // Rounded up, so that it rarely changes.
+	metadata, err := json.Marshal(state.Metadata)
+	if err != nil {
+		return err
+	}
+	// Writes to a batch without an index cannot fail.
+	batch := d.store.NewBatch()
+	defer batch.Close()
+	if string(metadata) != d.savedMetadata {
+		_ = batch.Set([]byte{metadataPrefix}, metadata, nil)
+	}
+	if state.Commit != d.savedCommit {
+		if err := writeCommit(batch, state.Commit); err != nil {
+			return err
+		}
+	}
+	var record []byte
+	for _, node := range state.Trees.TakeUnsaved() {
+		if node.Local == nil && node.IsInSync() {
+			_ = batch.Delete(encodeNodeKey(nodePrefix, node.ID), nil)
+			d.deleteBlockLists(batch, node.ID)
+		} else {
+			record = appendNode(record[:0], node)
+			_ = batch.Set(encodeNodeKey(nodePrefix, node.ID), record, nil)
+		}
+	}
+	d.savedMetadata, d.savedCommit = string(metadata), state.Commit
+	if isDurable && d.hasUnsyncedSave && batch.Empty() {
+		_ = batch.LogData(nil, nil) // Pebble skips the fsync of an empty batch.
+	}
+	if batch.Empty() {
+		return nil
+	}
+	d.hasUnsyncedSave = !isDurable
+	return batch.Commit(&pebble.WriteOptions{Sync: isDurable})
+}
+
+func writeCommit(batch *pebble.Batch, commit *PendingCommit) error {
+	if commit == nil {
+		return batch.Delete([]byte{commitPrefix}, nil)
+	}
+	stored := storedCommit{IdempotencyKey: commit.IdempotencyKey, Operations: commit.Operations}
+	for _, effect := range commit.Effects {
+		stored.Effects = appendEntry(appendIntegers(stored.Effects, uint64(effect.Node.ID), uint64(effect.Node.Kind)), effect.Synced)
+	}
+	encoded, err := json.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	return batch.Set([]byte{commitPrefix}, encoded, nil)
+}

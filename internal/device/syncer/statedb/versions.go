@@ -1,0 +1,71 @@
+package statedb
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+const (
+	versionBytes    = 16 // A content ID prefix and the mtime.
+	maxVersionCount = 128
+)
+
+func appendVersion(versions []byte, content tree.Content) []byte {
+	versions = binary.BigEndian.AppendUint64(append(versions, content.ID[:8]...), uint64(content.ModifiedTime))
+	return versions[max(0, len(versions)-maxVersionCount*versionBytes):]
+}
+
+func encodeVersionKey(fileID api.FileID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{versionPrefix}, uint64(fileID))
+}
+
+func encodeFormerVersionKey(path string) []byte {
+	hash := block.Sum([]byte(path))
+	return append([]byte{formerVersionPrefix}, hash[:16]...)
+}
+
+// RecordSupersededVersion remembers that a file had content before its current revision.
+func (d *Database) RecordSupersededVersion(fileID api.FileID, content tree.Content) error {
+	versions, _ := d.readValue(encodeVersionKey(fileID))
+	return d.store.Set(encodeVersionKey(fileID), appendVersion(versions, content), pebble.NoSync)
+}
+
+// ArchiveVersions files the versions of each local file under its path, because
+// file IDs lose their meaning when the server's history is replaced.
+func (d *Database) ArchiveVersions(trees *tree.Tree) error {
+	for node := range trees.All() {
+		if node.IsDirectory() || node.Local == nil || node.Synced == nil {
+			continue
+		}
+		var versions []byte
+		// Otherwise the list has versions that are newer than the local file.
+		if node.Remote != nil && node.Remote.HasSameData(node.Synced.Content) {
+			versions, _ = d.readValue(encodeVersionKey(node.FileID))
+		}
+		key := encodeFormerVersionKey(node.GetPath(tree.Local))
+		archived, _ := d.readValue(key) // From an earlier history change.
+		if err := d.store.Set(key, appendVersion(append(archived, versions...), node.Synced.Content), pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	return d.store.DeleteRange([]byte{versionPrefix}, []byte{versionPrefix + 1}, pebble.NoSync)
+}
+
+// IsFormerVersion reports whether the local file at path descends from content in an archived history.
+func (d *Database) IsFormerVersion(path string, content tree.Content) bool {
+	versions, _ := d.readValue(encodeFormerVersionKey(path))
+	expected := appendVersion(nil, content)
+	for version := range slices.Chunk(versions, versionBytes) {
+		if bytes.Equal(version, expected) {
+			return true
+		}
+	}
+	return false
+}

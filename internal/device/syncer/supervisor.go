@@ -1,0 +1,220 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"reflect"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/localdb"
+	"github.com/tessera-drive/tessera/internal/device/status"
+)
+
+const (
+	healthCheckInterval = 250 * time.Millisecond
+	// replyTimeout is how long a status request waits for a busy engine.
+	replyTimeout      = 2 * time.Second
+	maxQueuedRequests = 16
+)
+
+var errRootMissing = errors.New("the directory was unmounted, moved or replaced; sync resumes when it returns")
+
+// request is an ipc.Request on its way to the session's goroutine.
+type request struct {
+	kind ipc.Request
+	// verificationNumber is the first verification that covers the changes made before the request.
+	verificationNumber uint64
+	reply              chan status.Report
+}
+
+// supervisor runs a session for one directory whenever it is present, and answers requests throughout.
+type supervisor struct {
+	*process
+	directory  Directory
+	logger     *slog.Logger
+	stateFS    *localdb.StallingFS
+	requests   chan request
+	lastReport atomic.Pointer[status.Report]
+	lossState  atomic.Pointer[lossState]
+	isMissing  atomic.Bool
+	hasStarted bool
+	// verificationCount is the number of calls of engine.VerifyLocalTree, including a running one.
+	verificationCount atomic.Uint64
+	isVerifying       atomic.Bool
+}
+
+func newSupervisor(shared *process, directory Directory) *supervisor {
+	s := &supervisor{
+		process: shared, directory: directory, logger: shared.config.Logger.With("directory", directory.Path),
+		stateFS: &localdb.StallingFS{FS: vfs.Default}, requests: make(chan request, maxQueuedRequests),
+	}
+	s.lastReport.Store(&status.Report{Namespace: directory.Namespace, State: status.Pending})
+	return s
+}
+
+func (s *supervisor) runSessions(ctx context.Context) error {
+	if err := os.MkdirAll(s.directory.Path, 0o777); err != nil {
+		return err
+	}
+	cleanUp, err := s.createStateDirectory()
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
+	lock, err := s.claimDirectory()
+	if err != nil {
+		return err
+	}
+	var server sync.WaitGroup
+	defer server.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server.Go(func() {
+		if err := ipc.Serve(ctx, s.directory.Path, s.handleRequest); err != nil {
+			s.logger.Warn("tessera status cannot reach this client", "error", err)
+		}
+	})
+	for {
+		err = s.monitorSession(ctx)
+		lock.Close()
+		s.siblings.StopEngine(s.directory.Namespace)
+		if !errors.Is(err, errRootMissing) || s.config.IsOnce {
+			return err
+		}
+		if lock = s.awaitDirectory(ctx); lock == nil {
+			return nil
+		}
+	}
+}
+
+// claimDirectory takes the lock that excludes other sync processes, and stores the binding.
+func (s *supervisor) claimDirectory() (*flock.Flock, error) {
+	lock := flock.New(s.directory.getStatePath(processLockName))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !isLocked {
+		return nil, fmt.Errorf("%s is in use by another tessera sync", s.directory.Path)
+	}
+	binding := s.directory.Binding
+	binding.FormatVersion = formatVersion
+	stored, err := ReadBinding(s.directory.Path)
+	if errors.Is(err, atomicfile.ErrUnsupportedFormat) {
+		return nil, errors.Join(err, lock.Close())
+	}
+	if !reflect.DeepEqual(stored, binding) {
+		// The .gitignore keeps the state out of a repository at the root.
+		err := os.WriteFile(s.directory.getStatePath(".gitignore"), []byte("*\n"), 0o600)
+		if err = errors.Join(err, writeBinding(s.directory)); err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
+	}
+	return lock, nil
+}
+
+// awaitDirectory claims the directory when it is back. It returns nil if ctx ends first.
+func (s *supervisor) awaitDirectory(ctx context.Context) *flock.Flock {
+	s.logger.Warn("sync is paused", "reason", errRootMissing)
+	s.isMissing.Store(true)
+	defer s.isMissing.Store(false)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(healthCheckInterval):
+		}
+		if binding, err := ReadBinding(s.directory.Path); err == nil && binding.Namespace == s.directory.Namespace {
+			if lock, err := s.claimDirectory(); err == nil {
+				return lock
+			}
+		}
+	}
+}
+
+// monitorSession runs a session. One that is blocked on a full volume cannot be
+// interrupted, so it is abandoned when the process is about to exit.
+func (s *supervisor) monitorSession(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() { result <- s.runSession(ctx) }()
+	for wasStalled := false; ; {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(healthCheckInterval):
+		}
+		err := s.getPauseError()
+		if err != nil && (ctx.Err() != nil || s.config.IsOnce) {
+			return err
+		} else if err != nil && !wasStalled {
+			s.logger.Warn("sync is paused", "reason", err)
+		}
+		wasStalled = err != nil
+	}
+}
+
+func (s *supervisor) getPauseError() error {
+	switch err := s.stateFS.GetStallError(); {
+	case s.isMissing.Load():
+		return errRootMissing
+	case errors.Is(err, syscall.ENOSPC):
+		return fmt.Errorf("cannot write the state database: %w (ENOSPC)", err)
+	default:
+		return err
+	}
+}
+
+func (s *supervisor) getLastReport() status.Report { return s.completeReport(*s.lastReport.Load()) }
+
+// completeReport adds to a report of the engine what the engine cannot know.
+func (s *supervisor) completeReport(report status.Report) status.Report {
+	report.Directory = s.directory.Path
+	if err := s.getPauseError(); err != nil {
+		report.State, report.Reason = status.Paused, err.Error()
+	} else if err := s.stream.getError(s.directory.Namespace); err != nil && report.State != status.Paused && report.State != status.Offline {
+		report.State, report.Reason = status.Offline, err.Error()
+	} else if loss := s.lossState.Load(); loss != nil && report.State == status.Synced {
+		report.State, report.Reason = loss.state, loss.reason
+	}
+	return report
+}
+
+func (s *supervisor) handleRequest(kind ipc.Request) status.Report {
+	pending := request{kind, s.verificationCount.Load() + 1, make(chan status.Report, 1)}
+	if command, argument := kind.SplitPath(); command == ipc.GetStatus {
+		if number, err := strconv.ParseUint(argument, 10, 64); err == nil && number > 0 {
+			pending.kind, pending.verificationNumber = command, number
+		}
+	}
+	var report status.Report
+	isAnswered := false
+	// Status requests leave room in the queue, so a decision is never dropped for them.
+	hasRoom := len(s.requests) < maxQueuedRequests/2 || pending.kind != ipc.GetStatus && len(s.requests) < maxQueuedRequests
+	if hasRoom && s.getPauseError() == nil {
+		s.requests <- pending
+		select {
+		case report, isAnswered = <-pending.reply:
+		case <-time.After(replyTimeout):
+		}
+	}
+	if !isAnswered {
+		report = *s.lastReport.Load()
+	}
+	report = s.completeReport(report)
+	if report.IsRunning = true; !isAnswered && (report.State == status.Synced || report.State == status.Pending) {
+		if report.State, report.Reason = status.Pending, "scanning, or waiting for the server"; s.isVerifying.Load() {
+			report.VerificationNumber = pending.verificationNumber
+		}
+	}
+	return report
+}

@@ -1,0 +1,111 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+)
+
+const (
+	lockRetryInterval = 20 * time.Millisecond
+	// A status command waits this long for another that has the state open.
+	statusLockTimeout = 10 * time.Second
+)
+
+// workspace is an engine with the open directory and database that it uses.
+type workspace struct {
+	engine     *engine.Engine
+	filesystem localfs.Root
+	resources  []io.Closer
+}
+
+// Close releases the resources. No job of the engine may be running.
+func (w *workspace) Close() (err error) {
+	for _, resource := range slices.Backward(w.resources) {
+		err = errors.Join(err, resource.Close())
+	}
+	return err
+}
+
+type workspaceOpener struct {
+	directory       Directory
+	stateFS         vfs.FS
+	hasWindowsNames bool
+	config          engine.Config
+	inbox           *engine.Inbox
+}
+
+// openWorkspace waits, until ctx ends, for any other process that has the database open.
+func (o workspaceOpener) openWorkspace(ctx context.Context) (_ *workspace, err error) {
+	lock := flock.New(o.directory.getStatePath(databaseLockName))
+	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
+		return nil, fmt.Errorf("lock the state of %s: %w", o.directory.Path, err)
+	}
+	opened := &workspace{resources: []io.Closer{lock}}
+	if opened.filesystem, err = localfs.OpenRoot(o.directory.Path, o.hasWindowsNames); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	opened.resources = append(opened.resources, opened.filesystem)
+	config := o.config
+	config.Namespace, config.ExcludedPaths, config.Filesystem, config.Now = o.directory.Namespace, o.directory.ExcludedPaths, opened.filesystem, time.Now
+	config.RootID, config.OnlyPaths, config.IsUploadOnly = o.directory.RootID, o.directory.OnlyPaths, o.directory.isImport()
+	if config.Database, err = statedb.Open(o.stateFS, o.directory.getStatePath(databaseName), config.Logger); err == nil {
+		opened.resources = append(opened.resources, config.Database)
+		opened.engine, err = engine.New(config, o.inbox)
+	}
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
+}
+
+// GetStatus asks the running client of directory, a result of FindRoot, for its
+// status. If none runs, it compares the disk with the stored state. If ctx ends during a verification, the state is pending.
+func GetStatus(ctx context.Context, directory string) (status.Report, error) {
+	for deadline := time.Now().Add(statusLockTimeout); ; {
+		report, err := ipc.Send(directory, ipc.GetStatus)
+		for report.VerificationNumber != 0 && wait.Sleep(ctx, lockRetryInterval) == nil {
+			report, err = ipc.Send(directory, ipc.GetStatus.WithPath(strconv.FormatUint(report.VerificationNumber, 10)))
+		}
+		if errors.Is(err, ipc.ErrNotRunning) {
+			report, err = inspectStoppedClient(context.WithoutCancel(ctx), directory)
+		}
+		// The lock may belong to a client that has just started.
+		if !errors.Is(err, context.DeadlineExceeded) || time.Now().After(deadline) {
+			return report, err
+		}
+	}
+}
+
+func inspectStoppedClient(ctx context.Context, directory string) (status.Report, error) {
+	binding, err := ReadBinding(directory)
+	if err != nil {
+		return status.Report{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, healthCheckInterval)
+	defer cancel()
+	config := engine.Config{Options: engine.NewDefaultOptions(), Logger: slog.Default()}
+	config.KeepsLocalNames = true // The last run may have had --once.
+	opened, err := workspaceOpener{directory: Directory{directory, binding, directory}, stateFS: vfs.Default, config: config, inbox: engine.NewInbox()}.openWorkspace(ctx)
+	if err != nil {
+		return status.Report{}, err
+	}
+	report, err := opened.engine.BuildOfflineReport()
+	report.Directory = directory
+	return report, errors.Join(err, opened.Close())
+}

@@ -1,0 +1,203 @@
+package channel
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
+	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
+)
+
+// connection is one device's channel.
+type connection struct {
+	// dueTime is the value of Server.readClock at which sendHeartbeat must run.
+	dueTime atomic.Int64
+	// shedTime is the value at which the channel was opened or last asked to move.
+	shedTime atomic.Int64
+
+	openTime                  time.Duration
+	server                    *Server
+	group                     *heartbeatGroup
+	socket                    *httpstream.Socket
+	conn                      *websocket.Conn
+	authorization             []string
+	user, host, remoteAddress string
+
+	mutex   sync.Mutex
+	queue   devicewire.Queue
+	streams map[uint32]*Stream
+	// credit is what the device may still spend. It does not include releasedCredit, which is not sent yet.
+	credit, releasedCredit int
+	// requestCount counts the streams that hold credit, and receivingCount those whose body is incomplete.
+	requestCount, receivingCount int
+	// retryDemand is positive while the channel is in Server.retries.
+	retryDemand     int
+	lastReceiveTime time.Duration
+	// lossVersion and sharedOutage are the values that were last sent.
+	lossVersion, sharedOutage uint64
+}
+
+func (c *connection) readFrames() {
+	defer c.release()
+	reader := devicewire.NewReader(c.conn)
+	for {
+		header, err := reader.ReadHeader()
+		if err != nil {
+			return
+		}
+		payload := bufferpool.Get(header.Length)
+		if err = reader.ReadPayload(payload); err == nil {
+			err = c.handleFrame(header, payload)
+		}
+		if bufferpool.Put(payload); err != nil {
+			return
+		}
+	}
+}
+
+// handleFrame fails if the device violates the protocol. It ignores frames of streams that have ended.
+func (c *connection) handleFrame(header devicewire.Header, payload []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stream := c.streams[header.StreamID]
+	switch {
+	case header.Kind == devicewire.KindOpen && stream == nil && header.StreamID != 0:
+		return c.openStreamLocked(header.StreamID, payload)
+	case header.Kind == devicewire.KindData && stream != nil && len(payload) > 0 && len(payload) <= stream.missingByteCount:
+		c.receiveBodyLocked(stream, payload)
+	case header.Kind == devicewire.KindReset && stream != nil:
+		stream.abortLocked()
+		c.flushLocked()
+	case header.Kind == devicewire.KindCredit && stream != nil && stream.subscription != nil:
+		stream.subscription.addCreditLocked(devicewire.ParseCredit(payload))
+	case header.Kind == devicewire.KindRetry && header.StreamID == 0:
+		c.raiseRetryDemandLocked(devicewire.ParseCredit(payload))
+	case stream != nil || header.StreamID == 0:
+		return fmt.Errorf("frame of kind %d with %d bytes is invalid on stream %d", header.Kind, len(payload), header.StreamID)
+	}
+	return nil
+}
+
+func (c *connection) openStreamLocked(id uint32, payload []byte) error {
+	head, err := devicewire.ParseRequestHead(payload)
+	if err != nil {
+		return err
+	}
+	if c.credit -= head.GetCost(); c.credit < 0 {
+		return fmt.Errorf("request exceeds the credit by %d bytes", -c.credit)
+	}
+	stream := &Stream{connection: c, head: head, missingByteCount: head.BodySize, holdsCredit: true}
+	stream.message.StreamID = id
+	stream.ctx, stream.cancel = context.WithCancel(context.Background())
+	if head.BodySize > files.UnreservedBytes {
+		stream.isReserved = c.server.config.Buffers.TryAcquireUrgent(c.user, int64(head.BodySize))
+	}
+	if stream.isReserved || head.BodySize <= files.UnreservedBytes {
+		stream.body = bufferpool.Get(head.BodySize)[:0]
+	} else {
+		stream.isRefused = true
+	}
+	c.streams[id] = stream
+	c.requestCount++
+	c.receivingCount++
+	if c.server.isEvacuating.Load() {
+		c.sendGoAwayLocked(MinShedAge, devicewire.GoAway{IsUrgent: true})
+	}
+	c.receiveBodyLocked(stream, nil)
+	c.dueTime.Store(min(c.dueTime.Load(), int64(c.lastReceiveTime+devicewire.BusyHeartbeatInterval)))
+	return nil
+}
+
+func (c *connection) receiveBodyLocked(stream *Stream, data []byte) {
+	if c.lastReceiveTime = c.server.readClock(); !stream.isRefused {
+		stream.body = append(stream.body, data...)
+	}
+	if stream.missingByteCount -= len(data); stream.missingByteCount == 0 {
+		c.receivingCount--
+		c.server.startRequest(stream)
+	}
+}
+
+// flushLocked writes as much as the socket accepts. resumeWriting continues after it.
+func (c *connection) flushLocked() {
+	for (!c.queue.IsEmpty() || c.releasedCredit > 0) && c.socket.IsWritable() {
+		buffer := bufferpool.Get(devicewire.BatchSize)
+		batch := buffer[:0]
+		if version := c.server.LossVersion.Load(); version != c.lossVersion {
+			batch, c.lossVersion = devicewire.AppendNumber(batch, devicewire.KindLossVersion, 0, version), version
+		}
+		if c.server.IsOutageShared.Load() != (c.sharedOutage == 1) {
+			c.sharedOutage ^= 1
+			batch = devicewire.AppendNumber(batch, devicewire.KindSharedOutage, 0, c.sharedOutage)
+		}
+		batch = c.queue.AppendBatch(batch)
+		if c.releasedCredit > 0 {
+			batch = devicewire.AppendNumber(batch, devicewire.KindCredit, 0, uint64(c.releasedCredit))
+			c.credit, c.releasedCredit = c.credit+c.releasedCredit, 0
+		}
+		if c.conn.Write(context.Background(), websocket.MessageBinary, batch) != nil || c.socket.Flush() != nil {
+			c.socket.Abort()
+		}
+		bufferpool.Put(buffer)
+		c.scheduleHeartbeatLocked()
+	}
+}
+
+func (c *connection) scheduleHeartbeatLocked() {
+	interval := idleTimeout
+	if c.requestCount > 0 {
+		interval = devicewire.BusyHeartbeatInterval
+	} else if len(c.streams) > 0 || c.retryDemand > 0 {
+		interval = devicewire.HeartbeatInterval
+	}
+	c.dueTime.Store(int64(c.server.readClock() + interval))
+}
+
+func (c *connection) resumeWriting() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.flushLocked()
+}
+
+func (c *connection) sendHeartbeat() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isUnused := len(c.streams) == 0 || c.receivingCount > 0
+	switch {
+	case isUnused && c.server.readClock()-c.lastReceiveTime > idleTimeout-time.Second:
+		c.socket.Abort()
+	case c.socket.IsWritable():
+		c.server.heartbeatCount.Add(1)
+		c.queue.Control = devicewire.AppendFrame(c.queue.Control, devicewire.KindHeartbeat, 0, nil)
+		c.flushLocked()
+	}
+}
+
+func (c *connection) closeIfIdle() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.requestCount == 0 && c.socket.IsWritable() {
+		c.socket.Abort()
+	}
+}
+
+// release ends every stream after the last read.
+func (c *connection) release() {
+	c.socket.Abort()
+	c.mutex.Lock()
+	for _, stream := range c.streams {
+		stream.abortLocked()
+	}
+	c.mutex.Unlock()
+	_ = c.conn.CloseNow() // The socket is already closed.
+	c.group.mutex.Lock()
+	defer c.group.mutex.Unlock()
+	delete(c.group.connections, c)
+}

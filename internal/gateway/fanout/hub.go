@@ -1,0 +1,247 @@
+// Package fanout delivers journal entries from one feed per shard to the watch
+// streams of a gateway's devices.
+//
+// Each watched namespace has a topic: a ring of recent entries that are encoded
+// once. A stream is a set of cursors into topics and has no goroutine, timer or
+// queue of its own. A few workers copy entries from the rings to non-blocking
+// sinks. A stream whose cursor precedes the ring reads pages from the journal, so
+// a slow reader holds at most one page and one write.
+//
+// A cursor advances only by one seq at a time, whichever source supplied the
+// entry. That gives every stream each namespace's order without gaps.
+package fanout
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+const (
+	// Above maxTotalRingBytes, rings that receive entries shrink to minRingBytes.
+	maxTotalRingBytes = 512 << 20
+	minRingBytes      = 64 << 10
+	// An entry stays in its ring for one to two expiry intervals.
+	expiryInterval       = 10 * time.Second
+	feedCheckInterval    = 100 * time.Millisecond
+	maxPageReads         = 256
+	maxPageReadsPerTopic = 8
+	maxHeadReads         = 256
+	// Coefficients of getCoalescingInterval.
+	intervalPerSubscriber   = 400 * time.Microsecond
+	maxSubscriberInterval   = 200 * time.Millisecond
+	intervalPerStream       = 100 * time.Microsecond
+	intervalPerDeliveryRate = 7 * time.Microsecond
+)
+
+// Journal reads namespaces on behalf of a user. Its methods return a 4xx
+// *api.Problem if the user has no access; any other error is transient.
+type Journal interface {
+	// GetShard returns the index of the shard that holds namespace.
+	GetShard(namespace api.NamespaceID) int
+	// ReadHead returns the end of the namespace's journal, linearizably.
+	ReadHead(ctx context.Context, user string, namespace api.NamespaceID) (shard.Head, error)
+	// ReadEntries returns a page of encoded entries that starts at afterSeq+1, linearizably.
+	ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64) ([][]byte, error)
+}
+
+// Config holds the parameters of a Hub.
+type Config struct {
+	Journal Journal
+	// RingBytes bounds one namespace's ring.
+	RingBytes int
+	// FeedTimeout is how long a feed may go without confirmation by a quorum
+	// before its streams are closed, which sends devices to another gateway.
+	FeedTimeout time.Duration
+	// MaxCoalescingInterval is the longest time that an entry may wait to
+	// share a write with later entries.
+	MaxCoalescingInterval time.Duration
+}
+
+// Stats holds a Hub's gauges and cumulative counters.
+type Stats struct {
+	StreamCount, RingBytes                   int64
+	DeliveryCount, WriteCount, PageReadCount int64
+}
+
+// Hub owns the topics and streams of one gateway.
+type Hub struct {
+	config    Config
+	ctx       context.Context
+	feeds     atomic.Pointer[[]*feed]
+	workers   []*worker
+	pageSlots chan struct{}
+	pageReads sync.WaitGroup
+
+	deliveriesPerSecond                      atomic.Int64
+	openCount, pageTimeoutCount              atomic.Uint64
+	streamCount, ringBytes                   atomic.Int64
+	deliveryCount, writeCount, pageReadCount atomic.Int64
+}
+
+// NewHub returns a hub that delivers while Run runs and until ctx ends.
+func NewHub(ctx context.Context, config Config) *Hub {
+	hub := &Hub{config: config, ctx: ctx, pageSlots: make(chan struct{}, maxPageReads)}
+	hub.SetShardCount(0)
+	for range max(2, runtime.GOMAXPROCS(0)/4) {
+		hub.workers = append(hub.workers, newWorker())
+	}
+	return hub
+}
+
+// SetShardCount creates the feeds. Call it before Publish and Open.
+func (h *Hub) SetShardCount(shardCount int) {
+	feeds := make([]*feed, shardCount)
+	for index := range feeds {
+		feeds[index] = newFeed(h)
+	}
+	h.feeds.Store(&feeds)
+}
+
+func (h *Hub) getFeeds() []*feed { return *h.feeds.Load() }
+
+// IsLate reports whether a worker is behind with its heartbeats, which means that it lacks CPU time.
+func (h *Hub) IsLate() bool { return slices.ContainsFunc(h.workers, (*worker).isLate) }
+
+// Run delivers entries and heartbeats until the hub's context ends.
+func (h *Hub) Run() {
+	var workers sync.WaitGroup
+	defer h.pageReads.Wait()
+	defer workers.Wait()
+	for _, worker := range h.workers {
+		workers.Go(func() { worker.run(h.ctx) })
+	}
+	expiry, feedCheck := time.Tick(expiryInterval), time.Tick(feedCheckInterval)
+	rateSample, previousDeliveryCount := time.Tick(time.Second), int64(0)
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-rateSample:
+			deliveryCount := h.deliveryCount.Load()
+			h.deliveriesPerSecond.Store(deliveryCount - previousDeliveryCount)
+			previousDeliveryCount = deliveryCount
+		case <-expiry:
+			for _, feed := range h.getFeeds() {
+				feed.expireTopics()
+			}
+		case <-feedCheck:
+			for _, feed := range h.getFeeds() {
+				if feed.isStale(time.Now()) {
+					feed.visitSubscribers(func(stream *Stream) { stream.Close(errStaleFeed) })
+				}
+			}
+		}
+	}
+}
+
+// Open subscribes a stream to the cursors' namespaces, which must be distinct.
+// The caller must call Start or Discard on the result.
+func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
+	stream := &Stream{
+		hub:           h,
+		worker:        h.workers[h.openCount.Add(1)%uint64(len(h.workers))],
+		identity:      identity,
+		encoding:      encoding,
+		subscriptions: make([]subscription, len(cursors)),
+	}
+	stream.isQueued.Store(true) // suppresses wake-ups until Start
+	h.streamCount.Add(1)
+	// Subscribing precedes the access check, so that no removal falls between them.
+	for index, cursor := range cursors {
+		feed := h.getFeeds()[h.config.Journal.GetShard(cursor.Namespace)]
+		stream.subscriptions[index] = subscription{topic: feed.subscribe(cursor.Namespace, stream), seq: uint64(cursor.Seq)}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxHeadReads)
+	for _, subscription := range stream.subscriptions {
+		group.Go(func() error { return h.verifySubscription(ctx, identity.User, subscription) })
+	}
+	if err := group.Wait(); err != nil {
+		stream.Discard()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (h *Hub) verifySubscription(ctx context.Context, user string, subscription subscription) error {
+	topic := subscription.topic
+	if topic.feed.isStale(time.Now()) {
+		return errStaleFeed
+	}
+	// An earlier head could precede entries that the feed has filtered out.
+	select {
+	case <-topic.selected:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	head, err := h.config.Journal.ReadHead(ctx, user, topic.namespace)
+	if err != nil {
+		return err
+	}
+	if subscription.seq > head.Seq {
+		return newFutureCursorProblem(topic.namespace, subscription.seq, head.Seq)
+	}
+	topic.applyPurge(head.LastPurgeSeq) // The feed may not have reported it yet.
+	if !topic.initialize(head.Seq) {    // The user may have been removed between head and a concurrent read.
+		_, err = h.config.Journal.ReadHead(ctx, user, topic.namespace)
+	}
+	return err
+}
+
+// CloseStreams ends every stream whose identity matches, and sends reason as its
+// last event.
+func (h *Hub) CloseStreams(matches func(Identity) bool, reason *api.Problem) {
+	for _, feed := range h.getFeeds() {
+		feed.visitSubscribers(func(stream *Stream) {
+			if matches(stream.identity) {
+				stream.Close(reason)
+			}
+		})
+	}
+}
+
+// Reset ends every stream and forgets every entry.
+func (h *Hub) Reset(reason *api.Problem) {
+	for _, feed := range h.getFeeds() {
+		for _, topic := range feed.listTopics() {
+			feed.removeTopic(topic, reason)
+		}
+	}
+}
+
+// Drain calls Reset and waits until every sink is closed or ctx ends.
+func (h *Hub) Drain(ctx context.Context, reason *api.Problem) {
+	h.Reset(reason)
+	for ctx.Err() == nil && h.streamCount.Load() > 0 {
+		time.Sleep(heartbeatTick)
+	}
+}
+
+// GetStats returns the current gauges and counters.
+func (h *Hub) GetStats() Stats {
+	return Stats{
+		StreamCount:   h.streamCount.Load(),
+		RingBytes:     h.ringBytes.Load(),
+		DeliveryCount: h.deliveryCount.Load(),
+		WriteCount:    h.writeCount.Load(),
+		PageReadCount: h.pageReadCount.Load(),
+	}
+}
+
+// getCoalescingInterval returns the minimum time between two wake-ups of a topic.
+// It grows with the cost of a wake-up. On a gateway with both many streams and many
+// deliveries it reaches the configured maximum.
+func (h *Hub) getCoalescingInterval(subscriberCount int) time.Duration {
+	topicInterval := min(time.Duration(subscriberCount)*intervalPerSubscriber, maxSubscriberInterval)
+	loadInterval := min(time.Duration(h.streamCount.Load())*intervalPerStream, time.Duration(h.deliveriesPerSecond.Load())*intervalPerDeliveryRate)
+	return min(max(topicInterval, loadInterval), h.config.MaxCoalescingInterval)
+}

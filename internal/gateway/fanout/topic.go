@@ -1,0 +1,248 @@
+package fanout
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+)
+
+// topic holds the recent entries and the subscribers of one watched namespace.
+//
+// Invariants:
+//  1. ring holds consecutive entries that end at lastSeq, or is empty.
+//  2. Once isInitialized, every entry after lastSeq arrives through the feed,
+//     unless the feed is reset, which calls skipTo.
+//  3. Elements of ring are never overwritten, so a reader can use a slice of it
+//     after it releases the lock.
+//  4. Entries of ring before purgeSeq were read from the journal after that purge.
+//  5. The user of each stream that is started and not closed was a member at or after
+//     lastSeq, so any stream may receive the entries that another one has read.
+type topic struct {
+	hub       *Hub
+	namespace api.NamespaceID
+	feed      *feed
+	lastSeq   atomic.Uint64 // written under mu
+	purgeSeq  atomic.Uint64 // of the last known purge; written under mu
+	pageSlots chan struct{}
+	// selected is closed once the feed carries the entries of namespace.
+	selected  <-chan struct{}
+	isInBatch bool // owned by Publish
+
+	mu struct {
+		sync.RWMutex
+		isInitialized bool
+		skippedSeq    uint64 // the last seq that was reached without the feed
+		ring          []*entry
+		ringBytes     int
+		expirySeq     uint64 // lastSeq at the previous expiry pass
+		wasUnwatched  bool   // no subscriber since the previous expiry pass
+		subscribers   map[*Stream]struct{}
+		nextWakeTime  time.Time
+		isWakePending bool
+	}
+}
+
+// appendEntry adds entry to the ring. After a gap the ring restarts at entry,
+// and subscribers read the missing range from the journal.
+func (t *topic) appendEntry(entry *entry) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if entry.seq <= t.lastSeq.Load() {
+		return
+	}
+	if entry.seq < t.purgeSeq.Load() { // The feed is behind a known purge.
+		t.skipToLocked(entry.seq)
+		return
+	}
+	t.skipToLocked(entry.seq - 1)
+	t.mu.ring = append(t.mu.ring, entry)
+	t.addRingBytesLocked(entry.getMemorySize())
+	t.lastSeq.Store(entry.seq)
+	t.trimRingLocked()
+}
+
+// prependEntries extends the ring backward with a page that reaches it, so that
+// devices that reconnect together share one journal read. purgeSeq is the
+// value of t.purgeSeq before that read.
+func (t *topic) prependEntries(page []*entry, purgeSeq uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	lastMissingSeq := t.lastSeq.Load() - uint64(len(t.mu.ring))
+	if purgeSeq != t.purgeSeq.Load() || lastMissingSeq < page[0].seq || lastMissingSeq > page[len(page)-1].seq {
+		return
+	}
+	missing := page[:lastMissingSeq-page[0].seq+1]
+	t.mu.ring = slices.Concat(missing, t.mu.ring)
+	t.addRingBytesLocked(sumMemorySizes(missing))
+	t.trimRingLocked()
+}
+
+// applyPurge empties the ring. Subscribers then read its entries from the journal, with tombstones.
+func (t *topic) applyPurge(purgeSeq uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if purgeSeq > t.purgeSeq.Load() {
+		t.dropOldestLocked(len(t.mu.ring))
+		t.purgeSeq.Store(purgeSeq)
+	}
+}
+
+func (t *topic) addRingBytesLocked(size int) {
+	t.mu.ringBytes += size
+	t.hub.ringBytes.Add(int64(size))
+}
+
+func sumMemorySizes(entries []*entry) (size int) {
+	for _, entry := range entries {
+		size += entry.getMemorySize()
+	}
+	return size
+}
+
+func (t *topic) trimRingLocked() {
+	limit := t.hub.config.RingBytes
+	if t.hub.ringBytes.Load() > maxTotalRingBytes {
+		limit = minRingBytes
+	}
+	for t.mu.ringBytes > limit && len(t.mu.ring) > 1 {
+		t.dropOldestLocked(1)
+	}
+}
+
+func (t *topic) dropOldestLocked(count int) {
+	t.addRingBytesLocked(-sumMemorySizes(t.mu.ring[:count]))
+	t.mu.ring = t.mu.ring[count:]
+}
+
+// initialize records headSeq, which was read linearizably after selected was closed, unless a head is
+// already recorded. Entries that arrived earlier may be followed by a gap. It reports whether the
+// feed delivers every removal after headSeq before the ring has a later entry.
+func (t *topic) initialize(headSeq uint64) (isCurrent bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.mu.isInitialized {
+		t.skipToLocked(headSeq)
+		t.mu.isInitialized, t.mu.skippedSeq = true, max(t.mu.skippedSeq, headSeq)
+	}
+	return headSeq >= t.mu.skippedSeq
+}
+
+func (t *topic) listUsers() map[string]struct{} {
+	users := make(map[string]struct{})
+	t.visitSubscribers(func(stream *Stream) { users[stream.identity.User] = struct{}{} })
+	return users
+}
+
+// skipTo records that the feed may not deliver the entries up to seq.
+func (t *topic) skipTo(seq uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.skipToLocked(seq)
+	t.mu.skippedSeq = max(t.mu.skippedSeq, seq)
+}
+
+func (t *topic) skipToLocked(seq uint64) {
+	if seq > t.lastSeq.Load() {
+		t.dropOldestLocked(len(t.mu.ring))
+		t.lastSeq.Store(seq)
+	}
+}
+
+// readAfter returns the entries after seq. isLagging reports that the next
+// entry exists but is not in the ring.
+func (t *topic) readAfter(seq uint64) (entries []*entry, isLagging bool) {
+	if seq >= t.lastSeq.Load() {
+		return nil, false
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	count := t.lastSeq.Load() - seq
+	if count > uint64(len(t.mu.ring)) {
+		return nil, true
+	}
+	return t.mu.ring[len(t.mu.ring)-int(count):], false
+}
+
+// scheduleWake wakes the subscribers at once if the topic was idle, and
+// otherwise at the end of the current coalescing interval.
+func (t *topic) scheduleWake(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.mu.isWakePending:
+	case now.Before(t.mu.nextWakeTime):
+		t.mu.isWakePending = true
+		time.AfterFunc(t.mu.nextWakeTime.Sub(now), func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.wakeSubscribersLocked(time.Now())
+		})
+	default:
+		t.wakeSubscribersLocked(now)
+	}
+}
+
+func (t *topic) wakeSubscribersLocked(now time.Time) {
+	t.mu.isWakePending = false
+	t.mu.nextWakeTime = now.Add(t.hub.getCoalescingInterval(len(t.mu.subscribers)))
+	for stream := range t.mu.subscribers {
+		stream.Wake()
+	}
+}
+
+func (t *topic) addSubscriber(stream *Stream) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.mu.subscribers == nil {
+		t.mu.subscribers = make(map[*Stream]struct{})
+	}
+	t.mu.subscribers[stream] = struct{}{}
+	t.mu.wasUnwatched = false
+}
+
+func (t *topic) removeSubscriber(stream *Stream) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.mu.subscribers, stream)
+}
+
+// visitSubscribers calls visit, under the topic's lock, for each subscriber.
+func (t *topic) visitSubscribers(visit func(*Stream)) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for stream := range t.mu.subscribers {
+		visit(stream)
+	}
+}
+
+// closeUserStreams ends the streams through which user watches the topic.
+func (t *topic) closeUserStreams(user string) {
+	t.visitSubscribers(func(stream *Stream) {
+		if stream.identity.User == user {
+			stream.Close(newAccessRemovedProblem(t.namespace))
+		}
+	})
+}
+
+// expireEntries drops the entries that the previous pass already saw. It reports
+// whether the topic had no subscriber since that pass.
+func (t *topic) expireEntries() (isUnused bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	lastSeq := t.lastSeq.Load()
+	recentCount := min(lastSeq-t.mu.expirySeq, uint64(len(t.mu.ring)))
+	t.dropOldestLocked(len(t.mu.ring) - int(recentCount))
+	// The copy releases dropped entries that the old backing array references.
+	t.mu.ring = slices.Concat(t.mu.ring)
+	t.mu.expirySeq = lastSeq
+
+	isUnused = t.mu.wasUnwatched
+	t.mu.wasUnwatched = len(t.mu.subscribers) == 0
+	if isUnused {
+		t.dropOldestLocked(len(t.mu.ring))
+	}
+	return isUnused
+}

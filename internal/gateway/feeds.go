@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+// maxCoalescingInterval trades the delay of entries in busy namespaces against writes.
+// Only a gateway with 7,000 streams and 100,000 deliveries per second reaches it; see journal/peak-tuning.md.
+const maxCoalescingInterval = 700 * time.Millisecond
+
+const (
+	// feedTimeout is an election (2 s) plus a feed switch (1 s). A shorter one
+	// would make every device reconnect whenever a metadata leader fails.
+	feedTimeout      = 3 * time.Second
+	ringBytes        = 16 << 20
+	catchUpPageBytes = 256 << 10
+)
+
+var errHistoryChanged = api.NewProblem(api.CodeHistoryMismatch, "the cluster's history ID has changed")
+
+// shardJournal implements fanout.Journal.
+type shardJournal struct {
+	*shard.Client
+	// verifyStreams precedes the delivery of a page.
+	verifyStreams func()
+	files         *files.Service
+}
+
+func (j shardJournal) ReadHead(ctx context.Context, user string, id api.NamespaceID) (shard.Head, error) {
+	return j.files.ReadHead(ctx, shard.Scope{Namespace: id, User: user})
+}
+
+func (j shardJournal) ReadEntries(ctx context.Context, user string, id api.NamespaceID, afterSeq uint64) ([][]byte, error) {
+	page, err := j.ReadJournal(ctx, shard.Scope{Namespace: id, User: user}, api.Seq(afterSeq), api.MaxListLimit, catchUpPageBytes)
+	j.verifyStreams()
+	return page.Entries, err
+}
+
+// newHub returns a hub whose streams end on revocation and on a change of history.
+func (g *Gateway) newHub(ctx context.Context) *fanout.Hub {
+	hub := fanout.NewHub(ctx, fanout.Config{
+		Journal:               shardJournal{g.shards, func() { g.handler.VerifyStreams(ctx) }, g.files},
+		RingBytes:             ringBytes,
+		FeedTimeout:           feedTimeout,
+		MaxCoalescingInterval: maxCoalescingInterval,
+	})
+	g.control.Accounts.OnRevocation(func(revocation accounts.Revocation) {
+		hub.CloseStreams(func(identity fanout.Identity) bool {
+			return identity.User == revocation.User && (revocation.DeviceID == "" || identity.DeviceID == revocation.DeviceID)
+		}, httpapi.ErrInvalidToken)
+	})
+	g.control.OnChange(func(previous, current *clustermap.Map) {
+		if previous.HistoryID != current.HistoryID {
+			g.files.ForgetHomes()
+			hub.Reset(errHistoryChanged)
+		}
+	})
+	return hub
+}
+
+// startFeeds runs the hub and one feed and probe per shard in group until feedContext ends.
+// It returns when every feed has been confirmed, or after feedTimeout: a shard
+// without a quorum must not keep the gateway from serving the others.
+func (g *Gateway) startFeeds(ctx, feedContext context.Context, group *errgroup.Group) error {
+	shardCount := g.shards.ShardCount()
+	g.hub.SetShardCount(shardCount)
+	group.Go(func() error {
+		g.hub.Run()
+		return nil
+	})
+	confirmations := make(chan struct{}, shardCount)
+	for index := range shardCount {
+		probe := &shardProbe{requests: make(chan struct{})}
+		g.probes = append(g.probes, probe)
+		group.Go(func() error { return probe.run(feedContext, g.shards, index) })
+		reportConfirmed := sync.OnceFunc(func() { confirmations <- struct{}{} })
+		group.Go(func() error {
+			g.shards.Subscribe(feedContext, index, g.hub.GetFeedFilter(index), func(batch *shard.FeedBatch) {
+				g.files.ApplyFeedBatch(index, batch)
+				g.handler.VerifyStreams(feedContext)
+				if g.hub.Publish(index, batch); batch.IsConfirmed {
+					reportConfirmed()
+				}
+			})
+			return nil
+		})
+	}
+	waitContext, cancel := context.WithTimeout(ctx, feedTimeout)
+	defer cancel()
+	for range shardCount {
+		select {
+		case <-confirmations:
+		case <-waitContext.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// closeUnverifiedStreams calls VerifyStreams periodically until ctx ends.
+func (g *Gateway) closeUnverifiedStreams(ctx context.Context) error {
+	for wait.Sleep(ctx, time.Second) == nil {
+		g.handler.VerifyStreams(ctx)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package files
+
+import (
+	"context"
+	"io"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+// Body is the content of a file that the gateway splits into blocks.
+type Body struct {
+	io.Reader
+	// Length is -1 if it is unknown.
+	Length int64
+}
+
+// PutFile commits body as the content of operation. If it is a database, the logs of the earlier version are deleted.
+func (s *Service) PutFile(ctx context.Context, request Request, operation api.Operation, body Body) (api.FileResult, error) {
+	result, err := s.commitBody(ctx, request, operation, body)
+	if api.GetCode(err) == api.CodeMissingBlocks {
+		err = api.NewProblem(api.CodeUnavailable, "the upload outlasted gc.grace_period and lost blocks to garbage collection; retry it")
+	}
+	if err != nil {
+		return api.FileResult{}, err
+	}
+	return result.Files[0], nil
+}
+
+// commitBody previews a long upload, which may be refused or may be a retry, before it writes blocks.
+func (s *Service) commitBody(ctx context.Context, request Request, operation api.Operation, body Body) (api.CommitResult, error) {
+	chunking := settings.GetChunking(s.runtime.Settings)
+	if body.Length >= 0 && body.Length <= min(uploadBatchBytes, int64(chunking.BlockSize/2)*block.PageLength) {
+		return s.commitSmallBody(ctx, request, operation, body, chunking)
+	}
+	bufferSize := getUploadBufferSize(chunking)
+	if err := s.ReserveBuffer(ctx, request.User, bufferSize); err != nil {
+		return api.CommitResult{}, err
+	}
+	defer s.buffers.Release(request.User, bufferSize)
+	commit := shard.Commit{IdempotencyKey: request.Scope.IdempotencyKey, Operations: []api.Operation{operation}}
+	_, err := s.shards.PreviewCommit(ctx, request.Scope, commit)
+	switch code := api.GetCode(err); {
+	case code == api.CodeIdempotencyKeyReused: // The preview has no content, so this may be the same request.
+		return s.replayPut(ctx, request, commit, body, chunking)
+	case err == nil:
+	case commit.IdempotencyKey == "" || code == "" || code == api.CodeForbidden || code == api.CodeNamespaceNotFound:
+		return api.CommitResult{}, err
+	}
+	// With a key, any other refusal must come from the commit, which records it.
+	return s.uploadFile(ctx, request, operation, body, chunking)
+}
+
+// replayPut hashes the body without storing it, and returns what the shard has recorded under the key.
+func (s *Service) replayPut(ctx context.Context, request Request, commit shard.Commit, body Body, chunking block.Chunking) (api.CommitResult, error) {
+	operation := &commit.Operations[0]
+	var page block.List
+	for data, err := range chunking.Split(body, body.Length) {
+		if err != nil {
+			return api.CommitResult{}, err
+		}
+		if len(page) == block.PageLength {
+			operation.Pages, page = append(operation.Pages, page.PageHash()), page[:0]
+		}
+		if page = append(page, block.New(data).Ref); len(operation.Pages) == api.MaxPagesPerFile {
+			break // Longer than any recorded file.
+		}
+	}
+	if len(operation.Pages) > 0 {
+		operation.Pages, page = append(operation.Pages, page.PageHash()), nil
+	}
+	for _, ref := range page {
+		operation.Blocks = append(operation.Blocks, api.BlockClaim{Ref: ref})
+	}
+	commit.Pins.IsIncomplete = true
+	return s.shards.Commit(ctx, request.Scope, commit)
+}
+
+// commitSmallBody commits a body of at most one batch and one page.
+func (s *Service) commitSmallBody(ctx context.Context, request Request, operation api.Operation, body Body, chunking block.Chunking) (api.CommitResult, error) {
+	if body.Length > UnreservedBytes {
+		if err := s.ReserveBuffer(ctx, request.User, body.Length); err != nil {
+			return api.CommitResult{}, err
+		}
+		defer s.buffers.Release(request.User, body.Length)
+	}
+	data := bufferpool.Get(int(body.Length))
+	defer bufferpool.Put(data)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return api.CommitResult{}, err
+	}
+	parts, err := chunking.CutBytes(data)
+	if err != nil {
+		return api.CommitResult{}, err
+	}
+	attached, refs := hashBlocks(parts)
+	for _, ref := range refs {
+		operation.Blocks = append(operation.Blocks, api.BlockClaim{Ref: ref})
+	}
+	return s.Commit(ctx, request, api.CommitRequest{Operations: []api.Operation{operation}}, attached)
+}

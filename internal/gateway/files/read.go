@@ -1,0 +1,109 @@
+package files
+
+import (
+	"context"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+// Sink receives the blocks of a download in order.
+type Sink struct {
+	// CheckAccess fails if the caller may no longer read the content. It tells a purged block from a lost one.
+	CheckAccess func(context.Context) error
+	// Write must not modify data.
+	Write func(ref block.Ref, data []byte) error
+}
+
+// CheckBlocksAreReferenced authorizes a read by hash. A hash is not a credential: the namespace must reference every block.
+func (s *Service) CheckBlocksAreReferenced(ctx context.Context, scope shard.Scope, refs block.List) error {
+	missing, err := s.shards.FindMissingBlocks(ctx, scope, refs)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	problem := api.NewProblem(api.CodeNotFound, "namespace %s does not reference %d of the blocks, such as %s", scope.Namespace, len(missing), missing[0])
+	problem.MissingBlocks = missing
+	return problem
+}
+
+// SendBlocks writes refs to sink, reading ahead. The caller has authorized the read.
+func (s *Service) SendBlocks(ctx context.Context, request Request, refs block.List, sink Sink) error {
+	sender := &blockSender{service: s, ctx: ctx, request: request, sink: sink}
+	defer sender.close()
+	for _, ref := range refs {
+		if err := sender.addBlock(ref); err != nil {
+			return err
+		}
+	}
+	return sender.sendRemaining()
+}
+
+// SendRange writes the bytes of content from offset start up to end to sink. The first and last block may be partial.
+func (s *Service) SendRange(ctx context.Context, request Request, content shard.Content, start, end int64, sink Sink) error {
+	var writeOffset int64 // of the next block to write
+	sender := &blockSender{service: s, ctx: ctx, request: request, sink: Sink{CheckAccess: sink.CheckAccess, Write: func(ref block.Ref, data []byte) error {
+		selected := data[max(start-writeOffset, 0):min(end-writeOffset, int64(ref.Size))]
+		writeOffset += int64(ref.Size)
+		return sink.Write(ref, selected)
+	}}}
+	defer sender.close()
+	isSelected := func(offset, size int64) bool { return offset < end && offset+size > start }
+	queueBlocks := func(refs block.List, offset int64) error {
+		for _, ref := range refs {
+			if offset <= start {
+				writeOffset = offset
+			}
+			if isSelected(offset, int64(ref.Size)) {
+				if err := sender.addBlock(ref); err != nil {
+					return err
+				}
+			}
+			offset += int64(ref.Size)
+		}
+		return nil
+	}
+	if err := queueBlocks(content.Blocks, 0); err != nil {
+		return err
+	}
+	var offset int64
+	for _, page := range content.Pages {
+		if isSelected(offset, page.Size) {
+			refs, err := s.readContentPage(ctx, request.Scope, page.Hash)
+			if err == nil {
+				err = queueBlocks(refs, offset)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		offset += page.Size
+	}
+	return sender.sendRemaining()
+}
+
+// readContentPage reads a page of a committed revision, which only a purge removes.
+func (s *Service) readContentPage(ctx context.Context, scope shard.Scope, page block.Hash) (block.List, error) {
+	refs, err := s.shards.ReadPage(ctx, scope, page)
+	if api.GetCode(err) == api.CodeMissingBlocks {
+		return nil, api.NewProblem(api.CodePurged, "the file was purged during the request")
+	}
+	return refs, err
+}
+
+// ReadBlockList returns the references of a file from index offset to the end of that page.
+func (s *Service) ReadBlockList(ctx context.Context, scope shard.Scope, selector shard.Selector, offset uint64) (api.BlockListPage, error) {
+	_, content, err := s.shards.OpenFile(ctx, scope, selector)
+	result := api.BlockListPage{Blocks: block.List{}, BlockCount: content.BlockCount}
+	if err != nil || offset >= uint64(content.BlockCount) {
+		return result, err
+	}
+	page := content.Blocks
+	if len(content.Pages) > 0 {
+		if page, err = s.readContentPage(ctx, scope, content.Pages[offset/block.PageLength].Hash); err != nil {
+			return result, err
+		}
+	}
+	result.Blocks = page[offset%block.PageLength:]
+	return result, nil
+}

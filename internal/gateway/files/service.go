@@ -1,0 +1,101 @@
+// Package files saves and reads files, whatever protocol the device speaks. It moves blocks to and from
+// storage nodes and commits to the journal shards. Its callers authenticate, admit and encode.
+package files
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/blockcache"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
+	"github.com/tessera-drive/tessera/internal/transport/latency"
+)
+
+const (
+	// UnreservedBytes is the largest buffer that needs no reservation, so that bulk transfers cannot delay small saves.
+	UnreservedBytes   = 256 << 10
+	pollsPerRound     = 4
+	bufferWaitTimeout = 5 * time.Second
+)
+
+var errBuffersFull = api.NewProblem(api.CodeOverloaded, "too many bytes are in transfer (gateway.buffer_size); retry later")
+
+var cacheSize = settings.Bytes("gateway.cache_size", 128<<20, "Memory of one gateway for recently downloaded blocks.")
+
+// Monitor observes one request. Its methods may be called concurrently.
+type Monitor interface {
+	// RecordProgress reports that a step has completed.
+	RecordProgress()
+	// StartTransfer reports that the request moves bulk data, which is cheaper to delay than to repeat.
+	StartTransfer()
+}
+
+// Request is the context of one call of a device.
+type Request struct {
+	Scope shard.Scope
+	// User is charged for buffers and owns upload tokens. It is empty for the visitor of a link.
+	User    string
+	Monitor Monitor
+}
+
+// Control is the part of *control.Client that a Service uses.
+type Control interface {
+	chain.Cluster
+	ReportSuspects(ctx context.Context, partitions []placement.PartitionID) error
+	AddStatsSource(source func(*controlpb.NodeStats))
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	runtime *node.Runtime
+	control Control
+	shards  *shard.Client
+	blocks  *chain.Client
+	cache   *blockcache.Cache
+	buffers *admission.Budget
+	writes  *writeLimiter
+	editors *editorCache
+	losses  lossReporter
+	metrics *metrics
+	// smallWrites times the writes of up to UnreservedBytes, as offsets from startTime.
+	smallWrites latency.RequestTimer
+	startTime   time.Time
+	// usersWithHome holds the names of users whose home namespace is known to exist.
+	usersWithHome sync.Map
+}
+
+// NewService returns a service that takes its large buffers from buffers. The caller closes it.
+func NewService(runtime *node.Runtime, controlClient Control, shards *shard.Client, buffers *admission.Budget) *Service {
+	s := &Service{runtime: runtime, control: controlClient, shards: shards, buffers: buffers, writes: newWriteLimiter(), editors: newEditorCache(), startTime: time.Now()}
+	s.blocks = chain.NewClient(runtime, controlClient)
+	// A gateway's own request rate is no measure of load, because gateways are added with devices.
+	s.blocks.SetPollInterval(func() time.Duration { return shards.GetRoundInterval() / pollsPerRound })
+	s.cache = blockcache.New(s.blocks.Read, func() int64 { return cacheSize.Get(runtime.Settings) })
+	s.metrics = registerMetrics(runtime.Metrics, s.cache)
+	controlClient.AddStatsSource(newSaveLatencySource(s.metrics.saveDuration))
+	return s
+}
+
+// TakeWriteDelayRange is latency.RequestTimer.TakeRange for small block writes.
+func (s *Service) TakeWriteDelayRange() (lowest, highest time.Duration) {
+	return s.smallWrites.TakeRange(time.Since(s.startTime))
+}
+
+// Close closes the connections to storage nodes.
+func (s *Service) Close() { s.blocks.Close() }
+
+// ReserveBuffer waits for size bytes of the budget, which the caller then releases.
+func (s *Service) ReserveBuffer(ctx context.Context, user string, size int64) error {
+	if !s.buffers.Acquire(ctx, user, size, bufferWaitTimeout) {
+		return errBuffersFull
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+// call is one request and its response.
+type call struct {
+	handler  *Handler
+	access   access
+	writer   http.ResponseWriter
+	request  *http.Request
+	identity accounts.Identity
+	// scope is set for endpoints under namespacePath.
+	scope shard.Scope
+	// hasResponded is set before a streamed body starts. A later error aborts the connection.
+	hasResponded bool
+
+	startTime       time.Time
+	accessCheckTime time.Time
+	watchdog        watchdog
+	query           url.Values
+
+	hasReadBody   bool
+	bodyError     error
+	body          []byte // pooled
+	completeBody  []byte // the result of readBody
+	reservedBytes int64
+}
+
+// Shared header values, which save two allocations per response.
+var (
+	contentTypeJSON = []string{api.MediaTypeJSON}
+	cacheNoStore    = []string{"no-store"}
+)
+
+func (c *call) newFileRequest() files.Request {
+	return files.Request{Scope: c.scope, User: c.identity.User, Monitor: &c.watchdog}
+}
+
+func (c *call) getIdempotencyKey() string {
+	return c.request.Header.Get(api.HeaderIdempotencyKey)
+}
+
+// getFilePath returns the validated {path...} of the endpoint's pattern.
+func (c *call) getFilePath() (string, error) {
+	path := c.request.PathValue("path")
+	return path, api.ValidatePath(path)
+}
+
+func (c *call) writeJSON(status int, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return api.NewProblem(api.CodeInternal, "encode the response: %v", err)
+	}
+	writeBody(c.writer, status, contentTypeJSON, encoded)
+	return nil
+}
+
+// writeResult answers with status 200 and value, unless err is set.
+func (c *call) writeResult(value any, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(http.StatusOK, value)
+}
+
+func (c *call) writeNoContent() error {
+	c.writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func writeBody(writer http.ResponseWriter, status int, contentType []string, body []byte) {
+	body = append(body, '\n')
+	header := writer.Header()
+	header["Content-Type"], header["Cache-Control"] = contentType, cacheNoStore
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	writer.WriteHeader(status)
+	_, _ = writer.Write(body) // A client that is gone needs no answer.
+}

@@ -1,0 +1,174 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/channel"
+)
+
+// access is the credential that an endpoint requires.
+type access int
+
+const (
+	accessDevice access = iota
+	accessAdministrator
+	accessPublic
+)
+
+// namespacePath prefixes the endpoints of one namespace, whose calls have a scope.
+const namespacePath = "/v1/namespaces/{namespace}"
+
+// endpoint is one route of the API. openapi.yaml describes each one under /v1/.
+type endpoint struct {
+	// pattern is a http.ServeMux pattern with a method.
+	pattern string
+	access  access
+	// parameters are the names of the query parameters. A request with any other is refused.
+	parameters []string
+	// acceptsAnyQuery is for URLs to which other programs add parameters. call.query is then empty.
+	acceptsAnyQuery bool
+	// hasNoBody marks a POST or PUT that takes no request body, as a GET or DELETE never does.
+	hasNoBody bool
+	// handle writes the response or returns an error; see convertError.
+	handle func(h *Handler, ctx context.Context, call *call) error
+	// isLongRunning disables progressTimeout.
+	isLongRunning bool
+	// isUnlimited exempts the endpoint from MaxRequests.
+	isUnlimited bool
+}
+
+func (e *endpoint) acceptsBody() bool {
+	return !e.hasNoBody && !strings.HasPrefix(e.pattern, "GET ") && !strings.HasPrefix(e.pattern, "DELETE ")
+}
+
+// usesStorage covers every endpoint of a namespace or a share link, so that a device changes gateways once.
+func (e *endpoint) usesStorage() bool {
+	return strings.Contains(e.pattern, namespacePath) || strings.Contains(e.pattern, "{token}")
+}
+
+var endpoints []endpoint
+
+// registerEndpoint adds a route to every gateway. Call it from an init function.
+func registerEndpoint(route endpoint) {
+	endpoints = append(endpoints, route)
+}
+
+func (h *Handler) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	for _, route := range endpoints {
+		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			h.serveEndpoint(&route, writer, request)
+		})
+	}
+	mux.HandleFunc("/", h.refuseUnknownRoute)
+	return mux
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// ServeMux would redirect "a/../b" to "b", and the client would write another file.
+	if requested := request.URL.Path; requested != "/" && path.Clean(requested) != strings.TrimSuffix(requested, "/") {
+		writeProblem(writer, api.NewProblem(api.CodeInvalidPath, `URL path %q has an empty, "." or ".." component`, requested))
+		return
+	}
+	h.mux.ServeHTTP(writer, request)
+}
+
+func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.Request) {
+	var allowedMethods []string
+	for _, method := range [...]string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
+		if _, pattern := h.mux.Handler(&http.Request{Method: method, URL: request.URL}); pattern != "/" {
+			allowedMethods = append(allowedMethods, method)
+		}
+	}
+	if len(allowedMethods) == 0 {
+		writeProblem(writer, api.NewProblem(api.CodeNotFound, "no endpoint has the path %q", request.URL.Path))
+		return
+	}
+	allowed := strings.Join(allowedMethods, ", ")
+	writer.Header().Set("Allow", allowed)
+	writeProblem(writer, api.NewProblem(api.CodeMethodNotAllowed, "method is %s, expected one of %s", request.Method, allowed))
+}
+
+func (h *Handler) serveEndpoint(route *endpoint, writer http.ResponseWriter, request *http.Request) {
+	now := time.Now()
+	call := &call{handler: h, access: route.access, writer: writer, request: request, startTime: now, accessCheckTime: now}
+	stream, isOnChannel := writer.(*channel.Stream)
+	if isOnChannel {
+		call.completeBody = stream.GetBody()
+	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	call.watchdog.usesStorage = route.usesStorage()
+	if !route.isLongRunning {
+		call.watchdog.start(h, call, cancel)
+		defer call.watchdog.stop()
+	}
+	var problem *api.Problem
+	if err := h.runEndpoint(ctx, route, call); err != nil {
+		problem = convertError(ctx, err)
+	}
+	h.metrics.observeRequest(route.pattern, problem, time.Since(call.startTime))
+	if problem == nil {
+		return
+	}
+	if problem.Code == api.CodeInternal {
+		h.runtime.Logger.Error("request failed", "endpoint", route.pattern, "error", problem.Detail)
+	}
+	if call.hasResponded {
+		panic(http.ErrAbortHandler) // The client must not take a truncated body for a whole one.
+	}
+	if isOnChannel && problem == admission.ErrOverloaded {
+		stream.Defer()
+		return
+	}
+	call.discardBody()
+	writeProblem(writer, problem)
+}
+
+func (h *Handler) runEndpoint(ctx context.Context, route *endpoint, call *call) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			h.runtime.Logger.Error("panic serving a request", "endpoint", route.pattern, "value", value, "stack", string(debug.Stack()))
+			err = api.NewProblem(api.CodeInternal, "internal error; the log of %s has the details", h.runtime.NodeID)
+		}
+	}()
+	if call.identity, err = call.authorize(ctx); err != nil {
+		return err
+	}
+	if length := len(call.getIdempotencyKey()); length > api.MaxIdempotencyKeyBytes {
+		return api.NewProblem(api.CodeInvalidRequest, "%s has %d bytes, the limit is %d", api.HeaderIdempotencyKey, length, api.MaxIdempotencyKeyBytes)
+	}
+	if !route.acceptsAnyQuery {
+		if call.query, err = parseQuery(call.request.URL.RawQuery, route.parameters); err != nil {
+			return err
+		}
+	}
+	if err := h.checkStorage(); err != nil && call.watchdog.usesStorage {
+		return err
+	}
+	defer call.releaseBody()
+	if err := call.prepareBody(route); err != nil {
+		return err
+	}
+	if route.isUnlimited {
+		return h.runHandler(ctx, route, call)
+	}
+	return h.runAdmitted(ctx, call, func() error { return h.runHandler(ctx, route, call) })
+}
+
+func (h *Handler) runHandler(ctx context.Context, route *endpoint, call *call) error {
+	if namespace := call.request.PathValue("namespace"); namespace != "" {
+		if err := h.resolveScope(ctx, call, namespace); err != nil {
+			return err
+		}
+	}
+	return route.handle(h, ctx, call)
+}

@@ -1,0 +1,65 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/gateway/files"
+)
+
+func init() {
+	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/files/{path...}", parameters: []string{"conflict_of", "parent_id", "file_id"}, handle: bindHandler(fileEndpoints.putFile)})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/files/{path...}", handle: bindHandler(fileEndpoints.deleteFile)})
+}
+
+// parseFileOperation returns the operation that a PUT or DELETE of a file stands for.
+func (c *call) parseFileOperation(op api.Op) (operation api.Operation, err error) {
+	operation.Op = op
+	if operation.Path, err = c.getFilePath(); err == nil {
+		operation.BaseRevision, err = parseBaseRevision(c.request)
+	}
+	if err == nil {
+		err = c.requireHistory(c.request.Header.Get(api.HeaderHistoryID))
+	}
+	return operation, err
+}
+
+func (h fileEndpoints) putFile(ctx context.Context, call *call) error {
+	operation, err := call.parseFileOperation(api.OpPut)
+	if err != nil {
+		return err
+	}
+	if call.request.Header.Get("Content-Range") != "" {
+		return api.NewProblem(api.CodeInvalidRequest, "the request has a Content-Range header, but PUT replaces the whole file")
+	}
+	originalID, originalError := call.getUintParameter("conflict_of")
+	parentID, parentError := call.getUintParameter("parent_id")
+	fileID, fileError := call.getUintParameter("file_id")
+	if err := cmp.Or(originalError, parentError, fileError); err != nil {
+		return err
+	}
+	operation.ConflictOf, operation.ParentID, operation.FileID = api.FileID(originalID), api.FileID(parentID), api.FileID(fileID)
+	result, err := h.files.PutFile(ctx, call.newFileRequest(), operation, files.Body{Reader: call, Length: call.request.ContentLength})
+	if err != nil {
+		return err
+	}
+	call.writer.Header()["ETag"] = []string{formatETag(result.Revision)}
+	if operation.BaseRevision == 0 {
+		return call.writeJSON(http.StatusCreated, result)
+	}
+	return call.writeJSON(http.StatusOK, result)
+}
+
+func (h fileEndpoints) deleteFile(ctx context.Context, call *call) error {
+	operation, err := call.parseFileOperation(api.OpDelete)
+	if err != nil {
+		return err
+	}
+	result, err := h.files.Commit(ctx, call.newFileRequest(), api.CommitRequest{Operations: []api.Operation{operation}}, nil)
+	if err != nil {
+		return err
+	}
+	return call.writeJSON(http.StatusOK, result.Files[0])
+}

@@ -1,0 +1,79 @@
+// Package httpapi serves the public HTTP API, on a device's own connections and on its channel.
+//
+// Each group of endpoints has one file that registers them with registerEndpoint.
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/channel"
+	"github.com/tessera-drive/tessera/internal/gateway/fanout"
+	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+// Config holds the parts of a gateway that the endpoints use.
+type Config struct {
+	Runtime *node.Runtime
+	Metrics prometheus.Registerer
+	Control *control.Client
+	Shards  *shard.Client
+	Files   *files.Service
+	Hub     *fanout.Hub
+	Gate    *admission.Gate
+	Buffers *admission.Budget
+	// CheckStorage returns the problem that sends a request to another gateway, or nil.
+	CheckStorage func() error
+	// IsInStorm reports that many devices are still connecting.
+	IsInStorm func() bool
+	// IsIsolated reports whether a shard is unreachable in either direction.
+	IsIsolated func(shardIndex int) bool
+}
+
+// Handler holds what the endpoints share.
+type Handler struct {
+	runtime  *node.Runtime
+	control  *control.Client
+	accounts *accounts.Client
+	shards   *shard.Client
+	files    *files.Service
+	hub      *fanout.Hub
+	channels *channel.Server
+	mux      *http.ServeMux
+	metrics  *metrics
+
+	checkStorage func() error
+	isIsolated   func(shardIndex int) bool
+
+	maintenance *maintenance
+	gate        *admission.Gate
+	buffers     *admission.Budget
+	listings    *admission.Lane
+}
+
+// NewHandler returns the handler of all endpoints. The caller must run the server that Channels returns.
+func NewHandler(config Config) *Handler {
+	h := &Handler{
+		runtime: config.Runtime, control: config.Control, accounts: config.Control.Accounts,
+		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics),
+		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated,
+		maintenance: &maintenance{pool: config.Runtime.NewPool()},
+		gate:        config.Gate, buffers: config.Buffers, listings: admission.NewLane(),
+	}
+	h.channels, h.mux = channel.NewServer(h, channel.Config{Buffers: config.Buffers, CountRetrySlots: config.Gate.CountRetrySlots, IsInStorm: config.IsInStorm}), h.newMux()
+	return h
+}
+
+// Channels returns the server of the device channels, whose requests h serves.
+func (h *Handler) Channels() *channel.Server { return h.channels }
+
+// NewServerHandler returns the handler for an http.Server. Its requests wait briefly until started is closed.
+func (h *Handler) NewServerHandler(started <-chan struct{}) http.Handler {
+	return limitBodyTime(delayUntilStarted(started, h))
+}

@@ -1,0 +1,140 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net/http"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+func init() {
+	// The SDK probes a silent gateway with /v1/me, which must not be shed.
+	registerEndpoint(endpoint{pattern: "GET /v1/me", handle: bindHandler(namespaceEndpoints.getIdentity), isUnlimited: true})
+	registerEndpoint(endpoint{pattern: "GET /v1/namespaces", parameters: []string{"partial"}, handle: bindHandler(namespaceEndpoints.listNamespaces)})
+	registerEndpoint(endpoint{pattern: "POST /v1/namespaces", handle: bindHandler(namespaceEndpoints.createNamespace)})
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath, handle: bindHandler(namespaceEndpoints.getNamespace)})
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/members", handle: bindHandler(namespaceEndpoints.listMembers)})
+	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/members/{user}", handle: bindHandler(namespaceEndpoints.setMember)})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/members/{user}", handle: bindHandler(namespaceEndpoints.removeMember)})
+}
+
+func newScope(identity accounts.Identity, namespace api.NamespaceID) shard.Scope {
+	return shard.Scope{Namespace: namespace, User: identity.User, Device: identity.DeviceID}
+}
+
+// resolveScope sets call.scope. The shard checks the caller's role with each operation.
+func (h *Handler) resolveScope(ctx context.Context, call *call, namespaceText string) error {
+	namespace, err := api.ParseNamespaceID(namespaceText)
+	if err != nil {
+		return api.NewProblem(api.CodeNamespaceNotFound, "%v", err)
+	}
+	call.scope = newScope(call.identity, namespace)
+	call.scope.IdempotencyKey = call.getIdempotencyKey()
+	call.watchdog.monitorShard(h.shards.GetShard(namespace))
+	return h.files.CreateIfHome(ctx, call.scope)
+}
+
+func (h *Handler) checkHistoryID(historyID string) error {
+	return api.CheckHistoryID(historyID, h.control.Map().HistoryID)
+}
+
+// requireHistory makes the gateway and the shard refuse the call in any history but historyID, if that is set.
+func (c *call) requireHistory(historyID string) error {
+	c.scope.HistoryID = historyID
+	return c.handler.checkHistoryID(historyID)
+}
+
+func (h namespaceEndpoints) getIdentity(_ context.Context, call *call) error {
+	return call.writeJSON(http.StatusOK, api.Identity{
+		User:            call.identity.User,
+		Device:          call.identity.DeviceID,
+		DeviceName:      call.identity.DeviceName,
+		IsAdministrator: call.identity.IsAdministrator,
+		HomeNamespace:   api.DeriveHomeNamespaceID(call.identity.User),
+		Chunking:        settings.GetChunking(h.runtime.Settings),
+		Gateways:        h.control.Map().ListGatewayURLs(),
+		Time:            h.control.Clock.Now().UTC(),
+	})
+}
+
+func (h namespaceEndpoints) createNamespace(ctx context.Context, call *call) error {
+	var request api.CreateNamespaceRequest
+	if err := call.readJSON(&request); err != nil {
+		return err
+	}
+	derivedID := h.control.Map().Secret.DeriveNamespaceID(call.identity.DeviceID, cmp.Or(call.getIdempotencyKey(), rand.Text()))
+
+	if err := api.ValidateNamespaceName(request.Name); err != nil {
+		return err
+	}
+	id, err := h.accounts.ReserveNamespace(ctx, call.identity, derivedID, h.shards.SelectAvailableID(ctx, newScope(call.identity, derivedID)))
+	if err != nil {
+		return err
+	}
+	call.watchdog.monitorShard(h.shards.GetShard(id))
+	namespace, err := h.shards.CreateNamespace(ctx, newScope(call.identity, id), request.Name)
+	if api.GetCode(err) == api.CodeAlreadyExists {
+		return api.NewProblem(api.CodeIdempotencyKeyReused, "%s %q already created another namespace", api.HeaderIdempotencyKey, call.getIdempotencyKey())
+	}
+	if err != nil {
+		return err
+	}
+	return call.writeJSON(http.StatusCreated, namespace)
+}
+
+func (h namespaceEndpoints) getNamespace(ctx context.Context, call *call) error {
+	return call.writeResult(h.shards.GetNamespace(ctx, call.scope))
+}
+
+func (h namespaceEndpoints) listMembers(ctx context.Context, call *call) error {
+	members, err := h.shards.ListMembers(ctx, call.scope)
+	return call.writeResult(api.MemberList{Members: members}, err)
+}
+
+func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
+	var request api.SetMemberRequest
+	err := call.readJSON(&request)
+	if err != nil {
+		return err
+	}
+	member := api.Member{User: call.request.PathValue("user")}
+	if request.User != "" && request.User != member.User {
+		return api.NewProblem(api.CodeInvalidRequest, "field user is %.300q, but the path has %q", request.User, member.User)
+	}
+	if _, err := h.accounts.GetUser(ctx, member.User); err != nil {
+		return err
+	}
+	if err := h.revokeDormantLinks(ctx, call, member.User); err != nil {
+		return err
+	}
+	switch {
+	case request.ExpectedRole != "":
+		member.Role = *cmp.Or(request.Role, new(api.Role))
+		err = h.shards.SetExpectedMember(ctx, call.scope, member.User, member.Role, request.ExpectedRole)
+	case request.Role == nil:
+		member.Role, err = h.shards.AddMember(ctx, call.scope, member.User, api.RoleEditor)
+	default:
+		member.Role, err = *request.Role, h.shards.SetMember(ctx, call.scope, member.User, *request.Role)
+	}
+	if err != nil {
+		return err
+	}
+	h.files.ForgetEditor(call.scope.Namespace, member.User)
+	h.flushAuditOutbox(ctx, call)
+	return call.writeJSON(http.StatusOK, member)
+}
+
+func (h namespaceEndpoints) removeMember(ctx context.Context, call *call) error {
+	user := call.request.PathValue("user")
+	if err := h.shards.RemoveMember(ctx, call.scope, user); err != nil {
+		return err
+	}
+	h.files.ForgetEditor(call.scope.Namespace, user)
+	h.flushAuditOutbox(ctx, call)
+	return call.writeNoContent()
+}

@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+const (
+	// accessCheckInterval is the period at which a transfer in progress is authorized again. A client
+	// can otherwise prolong a request without limit, and so read or commit long after a revocation.
+	accessCheckInterval = 2 * time.Second
+	// accessCheckTimeout is how long a download waits for that check before it fails. It exceeds an election.
+	accessCheckTimeout = 5 * time.Second
+)
+
+// authorize returns the caller's identity if it has the credential that the endpoint requires.
+func (c *call) authorize(ctx context.Context) (identity accounts.Identity, err error) {
+	if c.access == accessPublic {
+		return identity, nil
+	}
+	if err := c.updateAccounts(ctx); err != nil {
+		return identity, err
+	}
+	identity, err = c.handler.authenticate(ctx, c.request)
+	if err == nil && identity.IsAdministrator && !identity.IsOperator && c.isAvailableWithoutQuorum() {
+		if err := c.handler.refreshForRecovery(ctx); err != nil {
+			return identity, errOperatorRequired
+		}
+		identity, err = c.handler.authenticate(ctx, c.request)
+	}
+	if err == nil && c.access == accessAdministrator && !identity.IsAdministrator {
+		err = api.NewProblem(api.CodeForbidden, "user %q is not an administrator", identity.User)
+	}
+	return identity, err
+}
+
+// reauthorizeCredential checks only the credential. That suffices for an upload, because the shard checks the role when it applies the change.
+func (c *call) reauthorizeCredential() error {
+	if time.Since(c.accessCheckTime) < accessCheckInterval {
+		return nil
+	}
+	_, err := c.authorize(c.request.Context())
+	c.accessCheckTime = time.Now()
+	return err
+}
+
+// reauthorizeDownload checks the credential, and calls checkAccess, which fails if the caller may no longer
+// read the content. An unanswered check ends the download, because it could hide a revocation or a purge.
+func (c *call) reauthorizeDownload(ctx context.Context, checkAccess func(context.Context) error) error {
+	if time.Since(c.accessCheckTime) < accessCheckInterval {
+		return nil
+	}
+	_, err := c.authorize(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
+	defer cancel()
+	err = checkAccess(ctx)
+	c.accessCheckTime = time.Now()
+	return err
+}
+
+// checkFileAccess fails unless call may still read a revision of a file, which selector names by ID.
+func (h *Handler) checkFileAccess(ctx context.Context, call *call, selector shard.Selector) error {
+	if call.access == accessPublic {
+		return h.checkFileIsShared(ctx, call, selector.FileID)
+	}
+	_, err := h.shards.StatFile(ctx, call.scope, selector)
+	return err
+}

@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+)
+
+// MaxLinkLifetime limits new share links.
+var MaxLinkLifetime = settings.Duration("sharing.max_link_lifetime", 90*24*time.Hour,
+	"Longest lifetime of a new share link. 0 disables share links, existing ones included.")
+
+func init() {
+	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/links", handle: bindHandler(linkEndpoints.createShareLink)})
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/links", handle: bindHandler(linkEndpoints.listShareLinks)})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/links/{link}", handle: bindHandler(linkEndpoints.revokeShareLink)})
+}
+
+func (h linkEndpoints) createShareLink(ctx context.Context, call *call) error {
+	var request api.CreateShareLinkRequest
+	if err := call.readJSON(&request); err != nil {
+		return err
+	}
+	if err := h.files.RequireEditor(ctx, call.scope); err != nil {
+		return err
+	}
+	maxLifetime := MaxLinkLifetime.Get(h.runtime.Settings)
+	if maxLifetime == 0 {
+		return api.NewProblem(api.CodeForbidden, "share links are disabled: %s is 0", MaxLinkLifetime.Key)
+	}
+	lifetime, err := parseLifetime(request.LifetimeSeconds, maxLifetime)
+	if err != nil {
+		return err
+	}
+	file, err := h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: request.FileID, Path: request.Path})
+	if err != nil {
+		return err
+	}
+	if file.Kind == api.KindSymlink {
+		return api.NewProblem(api.CodeInvalidRequest, "%q is a symlink, expected a file or directory", file.Path)
+	}
+	link, token, err := h.accounts.CreateShareLink(ctx, call.identity, call.scope.Namespace, file.FileState, lifetime, call.getRetrySecret())
+	if err != nil {
+		return err
+	}
+	created := convertShareLink(link)
+	created.Token = token
+	return call.writeJSON(http.StatusCreated, created)
+}
+
+func (h linkEndpoints) listShareLinks(ctx context.Context, call *call) error {
+	if err := h.files.RequireEditor(ctx, call.scope); err != nil {
+		return err
+	}
+	links, err := h.accounts.ListShareLinks(ctx, call.scope.Namespace)
+	if err != nil {
+		return err
+	}
+	described, err := h.describeShareLinks(ctx, call.scope, links)
+	return call.writeResult(api.ShareLinkList{Links: described}, err)
+}
+
+func (h linkEndpoints) revokeShareLink(ctx context.Context, call *call) error {
+	linkID := call.request.PathValue("link")
+	if err := api.ValidateName(linkID); err != nil {
+		return err
+	}
+	namespace, err := h.shards.GetNamespace(ctx, call.scope)
+	if err != nil {
+		return err
+	}
+	if err := h.accounts.RevokeShareLink(ctx, call.identity, namespace, linkID, call.getIdempotencyKey()); err != nil {
+		return err
+	}
+	return call.writeNoContent()
+}
+
+func convertShareLink(link *accounts.ShareLink) api.ShareLink {
+	return api.ShareLink{
+		ID: link.Id, User: link.User, FileID: api.FileID(link.FileId), Path: link.Path,
+		CreatedAt: time.UnixMilli(link.CreatedUnixMs).UTC(), ExpiresAt: time.UnixMilli(link.CreatedUnixMs + link.LifetimeMs).UTC(),
+	}
+}

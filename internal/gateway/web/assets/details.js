@@ -1,0 +1,75 @@
+// The dialog of one entry: preview, actions and history.
+
+import {commitOperations, createOperation, formatNamespaceURL, readListing, readNamespace, readSeq, sendRequest} from './api.js';
+import {recordBase} from './bases.js';
+import {planCompanionRestore} from './companions.js';
+import {openConfirmation, openDialog} from './dialogs.js';
+import {createBadge, createButton, createElement, createHint, createRow, showNotification} from './dom.js';
+import {describeRevision, formatSize, formatTime, getBaseName} from './format.js';
+import {openShareForm} from './links.js';
+import {createUnlockButton} from './locks.js';
+import {openMoveForm} from './move.js';
+import {createPreview} from './preview.js';
+import {createTable} from './table.js';
+
+const LABEL_BY_OP = {create: 'Created', mkdir: 'Created', update: 'Edited', move: 'Moved', delete: 'Deleted', purge: 'Purged'};
+
+/** file.path is valid at file.seq. The path at file.revision differs if an ancestor has moved since. */
+const formatContentURL = (namespace, file, preview) => formatNamespaceURL(namespace, `files/${file.path}`, {revision: file.seq, preview});
+
+export const createFilePreview = (namespace, file) => createPreview(getBaseName(file.path), file.size, formatContentURL(namespace, file, true));
+
+export const createDownloadLink = (namespace, file) =>
+  createElement('a.button', {href: formatContentURL(namespace, file), download: getBaseName(file.path), onclick: () => recordBase(namespace, file)}, 'Download');
+
+function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
+  return createTable({
+    headings: ['Revision', 'Size', 'Time', 'By', ''],
+    emptyText: 'No revisions.',
+    load: (count) => readListing(count, (paging) => readNamespace(namespace, 'history', {file_id: file.file_id, ...paging})),
+    renderCells(past) {
+      const hasContent = past.kind === 'file' && !['delete', 'purge'].includes(past.op);
+      const restoreRevision = async () => commitAndClose(
+        [createOperation('restore', file, {source_revision: past.revision}), ...await planCompanionRestore(namespace, file, past)], `Restored revision ${past.revision}.`);
+      const actions = past.revision === file.revision ? createBadge('Current') : hasContent && [
+        createDownloadLink(namespace, {...past, seq: past.revision}),
+        canEdit && createButton('Restore', restoreRevision, '', {'aria-label': `Restore revision ${past.revision}`}),
+      ];
+      return [`${past.revision} · ${LABEL_BY_OP[past.op] ?? past.op}`, hasContent && formatSize(past.size), formatTime(past.time), past.user, createRow(actions)];
+    },
+  });
+}
+
+function createEditorActions(namespace, file, closeDialog, commitAndClose) {
+  const name = getBaseName(file.path);
+  const deleteEntry = () => commitAndClose(createOperation('delete', file));
+  const lockFile = () => sendRequest('PUT', formatNamespaceURL(namespace, `locks/${file.path}`, {file_id: file.file_id})).then(closeDialog);
+  return [
+    createButton('Share link', () => openShareForm(namespace, file)),
+    file.kind === 'file' && (file.lock ? createUnlockButton(namespace, {...file.lock, path: file.path}, closeDialog) : createButton('Lock', lockFile)),
+    createButton('Rename or move', () => openMoveForm(file, commitAndClose)),
+    createButton('Delete', () => openConfirmation(`Delete ${name}?`, 'You can restore it from the Deleted tab.', 'Delete', deleteEntry), 'danger'),
+  ];
+}
+
+/** Shows the entry as of now. The dialog does not update, so its actions conflict with any later change. */
+export async function openDetails(context, {file_id, lock}) {
+  const {namespace, canEdit} = context;
+  const seq = await readSeq(namespace);
+  const file = {...await readNamespace(namespace, 'stat', {file_id, revision: seq}), seq, lock};
+  const closeDialog = () => dialog.close();
+  const commitAndClose = async (operationOrList, message) => {
+    await commitOperations(namespace, [operationOrList].flat());
+    closeDialog();
+    if (message) showNotification(message);
+  };
+  const history = createHistoryTable(context, file, commitAndClose);
+  const dialog = openDialog(getBaseName(file.path), [
+    file.kind === 'file' && createFilePreview(namespace, file),
+    createHint(file.kind === 'symlink' ? `Symbolic link to ${file.target}` : describeRevision(file)),
+    createRow(file.kind === 'file' && createDownloadLink(namespace, file), canEdit && createEditorActions(namespace, file, closeDialog, commitAndClose)),
+    createElement('h3', {}, 'History'),
+    history.element,
+  ], 'wide');
+  await history.refresh();
+}

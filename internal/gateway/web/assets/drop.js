@@ -1,0 +1,81 @@
+// @ts-check
+// Drag and drop of files and directories.
+
+/** @import {DirectoryResolver, Namespace} from './types.js' */
+/** @import {Selection} from './uploads.js' */
+
+import {commitOperations} from './api.js';
+import {joinPath} from './format.js';
+import {enqueueTask, enqueueUpload} from './uploads.js';
+
+/**
+ * Returns a resolver that creates the directory once, unless it exists, and keeps its ID from then on.
+ * @param {Namespace} namespace
+ * @param {DirectoryResolver} resolveParent
+ * @param {string} name
+ * @returns {DirectoryResolver}
+ */
+function createSubdirectoryResolver(namespace, resolveParent, name) {
+  /** @type {Promise<number> | undefined} */
+  let creation;
+  const createDirectory = async () => (await commitOperations(namespace, [{op: 'mkdir', parent_id: await resolveParent(), path: name}])).files[0].file_id;
+  return () => creation ??= createDirectory().catch((error) => {
+    creation = undefined;
+    throw error;
+  });
+}
+
+/** @param {FileSystemDirectoryEntry} directory */
+async function listEntries(directory) {
+  const reader = directory.createReader();
+  /** @type {() => Promise<FileSystemEntry[]>} */
+  const readBatch = () => new Promise((resolve, reject) => reader.readEntries(resolve, reject));
+  const entries = [];
+  for (let batch = await readBatch(); batch.length > 0; batch = await readBatch()) entries.push(...batch);
+  return entries;
+}
+
+/**
+ * @param {Namespace} namespace
+ * @param {DirectoryResolver} resolveParent
+ * @param {FileSystemEntry} entry
+ * @param {Selection} selection
+ */
+async function enqueueEntry(namespace, resolveParent, entry, selection) {
+  const label = joinPath(...entry.fullPath.split('/'));
+  if (entry.isFile) {
+    enqueueUpload(namespace, resolveParent, label, () => new Promise((resolve, reject) => /** @type {FileSystemFileEntry} */ (entry).file(resolve, reject)), selection);
+    return;
+  }
+  const resolveDirectory = createSubdirectoryResolver(namespace, resolveParent, entry.name);
+  async function enqueueChildren() {
+    for (const child of await listEntries(/** @type {FileSystemDirectoryEntry} */ (entry))) await enqueueEntry(namespace, resolveDirectory, child, selection);
+  }
+  // A directory that cannot be read gets a row of its own, so that its failure stays visible.
+  await enqueueChildren().catch(() => enqueueTask(label, () => enqueueChildren().then(() => 'saved')));
+}
+
+/**
+ * Uploads files and directories that are dropped anywhere on the page, until signal aborts.
+ * @param {Namespace} namespace
+ * @param {DirectoryResolver} resolveDirectory
+ * @param {AbortSignal} signal
+ */
+export function acceptDrops(namespace, resolveDirectory, signal) {
+  const setDragging = (/** @type {boolean} */ isDragging) => document.body.classList.toggle('is-dragging', isDragging);
+  addEventListener('dragover', (event) => {
+    if (setDragging(event.dataTransfer?.types.includes('Files') ?? false)) event.preventDefault();
+  }, {signal});
+  addEventListener('dragleave', () => setDragging(false), {signal});
+  addEventListener('drop', (event) => {
+    event.preventDefault();
+    setDragging(false);
+    const selection = {};
+    for (const item of event.dataTransfer?.items ?? []) {
+      const entry = item.webkitGetAsEntry();
+      const file = item.getAsFile();
+      if (entry?.isDirectory) enqueueEntry(namespace, resolveDirectory, entry, selection);
+      else if (file) enqueueUpload(namespace, resolveDirectory, file.name, async () => file, selection);
+    }
+  }, {signal});
+}

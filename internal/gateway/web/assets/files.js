@@ -1,0 +1,87 @@
+// @ts-check
+// The listing of one directory. The route names it by path; from then on the view follows its file ID.
+
+/** @import {DirectoryResolver, FileInfo, Namespace} from './types.js' */
+
+import {commitOperations, readListing, readNamespace} from './api.js';
+import {openDetails} from './details.js';
+import {openForm} from './dialogs.js';
+import {createBadge, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createRow, createToolbar} from './dom.js';
+import {acceptDrops} from './drop.js';
+import {encodePath, formatSize, formatTime, getBaseName} from './format.js';
+import {createTable} from './table.js';
+import {enqueueUpload} from './uploads.js';
+
+/** @typedef {{file_id: number, user: string}} Lock */
+
+/**
+ * @param {Namespace} namespace
+ * @param {DirectoryResolver} resolveDirectory
+ */
+function createEditorActions(namespace, resolveDirectory) {
+  const picker = createElement('input', {type: 'file', multiple: true, hidden: true, onchange: () => {
+    const selection = {};
+    for (const file of picker.files) enqueueUpload(namespace, resolveDirectory, file.name, async () => file, selection);
+    picker.value = '';
+  }});
+  const createDirectory = async (/** @type {{name: string}} */ {name}) =>
+    commitOperations(namespace, [{op: 'mkdir', parent_id: await resolveDirectory(), path: name}]);
+  return createRow(
+    createButton('New folder', () => openForm('New folder', [createField('Name', 'name')], 'Create', createDirectory)),
+    createButton('Upload', () => picker.click(), 'primary'),
+    picker);
+}
+
+/** @param {{namespace: Namespace, path: string, signal: AbortSignal, canEdit: boolean}} context */
+export function createFilesView({namespace, path, signal, canEdit}) {
+  const rootRoute = `#/n/${namespace.id}/files`;
+  const breadcrumbs = createBreadcrumbs(rootRoute, 'All files', path);
+  /** @type {number | undefined} */
+  let directoryID;
+  /** @type {DirectoryResolver} */
+  const resolveDirectory = async () => directoryID ??= (await readNamespace(namespace, 'stat', {path})).file_id;
+
+  /** @param {FileInfo} directory */
+  function followRename(directory) {
+    if (directory.path === path || signal.aborted) return;
+    path = directory.path;
+    history.replaceState(null, '', `${rootRoute}/${encodePath(path)}`);
+    breadcrumbs.replaceChildren(...createBreadcrumbs(rootRoute, 'All files', path).children);
+  }
+  const table = createTable({
+    headings: ['Name', 'Size', 'Modified', 'By', ''],
+    emptyText: canEdit ? 'This folder is empty. Drop files here to upload them.' : 'This folder is empty.',
+    /** @param {number} count */
+    async load(count) {
+      const file_id = await resolveDirectory();
+      /** @type {[{items: FileInfo[]}, {locks?: Lock[]}, FileInfo]} */
+      const [listing, {locks}, directory] = await Promise.all([
+        readListing(count, (/** @type {object} */ paging) => readNamespace(namespace, 'children', {file_id, ...paging})),
+        readNamespace(namespace, 'locks'),
+        readNamespace(namespace, 'stat', {file_id}),
+      ]).catch((error) => Promise.reject(error.code === 'not_found' ? new Error('This folder has been deleted.') : error));
+      followRename(directory);
+      const lockByFile = new Map(locks?.map((lock) => [lock.file_id, lock]));
+      return {...listing, items: listing.items.map((file) => ({...file, lock: lockByFile.get(file.file_id)}))};
+    },
+    getID: (/** @type {FileInfo} */ file) => file.file_id,
+    /** @param {FileInfo & {lock: Lock | undefined}} file */
+    renderCells(file) {
+      const name = getBaseName(file.path);
+      const label = createFileLabel(name, file.kind);
+      const showDetails = () => openDetails({namespace, canEdit}, file);
+      return [
+        createRow(
+          file.kind === 'directory' ? createElement('a.name', {href: `${rootRoute}/${encodePath(file.path)}`}, label) : createButton(label, showDetails, 'name'),
+          file.conflict_of && createBadge('Conflict', 'warning'),
+          file.lock && createBadge(`Locked by ${file.lock.user}`)),
+        file.kind === 'file' && formatSize(file.size),
+        formatTime(file.time),
+        file.user,
+        createRow(createButton('⋯', showDetails, 'details', {'aria-label': `Details of ${name}`})),
+      ];
+    },
+  });
+  if (canEdit) acceptDrops(namespace, resolveDirectory, signal);
+  return {content: [createToolbar(breadcrumbs, canEdit && createEditorActions(namespace, resolveDirectory)), table.element], refresh: table.refresh};
+}

@@ -1,0 +1,65 @@
+// Share links: their management, and the page that a recipient sees.
+
+import {formatNamespaceURL, formatURL, readListing, readNamespace, sendRequest, session} from './api.js';
+import {openForm, showSecretLink} from './dialogs.js';
+import {createBadge, createBrand, createBreadcrumbs, createButton, createElement, createFileLabel, createHeading, createHint, createRow, createSelect} from './dom.js';
+import {encodePath, formatSize, formatTime, getBaseName, joinPath} from './format.js';
+import {createPreview} from './preview.js';
+import {createTable} from './table.js';
+
+const DAY_SECONDS = 24 * 3600;
+const LIFETIMES = [[3600, '1 hour'], [DAY_SECONDS, '1 day'], ...[7, 30, 90].map((dayCount) => [dayCount * DAY_SECONDS, `${dayCount} days`])];
+
+export function openShareForm(namespace, {file_id, path}) {
+  const field = createElement('label', {}, 'Expires after', createSelect({name: 'lifetime'}, LIFETIMES, 7 * DAY_SECONDS));
+  openForm(`Share ${getBaseName(path)}`, [field], 'Create link', async ({lifetime}) => {
+    const link = await sendRequest('POST', formatNamespaceURL(namespace, 'links'), {file_id, lifetime_s: Number(lifetime)});
+    showSecretLink('Read-only link', `#/shared/${link.token}`, `Anyone with this link can read ${link.path} until ${formatTime(link.expires_at)}.`);
+  });
+}
+
+export function createLinksView({namespace}) {
+  const revokeLink = (link) => sendRequest('DELETE', formatNamespaceURL(namespace, `links/${link.id}`)).then(table.refresh);
+  const table = createTable({
+    headings: ['Shared path', 'Created by', 'Expires', ''],
+    emptyText: 'No share links. Open the details of a file or folder to create one.',
+    load: async () => ({items: (await readNamespace(namespace, 'links')).links}),
+    getID: (link) => link.id,
+    renderCells: (link) => [
+      [createRow(link.path || 'All files', link.inactive_reason && createBadge('Not working', 'error')), link.inactive_reason && createHint(`Because ${link.inactive_reason}.`)],
+      link.user,
+      formatTime(link.expires_at),
+      createRow((namespace.role === 'owner' || link.user === session.identity.user) && createButton('Revoke', () => revokeLink(link), 'danger')),
+    ],
+  });
+  return {content: [table.element], refresh: table.refresh};
+}
+
+export async function createSharedPage([token, ...names]) {
+  const path = joinPath(...names);
+  const url = `/v1/shared/${encodeURIComponent(token)}`;
+  const rootRoute = `#/shared/${encodeURIComponent(token)}`;
+  const {name, file, expires_at} = await sendRequest('GET', formatURL(url, {path, limit: 1}));
+  const page = createElement('main.public.stack', {},
+    createBrand(), createHeading(file.name || name), createHint(`Shared read-only until ${formatTime(expires_at)}`), path && createBreadcrumbs(rootRoute, name, path));
+  if (file.kind === 'file') {
+    page.append(
+      createElement('div.card', {}, createPreview(file.name, file.size, formatURL(`${url}/content`, {path, preview: true}))),
+      createRow(createElement('a.button.primary', {href: formatURL(`${url}/content`, {path}), download: file.name}, `Download (${formatSize(file.size)})`)));
+    return page;
+  }
+  const readPage = (paging) => sendRequest('GET', formatURL(url, {path, ...paging})).then((listing) => ({...listing, files: listing.children}));
+  const table = createTable({
+    headings: ['Name', 'Size', 'Modified'],
+    emptyText: 'No files.',
+    load: (count) => readListing(count, readPage),
+    renderCells: (child) => [
+      createElement('a.name', {href: `${rootRoute}/${encodePath(joinPath(path, child.name))}`}, createFileLabel(child.name, child.kind)),
+      child.kind === 'file' && formatSize(child.size),
+      formatTime(child.time),
+    ],
+  });
+  await table.refresh();
+  page.append(table.element);
+  return page;
+}

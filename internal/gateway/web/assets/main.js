@@ -1,0 +1,98 @@
+// Routing and the page frame. The route is the URL fragment.
+//
+// A view is {content, refresh, subscribe}: its elements, a function that reloads their data, and an
+// optional function that calls its argument whenever that data may have changed.
+
+import {createDevicesView, createUsersView} from './accounts.js';
+import {sendRequest, session} from './api.js';
+import {createClusterView} from './cluster.js';
+import {openForm} from './dialogs.js';
+import {clearNotification, createBrand, createButton, createElement, createField, createHeading, createHint, createToolbar} from './dom.js';
+import {createSharedPage} from './links.js';
+import {createNamespaceView} from './namespace.js';
+import {createAuthorizationPage, createInvitationPage, createSignInPage, createStandalonePage, restoreReturnRoute} from './sign-in.js';
+
+const PUBLIC_PAGES = new Map([['shared', createSharedPage], ['invitation', createInvitationPage], ['sign-in-failed', createSignInPage]]);
+const VIEWS = new Map([['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView]]);
+
+let routeController = new AbortController();
+
+function createSidebar(namespaces, currentRoute) {
+  const createLink = (route, label) => createElement('a', {href: `#/${route}`, 'aria-current': route === currentRoute && 'page'}, label);
+  const createNamespace = async (request) => { location.hash = `#/n/${(await sendRequest('POST', '/v1/namespaces', request)).id}`; };
+  const toggleMenu = () => { menuButton.ariaExpanded = String(menuButton.ariaExpanded !== 'true'); };
+  const menuButton = createButton('Menu', toggleMenu, 'menu', {'aria-expanded': 'false'});
+  return createElement('header.sidebar', {}, createToolbar(createBrand(), menuButton), createElement('nav', {'aria-label': 'Main'},
+    createElement('h2', {}, 'Namespaces'),
+    namespaces.toSorted((left, right) => left.name.localeCompare(right.name)).map((namespace) => createLink(`n/${namespace.id}`, namespace.name)),
+    createButton('+ New namespace', () => openForm('New namespace', [createField('Name', 'name')], 'Create', createNamespace)),
+    session.identity.administrator && [createElement('h2', {}, 'Administration'), createLink('cluster', 'Cluster'), createLink('users', 'Users')],
+    createElement('h2', {}, `Signed in as ${session.identity.user}`),
+    createLink('devices', 'Devices'),
+    createButton('Sign out', () => sendRequest('DELETE', '/v1/session').then(() => location.replace('/')))));
+}
+
+/** Loads the data of view and returns its main element, which displays the error of the latest refresh. */
+async function mountView(view) {
+  const errorMessage = createElement('p.card.error', {role: 'alert', hidden: true});
+  async function refresh() {
+    try {
+      await view.refresh?.();
+      errorMessage.hidden = true;
+    } catch (error) {
+      errorMessage.textContent = error.message;
+      errorMessage.hidden = false;
+      throw error;
+    }
+  }
+  await refresh().catch(() => {}); // refresh displays its error.
+  view.subscribe?.(refresh);
+  return createElement('main.stack', {}, errorMessage, view.content);
+}
+
+async function createPage(signal) {
+  const [, section, ...parameters] = location.hash.split('/').map(decodeURIComponent);
+  if (PUBLIC_PAGES.has(section)) {
+    session.identity = null;
+    return PUBLIC_PAGES.get(section)(parameters);
+  }
+  session.identity ??= await sendRequest('GET', '/v1/me');
+  if (section === 'authorize') return createAuthorizationPage(parameters);
+  const {namespaces, stale} = await sendRequest('GET', '/v1/namespaces?partial=true')
+    .catch((error) => section === 'cluster' && error.status !== 401 ? {namespaces: []} : Promise.reject(error));
+  const [namespaceID = session.identity.home_namespace, ...namespaceRoute] = parameters;
+  const namespace = namespaces.find(({id}) => id === namespaceID);
+  let view = {content: [createHeading('Namespace not found'), createHint('It does not exist, or you are not a member of it.')]};
+  if (VIEWS.has(section)) view = VIEWS.get(section)(parameters, signal);
+  else if (namespace ? namespace.unavailable : stale) view = {content: [createHeading('Namespace unavailable'), createHint('Too few of its metadata nodes are running.'), createButton('Try again', renderRoute)]};
+  else if (namespace) view = createNamespaceView(namespace, namespaceRoute, signal);
+  return createElement('div.shell', {}, createSidebar(namespaces, VIEWS.has(section) ? section : `n/${namespaceID}`), await mountView(view));
+}
+
+const createErrorPage = (error) =>
+  createStandalonePage('This page is unavailable', createElement('p.card.error', {role: 'alert'}, error.message), createButton('Try again', renderRoute));
+
+async function renderRoute() {
+  routeController.abort();
+  routeController = new AbortController();
+  const {signal} = routeController;
+  const page = await createPage(signal).catch((error) => error.status === 401 ? createSignInPage() : Promise.reject(error)).catch(createErrorPage);
+  if (signal.aborted) return;
+  clearNotification();
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close();
+  document.getElementById('application').replaceChildren(page);
+  const heading = page.querySelector('h1');
+  document.title = `${heading.textContent} · Tessera Drive`;
+  heading.focus();
+}
+
+function resetSession() {
+  session.identity = null;
+  return renderRoute();
+}
+
+addEventListener('hashchange', renderRoute);
+addEventListener('route-invalidated', renderRoute);
+addEventListener('session-changed', resetSession);
+restoreReturnRoute();
+renderRoute();

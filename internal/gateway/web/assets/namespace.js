@@ -1,0 +1,45 @@
+import {readNamespace} from './api.js';
+import {createConflictsView} from './conflicts.js';
+import {createDeletedView} from './deleted.js';
+import {createElement, createHeading, createToolbar} from './dom.js';
+import {createFilesView} from './files.js';
+import {joinPath} from './format.js';
+import {createLinksView} from './links.js';
+import {createLocksView} from './locks.js';
+import {createMembersView} from './members.js';
+import {watchNamespace} from './watch.js';
+
+const TABS = [
+  {name: 'files', label: 'Files', createView: createFilesView},
+  {name: 'conflicts', label: 'Conflicts', createView: createConflictsView},
+  {name: 'deleted', label: 'Deleted', createView: createDeletedView},
+  {name: 'locks', label: 'Locks', createView: createLocksView},
+  {name: 'links', label: 'Links', createView: createLinksView, requiresEditor: true},
+  {name: 'members', label: 'Members', createView: createMembersView},
+];
+
+export function createNamespaceView(namespace, [tabName, ...names], signal) {
+  const canEdit = namespace.role !== 'viewer';
+  const tabs = TABS.filter((tab) => canEdit || !tab.requiresEditor);
+  const currentTab = tabs.find((tab) => tab.name === tabName) ?? tabs[0];
+  const view = currentTab.createView({namespace, path: joinPath(...names), signal, canEdit});
+  const conflictCount = createElement('span.badge.warning', {hidden: true});
+  const connection = createElement('span.badge', {role: 'status'}, 'Connecting');
+  const tabLinks = tabs.map((tab) =>
+    createElement('a', {href: `#/n/${namespace.id}/${tab.name}`, 'aria-current': tab === currentTab && 'page'}, tab.label, tab.name === 'conflicts' && [' ', conflictCount]));
+
+  async function countConflicts() {
+    const {conflicts, next_page_token} = await readNamespace(namespace, 'conflicts');
+    conflictCount.textContent = next_page_token ? `${conflicts.length}+` : conflicts?.length || '';
+    conflictCount.hidden = !conflicts?.length;
+  }
+  function setConnected(isConnected) {
+    connection.textContent = isConnected ? 'Live' : 'Reconnecting';
+    connection.classList.toggle('warning', !isConnected);
+  }
+  return {
+    content: [createToolbar(createHeading(namespace.name), connection), createElement('nav.tabs', {'aria-label': 'Sections'}, tabLinks), ...view.content],
+    refresh: () => Promise.all([view.refresh(), countConflicts()]),
+    subscribe: (refresh) => watchNamespace(namespace, signal, refresh, setConnected),
+  };
+}

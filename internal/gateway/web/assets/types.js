@@ -1,0 +1,54 @@
+// @ts-check
+// Types of the HTTP API and of the upload queue. The browser never loads this module.
+
+/**
+ * @typedef {object} Namespace
+ * @property {string} id
+ * @property {string} history_id
+ * @property {'viewer' | 'editor' | 'owner'} role
+ */
+
+/**
+ * @typedef {object} FileInfo
+ * @property {number} file_id
+ * @property {number} parent_id
+ * @property {string} path
+ * @property {'file' | 'directory' | 'symlink'} kind
+ * @property {number} size
+ * @property {number} revision
+ * @property {string} user
+ * @property {string} time
+ * @property {string} [content_id]
+ * @property {number} [conflict_of]
+ * @property {string} [op]
+ */
+
+/** @typedef {FileInfo & {seq: number}} ListedFile An entry with the seq at which its path is valid. */
+
+/** @typedef {Record<string, unknown>} Operation */
+
+/** @typedef {() => Promise<number>} DirectoryResolver Returns the file ID of a directory, which survives a rename. */
+
+/**
+ * @typedef {object} Upload
+ * @property {Namespace} namespace
+ * @property {DirectoryResolver} resolveDirectory
+ * @property {File} content
+ * @property {AbortSignal} signal
+ * @property {(byteCount: number) => void} onProgress
+ * @property {PutRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.
+ */
+
+/**
+ * @typedef {object} PutRequest
+ * @property {string} name
+ * @property {{parent_id?: number, file_id?: number, conflict_of?: number}} parameters
+ * @property {number} [baseRevision]
+ * @property {string} [idempotencyKey]
+ */
+
+/** @typedef {'Keep both' | 'Replace' | 'Skip'} Choice */
+
+/** @typedef {'saved' | 'conflict' | 'skipped'} Outcome */
+
+export {};

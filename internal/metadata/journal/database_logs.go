@@ -1,0 +1,101 @@
+package journal
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+)
+
+// deleteStaleLogs deletes the logs of each database version that commit has replaced, which would corrupt the new version.
+// It runs after the operations, so their order does not matter. Only a gateway can read content:
+// if commit.Databases lacks a file that has stale logs, the commit is refused and t.unclassifiedContents lists the content.
+func (t *transaction) deleteStaleLogs(commit *journalpb.Commit) *refusal {
+	for index, step := range commit.Operations {
+		if op := api.Op(step.Op); op != api.OpPut && op != api.OpCopy && op != api.OpRestore && op != api.OpMove {
+			continue
+		}
+		file := t.findByID(t.result.FileIds[index])
+		if file == nil || file.Kind != kindFile || file.Size < api.DatabaseHeaderSize {
+			continue
+		}
+		logs := t.findStaleLogs(step, file)
+		if len(logs) == 0 || containsHash(commit.Databases.OtherContentIds, file.ContentId) {
+			continue
+		}
+		if !containsHash(commit.Databases.ContentIds, file.ContentId) {
+			t.unclassifiedContents = append(t.unclassifiedContents, t.getContent(file.node))
+			continue
+		}
+		for _, log := range logs {
+			if reason := t.checkLocks(log); reason != nil {
+				reason.OperationIndex = new(uint32(index))
+				return reason
+			}
+			t.deleteEntry(log, api.ChangeDelete)
+		}
+	}
+	if len(t.unclassifiedContents) > 0 {
+		return newRefusal(CodeStalePins, "%d files that may be databases are not classified", len(t.unclassifiedContents))
+	}
+	return t.checkCommitLimits()
+}
+
+func containsHash(hashes, expected []byte) bool {
+	for hash := range slices.Chunk(hashes, block.HashSize) {
+		if bytes.Equal(hash, expected) {
+			return true
+		}
+	}
+	return false
+}
+
+// findStaleLogs returns the siblings of file that have the name of its log and belong to other content.
+func (t *transaction) findStaleLogs(step *operation, file *entry) (logs []*entry) {
+	for _, suffix := range api.DatabaseLogSuffixes {
+		log := t.findChild(file.parent, file.Name+suffix)
+		if log == nil || log.Kind != kindFile || log.Revision == t.getNextSeq() {
+			continue
+		}
+		// Without a previous database, the log of a new one was uploaded first.
+		previous := t.findPreviousDatabase(file, log)
+		if previous != nil && !bytes.Equal(previous.ContentId, file.ContentId) && !t.hasSourceLog(step, file, log, suffix) {
+			logs = append(logs, log)
+		}
+	}
+	return logs
+}
+
+// findPreviousDatabase returns the last revision that had the name of file before this commit, or nil if log is newer than its removal.
+func (t *transaction) findPreviousDatabase(file, log *entry) *node {
+	committed := t.getCommittedView()
+	for fileID, lifetime := range committed.scanLinkHistory(file.parent.node, api.FoldName(file.Name)) {
+		if log.Revision > lifetime.end {
+			break
+		}
+		return committed.withSeq(min(lifetime.end-1, t.head.Seq)).getNode(fileID)
+	}
+	return nil
+}
+
+// hasSourceLog reports whether step copies or restores a version that had a log with the content of log.
+func (t *transaction) hasSourceLog(step *operation, file, log *entry, suffix string) bool {
+	past, reason := t.getCommittedView().selectSeq(step.SourceRevision)
+	if reason != nil {
+		return false
+	}
+	var source *entry
+	switch api.Op(step.Op) {
+	case api.OpCopy:
+		source, _ = past.selectEntry(step.SourceFileId, step.Source)
+	case api.OpRestore:
+		source, _ = t.findRestoreSource(step, file)
+	}
+	if source == nil || source.parent == nil || !bytes.Equal(source.ContentId, file.ContentId) {
+		return false
+	}
+	sourceLog := past.findChild(source.parent, source.Name+suffix)
+	return sourceLog != nil && bytes.Equal(sourceLog.ContentId, log.ContentId)
+}

@@ -1,0 +1,42 @@
+package journal
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+)
+
+// CodeOtherHistory refuses a request whose history ID is not the shard's. Either may be the newer
+// one, so it never reaches a device.
+const CodeOtherHistory api.Code = "other_history"
+
+// CheckHistory refuses a non-empty historyID unless recorded, which may be nil, has that ID and
+// recoveryEpoch. A forced recovery can discard commits, so it voids the record.
+func CheckHistory(recorded *journalpb.History, recoveryEpoch uint64, historyID string) *journalpb.Refusal {
+	switch {
+	case historyID == "":
+	case recorded == nil || recorded.RecoveryEpoch != recoveryEpoch:
+		return newRefusal(CodeOtherHistory, "the shard has no history ID for recovery epoch %d yet", recoveryEpoch)
+	case recorded.Id != historyID:
+		return newRefusal(CodeOtherHistory, "history ID is %q, but the shard's is %q", historyID, recorded.Id)
+	}
+	return nil
+}
+
+// IsHistoryKey reports whether key holds the shard's history ID, which a restore must not import.
+func IsHistoryKey(key []byte) bool { return len(key) == 1 && key[0] == prefixHistory }
+
+// History returns the immutable record of the shard's history, or nil if there is none.
+func (m *Machine) History() *journalpb.History { return m.history }
+
+// setHistory ignores a delayed command.
+func (m *Machine) setHistory(state kv.Writer, history *journalpb.History) {
+	if m.history == nil || cmp.Or(cmp.Compare(history.RecoveryEpoch, m.history.RecoveryEpoch), cmp.Compare(history.MapVersion, m.history.MapVersion)) > 0 {
+		// history.Id aliases the whole Raft entry.
+		m.history = &journalpb.History{Id: strings.Clone(history.Id), RecoveryEpoch: history.RecoveryEpoch, MapVersion: history.MapVersion}
+		state.Set(newKey(prefixHistory), encodeRecord(m.history))
+	}
+}

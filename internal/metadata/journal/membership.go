@@ -1,0 +1,164 @@
+package journal
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+)
+
+// MaxMembersPerNamespace bounds the member list, which is not paged.
+const MaxMembersPerNamespace = 100_000
+
+// getRoleRank orders roles by privilege. It returns 0 for anything else.
+func getRoleRank(role api.Role) int {
+	switch role {
+	case api.RoleViewer:
+		return 1
+	case api.RoleEditor:
+		return 2
+	case api.RoleOwner:
+		return 3
+	}
+	return 0
+}
+
+func (v *view) getRole(user string) api.Role {
+	role, _ := v.state.Get(newMemberKey(v.namespace, user))
+	return api.Role(role)
+}
+
+// newNamespaceNotFound is the same for an absent namespace and for a non-member.
+func (v *view) newNamespaceNotFound() *refusal {
+	return newRefusal(api.CodeNamespaceNotFound, "namespace %s does not exist, or the user is not a member", api.NamespaceID(v.namespace))
+}
+
+func (v *view) loadHead() *refusal {
+	if v.head = getRecord[journalpb.Head](v.state, newKey(prefixHead, v.namespace)); v.head == nil {
+		return v.newNamespaceNotFound()
+	}
+	return nil
+}
+
+// authorizeUser loads the head if user has at least requiredRole.
+func (v *view) authorizeUser(user string, requiredRole api.Role) *refusal {
+	role := v.getRole(user)
+	if role == "" {
+		return v.newNamespaceNotFound()
+	}
+	if getRoleRank(role) < getRoleRank(requiredRole) {
+		return newRefusal(api.CodeForbidden, "user %q has role %s, and the request requires %s", user, role, requiredRole)
+	}
+	return v.loadHead()
+}
+
+func (t *transaction) createNamespace(name string) *refusal {
+	if isAbsent := t.loadHead() != nil; isAbsent {
+		t.head = &journalpb.Head{Name: name, LastFileId: rootID}
+		return t.setMember(t.command.User, api.RoleOwner)
+	}
+	if t.head.Name != name || t.getRole(t.command.User) != api.RoleOwner {
+		return newRefusal(api.CodeAlreadyExists, "namespace %s already exists", api.NamespaceID(t.namespace))
+	}
+	return nil
+}
+
+func (t *transaction) executeSetMember(member *journalpb.SetMember) *refusal {
+	role := api.Role(member.Role)
+	if current := t.getRole(member.User); member.ExpectedRole != nil && current != api.Role(*member.ExpectedRole) {
+		return newRefusal(api.CodeInvalidState, "user %q has role %q, and expected_role is %q", member.User, cmp.Or(current, api.NoRole), cmp.Or(api.Role(*member.ExpectedRole), api.NoRole))
+	}
+	if member.KeepsExistingRole {
+		role = cmp.Or(t.getRole(member.User), role)
+		t.result.Role = string(role)
+	}
+	return t.setMember(member.User, role)
+}
+
+// setMember removes user if role is empty.
+func (t *transaction) setMember(user string, role api.Role) *refusal {
+	previousRole := t.getRole(user)
+	if role == previousRole {
+		return nil
+	}
+	if role == api.RoleOwner {
+		t.head.OwnerCount++
+	} else if previousRole == api.RoleOwner {
+		t.head.OwnerCount--
+	}
+	memberKey, indexKey := newMemberKey(t.namespace, user), newJoinKey(user, t.namespace)
+	switch {
+	case t.head.OwnerCount == 0:
+		return newRefusal(api.CodeInvalidState, "user %q is the only owner; add another owner first", user)
+	case previousRole != "" && api.DeriveHomeNamespaceID(user) == api.NamespaceID(t.namespace):
+		return newRefusal(api.CodeInvalidState, "user %q must remain an owner of their home namespace", user)
+	case previousRole == "" && t.head.MemberCount == MaxMembersPerNamespace:
+		return newRefusal(api.CodeTooLarge, "namespace has %d members, which is the limit", MaxMembersPerNamespace)
+	case role == "":
+		t.head.MemberCount--
+		t.buffer.deleteKey(memberKey)
+		t.buffer.deleteKey(indexKey)
+		t.reportRemoval(user, false)
+	default:
+		if previousRole == "" {
+			t.head.MemberCount++
+			t.storeJoin(indexKey, user)
+		} else if role == api.RoleViewer && !t.isVersion1 {
+			t.reportRemoval(user, true)
+		}
+		t.buffer.setValue(memberKey, []byte(role))
+	}
+	t.storeHead()
+	return nil
+}
+
+func (t *transaction) reportRemoval(user string, remainsViewer bool) {
+	// user aliases the whole Raft entry, which the event would otherwise keep in memory.
+	t.events.Removals = append(t.events.Removals, Removal{Namespace: api.NamespaceID(t.namespace), User: strings.Clone(user), RemainsViewer: remainsViewer})
+}
+
+// recordFirstCommit stores the time of the caller's first commit, on which api.NamespaceList.SelectByName depends.
+func (t *transaction) recordFirstCommit() {
+	if t.isVersion1 || t.command.GetCommit() == nil {
+		return
+	}
+	key := newJoinKey(t.command.User, t.namespace)
+	stored, _ := t.state.Get(key)
+	if join := decodeRecord[journalpb.Join](stored); join.FirstCommitUnixNano == 0 && !join.IsCreator {
+		join.FirstCommitUnixNano = max(t.leaderTime, join.TimeUnixNano)
+		t.buffer.setRecord(key, join)
+	}
+}
+
+func (t *transaction) storeJoin(indexKey []byte, user string) {
+	if t.isVersion1 {
+		t.buffer.setValue(indexKey, nil)
+		return
+	}
+	t.buffer.setRecord(indexKey, &journalpb.Join{TimeUnixNano: t.leaderTime, IsCreator: user == t.command.User})
+}
+
+func (v *view) getMembership(user string) *journalpb.Membership {
+	return &journalpb.Membership{Namespace: v.namespace, NamespaceName: v.head.Name, Seq: v.head.Seq, Role: string(v.getRole(user))}
+}
+
+func (v *view) listMembers() (members []*journalpb.Membership) {
+	prefix := newKey(prefixMember, v.namespace)
+	for key, role := range scanPrefix(v.state, prefix) {
+		members = append(members, &journalpb.Membership{User: string(key[len(prefix):]), Role: string(role)})
+	}
+	return members
+}
+
+func listNamespaces(state *writeBuffer, user string) (memberships []*journalpb.Membership) {
+	for key, join := range scanPrefix(state, newUserNamespacePrefix(user)) {
+		_, namespace := cutLastInteger(key)
+		if current := (view{state: state, namespace: namespace}); current.loadHead() == nil {
+			membership := current.getMembership(user)
+			membership.Join = decodeRecord[journalpb.Join](join)
+			memberships = append(memberships, membership)
+		}
+	}
+	return memberships
+}

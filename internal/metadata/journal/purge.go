@@ -1,0 +1,159 @@
+package journal
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+)
+
+// A purge has two phases, so that no command's cost depends on the number of revisions. purgeFile
+// deletes the file, and from then on reads mask its older revisions. ExpirePages commands then erase
+// those, a bounded number at a time, and release their blocks.
+const (
+	// A command erases no further revision once it has reached one of these bounds.
+	maxErasureWrites     = 2048
+	maxErasureEntryBytes = 1 << 20
+)
+
+// maxListedOccupants bounds the files that the refusal of an ambiguous path names.
+const maxListedOccupants = 100
+
+// selectPurgeTarget returns the last state of the file with purge.FileId, or of the file that is, or last was, at purge.Path.
+func (t *transaction) selectPurgeTarget(purge *journalpb.Purge) (*entry, *refusal) {
+	committed := t.getCommittedView()
+	if purge.FileId != 0 {
+		last := committed.findLastState(purge.FileId)
+		if last == nil {
+			return nil, newRefusal(api.CodeNotFound, "no file has the ID %d", purge.FileId)
+		}
+		t.result.Path = last.getPath()
+		return last, nil
+	}
+	last := committed.findLastOccupant(purge.Path)
+	if last == nil {
+		return nil, newRefusal(api.CodeNotFound, "no file has ever been at %q", purge.Path)
+	}
+	if t.isVersion1 {
+		return last, nil
+	}
+	return last, committed.checkOnlyOccupant(purge.Path, last)
+}
+
+// checkOnlyOccupant refuses a path that has held an unpurged file other than last.
+func (v *view) checkOnlyOccupant(path string, last *entry) *refusal {
+	var fileIDs []uint64
+	var descriptions []string
+	search := occupantSearch{view: v, remainingFormerLinks: math.MaxInt, yield: func(occupant *entry) bool {
+		if !occupant.isDirectory() && !occupant.IsPurged && !slices.Contains(fileIDs, occupant.FileId) {
+			fileIDs = append(fileIDs, occupant.FileId)
+			descriptions = append(descriptions, fmt.Sprintf("file ID %d (revision %d, %d bytes)", occupant.FileId, occupant.Revision, occupant.Size))
+		}
+		return len(fileIDs) < maxListedOccupants
+	}}
+	search.visitDirectory(rootEntry.node, path, seqRange{start: 0, end: v.seq + 1})
+	if len(fileIDs) == 0 || len(fileIDs) == 1 && fileIDs[0] == last.FileId {
+		return nil
+	}
+	reason := newRefusal(api.CodeInvalidState,
+		"%q has named more than one entry; purge by file ID. The newest unpurged files are: %s", path, strings.Join(descriptions, ", "))
+	reason.FileIds = fileIDs
+	return reason
+}
+
+// purgeFile makes every revision of a file unreadable. Each of its journal entries keeps its seq and holds a tombstone.
+func (t *transaction) purgeFile(purge *journalpb.Purge) *refusal {
+	last, reason := t.selectPurgeTarget(purge)
+	if reason != nil {
+		return reason
+	}
+	if last.isDirectory() {
+		return newRefusal(api.CodeInvalidRequest, "%q is a directory; purge its files individually", last.getPath())
+	}
+	if reason := checkNotPurged(last); reason != nil {
+		return reason
+	}
+	target := t.findByID(last.FileId)
+	if target != nil && purge.FileId == 0 && t.findByPath(rootEntry, purge.Path) == nil {
+		return newRefusal(api.CodeInvalidState, "%q was moved to %q; purge it under that path", purge.Path, target.getPath())
+	}
+	t.buffer.setValue(newKey(prefixPendingPurge, t.namespace, last.FileId), appendInteger(nil, 0))
+	if target != nil {
+		t.deleteEntry(target, api.ChangePurge)
+	} else {
+		if target = t.getCommittedView().findLastState(last.FileId); target == nil {
+			return newRefusal(api.CodeInternal, "the node of file ID %d is unreadable", last.FileId)
+		}
+		t.writeTombstone(target, api.ChangePurge)
+		t.changedDirectories = nil // The file was already deleted, so no directory changes.
+	}
+	t.addFileResult(target.node)
+	t.head.LastPurgeSeq = t.getNextSeq()
+	t.events.Purges = append(t.events.Purges, Purge{Namespace: api.NamespaceID(t.namespace), Seq: t.head.LastPurgeSeq})
+	return nil
+}
+
+// erasePurgedRevisions advances the first pending purge of any namespace. It returns false if there is none.
+func (t *transaction) erasePurgedRevisions() bool {
+	for key, value := range scanPrefix(t.state, newKey(prefixPendingPurge)) {
+		remainder, fileID := cutLastInteger(key)
+		_, t.namespace = cutLastInteger(remainder)
+		_, firstRevision := cutLastInteger(value)
+		t.eraseRevisionsFrom(fileID, firstRevision)
+		return true
+	}
+	return false
+}
+
+func (t *transaction) eraseRevisionsFrom(fileID, firstRevision uint64) {
+	progressKey, entryBytes := newKey(prefixPendingPurge, t.namespace, fileID), 0
+	lower, upper := newKey(prefixOldNode, t.namespace, fileID, firstRevision), newKey(prefixOldNode, t.namespace, fileID+1)
+	for _, revision := range decodeRecords[node](t.state.Scan(lower, upper)) {
+		if len(t.buffer.writes) >= maxErasureWrites || entryBytes >= maxErasureEntryBytes {
+			t.buffer.setValue(progressKey, appendInteger(nil, revision.Revision))
+			return
+		}
+		t.replaceContent(revision, &node{})
+		maskRevision(revision)
+		t.buffer.setRecord(newKey(prefixOldNode, t.namespace, fileID, revision.Revision), revision)
+		journalEntry := t.getJournalEntry(revision.Revision)
+		entryBytes += journalEntry.SizeVT()
+		maskChanges(journalEntry, map[uint64]bool{fileID: true})
+		t.storeJournalEntry(revision.Revision, journalEntry)
+	}
+	t.buffer.deleteKey(progressKey)
+}
+
+// listPendingPurges returns the set of file IDs whose journal entries may not be erased yet.
+func (v *view) listPendingPurges() map[uint64]bool {
+	if v.head.LastPurgeSeq == 0 {
+		return nil
+	}
+	isPending := map[uint64]bool{}
+	for key := range scanPrefix(v.state, newKey(prefixPendingPurge, v.namespace)) {
+		_, fileID := cutLastInteger(key)
+		isPending[fileID] = true
+	}
+	return isPending
+}
+
+// maskRevision removes the content and attributes from revision, in place.
+func maskRevision(revision *node) {
+	revision.Size, revision.ContentId, revision.Blocks, revision.Attributes = 0, nil, nil, nil
+	revision.IsPurged, revision.Op = true, string(api.ChangePurge)
+}
+
+// maskChanges replaces the changes of the file IDs in isPurged with tombstones, in place.
+func maskChanges(journalEntry *wire.JournalEntry, isPurged map[uint64]bool) {
+	for index, change := range journalEntry.GetChanges() {
+		if isPurged[change.FileId] {
+			journalEntry.Changes[index] = &wire.Change{
+				Op: string(api.ChangePurge), FileId: change.FileId, ParentId: change.ParentId, Path: change.Path, OldPath: change.OldPath, Kind: change.Kind,
+			}
+		}
+	}
+}

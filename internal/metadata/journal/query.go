@@ -1,0 +1,210 @@
+package journal
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+)
+
+// maxJournalRangeBytes bounds a journal range, except for its last entry.
+const maxJournalRangeBytes = 4 << 20
+
+// AnswerQuery reads snapshot, which must be consistent. The answer is
+// valid only if snapshot.Err is nil afterwards.
+func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
+	state, answer := &writeBuffer{Reader: snapshot}, &journalpb.Answer{}
+	var reason *refusal
+	switch query.GetType() {
+	case journalpb.Query_UNSPECIFIED:
+		reason = newRefusal(api.CodeInvalidRequest, "query has no type")
+	case journalpb.Query_LIST_NAMESPACES:
+		answer.Memberships = listNamespaces(state, query.User)
+	case journalpb.Query_LIST_REFERENCES:
+		reason = listReferences(state, query, answer)
+	case journalpb.Query_FIND_REVISIONS:
+		reason = findRevisions(state, query, answer)
+	case journalpb.Query_FILTER_REFERENCED_BLOCKS:
+		answer.Blocks = filterReferencedBlocks(state, query.Blocks)
+	case journalpb.Query_LIST_LOST_BLOCKS:
+		listLostBlocks(state, query, answer)
+	case journalpb.Query_LIST_AUDIT_RECORDS:
+		answer.AuditRecords, answer.HasMore = listAuditRecords(state)
+	case journalpb.Query_PREVIEW_COMMIT:
+		reason = previewCommit(state, query.Command, answer)
+	default:
+		current := view{state: state, namespace: query.Namespace}
+		if reason = current.authorizeUser(query.User, api.RoleViewer); reason == nil {
+			current.seq, answer.Seq = current.head.Seq, current.head.Seq
+			reason = current.answerMemberQuery(query, answer)
+		}
+	}
+	if reason != nil {
+		return &journalpb.Answer{Refusal: reason}
+	}
+	return answer
+}
+
+func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	switch query.Type {
+	case journalpb.Query_GET_NAMESPACE:
+		answer.Memberships = append(answer.Memberships, v.getMembership(query.User))
+		answer.LastPurgeSeq = v.head.LastPurgeSeq
+	case journalpb.Query_LIST_MEMBERS:
+		answer.Memberships = v.listMembers()
+	case journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE:
+		return v.describeFile(query, answer)
+	case journalpb.Query_READ_PAGE:
+		if answer.Blocks = v.getPageBlocks(query.Hashes); len(answer.Blocks) == 0 {
+			return newMissingBlocksRefusal(nil, query.Hashes)
+		}
+		answer.IsPageCommitted = v.getPageHeader(query.Hashes).GetReferenceCount() > 0
+	case journalpb.Query_FIND_MISSING_BLOCKS:
+		answer.Hashes = v.findMissingBlocks(query.Blocks)
+	case journalpb.Query_READ_JOURNAL:
+		return v.readJournal(query, answer)
+	case journalpb.Query_FIND_SEQ:
+		answer.Seq = v.findSeq(query.TimeUnixNano)
+	case journalpb.Query_LIST_CHILDREN, journalpb.Query_LIST_TREE:
+		return v.listDirectory(query, answer)
+	case journalpb.Query_LIST_DELETED:
+		return v.listDeleted(query, answer)
+	case journalpb.Query_LIST_HISTORY:
+		return v.listHistory(query, answer)
+	case journalpb.Query_LIST_LOCKS:
+		for _, file := range v.listLockedFiles() {
+			answer.Locks = append(answer.Locks, v.getLock(file))
+		}
+	case journalpb.Query_LIST_LOST_RANGES:
+		v.listLostRanges(query, answer)
+	case journalpb.Query_LIST_CONFLICTS:
+		return v.listConflicts(query, answer)
+	default:
+		return newRefusal(api.CodeInvalidRequest, "query type %d is unknown", query.Type)
+	}
+	return nil
+}
+
+func getLimit(query *journalpb.Query, maxLimit uint32) int {
+	return int(min(cmp.Or(query.Limit, api.DefaultListLimit), maxLimit))
+}
+
+// appendFileInfo adds file to answer as an api.FileInfo with op.
+func appendFileInfo(answer *journalpb.Answer, file *entry, op string) {
+	answer.Entries = append(answer.Entries, encodeRecord(&wire.JournalEntry{
+		Seq: file.Revision, User: file.User, Device: file.Device, TimeUnixNano: file.TimeUnixNano,
+		Changes: []*wire.Change{file.newStateChange(api.ChangeOp(op))},
+	}))
+}
+
+func checkNotPurged(file *entry) *refusal {
+	if file.IsPurged {
+		return newRefusal(api.CodePurged, "%q was purged by an administrator", file.getPath())
+	}
+	return nil
+}
+
+// selectEntry returns the readable entry with fileID or, if that is 0, at path. An empty path is the root directory.
+func (v *view) selectEntry(fileID uint64, path string) (*entry, *refusal) {
+	var found *entry
+	if fileID != 0 || path == "" {
+		found = v.findByID(cmp.Or(fileID, rootID))
+	} else if err := api.ValidatePath(path); err != nil {
+		return nil, convertValidationError(err)
+	} else {
+		found = v.findByPath(rootEntry, path)
+	}
+	if found == nil {
+		description := describeTarget(&operation{FileId: fileID, Path: path})
+		return nil, newRefusal(api.CodeNotFound, "%s does not exist at seq %d", description, min(v.seq, v.head.Seq))
+	}
+	return found, checkNotPurged(found)
+}
+
+func (v *view) describeFile(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	selected, reason := v.selectSeq(query.Seq)
+	if reason != nil {
+		return reason
+	}
+	file, reason := selected.selectEntry(query.FileId, query.Path)
+	if v.head.LastPurgeSeq > 0 && reason.GetCode() == string(api.CodeNotFound) {
+		if last := selected.findLastSelected(query); last != nil && last.IsPurged {
+			return checkNotPurged(last)
+		}
+	}
+	if reason != nil {
+		return reason
+	}
+	appendFileInfo(answer, file, "")
+	if query.Type == journalpb.Query_OPEN_FILE {
+		answer.Contents = append(answer.Contents, v.getContent(file.node))
+		if query.FileId == 0 && query.Seq == 0 {
+			answer.PathRevision = v.getPathRevision(file, rootID)
+		}
+	}
+	return nil
+}
+
+// findLastSelected returns the entry that query selects or, if there is none, last selected.
+func (v *view) findLastSelected(query *journalpb.Query) *entry {
+	if query.FileId != 0 {
+		return v.findLastState(query.FileId)
+	}
+	return v.findLastOccupant(query.Path)
+}
+
+func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	if _, reason := v.selectSeq(query.Seq); reason != nil || query.Seq == v.head.Seq {
+		return reason
+	}
+	lastSeq := min(query.Seq+uint64(getLimit(query, api.MaxListLimit)), v.head.Seq)
+	remainingBytes := int(min(cmp.Or(query.MaxBytes, maxJournalRangeBytes), maxJournalRangeBytes))
+	isPurged := v.listPendingPurges()
+	for _, stored := range v.scanEntries(query.Seq+1, lastSeq) {
+		journalEntry := decodeRecord[wire.JournalEntry](stored)
+		maskChanges(journalEntry, isPurged)
+		encoded := encodeRecord(journalEntry)
+		answer.Entries = append(answer.Entries, encoded)
+		if remainingBytes -= len(encoded); remainingBytes <= 0 {
+			break
+		}
+	}
+	answer.HasMore = query.Seq+uint64(len(answer.Entries)) < v.head.Seq
+	return nil
+}
+
+// scanEntries yields a range of the journal. A scan seeks in every level of the
+// storage engine, so the few recent entries that a watcher has missed are looked up instead.
+func (v *view) scanEntries(firstSeq, lastSeq uint64) iter.Seq2[[]byte, []byte] {
+	const maxLookupCount = 16
+	if lastSeq-firstSeq >= maxLookupCount {
+		return v.state.Scan(newKey(prefixEntry, v.namespace, firstSeq), newKey(prefixEntry, v.namespace, lastSeq+1))
+	}
+	return func(yield func(key, value []byte) bool) {
+		for seq := firstSeq; seq <= lastSeq; seq++ {
+			key := newKey(prefixEntry, v.namespace, seq)
+			if encoded, found := v.state.Get(key); !found || !yield(key, encoded) {
+				return
+			}
+		}
+	}
+}
+
+// previewCommit executes command and discards its writes.
+func previewCommit(state *writeBuffer, command *journalpb.Command, answer *journalpb.Answer) *refusal {
+	if command.GetCommit() == nil {
+		return newRefusal(api.CodeInvalidRequest, "the previewed command is not a commit")
+	}
+	execution := newTransaction(getShardState(state), state, &Events{}, command, 0)
+	if answer.RecordedResult = execution.findRecordedResult(); answer.RecordedResult != nil {
+		return answer.RecordedResult.Refusal
+	}
+	if reason := execution.executeCommand().Refusal; reason != nil && reason.Code != string(CodeStalePins) {
+		return reason
+	}
+	answer.Contents, answer.UnclassifiedContents = execution.sources, execution.unclassifiedContents
+	return nil
+}

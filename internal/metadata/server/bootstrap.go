@@ -1,0 +1,181 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/metadata/server/metadatapb"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/route"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	methodCreateGroups rpc.Method = 603
+
+	bootstrapRetryDelay = 50 * time.Millisecond
+	maxShardCount       = 1024
+	maxPartitionCount   = 65536
+	// The default gives each storage node at least 30 memberships, so that one more or less is
+	// within 4% of the mean.
+	minDefaultPartitionCount = 256
+	partitionsPerNode        = 10
+	minTokenLength           = 16
+)
+
+// ErrAlreadyBootstrapped is returned by Bootstrap if a node already stores a cluster map.
+var ErrAlreadyBootstrapped = control.ErrAlreadyInitialized
+
+// BootstrapNode is a running metadata node.
+type BootstrapNode struct {
+	ID, Address, Domain, Host string
+}
+
+// BootstrapSpec describes a new cluster. The counts cannot be changed later.
+type BootstrapSpec struct {
+	Nodes []BootstrapNode
+	// ShardCount defaults to two per node.
+	ShardCount int
+	// VoterCount is 3 or 5. It defaults to 5 if Nodes span five domains.
+	VoterCount int
+	// PartitionCount defaults to ten per expected storage node, rounded up to a power of two.
+	PartitionCount int
+	// ExpectedStorageNodes must register before the cluster accepts saves.
+	ExpectedStorageNodes int
+	Settings             map[string]string
+	// AdministratorToken becomes the token of the first device of control.AdministratorName.
+	AdministratorToken string
+}
+
+// Bootstrap forms a cluster from empty metadata nodes, waiting for them until ctx ends.
+// After a failure it may be called again with the same spec.
+func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
+	first, err := spec.buildMap()
+	if err != nil {
+		return fmt.Errorf("invalid cluster specification: %w", err)
+	}
+	router, err := createEmptyGroups(ctx, pool, spec.Nodes, first)
+	if err != nil {
+		return err
+	}
+	return control.Initialize(ctx, router, first, spec.AdministratorToken)
+}
+
+// createEmptyGroups creates the groups of first on nodes that have no map, and returns a router to them.
+func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, first clustermap.Map) (*route.Router, error) {
+	err := callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
+		var host controlpb.HostStatus
+		if err := pool.Call(ctx, address, control.MethodGetHostStatus, &controlpb.Empty{}, &host); err != nil || host.MapVersion == 0 {
+			return err
+		}
+		return ErrAlreadyBootstrapped
+	})
+	if err != nil {
+		return nil, err
+	}
+	request := &metadatapb.CreateGroupsRequest{}
+	for _, group := range first.Groups {
+		encoded := &metadatapb.Placement{PreferredLeader: group.PreferredLeader}
+		for _, nodeID := range group.Voters {
+			encoded.Nodes = append(encoded.Nodes, &metadatapb.Peer{NodeId: nodeID, Address: first.Nodes[nodeID].Address})
+		}
+		request.Groups = append(request.Groups, encoded)
+	}
+	err = callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
+		return pool.Call(ctx, address, methodCreateGroups, request, nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return route.New(pool, func(group uint32) (addresses []string) {
+		for _, peer := range request.Groups[group].Nodes {
+			addresses = append(addresses, peer.Address)
+		}
+		return addresses
+	}), nil
+}
+
+// callEachNode runs call for all nodes in parallel, and retries it while a node is unavailable.
+func callEachNode(ctx context.Context, nodes []BootstrapNode, call func(ctx context.Context, address string) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, target := range nodes {
+		calls.Go(func() error {
+			err := retry.Do(ctx, bootstrapRetryDelay, rpc.IsUnavailable, func() error { return call(ctx, target.Address) })
+			if err != nil {
+				return fmt.Errorf("bootstrap node %s at %s: %w", target.ID, target.Address, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// Validate checks every field of spec except Nodes.
+func (spec BootstrapSpec) Validate() error {
+	switch {
+	case spec.ShardCount < 0 || spec.ShardCount > maxShardCount:
+		return fmt.Errorf("the shard count is %d, expected 1 to %d", spec.ShardCount, maxShardCount)
+	case spec.PartitionCount < 0 || spec.PartitionCount > maxPartitionCount:
+		return fmt.Errorf("the partition count is %d, expected 1 to %d", spec.PartitionCount, maxPartitionCount)
+	case spec.VoterCount != 0 && spec.VoterCount != 3 && spec.VoterCount != 5:
+		return fmt.Errorf("the voter count is %d, expected 3 or 5", spec.VoterCount)
+	case spec.ExpectedStorageNodes < 0:
+		return fmt.Errorf("the storage node count is %d, expected at least 0", spec.ExpectedStorageNodes)
+	case len(spec.AdministratorToken) < minTokenLength:
+		return fmt.Errorf("the administrator token has %d characters, expected at least %d", len(spec.AdministratorToken), minTokenLength)
+	}
+	return settings.Validate(spec.Settings)
+}
+
+func (spec BootstrapSpec) buildMap() (clustermap.Map, error) {
+	if err := spec.Validate(); err != nil {
+		return clustermap.Map{}, err
+	}
+	partitionCount := min(max(spec.ExpectedStorageNodes*partitionsPerNode, minDefaultPartitionCount), maxPartitionCount)
+	first := clustermap.Map{
+		Nodes: make(map[string]*clustermap.Node), Settings: spec.Settings, ExpectedStorageNodes: spec.ExpectedStorageNodes,
+		PartitionCount: cmp.Or(spec.PartitionCount, 1<<bits.Len(uint(partitionCount-1))),
+	}
+	var nodes []placement.Node
+	for _, initial := range spec.Nodes {
+		nodes = append(nodes, placement.Node{ID: initial.ID, Domain: initial.Domain, Host: initial.Host})
+		first.Nodes[initial.ID] = &clustermap.Node{Node: nodes[len(nodes)-1], Role: clustermap.RoleMetadata, Address: initial.Address}
+	}
+	if len(first.Nodes) != len(nodes) {
+		return clustermap.Map{}, errors.New("two metadata nodes have the same ID")
+	}
+	voterCount := 3
+	if placement.CountDomains(nodes) >= 5 {
+		voterCount = 5
+	}
+	var err error
+	first.Groups, err = placement.NewGroups(1+cmp.Or(spec.ShardCount, 2*len(nodes)), cmp.Or(spec.VoterCount, voterCount), nodes)
+	return first, err
+}
+
+func (s *server) createGroups(ctx context.Context, request *metadatapb.CreateGroupsRequest) (*controlpb.Empty, error) {
+	if s.controlClient.Map().Version > 0 {
+		return nil, ErrAlreadyBootstrapped
+	}
+	placements := make(map[multiraft.GroupID]multiraft.Placement)
+	for groupID, encoded := range request.Groups {
+		decoded := multiraft.Placement{PreferredLeader: encoded.PreferredLeader}
+		for _, peer := range encoded.Nodes {
+			decoded.Nodes = append(decoded.Nodes, multiraft.Peer{NodeID: peer.NodeId, Address: peer.Address})
+		}
+		placements[multiraft.GroupID(groupID)] = decoded
+	}
+	return &controlpb.Empty{}, multiraft.ToRPCError(s.host.Bootstrap(ctx, placements))
+}

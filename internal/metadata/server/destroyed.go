@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// declarationTimeout is how long a declaration waits for a recovery to which it applies.
+// It covers the silence that a replica requires, and the discovery of a moved peer.
+const declarationTimeout = 8 * time.Second
+
+func (s *server) removeDestroyedNode(ctx context.Context, update *controlpb.MapUpdate) (*controlpb.Empty, error) {
+	if update.GetRemove() == nil {
+		return nil, rpc.Errorf(rpc.InvalidArgument, "the map update is not a removal")
+	}
+	s.recoveryMutex.Lock()
+	defer s.recoveryMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, forceRecoveryTimeout)
+	defer cancel()
+	if err := s.declareDestroyed(ctx, update.GetRemove().NodeId); err != nil {
+		return nil, err
+	}
+	return &controlpb.Empty{}, s.controlClient.CommitRemoval(ctx, update)
+}
+
+// declareDestroyed ends the restart recoveries that wait only for a node. It returns once
+// no group waits for the node and the control group has noticed that the node is down.
+func (s *server) declareDestroyed(ctx context.Context, nodeID string) error {
+	progressTime := time.Now()
+	for {
+		survey := s.controlClient.RunDirectSurvey(ctx)
+		if hasAnswered(survey, nodeID) {
+			return rpc.Errorf(rpc.FailedPrecondition, "node %q is running; stop it, or remove it without --destroyed", nodeID)
+		}
+		if s.sendDeclarations(ctx, survey, nodeID) {
+			progressTime = time.Now()
+		}
+		groupIDs, awaitedIDs := listBlockedGroups(survey, nodeID)
+		switch stallDuration := time.Since(progressTime); {
+		case len(groupIDs) == 0 && !survey.IsStale && !survey.Map.IsUp(nodeID):
+			return nil
+		case len(groupIDs) == 0 && !survey.IsStale && stallDuration > control.DownDelay.Get(s.runtime.Settings)+declarationTimeout:
+			return rpc.Errorf(rpc.FailedPrecondition, "node %q is running and sends heartbeats; stop it, or remove it without --destroyed", nodeID)
+		case len(awaitedIDs) > 0 && stallDuration > declarationTimeout:
+			return rpc.Errorf(rpc.FailedPrecondition, "groups %v wait for %v, and cannot recover by counting node %q alone as empty; "+
+				"start the other nodes with their disks, or run `tessera cluster force-recover`", groupIDs, awaitedIDs, nodeID)
+		case wait.Sleep(ctx, surveyInterval) != nil:
+			return rpc.Errorf(rpc.FailedPrecondition, "groups %v are still recovering; run the command again to wait", groupIDs)
+		}
+	}
+}
+
+// sendDeclarations reports whether any node has accepted one. The caller repeats those that fail.
+func (s *server) sendDeclarations(ctx context.Context, survey *control.Survey, nodeID string) (isAccepted bool) {
+	for _, host := range survey.Hosts {
+		if slices.ContainsFunc(host.Replicas, func(replica *controlpb.ReplicaStatus) bool { return replica.DestroyableNode == nodeID }) {
+			isAccepted = s.host.DeclareDestroyed(ctx, host.Address, nodeID) == nil || isAccepted
+		}
+	}
+	return isAccepted
+}
+
+// listBlockedGroups returns the leaderless groups that the removal of nodeID needs or concerns.
+// awaitedIDs are the nodes that those groups wait for, unless a replica is copying a log or a snapshot.
+func listBlockedGroups(survey *control.Survey, nodeID string) (groupIDs []uint32, awaitedIDs []string) {
+	for _, groupID := range listGroupIDs(survey) {
+		if _, leader := survey.FindLeader(groupID); leader != nil {
+			continue
+		}
+		var waitingFor []string
+		isConcerned, isCopying := groupID == control.GroupID, false
+		for _, host := range survey.Hosts {
+			replica := control.FindReplica(host, groupID)
+			waitingFor = append(waitingFor, replica.GetWaitingFor()...)
+			isConcerned = isConcerned || slices.Contains(replica.GetMembers(), nodeID)
+			isCopying = isCopying || replica.GetRole() == string(multiraft.RoleRecovering) && len(replica.WaitingFor) == 0
+		}
+		if isConcerned {
+			groupIDs = append(groupIDs, groupID)
+		}
+		if isConcerned && !isCopying {
+			awaitedIDs = append(awaitedIDs, waitingFor...)
+		}
+	}
+	return groupIDs, slices.Compact(slices.Sorted(slices.Values(awaitedIDs)))
+}

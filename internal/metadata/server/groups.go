@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/route/routepb"
+)
+
+// controlReplica implements control.Replica by giving the errors of a group their RPC codes.
+type controlReplica struct{ *multiraft.Group }
+
+func (r controlReplica) Propose(ctx context.Context, command []byte) (any, error) {
+	result, err := r.Group.Propose(ctx, command)
+	return result, multiraft.ToRPCError(err)
+}
+
+func (r controlReplica) ReadIndex(ctx context.Context) error {
+	return multiraft.ToRPCError(r.Group.ReadIndex(ctx))
+}
+
+func (r controlReplica) View(read func(kv.Reader) error) error {
+	return multiraft.ToRPCError(r.Group.View(read))
+}
+
+// updatePlacements passes the changed groups of the map to the Raft host.
+func (s *server) updatePlacements(previous, current *clustermap.Map) {
+	for groupID := range current.Groups {
+		before, after := getPlacement(previous, groupID), getPlacement(current, groupID)
+		if before.PreferredLeader != after.PreferredLeader || !slices.Equal(before.Nodes, after.Nodes) {
+			s.host.SetPlacement(multiraft.GroupID(groupID), after)
+		}
+	}
+}
+
+func getPlacement(clusterMap *clustermap.Map, groupID int) multiraft.Placement {
+	if groupID >= len(clusterMap.Groups) {
+		return multiraft.Placement{}
+	}
+	placement := multiraft.Placement{PreferredLeader: clusterMap.Groups[groupID].PreferredLeader}
+	for _, nodeID := range clusterMap.Groups[groupID].Voters {
+		placement.Nodes = append(placement.Nodes, multiraft.Peer{NodeID: nodeID, Address: clusterMap.Nodes[nodeID].Address})
+	}
+	return placement
+}
+
+func (s *server) listLeaders() *routepb.LeaderList {
+	var leaders []*routepb.Leader
+	for _, status := range s.host.ListStatuses() {
+		if status.Leader.Address != "" {
+			leaders = append(leaders, &routepb.Leader{Group: uint32(status.Group), Term: status.Term, Address: status.Leader.Address})
+		}
+	}
+	return &routepb.LeaderList{Leaders: leaders, PeerAddresses: s.host.ListPeerAddresses()}
+}
+
+func (s *server) getHostStatus(context.Context, *controlpb.Empty) (*controlpb.HostStatus, error) {
+	host := &controlpb.HostStatus{NodeId: s.runtime.NodeID, Address: s.runtime.Address, MapVersion: s.controlService.LocalMap().Version}
+	for _, status := range s.host.ListStatuses() {
+		replica := &controlpb.ReplicaStatus{
+			Group: uint32(status.Group), Role: string(status.Role), Term: status.Term, AppliedIndex: status.AppliedIndex,
+			WaitingFor: status.WaitingFor, DestroyableNode: status.DestroyableNode, Alarm: status.Alarm,
+			IsVoting: status.Role == multiraft.RoleLeader || status.Role == multiraft.RoleFollower,
+		}
+		for _, member := range status.Members {
+			replica.Members = append(replica.Members, member.NodeID)
+			if member.IsVoter && member.IsCurrent {
+				replica.CurrentVoters = append(replica.CurrentVoters, member.NodeID)
+			}
+		}
+		host.Replicas = append(host.Replicas, replica)
+	}
+	host.PeerAddresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.host.ListPeerAddresses(), s.runtime.Seeds))))
+	return host, nil
+}

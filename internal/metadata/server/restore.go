@@ -1,0 +1,107 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/backup"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// stoppedNodeTimeout is how long a node must be silent to count as stopped.
+const stoppedNodeTimeout = 2 * time.Second
+
+// RestoreResult describes a completed restore.
+type RestoreResult struct {
+	Backup backup.Summary `json:"backup"`
+	// HistoryID is the cluster's new history ID.
+	HistoryID string `json:"history_id"`
+}
+
+// Restore forms the cluster with clusterID again from a backup file and empty
+// metadata nodes, which need not be the original ones. It verifies the whole file
+// before it changes anything, and the cluster serves nothing until the last step.
+// After a failure it may be called again with the same arguments.
+func Restore(ctx context.Context, pool *rpc.Pool, clusterID string, nodes []BootstrapNode, file io.ReadSeeker) (RestoreResult, error) {
+	summary, backedUp, err := readBackupMap(file)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	if summary.ClusterID != clusterID {
+		return RestoreResult{}, fmt.Errorf("the backup belongs to cluster %s, and the credentials to cluster %s", summary.ClusterID, clusterID)
+	}
+	// Only the nodes and groups of this map are used, so the token is never stored.
+	spec := BootstrapSpec{
+		Nodes: nodes, ShardCount: backedUp.ShardCount(), VoterCount: len(backedUp.Groups[control.GroupID].Voters),
+		AdministratorToken: accounts.NewToken(),
+	}
+	planned, err := spec.buildMap()
+	if err != nil {
+		return RestoreResult{}, fmt.Errorf("the metadata nodes cannot host the backup's groups: %w", err)
+	}
+	if err := checkNodesAreStopped(ctx, pool, backedUp); err != nil {
+		return RestoreResult{}, err
+	}
+	router, err := createEmptyGroups(ctx, pool, nodes, planned)
+	if err != nil {
+		return RestoreResult{}, fmt.Errorf("a restore requires running metadata nodes with empty data directories: %w", err)
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return RestoreResult{}, err
+	}
+	if err := backup.Import(ctx, router, file, summary, isReplacedKey); err != nil {
+		return RestoreResult{}, err
+	}
+	historyID, err := control.InitializeFromBackup(ctx, router, backedUp, &planned, summary.BackupID)
+	return RestoreResult{Backup: summary, HistoryID: historyID}, err
+}
+
+// isReplacedKey selects the keys that name the history of the backup. The restored cluster writes them again.
+func isReplacedKey(group uint32, key []byte) bool {
+	return isMapKey(group, key) || (group != control.GroupID && journal.IsHistoryKey(key))
+}
+
+func isMapKey(group uint32, key []byte) bool {
+	return group == control.GroupID && control.IsMapKey(key)
+}
+
+// readBackupMap verifies file and returns the cluster map in it.
+func readBackupMap(file io.Reader) (backup.Summary, *clustermap.Map, error) {
+	controlState := kv.NewMemory()
+	summary, err := backup.ReadFile(file, func(chunk *backup.Chunk) error {
+		backup.StoreChunk(controlState, backup.FilterChunk(chunk, isMapKey))
+		return nil
+	})
+	if err != nil {
+		return summary, nil, err
+	}
+	backedUp, err := control.ReadStoredMap(controlState)
+	return summary, backedUp, err
+}
+
+// checkNodesAreStopped refuses a restore while a node may have cached the lost
+// map. Such a gateway would serve the restored journals under the old history ID.
+func checkNodesAreStopped(ctx context.Context, pool *rpc.Pool, backedUp *clustermap.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, stoppedNodeTimeout)
+	defer cancel()
+	probes, ctx := errgroup.WithContext(ctx)
+	for _, member := range backedUp.Nodes {
+		probes.Go(func() error {
+			if running, err := node.Describe(ctx, pool, member.Address); err == nil && running.Role != clustermap.RoleMetadata {
+				return fmt.Errorf("node %s is running at %s; stop all gateways and storage nodes before a restore", running.NodeId, member.Address)
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
+}

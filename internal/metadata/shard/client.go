@@ -1,0 +1,200 @@
+// Package shard connects the journal state machine to the network. Service runs
+// on metadata nodes; Client serves gateways, garbage collection and fsck.
+//
+// Shards are numbered from 0, and shard N is Raft group N+1.
+package shard
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+)
+
+// ConfirmationInterval is the period at which a feed is confirmed by a quorum.
+const ConfirmationInterval = 250 * time.Millisecond
+
+// digestSize is the length of idempotency IDs and request digests in bytes.
+const digestSize = 16
+
+// ErrStalePins is returned by Commit and StagePage if the pins precede the GC
+// fence, or if the source of a copy or restore is not among the pinned contents.
+// Nothing was recorded: pin again, and retry with the same idempotency key.
+var ErrStalePins = errors.New("pins are stale")
+
+// Transport delivers requests to shards.
+type Transport interface {
+	// Execute applies command, possibly more than once.
+	Execute(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error)
+	// Query answers query from a linearizable snapshot.
+	Query(ctx context.Context, shard int, query *journalpb.Query) (*journalpb.Answer, error)
+	// Subscribe implements Client.Subscribe.
+	Subscribe(ctx context.Context, shard int, filter *FeedFilter, receive func(*FeedBatch))
+}
+
+// Cluster holds the parts of the cluster map that a Client needs.
+type Cluster struct {
+	// ShardCount is 0 until the map is known, and constant afterwards.
+	ShardCount int
+	HistoryID  string
+}
+
+// Client reads and changes namespaces. It is safe for concurrent use.
+//
+// Every read is linearizable. Calls follow leader changes until their context
+// ends. A refusal, which changed nothing, is an *api.Problem or ErrStalePins.
+// After any other error the outcome of a change is unknown.
+type Client struct {
+	transport  Transport
+	getCluster func() Cluster
+}
+
+// NewClientWithTransport returns a client that sends its requests through transport.
+func NewClientWithTransport(transport Transport, getCluster func() Cluster) *Client {
+	return &Client{transport: transport, getCluster: getCluster}
+}
+
+// Scope names a namespace and the caller whose role in it the shard checks.
+type Scope struct {
+	Namespace api.NamespaceID
+	User      string
+	// Device is the caller's device ID. Reads ignore it.
+	Device string
+	// IdempotencyKey applies to changes of members and locks. It may be empty.
+	IdempotencyKey string
+	// HistoryID is the history to which the caller's seqs belong. Empty selects that of the cluster map.
+	HistoryID string
+}
+
+// Removal reports that a user has lost access to a namespace.
+type Removal = journal.Removal
+
+// Purge reports that copies of a namespace's earlier entries are outdated.
+type Purge = journal.Purge
+
+// FeedBatch holds the next committed events of a shard.
+type FeedBatch struct {
+	// IsReset reports that events before this batch may have been skipped, as
+	// in the first batch. A read that starts now observes all skipped events.
+	IsReset bool
+	// Entries belong to the namespaces that the filter selects. They alias one buffer, which the receiver may retain.
+	Entries  []wire.EntryFrame
+	Removals []Removal
+	Purges   []Purge
+	// IsConfirmed reports that a quorum has just confirmed that the feed is
+	// current, up to and including this batch. It is set every ConfirmationInterval.
+	IsConfirmed bool
+}
+
+// Subscribe passes the events of shard to receive, in order and on the caller's
+// goroutine, until ctx ends. It replaces a replica that fails or stops
+// confirming, without repeating events. A nil filter selects all namespaces.
+func (c *Client) Subscribe(ctx context.Context, shard int, filter *FeedFilter, receive func(*FeedBatch)) {
+	c.transport.Subscribe(ctx, shard, filter, receive)
+}
+
+// ShardCount returns the number of shards, or 0 until the cluster map is known.
+func (c *Client) ShardCount() int { return c.getCluster().ShardCount }
+
+// GetShard returns the index of the shard that holds namespace, or -1 until the cluster map is known.
+func (c *Client) GetShard(namespace api.NamespaceID) int {
+	shardCount := c.ShardCount()
+	if shardCount == 0 {
+		return -1
+	}
+	return int(uint64(namespace) % uint64(shardCount))
+}
+
+func (c *Client) checkShard(shard int) error {
+	if shardCount := c.ShardCount(); shard < 0 || shard >= shardCount {
+		return fmt.Errorf("shard %d is not in the cluster map, which has %d shards", shard, shardCount)
+	}
+	return nil
+}
+
+// newCommand returns a command without an action. An empty idempotencyKey is
+// replaced by a random one, because the transport may repeat the command.
+func (s Scope) newCommand(idempotencyKey string) *journalpb.Command {
+	if idempotencyKey == "" {
+		idempotencyKey = rand.Text()
+	}
+	input := binary.BigEndian.AppendUint64(make([]byte, 0, 128), uint64(s.Namespace))
+	for _, field := range [...]string{s.User, s.Device, idempotencyKey} {
+		input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
+	}
+	digest := sha256.Sum256(input)
+	return &journalpb.Command{Namespace: uint64(s.Namespace), User: s.User, Device: s.Device, IdempotencyId: digest[:digestSize], HistoryId: s.HistoryID}
+}
+
+func (c *Client) executeInShard(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
+	if err := c.checkShard(shard); err != nil {
+		return nil, err
+	}
+	if err := journal.ValidateCommand(command); err != nil {
+		return nil, err
+	}
+	if size := command.SizeVT(); size > maxBatchBytes {
+		return nil, api.NewProblem(api.CodeTooLarge, "the encoded request has %d bytes, the limit is %d", size, maxBatchBytes)
+	}
+	result, err := c.transport.Execute(ctx, shard, command)
+	if err != nil {
+		return nil, err
+	}
+	return result, convertRefusal(result.Refusal)
+}
+
+func (c *Client) executeInNamespace(ctx context.Context, command *journalpb.Command) (result *journalpb.Result, err error) {
+	err = c.callInHistory(ctx, command.HistoryId, func(historyID string) (err error) {
+		command.HistoryId = historyID
+		result, err = c.executeInShard(ctx, c.GetShard(api.NamespaceID(command.Namespace)), command)
+		return err
+	})
+	return result, err
+}
+
+func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Query) (*journalpb.Answer, error) {
+	if err := c.checkShard(shard); err != nil {
+		return nil, err
+	}
+	answer, err := c.transport.Query(ctx, shard, query)
+	if err != nil {
+		return nil, err
+	}
+	return answer, convertRefusal(answer.Refusal)
+}
+
+// queryInHistory is queryShard that also sets query.HistoryId to the history of the answer.
+func (c *Client) queryInHistory(ctx context.Context, shard int, query *journalpb.Query) (answer *journalpb.Answer, err error) {
+	err = c.callInHistory(ctx, query.HistoryId, func(historyID string) (err error) {
+		query.HistoryId = historyID
+		answer, err = c.queryShard(ctx, shard, query)
+		return err
+	})
+	return answer, err
+}
+
+func (c *Client) queryNamespace(ctx context.Context, scope Scope, query *journalpb.Query) (*journalpb.Answer, error) {
+	query.Namespace, query.User, query.HistoryId = uint64(scope.Namespace), scope.User, scope.HistoryID
+	return c.queryInHistory(ctx, c.GetShard(scope.Namespace), query)
+}
+
+func convertRefusal(refusal *journalpb.Refusal) error {
+	switch {
+	case refusal == nil:
+		return nil
+	case api.Code(refusal.Code) == journal.CodeStalePins:
+		return fmt.Errorf("%w: %s", ErrStalePins, refusal.Detail)
+	case api.Code(refusal.Code) == journal.CodeOtherHistory:
+		return fmt.Errorf("%w: %s", errOtherHistory, refusal.Detail)
+	default:
+		return refusal.ToAPI()
+	}
+}

@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+)
+
+// Pins is the evidence that a gateway obtained for the blocks of a commit or page.
+type Pins struct {
+	// Epoch is the lowest GC epoch among the pins. It is ignored if there are no blocks.
+	Epoch uint64
+	// IsProven reports whether the caller sent the block's bytes or upload token.
+	// Every other block is refused with api.CodeMissingBlocks unless the
+	// namespace references it. Nil proves nothing.
+	IsProven func(block.Ref) bool
+	// ContentIDs holds the ID of each of Preview.Sources whose blocks are all pinned.
+	ContentIDs []block.Hash
+	// IsIncomplete reports that pinning failed. A commit then records its refusal,
+	// or returns its recorded result, but gives ErrStalePins instead of adding references.
+	IsIncomplete bool
+}
+
+// Commit is an atomic list of operations. Before Client.Commit, the caller pins
+// every block of the operations, of their pages (see Client.ReadPage) and of the
+// sources of copies and restores (see Client.PreviewCommit).
+type Commit struct {
+	// IdempotencyKey may be empty. Every outcome is recorded under it, conflicts
+	// included, except for invalid requests, refusals by role, missing blocks and stale pins.
+	IdempotencyKey string
+	Operations     []api.Operation
+	Pins           Pins
+	// KeepLogs is api.CommitRequest.KeepLogs.
+	KeepLogs bool
+	// IsDatabaseByContentID classifies Preview.Unclassified. Until it does, the commit gives ErrStalePins.
+	IsDatabaseByContentID map[block.Hash]bool
+}
+
+// Validate returns the *api.Problem with which a shard would refuse the form of the operations, or nil.
+func (c *Commit) Validate() error {
+	return journal.ValidateCommand(&journalpb.Command{Action: &journalpb.Command_Commit{Commit: c.convertOperations()}})
+}
+
+func (c *Commit) convertOperations() *journalpb.Commit {
+	compact := &journalpb.Commit{Operations: make([]*journalpb.Operation, len(c.Operations))}
+	for index := range c.Operations {
+		compact.Operations[index] = journalpb.NewOperation(&c.Operations[index])
+	}
+	return compact
+}
+
+// Preview is the outcome of a dry run of a commit.
+type Preview struct {
+	// Recorded is the original result if the idempotency key was already accepted.
+	Recorded *api.CommitResult
+	// Sources are the contents that the commit's copies and restores would use.
+	Sources []Content
+	// Unclassified are the contents that replace a file with a log, if they are databases.
+	Unclassified []Content
+}
+
+// Commit applies commit. The result is durable.
+func (c *Client) Commit(ctx context.Context, scope Scope, commit Commit) (api.CommitResult, error) {
+	command, err := commit.newCommand(scope)
+	if err != nil {
+		return api.CommitResult{}, err
+	}
+	result, err := c.executeInNamespace(ctx, command)
+	if err != nil {
+		return api.CommitResult{}, err
+	}
+	return result.ToAPI(), nil
+}
+
+// PreviewCommit runs commit against the current state without changing it, and
+// returns the refusal that Commit would return, other than ErrStalePins.
+func (c *Client) PreviewCommit(ctx context.Context, scope Scope, commit Commit) (Preview, error) {
+	return c.previewCommit(ctx, scope, commit, false)
+}
+
+// PreviewCommitWithoutQuorum is PreviewCommit on the leader's own state, which is stale if it has been deposed. It waits for no round.
+func (c *Client) PreviewCommitWithoutQuorum(ctx context.Context, scope Scope, commit Commit) (Preview, error) {
+	return c.previewCommit(ctx, scope, commit, true)
+}
+
+func (c *Client) previewCommit(ctx context.Context, scope Scope, commit Commit, allowsStale bool) (Preview, error) {
+	command, err := commit.newCommand(scope)
+	if err != nil {
+		return Preview{}, err
+	}
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_PREVIEW_COMMIT, Command: command, AllowsStale: allowsStale})
+	if err != nil {
+		return Preview{}, err
+	}
+	if answer.RecordedResult != nil {
+		return Preview{Recorded: new(answer.RecordedResult.ToAPI())}, nil
+	}
+	sources, err := decodeContents(answer.Contents)
+	if err != nil {
+		return Preview{}, err
+	}
+	unclassified, err := decodeContents(answer.UnclassifiedContents)
+	return Preview{Sources: sources, Unclassified: unclassified}, err
+}
+
+// StagePage stores 1 to block.PageLength pinned blocks as a page and returns its hash.
+func (c *Client) StagePage(ctx context.Context, scope Scope, blocks block.List, pins Pins) (block.Hash, error) {
+	page := &journalpb.StagePage{Blocks: blocks.Pack(), Pins: &journalpb.Pins{Epoch: pins.Epoch}}
+	for _, ref := range blocks {
+		pins.addClaim(page.Pins, ref)
+	}
+	_, err := c.executeInNamespace(ctx, &journalpb.Command{
+		Namespace: uint64(scope.Namespace),
+		User:      scope.User,
+		Action:    &journalpb.Command_StagePage{StagePage: page},
+	})
+	if err != nil {
+		return block.Hash{}, err
+	}
+	return block.Sum(page.Blocks), nil
+}
+
+// Purge makes every revision of the file that is, or last was, at path unreadable; see FinishPurges.
+// It gives api.CodeInvalidState if the path has held another file that is not purged.
+// It does not require membership: the caller checks that scope.User is an administrator.
+func (c *Client) Purge(ctx context.Context, scope Scope, idempotencyKey, path string) (api.FileResult, error) {
+	return c.executePurge(ctx, scope.newCommand(idempotencyKey), &journalpb.Purge{Path: path}, "purge:"+path)
+}
+
+// PurgeByID is Purge for the file with fileID, wherever it is or was.
+func (c *Client) PurgeByID(ctx context.Context, scope Scope, idempotencyKey string, fileID api.FileID) (api.FileResult, error) {
+	return c.executePurge(ctx, scope.newCommand(idempotencyKey), &journalpb.Purge{FileId: uint64(fileID)}, "purge-id:"+fileID.String())
+}
+
+func (c *Client) executePurge(ctx context.Context, command *journalpb.Command, purge *journalpb.Purge, request string) (api.FileResult, error) {
+	command.Action, command.RequestDigest = &journalpb.Command_Purge{Purge: purge}, computeRequestDigest([]byte(request))
+	result, err := c.executeInNamespace(ctx, command)
+	if err != nil {
+		return api.FileResult{}, err
+	}
+	return getOnlyElement(result.ToAPI().Files, nil)
+}
+
+func (p *Pins) addClaim(compact *journalpb.Pins, ref block.Ref) {
+	if p.IsProven == nil || !p.IsProven(ref) {
+		compact.ClaimedBlocks = ref.AppendPacked(compact.ClaimedBlocks)
+	}
+}
+
+func (c *Commit) newCommand(scope Scope) (*journalpb.Command, error) {
+	compact := c.convertOperations()
+	pins := &journalpb.Pins{Epoch: c.Pins.Epoch, ContentIds: journalpb.PackHashes(c.Pins.ContentIDs), IsIncomplete: c.Pins.IsIncomplete}
+	for index := range c.Operations {
+		for _, claim := range c.Operations[index].Blocks {
+			c.Pins.addClaim(pins, claim.Ref)
+		}
+	}
+	// The digest excludes the pins, which differ between attempts.
+	encodedOperations, err := compact.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	compact.Pins, compact.Databases = pins, c.convertDatabases()
+	command := scope.newCommand(c.IdempotencyKey)
+	command.RequestDigest = computeRequestDigest(encodedOperations)
+	command.Action = &journalpb.Command_Commit{Commit: compact}
+	return command, nil
+}
+
+func (c *Commit) convertDatabases() *journalpb.Databases {
+	if c.KeepLogs {
+		return nil
+	}
+	databases := &journalpb.Databases{}
+	for contentID, isDatabase := range c.IsDatabaseByContentID {
+		if isDatabase {
+			databases.ContentIds = append(databases.ContentIds, contentID[:]...)
+		} else {
+			databases.OtherContentIds = append(databases.OtherContentIds, contentID[:]...)
+		}
+	}
+	return databases
+}
+
+func computeRequestDigest(request []byte) []byte {
+	digest := sha256.Sum256(request)
+	return digest[:digestSize]
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+)
+
+// Seqs repeat after a restore or a forced recovery, and a gateway's map may still name the old
+// history. Each shard therefore records its own history ID and compares it with that of every
+// command, query and feed. journal/history-id.md has the alternatives.
+const (
+	// historyCheckInterval is the period at which a leader compares its record with its map.
+	historyCheckInterval = 100 * time.Millisecond
+	// maxHistoryAttempts lets a client wait about two seconds for the shard and its own map to agree.
+	maxHistoryAttempts = 20
+)
+
+var errOtherHistory = errors.New("the cached cluster map and the shard disagree on the history")
+
+// HistorySource reads the cluster's history ID from the control group.
+type HistorySource interface {
+	// GetCachedHistoryID does not block. It returns "" until the map is known.
+	GetCachedHistoryID() string
+	// ReadHistoryID is linearizable.
+	ReadHistoryID(ctx context.Context) (historyID string, mapVersion uint64, err error)
+}
+
+func (r *replica) checkHistory(group *multiraft.Group, historyID string) *journalpb.Refusal {
+	return journal.CheckHistory(r.history.Load(), group.Status().RecoveryEpoch, historyID)
+}
+
+// recordHistories updates the history records of the shards that this node leads, until ctx ends.
+// A shard whose record is current does not need the control group.
+func (s *Service) recordHistories(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
+	for wait.Sleep(ctx, historyCheckInterval) == nil {
+		s.mutex.RLock()
+		replicas := maps.Clone(s.replicas)
+		s.mutex.RUnlock()
+		recoveryEpochs := map[*endpoint]uint64{}
+		for id, replica := range replicas {
+			target, err := getEndpoint(uint32(id))
+			if err == nil && target.group.Status().Role == multiraft.RoleLeader && replica.checkHistory(target.group, s.histories.GetCachedHistoryID()) != nil {
+				recoveryEpochs[target] = target.group.Status().RecoveryEpoch
+			}
+		}
+		if len(recoveryEpochs) == 0 {
+			continue
+		}
+		// The ID changes before a shard is recovered, so a read that follows that of the epoch returns the new ID.
+		historyID, mapVersion, err := s.histories.ReadHistoryID(ctx)
+		if err != nil {
+			continue
+		}
+		for target, recoveryEpoch := range recoveryEpochs {
+			history := &journalpb.History{Id: historyID, RecoveryEpoch: recoveryEpoch, MapVersion: mapVersion}
+			target.proposeWithoutResult(&journalpb.Command{Action: &journalpb.Command_SetHistory{SetHistory: history}})
+		}
+	}
+}
+
+// callInHistory passes the history ID of the cluster map to call, and repeats that while the shard
+// has another. It gives api.CodeHistoryMismatch if requiredID is set and is not the map's.
+func (c *Client) callInHistory(ctx context.Context, requiredID string, call func(historyID string) error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		historyID := c.getCluster().HistoryID
+		if err := api.CheckHistoryID(requiredID, historyID); err != nil {
+			return err
+		}
+		err := call(historyID)
+		if !errors.Is(err, errOtherHistory) || attemptCount == maxHistoryAttempts || wait.Sleep(ctx, historyCheckInterval) != nil {
+			return err
+		}
+	}
+}

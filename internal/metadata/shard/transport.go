@@ -1,0 +1,194 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/pacing"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/route"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	methodExecute      rpc.Method = 300
+	methodQuery        rpc.Method = 301
+	methodFeed         rpc.Method = 302
+	methodUpdateFilter rpc.Method = 303
+
+	// maxBatchBytes leaves room for the framing of a batch.
+	maxBatchBytes = multiraft.MaxCommandBytes - 64<<10
+
+	// A client with minPacedCallCount calls in progress sends its requests once
+	// per round, at most maxRoundLeadTime before the round starts.
+	minPacedCallCount = 8
+	maxRoundLeadTime  = 2 * time.Millisecond
+)
+
+// ForwardedMethods are the methods that a client sends through a relay.
+var ForwardedMethods = []rpc.Method{methodExecute, methodQuery}
+
+// NewClient returns a client that reaches shards through pool, at the addresses that router finds.
+func NewClient(pool *rpc.Pool, router *route.Router, getCluster func() Cluster) *Client {
+	return NewClientWithTransport(&rpcTransport{pool: pool, router: router, getCluster: getCluster}, getCluster)
+}
+
+type rpcTransport struct {
+	pool       *rpc.Pool
+	router     *route.Router
+	getCluster func() Cluster
+	// followerAddresses maps a group to the follower that serves its feed while
+	// the leader is unreachable. Reads go there too, so that watchers can catch up.
+	followerAddresses sync.Map
+	// roundIntervals maps the address of a node to the time.Duration between its rounds, as its feeds report it.
+	roundIntervals    sync.Map
+	lastRoundInterval atomic.Int64
+	callCount         atomic.Int32
+	requests          burstQueue
+}
+
+// GetRoundInterval returns the time between rounds that a feed has last reported. It is 0 on a quiet cluster.
+func (c *Client) GetRoundInterval() time.Duration {
+	if t, isRPC := c.transport.(*rpcTransport); isRPC {
+		return time.Duration(t.lastRoundInterval.Load())
+	}
+	return 0
+}
+
+// callLeader is Pool.Call that also ends with leaderContext.
+func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, address string,
+	method rpc.Method, request rpc.Bytes, response rpc.Unmarshaler, needsRound bool) error {
+	var reply struct {
+		body []byte
+		err  error
+	}
+	finished := make(chan struct{})
+	t.callCount.Add(1)
+	defer t.callCount.Add(-1)
+	send := func() {
+		if ctx.Err() == nil && leaderContext.Err() == nil {
+			address, method, request := t.router.RouteRequest(address, method, request)
+			t.pool.Start(address, method, request, func(body []byte, err error) {
+				reply.body, reply.err = body, err
+				close(finished)
+			})
+		}
+	}
+	if needsRound {
+		t.sendBeforeRound(address, send)
+	} else {
+		send()
+	}
+	select {
+	case <-finished:
+		if reply.err != nil {
+			return reply.err
+		}
+		return response.UnmarshalVTUnsafe(reply.body)
+	case <-leaderContext.Done():
+		return leaderContext.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// sendBeforeRound lets a busy client hold a request until shortly before the next round, for
+// which it would wait on the leader anyway. Clock skew adds at most one round of latency.
+func (t *rpcTransport) sendBeforeRound(address string, send func()) {
+	reported, _ := t.roundIntervals.Load(address)
+	interval, _ := reported.(time.Duration)
+	if t.callCount.Load() < minPacedCallCount || interval <= 0 {
+		send()
+		return
+	}
+	leadTime := min(maxRoundLeadTime, interval/2)
+	t.requests.addSend(pacing.GetDelayUntilMultiple(time.Now().Add(leadTime), interval), send)
+}
+
+func getGroup(shard int) uint32 { return uint32(shard) + 1 }
+
+// Execute implements Transport.
+func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	group, cost := getGroup(shard), uint32(journal.EstimateCost(command))
+	request, err := (&shardpb.ExecuteRequest{Group: group, Namespace: command.Namespace, Cost: cost, Command: encoded}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result := &journalpb.Result{}
+	isOutcomeKnown := true
+	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
+		err := t.callLeader(ctx, leaderContext, address, methodExecute, request, result, true)
+		isOutcomeKnown = isOutcomeKnown && rpc.GetCode(err) != rpc.Unavailable
+		return err
+	})
+	if rpc.GetCode(err) == rpc.Overloaded && !isOutcomeKnown {
+		// A refusal would promise that nothing changed, but an earlier attempt may have been applied.
+		return nil, rpc.Errorf(rpc.Unavailable, "the outcome is unknown, and the retry was refused: %v", err)
+	}
+	return result, convertOverload(err)
+}
+
+// Query implements Transport.
+func (t *rpcTransport) Query(ctx context.Context, shard int, query *journalpb.Query) (*journalpb.Answer, error) {
+	group := getGroup(shard)
+	if query.AllowsStale && query.Type == journalpb.Query_LIST_NAMESPACES {
+		return t.queryAnyReplica(ctx, group, query)
+	}
+	if address, found := t.followerAddresses.Load(group); found {
+		if answer, err := t.queryFollower(ctx, address.(string), group, query); err == nil {
+			return answer, nil
+		}
+	}
+	request, err := (&shardpb.QueryRequest{Group: group, Query: query}).MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	answer := &journalpb.Answer{}
+	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
+		return t.callLeader(ctx, leaderContext, address, methodQuery, request, answer, !query.AllowsStale)
+	})
+	return answer, convertOverload(err)
+}
+
+func (t *rpcTransport) queryFollower(ctx context.Context, address string, group uint32, query *journalpb.Query) (*journalpb.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
+	defer cancel()
+	answer := &journalpb.Answer{}
+	return answer, t.pool.Call(ctx, address, methodQuery, &shardpb.QueryRequest{Group: group, Query: query, AllowsFollower: true}, answer)
+}
+
+// queryAnyReplica returns the first answer of any replica of group.
+func (t *rpcTransport) queryAnyReplica(ctx context.Context, group uint32, query *journalpb.Query) (*journalpb.Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first atomic.Pointer[journalpb.Answer]
+	var calls sync.WaitGroup
+	for _, address := range t.router.ListReplicas(group) {
+		calls.Go(func() {
+			if answer, err := t.queryFollower(ctx, address, group, query); err == nil && first.CompareAndSwap(nil, answer) {
+				cancel()
+			}
+		})
+	}
+	if calls.Wait(); first.Load() == nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "no replica of group %d answers", group)
+	}
+	return first.Load(), nil
+}
+
+func convertOverload(err error) error {
+	if rpc.GetCode(err) == rpc.Overloaded {
+		return api.NewProblem(api.CodeOverloaded, "%v", err)
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/raft/core"
+	"github.com/tessera-drive/tessera/internal/raft/replicapb"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	methodMessages rpc.Method = 100 + iota
+	methodSnapshot
+	methodGetReport
+	methodForceRecover
+	methodDeclareDestroyed
+)
+
+func (h *Host) registerHandlers() {
+	h.runtime.Server.Handle(methodMessages, h.handleMessages)
+	rpc.HandleStream(h.runtime.Server, methodSnapshot, h.handleSnapshot)
+	rpc.HandleUnary(h.runtime.Server, methodGetReport, h.handleGetReport)
+	rpc.HandleUnary(h.runtime.Server, methodForceRecover, h.handleForceRecover)
+	rpc.HandleUnary(h.runtime.Server, methodDeclareDestroyed, h.handleDeclareDestroyed)
+}
+
+func (h *Host) handleMessages(request *rpc.Request) {
+	batch := new(replicapb.Batch)
+	// Copying lets the log retain an entry without the whole pooled buffer.
+	err := batch.UnmarshalVT(request.Body)
+	if err == nil {
+		current := h.driver.Load()
+		err = current.submit(0, len(request.Body), func() { current.protocol.Receive(batch) })
+	}
+	request.Reply(nil, err)
+	request.Release()
+}
+
+func (h *Host) handleGetReport(ctx context.Context, request *replicapb.GroupRequest) (*replicapb.Report, error) {
+	var report *replicapb.Report
+	if err := h.callCore(ctx, GroupID(request.Group), func(protocol *core.Node, done func(error)) {
+		report = protocol.GetReport(GroupID(request.Group))
+		done(nil)
+	}); err != nil {
+		return nil, ToRPCError(err)
+	}
+	return report, nil
+}
+
+func (h *Host) handleForceRecover(ctx context.Context, request *replicapb.ForceRecoverRequest) (rpc.Bytes, error) {
+	return nil, ToRPCError(h.callCore(ctx, GroupID(request.Group), func(protocol *core.Node, done func(error)) {
+		protocol.ForceRecover(request, done)
+	}))
+}
+
+func (h *Host) handleDeclareDestroyed(ctx context.Context, request *replicapb.DeclareDestroyedRequest) (rpc.Bytes, error) {
+	return nil, ToRPCError(h.callCore(ctx, 0, func(protocol *core.Node, done func(error)) {
+		protocol.DeclareDestroyed(request.NodeId)
+		done(nil)
+	}))
+}
+
+// DeclareDestroyed tells the node at address that nodeID has lost its disk. That ends
+// the recoveries whose Status.DestroyableNode is nodeID, and has no later effect.
+func (h *Host) DeclareDestroyed(ctx context.Context, address, nodeID string) error {
+	return h.messagePool.Call(ctx, address, methodDeclareDestroyed, &replicapb.DeclareDestroyedRequest{NodeId: nodeID}, nil)
+}
+
+// ForceRecover restarts a group that has no leader from the most up-to-date
+// replica on survivors, all of which must answer. It reports false, and changes
+// nothing, if one of them knows a leader that accepts proposals.
+//
+// Commits held only by other nodes are lost, so the caller must change the
+// history ID, and those nodes must really be down. The group accepts proposals
+// again once three survivors, or all of them if there are fewer, are voters.
+func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer) (isRecovered bool, err error) {
+	reports := make([]*replicapb.Report, len(survivors))
+	for index, survivor := range survivors {
+		reports[index] = new(replicapb.Report)
+		err := h.messagePool.Call(ctx, survivor.Address, methodGetReport, &replicapb.GroupRequest{Group: uint32(id)}, reports[index])
+		if err != nil {
+			return false, fmt.Errorf("inspect group %d on %s: %w", id, survivor.NodeID, err)
+		}
+	}
+	// The time orders recoveries whose survivors knew nothing of each other.
+	chosen, request, err := core.PlanForcedRecovery(id, survivors, reports, uint64(max(time.Now().Unix(), 0)))
+	if request == nil {
+		return false, err
+	}
+	if err := h.messagePool.Call(ctx, chosen.Address, methodForceRecover, request, nil); err != nil {
+		return false, fmt.Errorf("force recovery of group %d on %s: %w", id, chosen.NodeID, err)
+	}
+	return true, nil
+}

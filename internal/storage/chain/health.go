@@ -1,0 +1,123 @@
+package chain
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	// failureBackoff is how long a node is avoided after it failed a request.
+	failureBackoff = time.Second
+	// A request that a hedge has bypassed is overdue after graceFactor further hedge delays. Without
+	// that margin, the ordinary jitter of a saturated cluster diverts a quarter of its writes to standbys.
+	graceFactor = 2
+	// A node is avoided for latenessFactor times as long as its answer was overdue.
+	latenessFactor     = 10
+	maxLatenessBackoff = 5 * time.Second
+	maxHedgeDelay      = 2 * time.Second
+	// A node is unreachable once its requests have failed for unreachableDelay, which exceeds the
+	// time that the control group takes to replace nodes whose failure blocks writes.
+	unreachableDelay = 3 * time.Second
+	// isolationTimeout replaces RequestTimeout for a partition without a reachable quorum.
+	isolationTimeout = 250 * time.Millisecond
+)
+
+// nodeHealth is one client's recent experience of a storage node. It affects which nodes are tried
+// first and when a request is refused, never what counts as a copy.
+type nodeHealth struct {
+	// dueTime is when the node becomes suspect unless it answers one of its bypassed requests.
+	dueTime    atomic.Pointer[time.Time]
+	avoidUntil atomic.Pointer[time.Time]
+	// outage is nil unless the latest request failed with Unavailable.
+	outage atomic.Pointer[outage]
+}
+
+// outage spans consecutive failures, from the start of the first request to the end of the last.
+type outage struct{ startTime, endTime time.Time }
+
+// recordResult notes the outcome of a request that was sent to the node at or after startTime.
+func (h *nodeHealth) recordResult(startTime time.Time, err error) {
+	current := h.outage.Load()
+	if err != nil && rpc.GetCode(err) == rpc.Unavailable {
+		if current != nil {
+			startTime = current.startTime
+		}
+		h.outage.CompareAndSwap(current, &outage{startTime: startTime, endTime: time.Now()})
+	} else if current != nil {
+		h.outage.Store(nil)
+	}
+}
+
+func (h *nodeHealth) isUnreachable() bool {
+	current := h.outage.Load()
+	return current != nil && current.endTime.Sub(current.startTime) >= unreachableDelay
+}
+
+func (h *nodeHealth) isSuspect() bool {
+	if deadline := h.avoidUntil.Load(); deadline != nil {
+		if time.Until(*deadline) > 0 {
+			return true
+		}
+		h.avoidUntil.CompareAndSwap(deadline, nil)
+	}
+	dueTime := h.dueTime.Load()
+	return dueTime != nil && time.Since(*dueTime) > 0
+}
+
+func (h *nodeHealth) avoidFor(duration time.Duration) {
+	deadline := time.Now().Add(duration)
+	if current := h.avoidUntil.Load(); current == nil || current.Before(deadline) {
+		h.avoidUntil.Store(&deadline)
+	}
+}
+
+// recordBypass must be followed by recordLateReply with the same dueTime.
+func (h *nodeHealth) recordBypass(dueTime time.Time) { h.dueTime.CompareAndSwap(nil, &dueTime) }
+
+func (h *nodeHealth) recordLateReply(dueTime time.Time) {
+	h.avoidFor(min(latenessFactor*time.Since(dueTime), maxLatenessBackoff))
+	h.dueTime.Store(nil)
+}
+
+// latencyEstimator tracks the moving mean and mean deviation of one kind of request, as TCP does for round trips.
+type latencyEstimator struct {
+	mutex           sync.Mutex
+	sampleCount     time.Duration
+	mean, deviation time.Duration
+	// lowerQuartile is a streaming estimate. Unlike the mean, it does not follow one node that slows down gradually.
+	lowerQuartile time.Duration
+}
+
+const (
+	// latencyWindow is the approximate number of recent samples that the mean reflects.
+	latencyWindow = 128
+	// maxQuartileFactor bounds the hedge delay relative to the lower quartile.
+	maxQuartileFactor = 10
+)
+
+func (e *latencyEstimator) observe(latency time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sampleCount = min(e.sampleCount+1, latencyWindow)
+	e.mean += (latency - e.mean) / e.sampleCount
+	e.deviation += ((latency - e.mean).Abs() - e.deviation) / e.sampleCount
+	// One step up and three down balance where a quarter of the samples are lower.
+	switch step := e.lowerQuartile/16 + time.Microsecond; {
+	case e.sampleCount == 1:
+		e.lowerQuartile = latency
+	case latency > e.lowerQuartile:
+		e.lowerQuartile += step
+	default:
+		e.lowerQuartile -= 3 * step
+	}
+}
+
+// getHedgeDelay grows with load, so that an overloaded cluster does not receive hedges on top.
+func (e *latencyEstimator) getHedgeDelay(minDelay time.Duration) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return max(min(2*e.mean+4*e.deviation, maxQuartileFactor*e.lowerQuartile, maxHedgeDelay), minDelay, time.Millisecond)
+}

@@ -1,0 +1,146 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// Reads of up to maxSmallReadSize share the connections, and so the system calls, of small writes and pins.
+const maxSmallReadSize = 16 << 10
+
+// Read returns the bytes of a block from the first holder whose copy has the right SHA-256. The
+// caller owns the result.
+func (c *Client) Read(ctx context.Context, ref block.Ref) ([]byte, error) {
+	return c.readBlock(ctx, ref, true)
+}
+
+// readBlock returns ErrNotFound only after two passes over the holders, the second under a current
+// map: during one pass a rebalance can move the block to a node that has already answered.
+func (c *Client) readBlock(ctx context.Context, ref block.Ref, shouldAskDownNodes bool) (data []byte, err error) {
+	if err := ref.Validate(); err != nil {
+		return nil, err
+	}
+	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) (err error) {
+		data, err = c.readFromHolders(ctx, ref, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
+		if !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		if err := c.refreshMap(ctx, deadline); err != nil {
+			return err
+		}
+		data, err = c.readFromHolders(ctx, ref, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
+		return err
+	})
+	return data, err
+}
+
+// orderForRead puts responsive nodes first. The hash selects the first member, so that each block
+// occupies the page cache of one node.
+func (l *holderList) orderForRead(hash block.Hash, shouldIncludeDownNodes bool) []holder {
+	ordered := make([]holder, 0, len(l.holders))
+	responsiveCount := 0
+	for index := range l.holders {
+		if index < placement.MemberCount {
+			index = (index + int(hash[block.HashSize-1])) % placement.MemberCount
+		}
+		switch candidate := l.holders[index]; {
+		case candidate.isResponsive():
+			ordered = slices.Insert(ordered, responsiveCount, candidate)
+			responsiveCount++
+		case candidate.IsUp() || shouldIncludeDownNodes && candidate.State != placement.Removed:
+			ordered = append(ordered, candidate)
+		}
+	}
+	return ordered
+}
+
+type readReply struct {
+	source  holder
+	data    []byte
+	err     error
+	latency time.Duration
+}
+
+// readFromHolders asks the next holder after each failure and each hedge delay.
+func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []holder, deadline time.Time) ([]byte, error) {
+	request := rpc.Bytes(ref.AppendPacked(make([]byte, 0, block.PackedRefSize)))
+	replies := make(chan readReply, len(holders))
+	allHolders, delay := holders, c.getHedgeDelay(&c.reads)+estimateDiskTime(int64(ref.Size))
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	pool := c.reads.pool
+	if ref.Size <= maxSmallReadSize {
+		pool = c.smallWrites.pool
+	}
+	var failure error
+	for unansweredCount := len(holders); unansweredCount > 0; {
+		if len(holders) > 0 {
+			source, startTime := holders[0], time.Now()
+			holders = holders[1:]
+			pool.Start(source.Address, methodRead, request, func(body []byte, err error) {
+				source.health.recordResult(startTime, err)
+				replies <- readReply{source, body, err, time.Since(startTime)}
+			})
+		}
+		select {
+		case reply := <-replies:
+			unansweredCount--
+			if c.verifyReply(ref, request, reply) {
+				c.reads.latency.observe(reply.latency)
+				return reply.data, nil
+			}
+			if reply.err != nil && rpc.GetCode(reply.err) != rpc.NotFound {
+				reply.source.health.avoidFor(failureBackoff)
+				failure = reply.err
+			}
+		case <-timer.C:
+			if time.Until(deadline) <= 0 {
+				return nil, errTimeout
+			}
+			if len(holders) == 0 && isReaderIsolated(allHolders) {
+				return nil, errIsolated
+			}
+			if len(holders) > 0 {
+				c.hedgeCount.WithLabelValues("read").Inc()
+			}
+			timer.Reset(delay)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	return nil, fmt.Errorf("%w: hash %s, size %d", ErrNotFound, ref.Hash, ref.Size)
+}
+
+// isReaderIsolated reports whether the control group reaches one of holders and this client reaches none.
+func isReaderIsolated(holders []holder) bool {
+	return slices.ContainsFunc(holders, holder.IsUp) &&
+		!slices.ContainsFunc(holders, func(candidate holder) bool { return candidate.IsUp() && !candidate.health.isUnreachable() })
+}
+
+// verifyReply reports whether reply holds the block. It tells a node that returned other bytes to check its copy.
+func (c *Client) verifyReply(ref block.Ref, request rpc.Bytes, reply readReply) bool {
+	if reply.err != nil {
+		return false
+	}
+	if block.Sum(reply.data) != ref.Hash {
+		_ = c.reads.pool.Send(reply.source.Address, methodVerify, request) // If this is lost, the scrubber finds the copy.
+		return false
+	}
+	return len(reply.data) == int(ref.Size)
+}
+
+// estimateDiskTime returns the time in which a slow but working disk reads byteCount bytes.
+func estimateDiskTime(byteCount int64) time.Duration {
+	const timePerByte = 10 * time.Nanosecond // 100 MB/s.
+	return time.Duration(byteCount) * timePerByte
+}

@@ -1,0 +1,82 @@
+package fsck
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/storage/references"
+)
+
+// maxAlarmFiles bounds the file names in the cluster map.
+const maxAlarmFiles = 20
+
+// reviewLosses forgets the recorded blocks that have a valid copy again or no reference, and
+// summarizes the rest. It reads the copies, because a restart returns a corrupt one to the index.
+func (m *Monitor) reviewLosses(ctx context.Context, previous *clustermap.LossSummary) (*clustermap.LossSummary, error) {
+	check, summary := m.newCheck(m.NewNodes()), &clustermap.LossSummary{}
+	var pending []blockCopies
+	var sample []block.Hash
+	reviewPending := func() error {
+		isReferenced, err := check.findReferenced(ctx, listRefs(pending))
+		var recovered block.List
+		for _, copies := range pending {
+			if len(copies.valid) > 0 || !isReferenced[copies.ref.Hash] {
+				recovered = append(recovered, copies.ref)
+				continue
+			}
+			summary.BlockCount++
+			summary.Digest ^= binary.BigEndian.Uint64(copies.ref.Hash[:])
+			if len(sample) < api.MaxFsckBlocks {
+				sample = append(sample, copies.ref.Hash)
+			}
+		}
+		if pending = nil; err != nil {
+			return err
+		}
+		return m.recordInShards(ctx, recovered, false)
+	}
+	listLost := func(ctx context.Context, shardIndex int, from, _ block.Hash, limit int) (block.List, bool, error) {
+		return m.Shards.ListLostBlocks(ctx, shardIndex, from, limit)
+	}
+	err := check.newIndex(listLost, nil).Walk(ctx, func(ctx context.Context, window *references.Window) error {
+		blocks := newBlockCopies(window.Refs)
+		check.locateCopies(ctx, window.Partition, blocks)
+		if pending = append(pending, blocks...); len(pending) < requestLength {
+			return nil
+		}
+		return reviewPending()
+	})
+	if err == nil && len(pending) > 0 {
+		err = reviewPending()
+	}
+	if err != nil || summary.Digest == previous.GetDigest() {
+		return previous, err
+	}
+	return summary, m.nameFiles(ctx, summary, sample)
+}
+
+// nameFiles lists in summary the first files that use a block of sample.
+func (m *Monitor) nameFiles(ctx context.Context, summary *clustermap.LossSummary, sample []block.Hash) error {
+	summary.HasMoreFiles = uint64(len(sample)) < summary.BlockCount
+	for shardIndex := 0; shardIndex < m.Shards.ShardCount() && len(summary.Files) <= maxAlarmFiles; shardIndex++ {
+		uses, err := m.Shards.FindRevisions(ctx, shardIndex, sample, api.MaxFsckRevisions)
+		if err != nil {
+			return fmt.Errorf("find revisions of %d lost blocks in shard %d: %w", len(sample), shardIndex, err)
+		}
+		summary.HasMoreFiles = summary.HasMoreFiles || len(uses) == api.MaxFsckRevisions
+		for _, use := range uses {
+			if name := fmt.Sprintf("%q", use.NamespaceName+":"+use.Path); len(summary.Files) <= maxAlarmFiles && !slices.Contains(summary.Files, name) {
+				summary.Files = append(summary.Files, name)
+			}
+		}
+	}
+	if len(summary.Files) > maxAlarmFiles {
+		summary.Files, summary.HasMoreFiles = summary.Files[:maxAlarmFiles], true
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tessera-drive/tessera/internal/base/pacing"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/storage/gc/gcpb"
+	"github.com/tessera-drive/tessera/internal/storage/throttle"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	reclaimInterval = 30 * time.Second
+	// A disk with less than lowSpaceFraction free reclaims new dead bytes every urgentReclaimInterval.
+	lowSpaceFraction      = 0.1
+	urgentReclaimInterval = time.Second
+	// backgroundDeadFraction is the share of dead bytes at which a segment is rewritten without an
+	// operator's request. It bounds the write amplification at 3 bytes per reclaimed byte.
+	backgroundDeadFraction = 0.25
+	// fullDeadFraction replaces it on a full disk.
+	fullDeadFraction = 0.01
+)
+
+// Reclaimer returns the disk space of expired trash and dropped copies on one storage node.
+type Reclaimer struct {
+	runtime        *node.Runtime
+	sweeper        *Sweeper
+	scheduler      *throttle.Scheduler
+	reclaimedBytes prometheus.Counter
+}
+
+// NewReclaimer registers the storage node's GC handlers and returns its reclaimer. raiseFence
+// returns once no write or pin below an epoch can take effect.
+func NewReclaimer(runtime *node.Runtime, sweeper *Sweeper, scheduler *throttle.Scheduler, raiseFence func(context.Context, uint64) error) *Reclaimer {
+	reclaimer := &Reclaimer{
+		runtime: runtime, sweeper: sweeper, scheduler: scheduler,
+		reclaimedBytes: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "tessera_gc_reclaimed_bytes_total", Help: "Disk space returned by compaction.",
+		}),
+	}
+	rpc.HandleUnary(runtime.Server, methodMark, func(ctx context.Context, request *gcpb.MarkRequest) (*gcpb.MarkResponse, error) {
+		if _, err := sweeper.checkScope(request.Scope); err != nil {
+			return nil, err
+		}
+		if err := raiseFence(ctx, request.Scope.Epoch); err != nil {
+			return nil, err
+		}
+		return sweeper.Mark(ctx, request)
+	})
+	rpc.HandleUnary(runtime.Server, methodSweep, sweeper.Sweep)
+	rpc.HandleUnary(runtime.Server, methodReclaim, func(ctx context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+		reclaimedBytes, err := reclaimer.reclaimSpace(ctx, request.IsQuick)
+		return &gcpb.ReclaimResponse{ReclaimedBytes: reclaimedBytes, UnsweptPartitions: sweeper.ListUnsweptPartitions(request.FirstEpoch)}, err
+	})
+	return reclaimer
+}
+
+// Run reclaims space periodically until ctx ends.
+func (r *Reclaimer) Run(ctx context.Context) {
+	var lastDeadBytes int64
+	for lastTime := time.Now(); pacing.SleepUntilMultiple(ctx, urgentReclaimInterval) == nil; {
+		stats := r.sweeper.store.Stats()
+		isUrgent := stats.DeadBytes > lastDeadBytes && float64(stats.AvailableBytes) < lowSpaceFraction*float64(stats.DiskBytes)
+		if !isUrgent && time.Since(lastTime) < reclaimInterval {
+			continue
+		}
+		reclaimedBytes, err := r.reclaimSpace(ctx, true)
+		if err != nil && ctx.Err() == nil {
+			r.runtime.Logger.Error("compaction failed", "error", err)
+		}
+		lastTime, lastDeadBytes = time.Now(), stats.DeadBytes-int64(reclaimedBytes)
+	}
+}
+
+func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, error) {
+	store := r.sweeper.store
+	// Restored metadata can reference trashed blocks, so suspension also preserves the trash.
+	if !r.sweeper.getMap().GCSuspended {
+		store.EmptyTrash(time.Now().Add(-trashPeriod.Get(r.runtime.Settings)))
+	}
+	admit := func(byteCount int) error { return r.scheduler.Acquire(ctx, throttle.Maintenance, byteCount) }
+	var punchedBytes int64
+	var punchError error
+	minDeadFraction := 0.0
+	if isQuick {
+		punchedBytes, punchError = store.PunchHoles(ctx, admit)
+		if minDeadFraction = backgroundDeadFraction; store.Stats().IsFull {
+			minDeadFraction = fullDeadFraction
+		}
+	}
+	compactedBytes, err := store.Compact(ctx, minDeadFraction, admit)
+	reclaimedBytes := max(punchedBytes+compactedBytes, 0)
+	r.reclaimedBytes.Add(float64(reclaimedBytes))
+	return uint64(reclaimedBytes), cmp.Or(err, punchError)
+}

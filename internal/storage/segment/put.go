@@ -1,0 +1,90 @@
+package segment
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/storage/index"
+	"github.com/tessera-drive/tessera/internal/storage/throttle"
+)
+
+// Put stores blocks durably and stamps them with epoch. A block that is already stored is pinned
+// instead if its copy passes its checksum, and replaced if not. The caller has verified each
+// Checksum and Hash. After an error, any subset of blocks may be stored.
+func (s *Store) Put(blocks []Block, epoch uint64) error {
+	result := make(chan error, 1)
+	s.putUnique(&writeRequest{blocks: blocks, epoch: epoch, finish: func(err error) { result <- err }})
+	return <-result
+}
+
+// StartPut is Put for foreground writes: it does not block, and its latency goes to
+// Options.OnFlush. finish is called once, on any goroutine, and must not block. Until then the
+// store refers to blocks. The caller bounds the number of writes in progress.
+func (s *Store) StartPut(blocks []Block, epoch uint64, finish func(error)) {
+	request := &writeRequest{blocks: blocks, epoch: epoch, finish: finish, startTime: time.Now()}
+	mayBeStored := func(candidate Block) (isFound bool) {
+		return s.index.TryUpdate(candidate.Hash, func(found *index.Entry) { isFound = found.Size != 0 }) != nil || isFound
+	}
+	if slices.ContainsFunc(blocks, mayBeStored) {
+		go s.putUnique(request) // Finding and verifying the stored copy reads the disk.
+	} else {
+		s.putAll(request)
+	}
+}
+
+func (s *Store) putUnique(request *writeRequest) {
+	request.blocks = slices.DeleteFunc(slices.Clone(request.blocks), func(candidate Block) bool {
+		return s.PinVerified(candidate.Ref(), request.epoch)
+	})
+	s.putAll(request)
+}
+
+func (s *Store) putAll(request *writeRequest) {
+	if err := request.validate(); err != nil || len(request.blocks) == 0 {
+		request.finish(err)
+		return
+	}
+	s.writer.enqueue(request)
+}
+
+// writeRequest is one unit of work for the writer.
+type writeRequest struct {
+	blocks []Block
+	epoch  uint64
+	// sources is set by compaction: the record that each of blocks replaces if the index still refers to it.
+	sources []record
+	// shouldSeal asks for the active segment to be sealed.
+	shouldSeal bool
+	// startTime is set for foreground writes.
+	startTime time.Time
+	// deferTime is when the writer first considered the request.
+	deferTime time.Time
+	finish    func(error)
+}
+
+func (r *writeRequest) getDiskSize() (size int64) {
+	for position := range r.blocks {
+		size += headerSize + int64(len(r.blocks[position].Data))
+	}
+	return size
+}
+
+func (r *writeRequest) describe(now time.Time) throttle.QueuedWrite {
+	if r.deferTime.IsZero() {
+		r.deferTime = now
+	}
+	return throttle.QueuedWrite{Size: r.getDiskSize(), IsBackground: r.startTime.IsZero(), Age: now.Sub(r.deferTime)}
+}
+
+func (r *writeRequest) validate() error {
+	if size := r.getDiskSize(); size > maxPutSize {
+		return fmt.Errorf("blocks have %d bytes in all, the limit is %d", size, maxPutSize)
+	}
+	for position := range r.blocks {
+		if err := r.blocks[position].Ref().Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

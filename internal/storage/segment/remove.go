@@ -1,0 +1,123 @@
+package segment
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/storage/index"
+)
+
+// processStart is the origin of trash times. They follow the monotonic clock, so a step of the wall clock empties no trash.
+var processStart = time.Now()
+
+// trashSchedule lets EmptyTrash scan only the partitions that have expired blocks.
+type trashSchedule struct {
+	mutex sync.Mutex
+	// oldestTimes is at most the earliest trash time in each partition.
+	oldestTimes map[placement.PartitionID]int64
+}
+
+func (t *trashSchedule) add(partition placement.PartitionID, trashTime int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if oldest, isKnown := t.oldestTimes[partition]; !isKnown || trashTime < oldest {
+		t.oldestTimes[partition] = trashTime
+	}
+}
+
+func (t *trashSchedule) takeExpired(cutoff int64) (partitions []placement.PartitionID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.oldestTimes, func(partition placement.PartitionID, oldest int64) bool {
+		if oldest <= cutoff {
+			partitions = append(partitions, partition)
+		}
+		return oldest <= cutoff
+	})
+	slices.Sort(partitions)
+	return partitions
+}
+
+// Trash moves to the trash each of hashes whose stamp is below belowEpoch, atomically with respect
+// to pins and writes, and returns their number. A trashed block stays readable until EmptyTrash.
+func (s *Store) Trash(hashes []block.Hash, belowEpoch uint64, now time.Time) (trashedCount int) {
+	trashTime := int64(now.Sub(processStart))
+	for _, hash := range hashes {
+		s.visitEntry(hash, func(found *index.Entry) {
+			if info := getInfo(found); !info.IsTrashed && info.Stamp < belowEpoch {
+				found.Flags, found.TrashTime = found.Flags|index.FlagTrashed, trashTime
+				s.trash.add(placement.FindPartition(hash, s.options.PartitionCount), trashTime)
+				trashedCount++
+			}
+		})
+	}
+	return trashedCount
+}
+
+// EmptyTrash removes the blocks that were trashed at or before cutoff, and returns their number.
+// Compact and PunchHoles return their space.
+func (s *Store) EmptyTrash(cutoff time.Time) (removedCount int) {
+	s.trashMutex.Lock()
+	defer s.trashMutex.Unlock()
+	cutoffTime := int64(cutoff.Sub(processStart))
+	for _, partition := range s.trash.takeExpired(cutoffTime) {
+		removeIfExpired := func(found *index.Entry) {
+			if found.HasAnyFlag(index.FlagTrashed) && found.TrashTime <= cutoffTime {
+				s.removeEntry(found)
+				removedCount++
+			}
+		}
+		// GetIndexError reports a failure.
+		_ = s.index.Scan(s.GetRange(partition), func(listed *index.Entry) bool {
+			if listed.HasAnyFlag(index.FlagTrashed) && listed.TrashTime <= cutoffTime {
+				s.visitEntry(listed.Hash, removeIfExpired)
+			} else if listed.HasAnyFlag(index.FlagTrashed) {
+				s.trash.add(partition, listed.TrashTime)
+			}
+			return true
+		})
+	}
+	return removedCount
+}
+
+// PrepareDrop marks hashes for Drop. Any later pin or write of a block clears its mark.
+func (s *Store) PrepareDrop(hashes []block.Hash) {
+	for _, hash := range hashes {
+		s.visitEntry(hash, func(found *index.Entry) { found.Flags |= index.FlagDropPrepared })
+	}
+}
+
+// Drop removes each of hashes that still has the mark of PrepareDrop, and returns their number.
+func (s *Store) Drop(hashes []block.Hash) (droppedCount int) {
+	for _, hash := range hashes {
+		s.visitEntry(hash, func(found *index.Entry) {
+			if found.HasAnyFlag(index.FlagDropPrepared) {
+				s.removeEntry(found)
+				droppedCount++
+			}
+		})
+	}
+	return droppedCount
+}
+
+// Quarantine stops listing, pinning and serving the copy of hash, which the caller found to be
+// corrupt, and reports it to Options.OnDamage. A later Put stores a new copy.
+func (s *Store) Quarantine(hash block.Hash) {
+	var quarantined record
+	s.visitEntry(hash, func(found *index.Entry) {
+		quarantined = getRecord(found)
+		s.removeEntry(found)
+	})
+	if quarantined.Size != 0 {
+		s.reportDamage(quarantined, ErrCorrupt)
+	}
+}
+
+func (s *Store) reportDamage(damaged record, err error) {
+	s.options.Logger.Warn("quarantined a block", "hash", damaged.Hash, "segment", damaged.segmentID, "offset", damaged.offset, "error", err)
+	s.options.OnDamage(damaged.Hash)
+}

@@ -1,0 +1,113 @@
+// Package server assembles a storage node from the segment store, the chain service and the
+// maintenance tasks.
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/diskhealth"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
+)
+
+const startupRetryDelay = 500 * time.Millisecond
+
+// busySyncInterval trades latency under load for CPU time and disk flushes. See journal/adaptive-batching.md.
+const busySyncInterval = 12 * time.Millisecond
+
+// DirectWrites trades the latency of a new large block's first read for CPU time. See journal/block-path-cpu.md.
+var DirectWrites = settings.Bool("storage.direct_writes", true,
+	"Whether a sustained flow of large blocks bypasses the page cache. Writes wait for their fsync either way.")
+
+// writeCacheSize trades disk reads of older blocks for cheaper writes. See journal/block-path-cpu.md.
+const writeCacheSize = 1 << 30
+
+// Run serves blocks until ctx ends.
+func Run(ctx context.Context, runtime *node.Runtime) error {
+	controlClient := control.NewClient(runtime)
+	watchdog := diskhealth.NewWatchdog(runtime, controlClient)
+	status := newMonitor(runtime.Metrics)
+	controlClient.AddStatsSource(status.fillNodeStats)
+
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return controlClient.Run(taskContext) })
+	tasks.Go(func() error { return serveBlocks(taskContext, runtime, controlClient, status) })
+	tasks.Go(func() error { return watchdog.Run(taskContext, status.getDiskErrors) })
+	if err := tasks.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *control.Client, status *monitor) error {
+	// The map then includes this incarnation's registration, so its GC epoch is at least that of every earlier pin.
+	if err := controlClient.WaitReady(ctx); err != nil {
+		return err
+	}
+	background := newMaintenance(runtime, controlClient)
+	var indexDirectory string
+	if runtime.IndexDirectory != "" {
+		indexDirectory = runtime.FS.PathJoin(runtime.IndexDirectory, runtime.ClusterID+"-"+runtime.NodeID)
+	}
+	store, err := openStore(ctx, status, segment.Options{
+		FS:                 runtime.FS,
+		Directory:          runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
+		IndexDirectory:     indexDirectory,
+		PartitionCount:     len(controlClient.Map().Table),
+		BusySyncInterval:   busySyncInterval,
+		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },
+		WriteCacheSize:     writeCacheSize,
+		CheckDirectory:     runtime.Disk.CheckPath,
+		Logger:             runtime.Logger,
+		OnDamage: func(hash block.Hash) {
+			status.damageCount.Inc()
+			background.reportDamage(hash)
+		},
+		OnFlush: func(latency time.Duration) {
+			status.writeLatency.Observe(latency.Seconds())
+			background.scheduler.ObserveForeground(latency)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	runtime.AdvanceDiskGeneration()
+	guard := chain.NewGuard(runtime.NodeID, controlClient)
+	service := chain.RegisterService(runtime, guard, store)
+	status.attach(store, service)
+	runtime.SetReady(true)
+	defer runtime.SetReady(false)
+	tasks, taskContext := errgroup.WithContext(ctx)
+	watcher := &diskWatcher{runtime: runtime, store: store}
+	controlClient.ServeDiskChecks(watcher.hasUnrecordedLoss)
+	tasks.Go(func() error { return watcher.run(taskContext, status) })
+	background.runTasks(taskContext, store, guard, service)
+	return tasks.Wait()
+}
+
+// openStore retries after an I/O error, so that a node whose disk recovers needs no operator.
+func openStore(ctx context.Context, status *monitor, options segment.Options) (store *segment.Store, err error) {
+	isRetryable := func(err error) bool { return !errors.Is(err, segment.ErrUnknownFormat) }
+	err = retry.Do(ctx, startupRetryDelay, isRetryable, func() (err error) {
+		startTime := time.Now()
+		store, err = segment.Open(options)
+		status.setOpenError(err)
+		if err == nil {
+			options.Logger.Info("opened the block store", "block_count", store.Stats().BlockCount, "duration", time.Since(startTime))
+		} else if isRetryable(err) {
+			options.Logger.Error("opening the block store failed; retrying", "error", err)
+		}
+		return err
+	})
+	return store, err
+}

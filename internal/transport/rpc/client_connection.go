@@ -1,0 +1,174 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/internal/transport/eventloop"
+)
+
+type pendingCall struct {
+	finish      func(body []byte, err error)
+	receiveItem func(body []byte) // Set for streams only.
+}
+
+// clientConnection is the dialing side of a connection. It accepts frames while it is still dialing.
+type clientConnection struct {
+	address string
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	queue   *sendQueue
+
+	hasSentSinceReceive atomic.Bool
+	silentTickCount     atomic.Int32
+
+	mutex      sync.Mutex
+	calls      map[uint64]pendingCall
+	lastCallID uint64
+}
+
+func newClientConnection(ctx context.Context, address string, options PoolOptions) *clientConnection {
+	connection := &clientConnection{address: address, queue: newSendQueue(), calls: map[uint64]pendingCall{}}
+	connection.ctx, connection.fail = context.WithCancelCause(ctx)
+	connection.sendControl(header{kind: kindHello}, Bytes(options.ClusterID+fieldSeparator+options.Address))
+	return connection
+}
+
+func (c *clientConnection) getFailure() error {
+	return Errorf(Unavailable, "connection to %s failed: %v", c.address, context.Cause(c.ctx))
+}
+
+func (c *clientConnection) send(frame header, message Marshaler) error {
+	if c.ctx.Err() != nil {
+		return c.getFailure()
+	}
+	c.hasSentSinceReceive.Store(true)
+	return c.queue.enqueue(frame, message)
+}
+
+// sendControl sends a frame whose loss would stall the connection or leak a handler.
+func (c *clientConnection) sendControl(frame header, message Marshaler) {
+	if err := c.send(frame, message); err != nil {
+		c.fail(err)
+	}
+}
+
+// startCall either returns an error or guarantees one invocation of call.finish, unless the call is canceled.
+func (c *clientConnection) startCall(method Method, request Marshaler, call pendingCall) (uint64, error) {
+	c.mutex.Lock()
+	c.lastCallID++
+	callID := c.lastCallID
+	c.calls[callID] = call
+	c.mutex.Unlock()
+	if err := c.send(header{kind: kindRequest, method: method, callID: callID}, request); err != nil {
+		if _, isPending := c.findCall(callID, true); isPending {
+			return 0, err
+		}
+	}
+	return callID, nil
+}
+
+func (c *clientConnection) findCall(callID uint64, shouldRemove bool) (pendingCall, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call, isPending := c.calls[callID]
+	if shouldRemove {
+		delete(c.calls, callID)
+	}
+	return call, isPending
+}
+
+func (c *clientConnection) cancelCall(callID uint64) {
+	if _, isPending := c.findCall(callID, true); isPending {
+		c.sendControl(header{kind: kindCancel, callID: callID}, nil)
+	}
+}
+
+func (c *clientConnection) checkLiveness() {
+	c.mutex.Lock()
+	isAwaitingData := len(c.calls) > 0 || c.hasSentSinceReceive.Load()
+	c.mutex.Unlock()
+	if !isAwaitingData {
+		return
+	}
+	switch c.silentTickCount.Add(1) {
+	case pingTickCount:
+		c.sendControl(header{kind: kindPing}, nil)
+	case closeTickCount:
+		c.fail(fmt.Errorf("no data received for %s", closeTickCount*livenessInterval))
+	}
+}
+
+// run serves the connection until it fails, and then fails its pending calls.
+func (c *clientConnection) run(options PoolOptions, loop *eventloop.Loop) {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	connection, err := c.dial(options, loop)
+	if err == nil {
+		err = connection.serve(c.queue, func() { writer.Go(func() { c.fail(c.queue.runWriter(c.ctx)) }) }, c.readFrames)
+	}
+	c.fail(err)
+
+	c.mutex.Lock()
+	calls := c.calls
+	c.calls = map[uint64]pendingCall{}
+	c.mutex.Unlock()
+	for _, call := range calls {
+		call.finish(nil, c.getFailure())
+	}
+}
+
+func (c *clientConnection) dial(options PoolOptions, loop *eventloop.Loop) (*transport, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	conn, err := options.Dial(ctx, c.address)
+	if err != nil {
+		return nil, err
+	}
+	connection := newTransport(c.ctx, conn, loop)
+	connection.peerAddress = c.address
+	if options.TLS == nil {
+		return connection, nil
+	}
+	stream := tls.Client(connection.socket, options.TLS)
+	connection.stream = stream
+	return connection, stream.HandshakeContext(ctx)
+}
+
+func (c *clientConnection) readFrames(reader *bufio.Reader) error {
+	var scratch [headerSize]byte
+	for {
+		frame, size, err := readHeader(reader, &scratch)
+		if err != nil {
+			return err
+		}
+		c.silentTickCount.Store(0)
+		c.hasSentSinceReceive.Store(false)
+		body := make([]byte, size)
+		for part := range slices.Chunk(body, livenessChunkSize) {
+			if _, err := io.ReadFull(reader, part); err != nil {
+				return err
+			}
+			c.silentTickCount.Store(0)
+		}
+		if frame.kind == kindError && frame.callID == 0 {
+			return decodeError(body)
+		}
+		call, isPending := c.findCall(frame.callID, frame.kind != kindStreamItem)
+		switch {
+		case !isPending:
+		case frame.kind == kindResponse:
+			call.finish(body, nil)
+		case frame.kind != kindStreamItem:
+			call.finish(nil, decodeError(body))
+		case call.receiveItem != nil:
+			call.receiveItem(body)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+# Making CI reliable and faster
+
+## Problem
+
+One intermittent failure rejected a change, and three earlier ones had no known cause. CI took 15 minutes on 32 cores, and had never run on two.
+
+## Method
+
+The test binaries ran repeatedly with `-race -tags faults` on separate VMs: three packages with four tests each on 8 cores, which is three times CI's load per core, and one or two packages on 2 cores.
+Each failure was traced to its cause. None was answered with a longer limit or another seed.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `TestEditDuringARebalanceCopiesNoEarlierBlock` | The test. A pin also copies a block when a member answers after the hedge delay. One member paused for 1.5 s caused 1,171 copies without any move, and none with a hedge delay of 10 s | The test sets that delay, and still requires no copy |
+| Two `gc.run` audit events for one epoch, in `test/independent` | The checker. The nodes' logs had 18 jobs for the 18 events: an interrupted request's job continues, and two jobs can start in one epoch | Every request is retried under its key, so the log must match the answers exactly. Before, any number of unacknowledged events passed |
+| `test/repairsim` was killed on a VM with 32 GiB | The race detector's memory | See below |
+| `force-recover` asked to be repeated | The system. A leader keeps its role for a moment after it loses its quorum, and the command took that for a live group. Running it at once with `--seeds` failed 2 of 2 times | Fixed, with that test |
+| `test/syncsim`, seed 25: a device without a user committed a conflict copy | The system, after a crash during the update of a package. It failed 2 of 2 times on two busy cores with `-race`, and 0 of 300 without | 149c0d7 no longer saves the state without directory identities before a replacement, which made a crash look like a local change. At d802ee5 the seed passed 5 of 5 runs on two cores with `-race`, without added load |
+| `test/repair` once exceeded 240 s | The package takes 250 s on an idle machine | None |
+| Extra dials while all storage was paused | **Not reproduced** in 24 runs on two overloaded cores. By design, a device dials another gateway after 1.2 s without a heartbeat, and it then also left after two 503s. The load average was above 100 at the time | None |
+
+The sleeps in `test/httpapi` were examined one by one. One guessed when a held heartbeat is answered, and became an account change, which answers it at once.
+The others are the documented bounds of a revocation. The test lets the bound elapse and then asserts once; polling instead would accept any delay.
+
+The short chaos run now enforces P7, less the longest scheduling delay of the test process. It passed 10 of 10 runs on two cores with `-race`.
+
+## Time
+
+| Change | Gain by itself |
+|---|---|
+| The repair and Raft simulations run without the race detector, because each seed has one thread | From over 720 to 100 CPU seconds, and from 290 to 55 |
+| The `skip-restart-recovery` case waits 60 s instead of 180 s for a cluster that cannot recover | `test/chaos` from 330 s to about 210 s |
+| Eight packages of cluster tests at once instead of four, the slowest first. A package uses two to three cores | Not measured separately |
+| Lint runs beside the unit tests, and the browser tests beside the cluster tests | Not measured separately |
+
+Running all targets at once was rejected: compilation and lint use every core, and the tests with time bounds would start beside them.
+
+## Two cores
+
+With the race detector and one test at a time, every package passed on two cores, but the cluster tests took 66 minutes, and compilation and the other checks come on top.
+
+**A wrong guess:** `test/sync` used a third of the CPU time, so two packages at once should halve the total. Instead `test/sync` went from 560 s to 890 s and `test/repair` from 435 s to 1,180 s,
+and in each a save timed out at a load average of up to 47. Below four CPUs the cluster tests now run one package at a time, without the race detector. A complete two-core run of this arrangement has not been timed.
+
+At d802ee5, `.ci/run` passed in 7 min 39 s on 32 cores with cold caches.
+
+## 10,000 seeds at d802ee5
+
+`test/mountsim` passed seeds 0 to 9,999. `test/syncsim` **failed six** of seeds 1 to 10,000, and each failed again in 5 of 5 replays. CI runs only the first 40.
+
+| Seed | Test | Failure |
+|--:|---|---|
+| 260 | `TestDevicesThatOmitPathsMirrorTheRestAndCommitNothing` | A device stays `pending`, with a directory where the server has a file |
+| 1902, 4717 | The same | A device without a user commits |
+| 1379 | `TestRandomOperationsWithOmittedPathsLoseNoContent` | Content that a user moved is on no disk once the exclusions are removed. It had been committed as an earlier revision |
+| 1551 | `TestRandomOperationsReachASyncedSubdirectory` | A device without a user commits |
+| 7169 | `TestRandomOperationsOfOneUserAreReproducedExactly` | The only writer's newer content becomes the conflict copy, and an older one takes its path |
+
+Replay one with `go test ./test/syncsim -run TEST -first-seed SEED -seeds 1`.
+
+8589bf8 fixes two of them. The other four still failed at that commit.
+
+- **7169:** a known file that was moved onto another had a past revision's content and an older mtime, so it passed for a restored backup. Such a move is no longer evidence of one.
+- **1379:** a past revision at a formerly excluded path passed for a download. A file that was never synced now counts as one only if this device has committed no later revision.
+  The cost: an old copy of one's own file, restored without the client's state, becomes a conflict copy instead of being updated.
+
+Seed 260: a directory was moved before an entry had left a subdirectory that the move excluded. Scans then omitted both, and they blocked the directory's deletion. The planner now orders such entries before the move.
+
+Seed 1551: a rebind gave a directory to another node and lost its pending fsync. A power cut restored a deleted child, which was uploaded as new. The pending fsync now follows the directory.
+
+Seeds 1902 and 4717: the client put an entry in a directory whose remote move it had not yet applied, at a local path that is excluded, and crashed. The next scan ignored the entry, which later passed for a user's.
+A scan now includes an entry that the server has at an included path beneath such a directory.

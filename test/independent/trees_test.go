@@ -1,0 +1,190 @@
+package independent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	treeNamespaceName = "trees"
+	maxTreeEntryCount = 30
+	directoryMarker   = "<directory>"
+)
+
+// treeModel maps each path to its bytes, or to directoryMarker.
+type treeModel map[string]string
+
+func loadTreeModel(root string) (treeModel, error) {
+	tree := treeModel{}
+	return tree, fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+		if tree[name] = directoryMarker; err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(filepath.Join(root, name))
+		tree[name] = string(data)
+		return err
+	})
+}
+
+// listDifferences describes each path other than ignoredPath at which m and actual differ.
+func (m treeModel) listDifferences(actual treeModel, ignoredPath string) (differences []string) {
+	union := maps.Clone(m)
+	maps.Copy(union, actual)
+	for name := range union {
+		expectedData, isExpected := m[name]
+		if actualData, exists := actual[name]; name != ignoredPath && (isExpected != exists || expectedData != actualData) {
+			differences = append(differences, fmt.Sprintf("%s: expected %t with %d bytes, actual %t with %d", name, isExpected, len(expectedData), exists, len(actualData)))
+		}
+	}
+	return differences
+}
+
+// treeOperation is one change. If it is interrupted, writtenPath may have any content, and the rest is as before or after.
+type treeOperation struct {
+	description, writtenPath string
+	after                    treeModel
+	apply                    func(root string) error
+}
+
+func (m treeModel) chooseOperation(random *rand.Rand) treeOperation {
+	names := slices.Sorted(maps.Keys(m))
+	name, other := names[random.IntN(len(names))], names[random.IntN(len(names))]
+	if m[other] == directoryMarker {
+		other = path.Join(other, fmt.Sprint("entry-", random.IntN(6))) // Few names, so that they are reused.
+	}
+	_, isOtherTaken := m[other]
+	isDirectory, isWithin := m[name] == directoryMarker, func(child string) bool { return strings.HasPrefix(child+"/", name+"/") }
+	operation := treeOperation{after: maps.Clone(m)}
+	switch choice := random.IntN(10); {
+	case choice < 2 && name != "." && !slices.ContainsFunc(names, func(child string) bool { return child != name && isWithin(child) }):
+		delete(operation.after, name)
+		operation.description, operation.apply = "remove "+name, func(root string) error { return os.Remove(filepath.Join(root, name)) }
+	case choice < 4 && name != "." && !isWithin(other) && (!isOtherTaken || !isDirectory && m[other] != directoryMarker):
+		for _, child := range names {
+			if isWithin(child) {
+				delete(operation.after, child)
+				operation.after[other+child[len(name):]] = m[child]
+			}
+		}
+		operation.description = "rename " + name + " to " + other
+		operation.apply = func(root string) error { return os.Rename(filepath.Join(root, name), filepath.Join(root, other)) }
+	case choice == 4 && !isOtherTaken && len(m) < maxTreeEntryCount && strings.Count(other, "/") < 3:
+		operation.after[other] = directoryMarker
+		operation.description, operation.apply = "mkdir "+other, func(root string) error { return os.Mkdir(filepath.Join(root, other), 0o755) }
+	case m[other] != directoryMarker && (isOtherTaken || len(m) < maxTreeEntryCount):
+		return m.chooseEdit(random, other)
+	default:
+		return m.chooseOperation(random)
+	}
+	return operation
+}
+
+// chooseEdit writes at a random offset, which may be beyond the end, and sometimes truncates first.
+func (m treeModel) chooseEdit(random *rand.Rand, name string) treeOperation {
+	scale := []int{100, 8 << 10, 8 << 10, 300 << 10}[random.IntN(4)]
+	size, patch := len(m[name]), make([]byte, 1+random.IntN(scale))
+	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32())}).Read(patch)
+	isTruncated := random.IntN(3) == 0
+	if isTruncated {
+		size = random.IntN(size + scale)
+	}
+	offset := []int{0, size, random.IntN(size + scale)}[random.IntN(3)]
+	data := make([]byte, max(size, offset+len(patch)))
+	copy(data[:size], m[name])
+	copy(data[offset:], patch)
+	after := maps.Clone(m)
+	after[name] = string(data)
+	description := fmt.Sprintf("write %d bytes at %d of %s with size %d", len(patch), offset, name, size)
+	return treeOperation{description, name, after, func(root string) error {
+		file, err := os.OpenFile(filepath.Join(root, name), os.O_WRONLY|os.O_CREATE, 0o644)
+		if err != nil {
+			return err
+		}
+		if isTruncated {
+			err = file.Truncate(int64(size))
+		}
+		_, writeErr := file.WriteAt(patch, int64(offset))
+		return errors.Join(err, writeErr, file.Sync(), file.Close())
+	}}
+}
+
+func syncDirectory(name string) error {
+	directory, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// runGuarded calls operate, and requires that it fails only on a mount that is offline or was stopped meanwhile.
+func (c *directoryClient) runGuarded(t *testing.T, operate func() error) (isDone bool) {
+	generation := c.generation.Load()
+	err := operate()
+	if c.mountPoint == "" || generation%2 == 0 && generation == c.generation.Load() && !errors.Is(err, syscall.EIO) {
+		require.NoError(t, err)
+	}
+	return err == nil
+}
+
+// probeTree changes a tree of which member is the only writer, so its content is known at all times.
+// After the load, every client must show that content.
+func (d *directoryWorkload) probeTree(ctx context.Context, t *testing.T, member *directoryClient, random *rand.Rand) {
+	root, model, history := filepath.Join(member.treeRoot, member.id), treeModel{".": directoryMarker}, []string{}
+	loadActual := func() (actual treeModel) {
+		waitUntil(t, root+" was readable", func() bool {
+			return member.runGuarded(t, func() (err error) {
+				if actual, err = loadTreeModel(root); err == nil {
+					err = syncDirectory(root)
+				}
+				return err
+			})
+		})
+		return actual
+	}
+	describeHistory := func() string { return strings.Join(history[max(0, len(history)-40):], "\n") }
+	for ; ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(2**writeInterval) + 1))) {
+		operation := model.chooseOperation(random)
+		isDone := member.runGuarded(t, func() error { return errors.Join(operation.apply(root), syncDirectory(root)) })
+		history = append(history, fmt.Sprintf("%.2fs: %s: %t", d.getTime().Seconds(), operation.description, isDone))
+		if !isDone {
+			actual := loadActual()
+			if len(model.listDifferences(actual, operation.writtenPath)) > 0 {
+				require.Empty(t, operation.after.listDifferences(actual, operation.writtenPath), describeHistory())
+			}
+			model = actual
+		} else if model = operation.after; random.IntN(10) == 0 {
+			require.Empty(t, model.listDifferences(loadActual(), ""), describeHistory())
+		}
+	}
+	err := member.waitUntilAcknowledged(member.treeRoot, recoveryTimeout)
+	if err != nil && strings.Contains(err.Error(), "--confirm-deletes") { // A long run deletes more than 64 MiB in 10 minutes.
+		_, err = member.runCLI("resolve", member.treeRoot, "--confirm-deletes")
+		err = errors.Join(err, member.waitUntilAcknowledged(member.treeRoot, recoveryTimeout))
+	}
+	require.NoError(t, err, describeHistory())
+	for _, observer := range d.clients {
+		var differences []string
+		for deadline := time.Now().Add(requestTimeout); time.Now().Before(deadline); time.Sleep(retryInterval) {
+			actual, _ := loadTreeModel(filepath.Join(observer.treeRoot, member.id)) // An error leaves a difference.
+			if differences = model.listDifferences(actual, ""); len(differences) == 0 {
+				break
+			}
+		}
+		require.Empty(t, differences, "in %s after:\n%s", observer.treeRoot, describeHistory())
+	}
+	t.Logf("%d operations on the tree of %s", len(history), member.command[1])
+}
