@@ -94,7 +94,7 @@ func (s *Service) Run(ctx context.Context) {
 	cancels := map[Task]context.CancelFunc{}
 	results := make(chan taskResult)
 	for {
-		obsolete, started := s.PlanTasks(planner, time.Now(), Intervals{Reconcile: reconcileInterval})
+		obsolete, started := s.PlanTasks(planner, time.Now(), Intervals{Reconcile: reconcileInterval.Get(s.runtime.Settings)})
 		for _, task := range obsolete {
 			cancels[task]()
 		}

@@ -10,9 +10,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/storage/throttle"
 )
 
-// reconcileInterval is the period at which each member compares digests with the other holders.
-const reconcileInterval = 10 * time.Minute
-
 var (
 	minRate = settings.Bytes("repair.min_rate", 4<<20,
 		"Background bytes per second that each disk is guaranteed, whatever the save latency.")
@@ -24,6 +21,8 @@ var (
 		"Queueing delay in a machine's network link and CPUs above which background I/O slows down; 0 disables it.")
 	maxBlockRate = settings.Int("repair.max_block_rate", 8000,
 		"Upper limit of blocks per second that each node copies in, except last copies; 0 disables it.")
+	reconcileInterval = settings.Duration("repair.interval", 10*time.Minute,
+		"Period at which each member compares digests with the other holders; 0 disables it.")
 	scrubInterval = settings.Duration("scrub.interval", 14*24*time.Hour,
 		"Period at which every stored block is reread and verified; 0 disables it.")
 )
