@@ -101,7 +101,9 @@ type Membership struct {
 	// of them vote again, which clears the list.
 	Survivors []*Member `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	// The term of the proposing leader. With version, it identifies the log entry.
-	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// See group.Lineage. It never changes.
+	Lineage       uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *Membership) GetSurvivors() []*Member {
 func (x *Membership) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Membership) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return 0
 }
@@ -250,7 +259,9 @@ type Batch struct {
 	// Requests a batch with peers, to from_address.
 	IsPing bool `protobuf:"varint,5,opt,name=is_ping,json=isPing,proto3" json:"is_ping,omitempty"`
 	// The nodes that the sender has heard from. Only node_id and address are set.
-	Peers         []*Member `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*Member `protobuf:"bytes,6,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Absent if the sender answers as a node without data.
+	Lineage       *uint64 `protobuf:"fixed64,7,opt,name=lineage,proto3,oneof" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +336,13 @@ func (x *Batch) GetPeers() []*Member {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *Batch) GetLineage() uint64 {
+	if x != nil && x.Lineage != nil {
+		return *x.Lineage
+	}
+	return 0
 }
 
 // Message is a Raft message unless one of its last four fields is set.
@@ -1655,19 +1673,20 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_voter\x18\x04 \x01(\bR\aisVoter\"\xbe\x01\n" +
+	"\bis_voter\x18\x04 \x01(\bR\aisVoter\"\xd8\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
 	"\amembers\x18\x03 \x03(\v2\x19.tessera.multiraft.MemberR\amembers\x127\n" +
 	"\tsurvivors\x18\x04 \x03(\v2\x19.tessera.multiraft.MemberR\tsurvivors\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"w\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
+	"\alineage\x18\x06 \x01(\x06R\alineage\"w\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +
 	"\x14is_membership_change\x18\x03 \x01(\bR\x12isMembershipChange\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xec\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x97\x02\n" +
 	"\x05Batch\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\tR\n" +
 	"fromNodeId\x12!\n" +
@@ -1676,7 +1695,10 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"to_node_id\x18\x03 \x01(\tR\btoNodeId\x126\n" +
 	"\bmessages\x18\x04 \x03(\v2\x1a.tessera.multiraft.MessageR\bmessages\x12\x17\n" +
 	"\ais_ping\x18\x05 \x01(\bR\x06isPing\x12/\n" +
-	"\x05peers\x18\x06 \x03(\v2\x19.tessera.multiraft.MemberR\x05peers\"\xba\x05\n" +
+	"\x05peers\x18\x06 \x03(\v2\x19.tessera.multiraft.MemberR\x05peers\x12\x1d\n" +
+	"\alineage\x18\a \x01(\x06H\x00R\alineage\x88\x01\x01B\n" +
+	"\n" +
+	"\b_lineage\"\xba\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1874,6 +1896,7 @@ func file_internal_raft_replicapb_replica_proto_init() {
 	if File_internal_raft_replicapb_replica_proto != nil {
 		return
 	}
+	file_internal_raft_replicapb_replica_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -38,6 +38,8 @@ type Cluster struct {
 	Losses               *Losses    `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`
 	PartitionsPerCopyset uint32     `protobuf:"varint,40,opt,name=partitions_per_copyset,json=partitionsPerCopyset,proto3" json:"partitions_per_copyset,omitempty"`
 	PinExpiryCount       uint64     `protobuf:"varint,41,opt,name=pin_expiry_count,json=pinExpiryCount,proto3" json:"pin_expiry_count,omitempty"`
+	Lineage              uint64     `protobuf:"fixed64,60,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	GroupEpochs          []uint64   `protobuf:"varint,61,rep,packed,name=group_epochs,json=groupEpochs,proto3" json:"group_epochs,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -161,6 +163,20 @@ func (x *Cluster) GetPinExpiryCount() uint64 {
 		return x.PinExpiryCount
 	}
 	return 0
+}
+
+func (x *Cluster) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Cluster) GetGroupEpochs() []uint64 {
+	if x != nil {
+		return x.GroupEpochs
+	}
+	return nil
 }
 
 // control.Losses documents the fields. The two lists have equal lengths.
@@ -3105,7 +3121,10 @@ type MapUpdate struct {
 	//	*MapUpdate_Verified
 	//	*MapUpdate_ImportNodeId
 	//	*MapUpdate_ExpirePins
+	//	*MapUpdate_GroupEpoch
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
+	// Accompanies new_history_id.
+	ObservedCounters *HistoryCounters `protobuf:"bytes,61,opt,name=observed_counters,json=observedCounters,proto3" json:"observed_counters,omitempty"`
 	// Appended in the Raft entry of the update, unless the update is refused.
 	AuditEvents   []*AuditEvent `protobuf:"bytes,7,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3248,6 +3267,22 @@ func (x *MapUpdate) GetExpirePins() *Empty {
 	return nil
 }
 
+func (x *MapUpdate) GetGroupEpoch() *GroupEpoch {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_GroupEpoch); ok {
+			return x.GroupEpoch
+		}
+	}
+	return nil
+}
+
+func (x *MapUpdate) GetObservedCounters() *HistoryCounters {
+	if x != nil {
+		return x.ObservedCounters
+	}
+	return nil
+}
+
 func (x *MapUpdate) GetAuditEvents() []*AuditEvent {
 	if x != nil {
 		return x.AuditEvents
@@ -3303,6 +3338,10 @@ type MapUpdate_ExpirePins struct {
 	ExpirePins *Empty `protobuf:"bytes,12,opt,name=expire_pins,json=expirePins,proto3,oneof"`
 }
 
+type MapUpdate_GroupEpoch struct {
+	GroupEpoch *GroupEpoch `protobuf:"bytes,60,opt,name=group_epoch,json=groupEpoch,proto3,oneof"`
+}
+
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
 
 func (*MapUpdate_Drain) isMapUpdate_Update() {}
@@ -3324,6 +3363,8 @@ func (*MapUpdate_Verified) isMapUpdate_Update() {}
 func (*MapUpdate_ImportNodeId) isMapUpdate_Update() {}
 
 func (*MapUpdate_ExpirePins) isMapUpdate_Update() {}
+
+func (*MapUpdate_GroupEpoch) isMapUpdate_Update() {}
 
 type PartitionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3821,8 +3862,14 @@ type HostStatus struct {
 	MapVersion uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The node's seeds and the metadata nodes that it knows.
 	PeerAddresses []string `protobuf:"bytes,5,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set while the node's storage is closed. replicas then does not show what the disk holds.
+	StorageError string `protobuf:"bytes,60,opt,name=storage_error,json=storageError,proto3" json:"storage_error,omitempty"`
+	// Absent while the node has neither data nor a map.
+	Lineage *uint64 `protobuf:"fixed64,61,opt,name=lineage,proto3,oneof" json:"lineage,omitempty"`
+	// The directories that keep replicas of discarded histories.
+	DisplacedDirectories []string `protobuf:"bytes,62,rep,name=displaced_directories,json=displacedDirectories,proto3" json:"displaced_directories,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -3890,11 +3937,36 @@ func (x *HostStatus) GetPeerAddresses() []string {
 	return nil
 }
 
+func (x *HostStatus) GetStorageError() string {
+	if x != nil {
+		return x.StorageError
+	}
+	return ""
+}
+
+func (x *HostStatus) GetLineage() uint64 {
+	if x != nil && x.Lineage != nil {
+		return *x.Lineage
+	}
+	return 0
+}
+
+func (x *HostStatus) GetDisplacedDirectories() []string {
+	if x != nil {
+		return x.DisplacedDirectories
+	}
+	return nil
+}
+
 type ForceRecoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Force         bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Force bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	// The addresses that the caller was given, and the metadata nodes that answered it.
+	Addresses              []string          `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	ReachedAddressesByNode map[string]string `protobuf:"bytes,3,rep,name=reached_addresses_by_node,json=reachedAddressesByNode,proto3" json:"reached_addresses_by_node,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AssumeStopped          bool              `protobuf:"varint,4,opt,name=assume_stopped,json=assumeStopped,proto3" json:"assume_stopped,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ForceRecoverRequest) Reset() {
@@ -3930,6 +4002,27 @@ func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
 func (x *ForceRecoverRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *ForceRecoverRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ForceRecoverRequest) GetReachedAddressesByNode() map[string]string {
+	if x != nil {
+		return x.ReachedAddressesByNode
+	}
+	return nil
+}
+
+func (x *ForceRecoverRequest) GetAssumeStopped() bool {
+	if x != nil {
+		return x.AssumeStopped
 	}
 	return false
 }
@@ -3990,7 +4083,7 @@ var File_internal_cluster_control_controlpb_control_proto protoreflect.FileDescr
 
 const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\"\xb2\x04\n" +
+	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xef\x04\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -4007,7 +4100,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	" \x01(\x04R\rrecoveryEpoch\x12/\n" +
 	"\x06losses\x18\x14 \x01(\v2\x17.tessera.control.LossesR\x06losses\x124\n" +
 	"\x16partitions_per_copyset\x18( \x01(\rR\x14partitionsPerCopyset\x12(\n" +
-	"\x10pin_expiry_count\x18) \x01(\x04R\x0epinExpiryCount\"\xb4\x01\n" +
+	"\x10pin_expiry_count\x18) \x01(\x04R\x0epinExpiryCount\x12\x18\n" +
+	"\alineage\x18< \x01(\x06R\alineage\x12!\n" +
+	"\fgroup_epochs\x18= \x03(\x04R\vgroupEpochs\"\xb4\x01\n" +
 	"\x06Losses\x126\n" +
 	"\asummary\x18\x01 \x01(\v2\x1c.tessera.control.LossSummaryR\asummary\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -4296,7 +4391,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xc3\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xd2\x06\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -4311,6 +4406,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0eimport_node_id\x18\v \x01(\tH\x00R\fimportNodeId\x129\n" +
 	"\vexpire_pins\x18\f \x01(\v2\x16.tessera.control.EmptyH\x00R\n" +
 	"expirePins\x12>\n" +
+	"\vgroup_epoch\x18< \x01(\v2\x1b.tessera.control.GroupEpochH\x00R\n" +
+	"groupEpoch\x12M\n" +
+	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
 	"\x06update\"/\n" +
 	"\rPartitionList\x12\x1e\n" +
@@ -4354,7 +4452,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"waitingFor\x12\x14\n" +
 	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x1b\n" +
 	"\tis_voting\x18\t \x01(\bR\bisVoting\x12)\n" +
-	"\x10destroyable_node\x18\x14 \x01(\tR\x0fdestroyableNode\"\xc3\x01\n" +
+	"\x10destroyable_node\x18\x14 \x01(\tR\x0fdestroyableNode\"\xc8\x02\n" +
 	"\n" +
 	"HostStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -4362,9 +4460,20 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\v2\x1e.tessera.control.ReplicaStatusR\breplicas\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12%\n" +
-	"\x0epeer_addresses\x18\x05 \x03(\tR\rpeerAddresses\"+\n" +
+	"\x0epeer_addresses\x18\x05 \x03(\tR\rpeerAddresses\x12#\n" +
+	"\rstorage_error\x18< \x01(\tR\fstorageError\x12\x1d\n" +
+	"\alineage\x18= \x01(\x06H\x00R\alineage\x88\x01\x01\x123\n" +
+	"\x15displaced_directories\x18> \x03(\tR\x14displacedDirectoriesB\n" +
+	"\n" +
+	"\b_lineage\"\xb8\x02\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
-	"\x05force\x18\x01 \x01(\bR\x05force\"K\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12{\n" +
+	"\x19reached_addresses_by_node\x18\x03 \x03(\v2@.tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntryR\x16reachedAddressesByNode\x12%\n" +
+	"\x0eassume_stopped\x18\x04 \x01(\bR\rassumeStopped\x1aI\n" +
+	"\x1bReachedAddressesByNodeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
 	"\x12ForceRecoverResult\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x16\n" +
@@ -4382,7 +4491,7 @@ func file_internal_cluster_control_controlpb_control_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),              // 0: tessera.control.Cluster
 	(*Losses)(nil),               // 1: tessera.control.Losses
@@ -4436,7 +4545,10 @@ var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	nil,                          // 49: tessera.control.NodeStats.SlowNodesEntry
 	nil,                          // 50: tessera.control.NodeReports.ByNodeEntry
 	nil,                          // 51: tessera.control.SettingsUpdate.ValuesEntry
-	(*Job)(nil),                  // 52: tessera.control.Job
+	nil,                          // 52: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	(*Job)(nil),                  // 53: tessera.control.Job
+	(*GroupEpoch)(nil),           // 54: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 55: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	3,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -4465,8 +4577,8 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	13, // 23: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
 	20, // 24: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
 	8,  // 25: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	52, // 26: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	52, // 27: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	53, // 26: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	53, // 27: tessera.control.Command.update_job:type_name -> tessera.control.Job
 	7,  // 28: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
 	16, // 29: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
 	28, // 30: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
@@ -4486,17 +4598,20 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	39, // 44: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
 	31, // 45: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
 	23, // 46: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	18, // 47: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	2,  // 48: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	51, // 49: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	18, // 50: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	45, // 51: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	35, // 52: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	54, // 47: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	55, // 48: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	18, // 49: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	2,  // 50: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	51, // 51: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	18, // 52: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	45, // 53: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	52, // 54: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	35, // 55: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -4505,6 +4620,7 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		return
 	}
 	file_internal_cluster_control_controlpb_job_proto_init()
+	file_internal_cluster_control_controlpb_recovery_proto_init()
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[17].OneofWrappers = []any{}
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[37].OneofWrappers = []any{
@@ -4519,14 +4635,16 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_Verified)(nil),
 		(*MapUpdate_ImportNodeId)(nil),
 		(*MapUpdate_ExpirePins)(nil),
+		(*MapUpdate_GroupEpoch)(nil),
 	}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_control_proto_rawDesc), len(file_internal_cluster_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

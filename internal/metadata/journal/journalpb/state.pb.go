@@ -34,8 +34,10 @@ type ShardState struct {
 	// The audit outbox holds the records numbered from deleted_audit_count up to, but excluding, written_audit_count.
 	WrittenAuditCount uint64 `protobuf:"varint,5,opt,name=written_audit_count,json=writtenAuditCount,proto3" json:"written_audit_count,omitempty"`
 	DeletedAuditCount uint64 `protobuf:"varint,6,opt,name=deleted_audit_count,json=deletedAuditCount,proto3" json:"deleted_audit_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// New file IDs exceed this, and so every ID of an earlier history.
+	FileIdFloor   uint64 `protobuf:"varint,15,opt,name=file_id_floor,json=fileIdFloor,proto3" json:"file_id_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -110,6 +112,13 @@ func (x *ShardState) GetDeletedAuditCount() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetFileIdFloor() uint64 {
+	if x != nil {
+		return x.FileIdFloor
+	}
+	return 0
+}
+
 // History names the cluster history to which the seqs of a shard belong.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -117,7 +126,10 @@ type History struct {
 	// The record is void in any other recovery epoch of the Raft group.
 	RecoveryEpoch uint64 `protobuf:"varint,2,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	// The version of the cluster map that had this ID. It orders the records of one epoch.
-	MapVersion    uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// These two are absent in version 1. They move to ShardState, and the stored record omits them.
+	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	FileIdFloor   uint64 `protobuf:"varint,5,opt,name=file_id_floor,json=fileIdFloor,proto3" json:"file_id_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +181,20 @@ func (x *History) GetRecoveryEpoch() uint64 {
 func (x *History) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *History) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *History) GetFileIdFloor() uint64 {
+	if x != nil {
+		return x.FileIdFloor
 	}
 	return 0
 }
@@ -915,7 +941,7 @@ var File_internal_metadata_journal_journalpb_state_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xe0\x01\n" +
+	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\x84\x02\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -923,12 +949,15 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x03age\x18\x03 \x01(\x04R\x03age\x12#\n" +
 	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\x12.\n" +
 	"\x13written_audit_count\x18\x05 \x01(\x04R\x11writtenAuditCount\x12.\n" +
-	"\x13deleted_audit_count\x18\x06 \x01(\x04R\x11deletedAuditCount\"a\n" +
+	"\x13deleted_audit_count\x18\x06 \x01(\x04R\x11deletedAuditCount\x12\"\n" +
+	"\rfile_id_floor\x18\x0f \x01(\x04R\vfileIdFloor\"\x9b\x01\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
-	"mapVersion\"\xfd\x01\n" +
+	"mapVersion\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\"\n" +
+	"\rfile_id_floor\x18\x05 \x01(\x04R\vfileIdFloor\"\xfd\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +

@@ -129,6 +129,7 @@ type CreateGroupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexed by group ID.
 	Groups        []*Placement `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Lineage       uint64       `protobuf:"fixed64,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +171,13 @@ func (x *CreateGroupsRequest) GetGroups() []*Placement {
 	return nil
 }
 
+func (x *CreateGroupsRequest) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 var File_internal_metadata_server_metadatapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_server_metadatapb_metadata_proto_rawDesc = "" +
@@ -180,9 +188,10 @@ const file_internal_metadata_server_metadatapb_metadata_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"d\n" +
 	"\tPlacement\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.tessera.metadata.PeerR\x05nodes\x12)\n" +
-	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\"J\n" +
+	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\"d\n" +
 	"\x13CreateGroupsRequest\x123\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1b.tessera.metadata.PlacementR\x06groupsBFZDgithub.com/tessera-drive/tessera/internal/metadata/server/metadatapbb\x06proto3"
+	"\x06groups\x18\x01 \x03(\v2\x1b.tessera.metadata.PlacementR\x06groups\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\x06R\alineageBFZDgithub.com/tessera-drive/tessera/internal/metadata/server/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_server_metadatapb_metadata_proto_rawDescOnce sync.Once
