@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -21,7 +22,7 @@ const GroupID = clustermap.ControlGroupID
 
 // Package accounts declares the methods with the omitted numbers.
 const (
-	methodHeartbeat rpc.Method = 200 + iota
+	methodHeartbeat rpc.Method = node.MethodHeartbeat + iota
 	methodReadChanges
 	methodExecute
 	methodUpdateMap

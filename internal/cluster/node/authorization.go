@@ -13,12 +13,15 @@ import (
 // roleOperator is the role of a command that holds the authority's key. Like a metadata node, which holds it too, it may call every method.
 const roleOperator Role = "operator"
 
+// MethodHeartbeat registers a node with the leader of the control group. A node exits if the call fails with code FailedPrecondition.
+const MethodHeartbeat rpc.Method = 200
+
 // methodRange is an inclusive range of RPC methods.
 type methodRange struct{ first, last rpc.Method }
 
 var (
 	registrationMethods = []methodRange{
-		{200, 201}, // control: heartbeat, read changes
+		{201, 201}, // control: read changes
 		{203, 203}, // control: update the map; the handler accepts only reports from a storage node
 		{206, 206}, // control: read the local map
 		{290, 290}, // control: read the clock
@@ -86,6 +89,10 @@ func (a *PeerAuthorizer) authorizeMethod(peer *x509.Certificate, method rpc.Meth
 			return nil
 		}
 		return rpc.Errorf(rpc.PermissionDenied, "a join token may not call method %d", method)
+	}
+	if method == MethodHeartbeat {
+		// The cached map may precede an import of the node, so only the handler, which reads the map linearizably, may refuse it.
+		return nil
 	}
 	role, err := a.resolveRole(peer)
 	if err != nil || role.holdsAuthority() ||
