@@ -23,11 +23,15 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 	hasBlocks := false
 	for index, step := range commit.Operations {
 		target, reason := t.executeOperation(step)
-		if api.Op(step.Op) != api.OpPut {
+		if reason == nil && target.isDirectory() {
 			t.lastDirectory = resolvedDirectory{}
 		}
+		// A limit of the commit names no operation, so that a device splits the commit and blocks no entry.
+		shouldNameOperation := reason != nil || t.isVersion1
 		if reason = cmp.Or(reason, t.checkCommitLimits()); reason != nil {
-			reason.OperationIndex = new(uint32(index))
+			if shouldNameOperation {
+				reason.OperationIndex = new(uint32(index))
+			}
 			return reason
 		}
 		t.addFileResult(target.node)
@@ -47,6 +51,9 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 func (t *transaction) checkCommitLimits() *refusal {
 	if t.changeBytes > MaxEntryBytes {
 		return newRefusal(api.CodeTooLarge, "the commit's changes exceed %d bytes; split the commit", MaxEntryBytes)
+	}
+	if t.countLookups() > maxCommitLookups && !t.isVersion1 {
+		return newRefusal(api.CodeTooLarge, "the commit reads more than %d records; split the commit", maxCommitLookups)
 	}
 	if t.examinedLockCount > maxExaminedLocks {
 		return newRefusal(api.CodeTooLarge, "the commit needs more than %d lock checks; split the commit", maxExaminedLocks)
@@ -180,7 +187,9 @@ func (t *transaction) createParents(startID uint64, path string) (parent *entry,
 			if reason := t.linkEntry(child, parent, name); reason != nil {
 				return nil, "", reason
 			}
+			t.isCreatingParents = true
 			t.finishRevision(child, api.ChangeMkdir)
+			t.isCreatingParents = false
 		}
 		parent, path = child, remainder
 	}

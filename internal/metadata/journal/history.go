@@ -45,9 +45,12 @@ func (s *occupantSearch) visitDirectory(directory *node, path string, window seq
 			}
 		}
 		if overlap := (seqRange{start: max(lifetime.start, window.start), end: min(lifetime.end, window.end)}); overlap.start < overlap.end {
-			switch found := s.withSeq(overlap.end - 1).findByID(fileID); {
-			case found == nil:
-			case hasRemainder && !s.visitDirectory(found.node, remainder, overlap), !hasRemainder && !s.yield(found):
+			// The node exists throughout overlap, so only the last name needs its ancestors.
+			if past := s.withSeq(overlap.end - 1); hasRemainder {
+				if found := past.getNode(fileID); found != nil && !s.visitDirectory(found, remainder, overlap) {
+					return false
+				}
+			} else if found := past.findByID(fileID); found != nil && !s.yield(found) {
 				return false
 			}
 		}

@@ -42,10 +42,7 @@ func (t *transaction) findLocksWithin(target *entry) (locks []*journalpb.Lock) {
 	candidateIDs := []uint64{target.FileId}
 	if target.isDirectory() {
 		if t.lockedIDsByDirectory == nil {
-			t.lockedIDsByDirectory = map[uint64][]uint64{}
-			for _, file := range t.listLockedFiles() {
-				t.indexLockedFile(file.FileId, file.parent)
-			}
+			t.buildLockIndex()
 		}
 		candidateIDs = t.lockedIDsByDirectory[target.FileId]
 	}
@@ -60,9 +57,19 @@ func (t *transaction) findLocksWithin(target *entry) (locks []*journalpb.Lock) {
 	return locks
 }
 
+func (t *transaction) buildLockIndex() {
+	lookupCount := t.buffer.lookupCount
+	t.lockedIDsByDirectory = map[uint64][]uint64{}
+	for _, file := range t.listLockedFiles() {
+		t.indexLockedFile(file.FileId, file.parent)
+	}
+	t.lockIndexCost, t.buffer.lookupCount = t.buffer.lookupCount-lookupCount, lookupCount
+}
+
 // indexLockedFile records that the locked file with fileID is beneath directory and its ancestors.
 func (t *transaction) indexLockedFile(fileID uint64, directory *entry) {
 	for ; directory != rootEntry; directory = directory.parent {
+		t.buffer.lookupCount++
 		fileIDs := t.lockedIDsByDirectory[directory.FileId]
 		if index, found := slices.BinarySearch(fileIDs, fileID); !found {
 			t.lockedIDsByDirectory[directory.FileId] = slices.Insert(fileIDs, index, fileID)

@@ -107,6 +107,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 	command, execution := &journalpb.Command{}, transaction{}
 	results := make([]*journalpb.Result, len(batch.Commands))
 	previousAge := m.shard.Age
+	var budget batchBudget
 	for index, encodedCommand := range batch.Commands {
 		*command = journalpb.Command{}
 		if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
@@ -122,9 +123,15 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 			results[index] = &journalpb.Result{}
 			continue
 		}
+		if batch.FormatVersion > 1 && budget.isExhausted(command.Namespace) {
+			results[index] = &journalpb.Result{Refusal: &refusal{Code: string(CodeDeferred)}}
+			continue
+		}
+		m.buffer.lookupCount = 0
 		execution = newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		execution.isVersion1 = batch.FormatVersion == 1
 		results[index] = execution.executeCommand()
+		budget.addCost(command.Namespace, execution.getApplyCost())
 		m.buffer.flushWrites(m.cache)
 		// The result of an accepted commit holds only integers. Other results may alias the arena.
 		if command.GetCommit() != nil && results[index].Refusal == nil {

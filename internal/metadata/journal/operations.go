@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/api/wire"
 )
 
 // The functions of this file run after checkPreconditions. A nil target does not exist.
@@ -92,6 +93,9 @@ func (t *transaction) moveEntry(step *operation, target *entry) *refusal {
 			return nil
 		}
 	}
+	if reason := t.checkDescendantPaths(target, parent.getPathLength().addName(name)); reason != nil {
+		return reason
+	}
 	t.beginRevision(target)
 	t.unlinkEntry(target)
 	if parent.FileId != target.ParentId {
@@ -106,6 +110,9 @@ func (t *transaction) moveEntry(step *operation, target *entry) *refusal {
 	t.indexMovedLocks(target)
 	target.ConflictOf = conflictOf
 	t.finishRevision(target, api.ChangeMove).OldPath = oldPath
+	if !t.isVersion1 {
+		t.changeBytes += (&wire.Change{OldPath: oldPath}).SizeVT()
+	}
 	return nil
 }
 

@@ -67,9 +67,9 @@ func (t *transaction) adjustPageReferences(pageHashes []byte, delta int) {
 	}
 }
 
-// removePage removes a page without references and releases its blocks.
-func (t *transaction) removePage(pageHash []byte) {
-	t.adjustBlockReferences(t.getPageBlocks(pageHash), -1)
+// removePage removes a page without references and releases its blocks. wasCommitted is set if a revision has used it.
+func (t *transaction) removePage(pageHash []byte, wasCommitted bool) {
+	t.releaseBlocks(t.getPageBlocks(pageHash), wasCommitted)
 	for _, prefix := range [...]byte{prefixPageHeader, prefixPageBlocks, prefixStagedPage} {
 		t.buffer.deleteKey(newHashKey(prefix, t.namespace, pageHash))
 	}
@@ -80,7 +80,8 @@ func (t *transaction) expirePages(cutoffUnixNano int64) (hasMore bool) {
 	prefix := newKey(prefixStagedPage)
 	removedCount := 0
 	for key, value := range scanPrefix(t.state, prefix) {
-		if _, stagingTime := cutLastInteger(value); int64(stagingTime) > cutoffUnixNano {
+		_, stagingTime := cutLastInteger(value)
+		if int64(stagingTime) > cutoffUnixNano {
 			continue
 		}
 		if removedCount == maxRemovedPagesPerCommand {
@@ -88,7 +89,7 @@ func (t *transaction) expirePages(cutoffUnixNano int64) (hasMore bool) {
 		}
 		removedCount++
 		t.namespace = binary.BigEndian.Uint64(key[len(prefix):])
-		t.removePage(key[len(prefix)+integerSize:])
+		t.removePage(key[len(prefix)+integerSize:], stagingTime == 0)
 	}
 	return false
 }

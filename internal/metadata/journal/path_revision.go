@@ -55,8 +55,23 @@ func (t *transaction) getRequiredBase(step *operation, target *entry) uint64 {
 		return target.Revision
 	}
 	committed := t.getCommittedView()
-	if previous := committed.findByID(target.FileId); previous != nil {
+	switch previous := committed.findByID(target.FileId); {
+	case previous == nil:
+		return 0
+	case !t.isVersion1 && committed.isStartUndeletedSince(previous, step.ParentId):
+		return previous.getPathSeq(step.ParentId)
+	default:
 		return committed.getPathRevision(previous, step.ParentId)
 	}
-	return 0
+}
+
+// isStartUndeletedSince reports whether the ancestor of target with startID was undeleted after the revision
+// of target. getPathRevision searches only the current incarnation, and would miss the occupants of earlier ones.
+func (v *view) isStartUndeletedSince(target *entry, startID uint64) bool {
+	for start := target.parent; start != nil; start = start.parent {
+		if start.FileId == startID {
+			return start.Incarnation > 0 && start.Incarnation != v.withSeq(target.Revision).getNode(startID).GetIncarnation()
+		}
+	}
+	return false
 }

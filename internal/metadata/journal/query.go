@@ -166,6 +166,10 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 	for _, stored := range v.scanEntries(query.Seq+1, lastSeq) {
 		journalEntry := decodeRecord[wire.JournalEntry](stored)
 		maskChanges(journalEntry, isPurged)
+		v.maskLockChange(journalEntry)
+		if len(stored) > maxVersion1EntryBytes {
+			omitLongOldPaths(journalEntry)
+		}
 		encoded := encodeRecord(journalEntry)
 		answer.Entries = append(answer.Entries, encoded)
 		if remainingBytes -= len(encoded); remainingBytes <= 0 {
@@ -174,6 +178,19 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 	}
 	answer.HasMore = query.Seq+uint64(len(answer.Entries)) < v.head.Seq
 	return nil
+}
+
+// maxVersion1EntryBytes is the size up to which an entry is sent as it is stored. Format version 1 did not count
+// old paths against MaxEntryBytes, so it may have stored entries that no message can hold.
+const maxVersion1EntryBytes = 4 * MaxEntryBytes
+
+// omitLongOldPaths removes the old paths that exceed the path limits, in place. Devices apply moves by file ID.
+func omitLongOldPaths(journalEntry *wire.JournalEntry) {
+	for _, change := range journalEntry.Changes {
+		if len(change.OldPath) > api.MaxPathBytes {
+			change.OldPath = ""
+		}
+	}
 }
 
 // scanEntries yields a range of the journal. A scan seeks in every level of the

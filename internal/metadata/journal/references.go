@@ -34,17 +34,27 @@ func (v *view) findMissingBlocks(packed []byte) (missing []byte) {
 
 // adjustBlockReferences adds delta, which is 1 or -1, to the count of each block. Only a decrement reads the count.
 func (t *transaction) adjustBlockReferences(packed []byte, delta int) {
+	if delta < 0 {
+		t.releaseBlocks(packed, true)
+		return
+	}
+	for ref := range unpackRefs(packed) {
+		t.buffer.mergeRecord(newBlockReferenceKey(ref.Hash, t.namespace), &journalpb.BlockReference{ReferenceCount: 1, Size: ref.Size})
+	}
+}
+
+// releaseBlocks decrements the count of each block. wasCommitted is set if a revision held the references.
+func (t *transaction) releaseBlocks(packed []byte, wasCommitted bool) {
 	for ref := range unpackRefs(packed) {
 		key := newBlockReferenceKey(ref.Hash, t.namespace)
-		if delta > 0 {
-			t.buffer.mergeRecord(key, &journalpb.BlockReference{ReferenceCount: 1, Size: ref.Size})
-			continue
-		}
-		count := getRecord[journalpb.BlockReference](t.state, key).GetReferenceCount() + uint64(delta)
+		count := getRecord[journalpb.BlockReference](t.state, key).GetReferenceCount() - 1
 		if count == 0 {
 			t.buffer.deleteKey(key)
-		} else {
-			t.buffer.setRecord(key, &journalpb.BlockReference{ReferenceCount: count, Size: ref.Size})
+			continue
+		}
+		t.buffer.setRecord(key, &journalpb.BlockReference{ReferenceCount: count, Size: ref.Size})
+		if wasCommitted {
+			t.markPurgedBlock(ref.Hash)
 		}
 	}
 }

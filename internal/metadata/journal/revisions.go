@@ -39,6 +39,8 @@ func (t *transaction) finishRevision(target *entry, op api.ChangeOp) *wire.Chang
 	target.Revision, target.TimeUnixNano = t.getNextSeq(), t.getEntryTime()
 	target.User, target.Device = t.command.User, t.command.Device
 	t.storeNode(newKey(prefixNode, t.namespace, target.FileId), target.node)
+	t.invalidateAncestor(target.FileId)
+	t.updateSubtreeBounds(target, op)
 	if op == api.ChangeDelete {
 		t.buffer.setValue(newKey(prefixDeletion, t.namespace, target.Revision, target.FileId), nil)
 	}
@@ -65,11 +67,7 @@ func (t *transaction) markAncestorsChanged(target *entry) {
 func (t *transaction) linkEntry(target, parent *entry, name string) *refusal {
 	target.parent, target.Name = parent, name
 	target.ParentId, target.ParentIncarnation = parent.FileId, parent.Incarnation
-	depth, pathBytes := 0, -1
-	for ancestor := target; ancestor != rootEntry; ancestor = ancestor.parent {
-		depth, pathBytes = depth+1, pathBytes+1+len(ancestor.Name)
-	}
-	if depth > api.MaxPathDepth || pathBytes > api.MaxPathBytes {
+	if target.getPathLength().exceedsLimit(maxPathLength) {
 		return convertValidationError(api.ValidatePath(target.getPath()))
 	}
 	link := &journalpb.Link{FileId: target.FileId, StartSeq: t.getNextSeq()}
@@ -101,5 +99,8 @@ func (t *transaction) getPreviousRevision(target *entry) uint64 {
 // getCommittedView returns the view without the writes of this transaction.
 // Reads of history must use it, because scans do not observe buffered writes.
 func (t *transaction) getCommittedView() *view {
-	return &view{state: &writeBuffer{Reader: t.buffer.Reader}, namespace: t.namespace, head: t.head, seq: t.head.Seq}
+	if t.committedState == nil {
+		t.committedState = &writeBuffer{Reader: t.buffer.Reader}
+	}
+	return &view{state: t.committedState, namespace: t.namespace, head: t.head, seq: t.head.Seq}
 }

@@ -32,10 +32,22 @@ type transaction struct {
 	// lockedIDsByDirectory holds a sorted superset of the locked files beneath each directory. It is built on first use.
 	lockedIDsByDirectory map[uint64][]uint64
 	examinedLockCount    int
+	// lockIndexCost is the cost of building lockedIDsByDirectory, in lookups.
+	lockIndexCost int
+	// committedState is nil until getCommittedView is called.
+	committedState *writeBuffer
+	// changedIDsByParent indexes the first indexedChangeCount changes.
+	changedIDsByParent                     map[uint64][]uint64
+	indexedChangeCount, measuredEntryCount int
+	// isCreatingParents is set while createParents creates directories.
+	isCreatingParents bool
+	// The next two fields serve markPurgedBlock.
+	hasMarkedBlocks                bool
+	hasUncommittedPagesByNamespace map[uint64]bool
 	// sources holds the contents that copies and restores use.
 	sources        []*journalpb.Content
 	sourceRefCount int
-	// lastDirectory serves consecutive puts, which change no directory.
+	// lastDirectory serves consecutive operations that change no directory.
 	lastDirectory resolvedDirectory
 	// unclassifiedContents holds the contents for which deleteStaleLogs lacks a classification.
 	unclassifiedContents []*journalpb.Content
@@ -119,7 +131,7 @@ func (t *transaction) executeAction() *refusal {
 	case *journalpb.Command_RaiseFence:
 		t.shard.Fence = max(t.shard.Fence, action.RaiseFence.Epoch)
 	case *journalpb.Command_ExpirePages:
-		t.result.HasMore = t.erasePurgedRevisions() || t.expirePages(action.ExpirePages.BeforeUnixNano)
+		t.result.HasMore = t.erasePurgedRevisions() || t.expirePages(action.ExpirePages.BeforeUnixNano) || t.sweepPurgedBlocks()
 	case *journalpb.Command_AdvanceAge:
 		if t.shard.Age == action.AdvanceAge.ExpectedAge {
 			t.shard.Age++

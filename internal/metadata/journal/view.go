@@ -121,7 +121,7 @@ func (v *view) findByID(fileID uint64) *entry {
 	if found == nil || found.IsDeleted {
 		return nil
 	}
-	parent := v.findByID(found.ParentId)
+	parent := v.findAncestor(found.ParentId)
 	if parent == nil || parent.Incarnation != found.ParentIncarnation {
 		return nil
 	}

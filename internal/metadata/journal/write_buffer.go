@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"iter"
 
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
@@ -29,6 +30,9 @@ type writeBuffer struct {
 	indexByKey map[string]int
 	// arena holds the buffered keys and records. lookupKey is the last argument of Reader.Get.
 	arena, lookupKey []byte
+	// lookupCount measures the reads; see maxCommitLookups.
+	lookupCount int
+	ancestors   ancestorCache
 }
 
 func (b *writeBuffer) allocateBytes(size int) []byte {
@@ -58,6 +62,7 @@ func (b *writeBuffer) findWrite(key []byte) (int, bool) {
 
 // Get implements kv.Reader, except that the value is shared.
 func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
+	b.lookupCount++
 	if index, found := b.findWrite(key); found {
 		write := &b.writes[index]
 		if write.isMerge {
@@ -73,6 +78,26 @@ func (b *writeBuffer) Get(key []byte) ([]byte, bool) {
 		value = append(b.allocateBytes(len(value))[:0], value...) // cachedState overwrites its values.
 	}
 	return value, found
+}
+
+// Scan implements kv.Reader.
+func (b *writeBuffer) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return b.countPairs(b.Reader.Scan(lower, upper))
+}
+
+// ScanReverse implements kv.Reader.
+func (b *writeBuffer) ScanReverse(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return b.countPairs(b.Reader.ScanReverse(lower, upper))
+}
+
+func (b *writeBuffer) countPairs(pairs iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		b.lookupCount += lookupsPerScan
+		pairs(func(key, value []byte) bool {
+			b.lookupCount++
+			return yield(key, value)
+		})
+	}
 }
 
 func (b *writeBuffer) setValue(key, value []byte) { b.addWrite(key, value, true) }
@@ -133,5 +158,5 @@ func (b *writeBuffer) flushWrites(destination kv.Writer) {
 
 func (b *writeBuffer) discardWrites() {
 	clear(b.writes)
-	b.writes, b.indexByKey = b.writes[:0], nil
+	b.writes, b.indexByKey, b.ancestors = b.writes[:0], nil, nil
 }

@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/tessera-drive/tessera/internal/base/fairqueue"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -14,11 +18,15 @@ const (
 	// A command is refused if the queue of its namespace or shard has reached these costs.
 	maxNamespaceQueueCost = 1 << 15
 	maxShardQueueCost     = 1 << 18
+	// maxDeferredCost makes a namespace wait 16 rounds for each of its deferred commands.
+	maxDeferredCost = 16 * roundCost
 	// bytesPerCost makes the cost bounds also bound memory.
 	bytesPerCost = 256
 )
 
 type pendingCommand struct {
+	// namespace is set by pushCommand.
+	namespace uint64
 	encoded   []byte
 	cost      int
 	requester requester
@@ -43,9 +51,33 @@ func (q *admissionQueue) pushCommand(namespace uint64, command pendingCommand) e
 	case totalCost >= maxShardQueueCost || namespaceCost >= roundCost && totalCost >= maxShardQueueCost/2:
 		return rpc.Errorf(rpc.Overloaded, "the shard has queued commits of %d namespaces", q.commands.GetKeyCount())
 	}
-	command.cost = max(command.cost, 1+len(command.encoded)/bytesPerCost)
+	command.namespace, command.cost = namespace, max(command.cost, 1+len(command.encoded)/bytesPerCost)
 	q.commands.Push(namespace, command, int64(command.cost))
 	return nil
+}
+
+// requeueDeferred queues the commands of batch that the state machine has deferred, and reports whether there were any.
+// If the batch executed a command of their namespace, its estimate was too low, so their costs double.
+func (q *admissionQueue) requeueDeferred(batch []pendingCommand, results []*journalpb.Result) bool {
+	if !slices.ContainsFunc(results, isDeferred) {
+		return false
+	}
+	hasExecuted := map[uint64]bool{}
+	for index, command := range batch {
+		if !isDeferred(results[index]) {
+			hasExecuted[command.namespace] = true
+			continue
+		}
+		if hasExecuted[command.namespace] {
+			command.cost = max(command.cost, min(2*command.cost, maxDeferredCost))
+		}
+		q.commands.Push(command.namespace, command, int64(command.cost))
+	}
+	return true
+}
+
+func isDeferred(result *journalpb.Result) bool {
+	return result.Refusal.GetCode() == string(journal.CodeDeferred)
 }
 
 // popBatch removes the commands of the next Raft entry. It returns at least one unless q is empty.

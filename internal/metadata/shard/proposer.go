@@ -28,6 +28,8 @@ type proposer struct {
 	inFlightCount int
 	// isBatchRequested is set from a call of propose until its batch leaves the queue.
 	isBatchRequested bool
+	// hasDeferredCommands is set if the last batch exhausted its budget. Only one is then in flight, so that an arrival waits for no more.
+	hasDeferredCommands bool
 }
 
 func newProposer(propose proposeFunc, encodeBatch func([][]byte) []byte, replies *replyQueue, metrics *serviceMetrics) *proposer {
@@ -46,7 +48,7 @@ func (p *proposer) submitCommand(namespace uint64, command pendingCommand) error
 // requestBatch proposes an entry for the queued commands, unless one is already requested or too many are in flight.
 func (p *proposer) requestBatch() {
 	p.mutex.Lock()
-	if p.isBatchRequested || p.inFlightCount == maxBatchesInFlight || p.queue.isEmpty() {
+	if p.isBatchRequested || p.inFlightCount == maxBatchesInFlight || p.hasDeferredCommands && p.inFlightCount > 0 || p.queue.isEmpty() {
 		p.mutex.Unlock()
 		return
 	}
@@ -79,8 +81,10 @@ func (p *proposer) takeBatch() []pendingCommand {
 }
 
 func (p *proposer) finishBatch(batch []pendingCommand, startTime time.Time, result any, err error) {
+	results, _ := result.([]*journalpb.Result)
 	p.mutex.Lock()
 	p.inFlightCount--
+	p.hasDeferredCommands = err == nil && p.queue.requeueDeferred(batch, results)
 	p.mutex.Unlock()
 	p.requestBatch()
 	if refusal, isRefused := result.(error); isRefused {
@@ -95,8 +99,10 @@ func (p *proposer) finishBatch(batch []pendingCommand, startTime time.Time, resu
 		return
 	}
 	p.replies.finishBatch(func() {
-		for index, commandResult := range result.([]*journalpb.Result) {
-			finishRequest(batch[index].requester, commandResult, nil)
+		for index, commandResult := range results {
+			if !isDeferred(commandResult) {
+				finishRequest(batch[index].requester, commandResult, nil)
+			}
 		}
 	})
 	p.metrics.batchCommands.Observe(float64(len(batch)))

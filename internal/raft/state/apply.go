@@ -18,14 +18,18 @@ type CommittedEntry struct {
 	Done func(result any, err error)
 }
 
-// Task is one atomic change to a group's state: either Entries or Replacement.
+// maxBatchWriteBytes ends a batch after the current entry. An entry can write thousands of times
+// its own size, so the size of a task's entries does not bound its memory.
+const maxBatchWriteBytes = 8 << 20
+
+// Task is one change to a group's state: either Entries or Replacement. A failure may leave a prefix of Entries applied.
 type Task struct {
 	Group   group.ID
 	Entries []CommittedEntry
 	// ObservedTerm is the replica's term when it learned that Entries are committed.
 	ObservedTerm uint64
 	// ForcedMembership, if set, durably makes the replica its only member, in
-	// the same batch as Entries.
+	// the same batch as the last of Entries.
 	ForcedMembership *replicapb.Membership
 
 	// Replacement durably replaces the whole state by a received snapshot, by
@@ -48,22 +52,27 @@ func (s *Store) RunTask(task *Task) error {
 		return s.replaceState(task.Group, proto.CloneOf(task.Replacement))
 	}
 	local := s.getReplica(task.Group)
-	results, err := s.commitEntries(local, task)
-	if err != nil {
-		task.FailProposals()
-		return fmt.Errorf("apply entries of group %d: %w", task.Group, err)
-	}
-	if observer, ok := local.machine.(group.Observer); ok {
-		observer.Publish(local.applied.Index)
-	}
-	for index, entry := range task.Entries {
-		if entry.Done != nil {
-			entry.Done(results[index], nil)
+	for remainder := *task; ; {
+		results, err := s.commitEntries(local, &remainder)
+		if err != nil {
+			remainder.FailProposals()
+			return fmt.Errorf("apply entries of group %d: %w", task.Group, err)
+		}
+		if observer, ok := local.machine.(group.Observer); ok {
+			observer.Publish(local.applied.Index)
+		}
+		for index, result := range results {
+			if done := remainder.Entries[index].Done; done != nil {
+				done(result, nil)
+			}
+		}
+		if remainder.Entries = remainder.Entries[len(results):]; len(remainder.Entries) == 0 {
+			return nil
 		}
 	}
-	return nil
 }
 
+// commitEntries applies a prefix of task.Entries in one batch, and returns one result for each entry of the prefix.
 func (s *Store) commitEntries(local *replica, task *Task) (results []any, err error) {
 	batch := s.engine.NewBatch()
 	defer batch.Close()
@@ -71,13 +80,17 @@ func (s *Store) commitEntries(local *replica, task *Task) (results []any, err er
 	data := newKeyspaceBatch(batch, local.applied.Keyspace)
 	results = make([]any, len(task.Entries))
 	for index, entry := range task.Entries {
+		if data.writtenBytes >= maxBatchWriteBytes {
+			results = results[:index]
+			break
+		}
 		if results[index], err = local.applyEntry(data, entry.Entry); err != nil {
 			return nil, err
 		}
 	}
 	local.applied.ObservedTerm = max(local.applied.ObservedTerm, task.ObservedTerm)
 	commit := Batch.Commit
-	if forced := task.ForcedMembership; forced != nil {
+	if forced := task.ForcedMembership; forced != nil && len(results) == len(task.Entries) {
 		local.applied.Membership, local.applied.ReplicaId = forced, forced.Members[0].ReplicaId
 		commit = s.commitDurably
 	}

@@ -96,17 +96,28 @@ func trimKeyspace(pairs iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
 type keyspaceBatch struct {
 	keyspaceView
 	batch Batch
+	// writtenBytes is the size of the keys and values in batch.
+	writtenBytes int
 }
 
 func newKeyspaceBatch(batch Batch, keyspace uint32) *keyspaceBatch {
 	return &keyspaceBatch{keyspaceView: keyspaceView{View: batch, keyspace: keyspace}, batch: batch}
 }
 
-func (b *keyspaceBatch) Set(key, value []byte) { b.batch.Set(b.encodeKey(key), value) }
+func (b *keyspaceBatch) Set(key, value []byte) {
+	b.writtenBytes += len(key) + len(value)
+	b.batch.Set(b.encodeKey(key), value)
+}
 
-func (b *keyspaceBatch) Merge(key, operand []byte) { b.batch.Merge(b.encodeKey(key), operand) }
+func (b *keyspaceBatch) Merge(key, operand []byte) {
+	b.writtenBytes += len(key) + len(operand)
+	b.batch.Merge(b.encodeKey(key), operand)
+}
 
-func (b *keyspaceBatch) Delete(key []byte) { b.batch.Delete(b.encodeKey(key)) }
+func (b *keyspaceBatch) Delete(key []byte) {
+	b.writtenBytes += len(key)
+	b.batch.Delete(b.encodeKey(key))
+}
 
 func (b *keyspaceBatch) DeleteRange(lower, upper []byte) {
 	b.batch.DeleteRange(encodeBounds(b.keyspace, lower, upper))

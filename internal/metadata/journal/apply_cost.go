@@ -1,0 +1,56 @@
+package journal
+
+import "github.com/tessera-drive/tessera/api"
+
+// The cost of a command depends on the state, so EstimateCost cannot bound it. Apply measures it in lookups.
+// The count depends only on the state and the command, so all replicas agree. It decides
+// refusals, so a release that changes it needs a new FormatVersion.
+const (
+	// maxCommitLookups bounds one commit.
+	maxCommitLookups = 1 << 20
+	// A batch executes no further command of a namespace, or of any namespace, once it has reached these costs.
+	maxNamespaceApplyCost = 1 << 17
+	maxBatchApplyCost     = 1 << 21
+	// minTrackedApplyCost keeps ordinary commands out of batchBudget.costByNamespace.
+	minTrackedApplyCost = 256
+
+	lookupsPerScan       = 4
+	lookupsPerLockCheck  = 8
+	changeBytesPerLookup = 16
+)
+
+// CodeDeferred is the result of a command that was not executed, because earlier commands had used the
+// budget of its batch. The leader proposes it again, so the code never reaches a gateway.
+const CodeDeferred api.Code = "deferred"
+
+// batchBudget bounds the time and the output of one batch. It always allows the first command.
+type batchBudget struct {
+	totalCost       int
+	costByNamespace map[uint64]int
+}
+
+func (b *batchBudget) isExhausted(namespace uint64) bool {
+	return b.totalCost >= maxBatchApplyCost || b.costByNamespace[namespace] >= maxNamespaceApplyCost
+}
+
+func (b *batchBudget) addCost(namespace uint64, cost int) {
+	if b.totalCost += cost; cost < minTrackedApplyCost {
+		return
+	}
+	if b.costByNamespace == nil {
+		b.costByNamespace = map[uint64]int{}
+	}
+	b.costByNamespace[namespace] += cost
+}
+
+// countLookups excludes lockIndexCost, which a smaller commit would not reduce.
+func (t *transaction) countLookups() int {
+	if t.committedState == nil {
+		return t.buffer.lookupCount
+	}
+	return t.buffer.lookupCount + t.committedState.lookupCount
+}
+
+func (t *transaction) getApplyCost() int {
+	return t.countLookups() + t.lockIndexCost + t.examinedLockCount*lookupsPerLockCheck + len(t.changedDirectories) + t.changeBytes/changeBytesPerLookup
+}
