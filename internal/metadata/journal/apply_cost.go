@@ -7,10 +7,10 @@ import "github.com/tessera-drive/tessera/api"
 // refusals, so a release that changes it needs a new FormatVersion.
 const (
 	// maxCommitLookups bounds one commit.
-	maxCommitLookups = 1 << 20
+	maxCommitLookups = 1 << 19
 	// A batch executes no further command of a namespace, or of any namespace, once it has reached these costs.
 	maxNamespaceApplyCost = 1 << 17
-	maxBatchApplyCost     = 1 << 21
+	maxBatchApplyCost     = 1 << 20
 	// minTrackedApplyCost keeps ordinary commands out of batchBudget.costByNamespace.
 	minTrackedApplyCost = 256
 

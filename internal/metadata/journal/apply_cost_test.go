@@ -56,6 +56,32 @@ func TestCommitWithTooManyLookupsIsRefused(t *testing.T) {
 	require.Nil(t, f.commitOperations(slices.Repeat([]*operation{mkdir}, api.MaxOperationsPerCommit)...).Refusal, "operations share their ancestors")
 }
 
+// countingState counts the point reads that reach the storage engine.
+type countingState struct {
+	kv.Reader
+	readCount int
+}
+
+func (s *countingState) Get(key []byte) ([]byte, bool) {
+	s.readCount++
+	return s.Reader.Get(key)
+}
+
+func TestOperationsBeneathARenamedDirectoryShareTheirSearch(t *testing.T) {
+	f, steps := newBatchFixture(t, FormatVersion), make([]*operation, 100)
+	for index := range steps {
+		steps[index] = &operation{Op: "put", Path: fmt.Sprint("top/", strings.Repeat("d/", 250), index)}
+	}
+	require.Nil(t, f.commitOperations(steps...).Refusal)
+	require.Nil(t, f.commitOperations(&operation{Op: "move", Path: "top", BaseRevision: 1, Destination: "Top"}).Refusal)
+	for _, step := range steps {
+		step.Op, step.BaseRevision = "delete", 1
+	}
+	state := &countingState{Reader: f.state}
+	require.Nil(t, AnswerQuery(state, &journalpb.Query{Type: journalpb.Query_PREVIEW_COMMIT, Command: newCommitCommand(1, steps...)}).Refusal)
+	require.Less(t, state.readCount, 10_000)
+}
+
 func TestBatchDefersTheCommandsOfANamespaceThatHasUsedItsBudget(t *testing.T) {
 	for version, expectedCode := range map[uint32]string{1: "", 2: "deferred"} {
 		f := newBatchFixture(t, version)

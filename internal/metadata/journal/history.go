@@ -32,6 +32,8 @@ type occupantSearch struct {
 	yield func(*entry) bool
 	// remainingFormerLinks is the number of superseded links after which the search ends.
 	remainingFormerLinks int
+	// interval holds the seqs during which the entry that yield receives was at the path.
+	interval seqRange
 }
 
 // visitDirectory searches window, the seqs during which directory had the path that leads to it.
@@ -45,6 +47,7 @@ func (s *occupantSearch) visitDirectory(directory *node, path string, window seq
 			}
 		}
 		if overlap := (seqRange{start: max(lifetime.start, window.start), end: min(lifetime.end, window.end)}); overlap.start < overlap.end {
+			s.interval = overlap
 			// The node exists throughout overlap, so only the last name needs its ancestors.
 			if past := s.withSeq(overlap.end - 1); hasRemainder {
 				if found := past.getNode(fileID); found != nil && !s.visitDirectory(found, remainder, overlap) {

@@ -12,7 +12,7 @@ import (
 // of the ancestors. Only a move for which a bound does not suffice reads the subtree, which lowers the bound.
 
 // maxMeasuredEntries bounds the entries that one commit reads to lower subtree bounds.
-const maxMeasuredEntries = 1 << 15
+const maxMeasuredEntries = 1 << 14
 
 // pathLength measures a relative path. Each name counts with a preceding slash, so lengths add.
 type pathLength struct{ depth, bytes int }

@@ -1,5 +1,10 @@
 package journal
 
+import (
+	"slices"
+	"strings"
+)
+
 // A revision identifies a state of one file ID, but a path and a revision do not: entries of
 // one commit share a revision, and moving a directory changes the paths of its descendants
 // without changing their revisions. An operation by path therefore states a path revision.
@@ -27,11 +32,11 @@ func (v *view) getPathRevision(target *entry, startID uint64) uint64 {
 	if pathSeq <= target.Revision {
 		return target.Revision
 	}
-	start, path := target.parent, target.Name
-	for ; start.FileId != startID && start.parent != nil; start = start.parent {
-		path = start.Name + "/" + path
+	parents := v.findFormerParents(target.parent, startID, seqRange{start: target.Revision, end: pathSeq})
+	if parents.remainingFormerLinks < 0 {
+		return pathSeq
 	}
-	search := occupantSearch{view: v, remainingFormerLinks: maxFormerLinks, yield: func(other *entry) (isDistinguishable bool) {
+	search := occupantSearch{view: v, remainingFormerLinks: parents.remainingFormerLinks, yield: func(other *entry) (isDistinguishable bool) {
 		if other.FileId == target.FileId {
 			return true
 		}
@@ -39,10 +44,46 @@ func (v *view) getPathRevision(target *entry, startID uint64) uint64 {
 		return !target.isDirectory() && !other.isDirectory() &&
 			v.withSeq(target.Revision).findByID(other.FileId).getPathSeq(startID) != target.Revision
 	}}
-	if isComplete := search.visitDirectory(start.node, path, seqRange{start: target.Revision, end: pathSeq}); isComplete {
-		return target.Revision
+	for index, parent := range parents.nodes {
+		if isComplete := search.visitDirectory(parent, target.Name, parents.intervals[index]); !isComplete {
+			return pathSeq
+		}
 	}
-	return pathSeq
+	return target.Revision
+}
+
+// formerParents lists the nodes that have had the path from startID to directoryID during window.
+type formerParents struct {
+	directoryID, startID uint64
+	window               seqRange
+	nodes                []*node
+	intervals            []seqRange
+	// remainingFormerLinks is negative if the list is incomplete.
+	remainingFormerLinks int
+}
+
+// findFormerParents reuses its last result, which serves consecutive operations in one directory.
+func (v *view) findFormerParents(directory *entry, startID uint64, window seqRange) *formerParents {
+	if last := v.state.lastParents; last != nil && last.directoryID == directory.FileId && last.startID == startID && last.window == window {
+		return last
+	}
+	parents := &formerParents{directoryID: directory.FileId, startID: startID, window: window}
+	search := occupantSearch{view: v, remainingFormerLinks: maxFormerLinks, interval: window}
+	search.yield = func(parent *entry) bool {
+		parents.nodes, parents.intervals = append(parents.nodes, parent.node), append(parents.intervals, search.interval)
+		return true
+	}
+	var names []string
+	for ; directory.FileId != startID && directory.parent != nil; directory = directory.parent {
+		names = append(names, directory.Name)
+	}
+	if slices.Reverse(names); len(names) == 0 {
+		search.yield(directory)
+	} else {
+		search.visitDirectory(directory.node, strings.Join(names, "/"), window)
+	}
+	parents.remainingFormerLinks, v.state.lastParents = search.remainingFormerLinks, parents
+	return parents
 }
 
 // getRequiredBase returns the revision, or for a step by path the path revision, that target

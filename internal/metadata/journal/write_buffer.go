@@ -33,6 +33,8 @@ type writeBuffer struct {
 	// lookupCount measures the reads; see maxCommitLookups.
 	lookupCount int
 	ancestors   ancestorCache
+	// lastParents is used only by views that observe no buffered writes.
+	lastParents *formerParents
 }
 
 func (b *writeBuffer) allocateBytes(size int) []byte {
