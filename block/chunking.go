@@ -2,7 +2,6 @@ package block
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -63,7 +62,7 @@ func (c Chunking) GetSplitBufferSize() int {
 
 // Split yields the bytes of each block of reader, which are valid until the
 // next iteration. It ends after the first error. Only io.EOF counts as the end
-// of input: io.ErrUnexpectedEOF from reader is an error. sizeHint is the
+// of input: io.ErrUnexpectedEOF or a wrapped io.EOF is an error. sizeHint is the
 // expected input length, or negative if unknown; it only sizes the buffer.
 func (c Chunking) Split(reader io.Reader, sizeHint int64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
@@ -71,14 +70,19 @@ func (c Chunking) Split(reader io.Reader, sizeHint int64) iter.Seq2[[]byte, erro
 		for err == nil {
 			var data []byte
 			data, err = readBlock()
-			if len(data) > 0 && (err == nil || errors.Is(err, io.EOF)) && !yield(data, nil) {
+			if len(data) > 0 && (err == nil || isEndOfInput(err)) && !yield(data, nil) {
 				return
 			}
 		}
-		if !errors.Is(err, io.EOF) {
+		if !isEndOfInput(err) {
 			yield(nil, err)
 		}
 	}
+}
+
+// isEndOfInput follows io.Reader: an error that wraps io.EOF is a failure, such as that of a closed connection.
+func isEndOfInput(err error) bool {
+	return err == io.EOF //nolint:errorlint // See above.
 }
 
 // SplitBytes returns the hashed blocks of data, which alias data.

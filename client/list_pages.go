@@ -27,11 +27,13 @@ func (c *Client) List(ctx context.Context, namespace api.NamespaceID, kind Listi
 		var fetchError error
 		goroutines.Go(func() {
 			defer close(pages)
-			fetchError = c.fetchPages(fetchContext, namespace, kind, query, func(decodePage pageDecoder) {
+			fetchError = c.fetchPages(fetchContext, namespace, kind, query, func(decodePage pageDecoder) error {
 				goroutines.Go(func() { _, _ = decodePage() }) // The consumer receives the cached result.
 				select {
 				case pages <- decodePage:
+					return nil
 				case <-fetchContext.Done():
+					return fetchContext.Err()
 				}
 			})
 		})
@@ -57,14 +59,14 @@ func (c *Client) List(ctx context.Context, namespace api.NamespaceID, kind Listi
 type pageDecoder func() (api.Listing, error)
 
 // fetchPages passes each page to receive, in order.
-func (c *Client) fetchPages(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query, receive func(pageDecoder)) error {
+func (c *Client) fetchPages(ctx context.Context, namespace api.NamespaceID, kind ListingKind, query Query, receive func(pageDecoder) error) error {
 	for {
 		decodePage, nextPageToken, err := c.fetchPage(ctx, namespace, kind, query)
 		if err != nil {
 			return err
 		}
-		if receive(decodePage); nextPageToken == "" {
-			return nil
+		if err := receive(decodePage); err != nil || nextPageToken == "" {
+			return err
 		}
 		query.PageToken, query.Limit = nextPageToken, cmp.Or(query.Limit, api.MaxListLimit)
 	}
