@@ -50,6 +50,8 @@ type SaveRequest struct {
 	// Source must hold Size bytes that do not change during the call.
 	Source io.ReaderAt
 	Size   int64
+	// CheckSource, if set, is called after the upload and before the commit. Its error prevents the commit.
+	CheckSource func() error
 	// IdempotencyKey is generated if it is empty.
 	IdempotencyKey string
 	// KeepLogs states that the logs beside Path belong to Source. Otherwise a database replaces them; see api.CommitRequest.
@@ -75,7 +77,7 @@ func (c *Client) Save(ctx context.Context, namespace api.NamespaceID, save SaveR
 		KeepLogs:       save.KeepLogs,
 	}
 	saveFile := c.saveLargeFile
-	if save.Size <= SingleRequestSize && save.Size <= int64(chunking.BlockSize)*block.PageLength/2 {
+	if save.CheckSource == nil && save.Size <= SingleRequestSize && save.Size <= int64(chunking.BlockSize)*block.PageLength/2 {
 		saveFile = c.saveSmallFile
 	}
 	result, err := saveFile(ctx, namespace, save, chunking, commit)
@@ -120,6 +122,9 @@ func (c *Client) saveLargeFile(ctx context.Context, namespace api.NamespaceID, s
 			list, content, err = c.uploadSections(ctx, namespace, save, chunking)
 		} else {
 			content, err = c.RepeatUpload(ctx, namespace, list, save.Source, save.OnProgress, reportedHashes)
+		}
+		if err == nil && save.CheckSource != nil {
+			err = save.CheckSource()
 		}
 		if err != nil {
 			return err

@@ -30,7 +30,7 @@ func copyInput(ctx context.Context, output io.Writer, input io.Reader) (int64, e
 	return callUntilCanceled(ctx, func() (int64, error) { return io.Copy(output, input) })
 }
 
-// unchangedFile fails every read after the size or modification time of file differs from initial,
+// unchangedFile fails every read after the size, mtime or ctime of file differs from initial,
 // so that a revision is never a prefix or a mixture of two versions.
 type unchangedFile struct {
 	file    *os.File
@@ -40,12 +40,16 @@ type unchangedFile struct {
 // ReadAt implements io.ReaderAt.
 func (f unchangedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	byteCount, readError := f.file.ReadAt(buffer, offset)
-	current, err := f.file.Stat()
-	if err != nil {
+	if err := f.checkContent(); err != nil {
 		return 0, err
 	}
-	if current.Size() != f.initial.Size() || !current.ModTime().Equal(f.initial.ModTime()) {
-		return 0, fmt.Errorf("%s changed during the upload; repeat the command when it is complete", f.file.Name())
-	}
 	return byteCount, readError
+}
+
+func (f unchangedFile) checkContent() error {
+	current, err := f.file.Stat()
+	if err == nil && (current.Size() != f.initial.Size() || !current.ModTime().Equal(f.initial.ModTime()) || getChangeTime(current) != getChangeTime(f.initial)) {
+		return fmt.Errorf("%s changed during the upload; repeat the command when it is complete", f.file.Name())
+	}
+	return err
 }

@@ -80,11 +80,23 @@ func putFile(ctx context.Context, localPath string, target remote, baseRevision 
 			return result, err
 		}
 		save.Source = spool
+		// Some FUSE volumes report a file's size only after it has been read.
+		if current, err := file.Stat(); err == nil && info.Size() == 0 && current.Size() == save.Size && current.ModTime().Equal(info.ModTime()) {
+			info = current
+		}
+	}
+	if info.Mode().IsRegular() {
+		save.CheckSource = unchangedFile{file, info}.checkContent
 	}
 	if save.KeepLogs, err = hasMatchingLog(ctx, target, localPath); err != nil {
 		return result, err
 	}
 	bar := newProgressBar(save.Size, path.Base(target.path))
 	save.OnProgress = func(byteCount int64) { _ = bar.Add64(byteCount) } // A display error must not stop the upload.
-	return target.sdk.Save(ctx, target.namespace.ID, save)
+	if result, err = target.sdk.Save(ctx, target.namespace.ID, save); err == nil && save.CheckSource != nil {
+		if err := save.CheckSource(); err != nil {
+			return result, fmt.Errorf("the earlier content was saved as revision %d, but %w, with --base %[1]d", result.Revision, err)
+		}
+	}
+	return result, err
 }
