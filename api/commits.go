@@ -48,7 +48,7 @@ type Operation struct {
 	Blocks []BlockClaim `json:"blocks,omitempty"`
 	Pages  []block.Hash `json:"pages,omitempty"`
 	Attributes
-	// ConflictOf marks the target of a put, symlink, mkdir or move as a conflict
+	// ConflictOf marks the target of a put, symlink, mkdir, move, copy or undeletion as a conflict
 	// copy of another entry, which may be deleted. Later revisions keep the mark.
 	ConflictOf FileID `json:"conflict_of,omitzero"`
 

@@ -30,6 +30,9 @@ func (c *Client) Move(ctx context.Context, source, destination Location) (api.Fi
 	if err := state.copyRoot(ctx); err != nil {
 		return api.FileResult{}, fmt.Errorf("copy to the destination namespace: %w", err)
 	}
+	if err := state.copyConflicts(ctx); err != nil {
+		return api.FileResult{}, fmt.Errorf("mark the conflicts in the destination namespace; repeating the move resumes it: %w", err)
+	}
 	result, err := c.applyOperation(ctx, source.Namespace, api.NewDeleteOperation(state.root, state.source.Seq))
 	if err != nil {
 		err = fmt.Errorf("%q was copied to %q, but its deletion failed; repeating the move resumes it: %w", source.Path, destination.Path, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/companions"
@@ -21,7 +22,7 @@ type RestoreAction string
 const (
 	// RestoreDelete deletes an entry that was added later, with everything beneath it.
 	RestoreDelete RestoreAction = "delete"
-	// RestoreRevert gives an existing file its earlier content.
+	// RestoreRevert gives an existing file its earlier content, or an entry the earlier case of its name.
 	RestoreRevert RestoreAction = "revert"
 	// RestoreUndelete recreates an entry that was deleted or moved away.
 	RestoreUndelete RestoreAction = "undelete"
@@ -33,7 +34,10 @@ type RestoreChange struct {
 	Path   string        `json:"path"`
 	Kind   api.Kind      `json:"kind"`
 
-	operation api.Operation
+	// operations are committed together, because they have the same base revision.
+	operations []api.Operation
+	// sourceID is the entry that a RestoreUndelete recreates.
+	sourceID api.FileID
 }
 
 // RestorePlan is the preview of a restore.
@@ -49,7 +53,12 @@ type RestorePlan struct {
 	pastSeq, currentSeq api.Seq
 	restorations        []RestoreChange
 	trees               treePair
+	// movedRoot is the past state of the restored directory if that now has another path.
+	movedRoot api.FileInfo
 }
+
+// GetPastSeq returns the seq whose state the plan restores.
+func (p *RestorePlan) GetPastSeq() api.Seq { return p.pastSeq }
 
 // Restore is PlanRestore followed by RestorePlan.Apply.
 func (c *Client) Restore(ctx context.Context, past Location) (TreeResult, error) {
@@ -60,30 +69,47 @@ func (c *Client) Restore(ctx context.Context, past Location) (TreeResult, error)
 	return plan.Apply(ctx)
 }
 
-// PlanRestore lists the changes that return the file or directory tree at past.Path to its state at past.Seq. It changes nothing.
+// PlanRestore lists the changes that return the file or directory tree at past.Path to its state at past.Seq,
+// which StatRevision selects. An entry that has been moved since keeps its path. It changes nothing.
 func (c *Client) PlanRestore(ctx context.Context, past Location) (*RestorePlan, error) {
 	namespace, err := c.GetNamespace(ctx, past.Namespace)
 	if err != nil {
 		return nil, err
 	}
-	pastRoot, err := c.statLocation(ctx, past)
+	pastRoot, err := c.StatRevision(ctx, past)
 	if err != nil {
 		return nil, err
 	}
-	currentRoot, err := c.findLocation(ctx, Location{Namespace: past.Namespace, Path: past.Path, Seq: namespace.Seq})
+	return c.planRestoreOf(ctx, namespace, pastRoot, past)
+}
+
+func (c *Client) newRestorePlan(namespace api.Namespace, pastSeq api.Seq) *RestorePlan {
+	return &RestorePlan{
+		Changes: []RestoreChange{}, client: c, namespace: namespace.ID, historyID: namespace.HistoryID, pastSeq: pastSeq, currentSeq: namespace.Seq,
+	}
+}
+
+// planRestoreOf plans the changes that put pastRoot, an entry as of target.Seq, at target.Path.
+func (c *Client) planRestoreOf(ctx context.Context, namespace api.Namespace, pastRoot api.FileInfo, target Location) (*RestorePlan, error) {
+	currentRoot, err := c.findLocation(ctx, Location{Namespace: namespace.ID, Path: target.Path, Seq: namespace.Seq})
 	if err != nil {
 		return nil, err
 	}
-	plan := &RestorePlan{
-		Changes: []RestoreChange{}, client: c, namespace: past.Namespace, historyID: namespace.HistoryID, pastSeq: past.Seq, currentSeq: namespace.Seq,
+	plan := c.newRestorePlan(namespace, target.Seq)
+	if api.FoldName(pastRoot.Path) == api.FoldName(target.Path) {
+		target.Path = pastRoot.Path
+	} else if currentRoot.FileID == pastRoot.FileID {
+		if target.Path = currentRoot.Path; pastRoot.Kind == api.KindDirectory {
+			plan.movedRoot = pastRoot
+		}
 	}
-	plan.trees = treePair{c.openTree(ctx, past.Namespace, pastRoot, past.Seq), c.openTree(ctx, past.Namespace, currentRoot, namespace.Seq)}
+	plan.trees = treePair{c.openTree(ctx, namespace.ID, pastRoot, target.Seq), c.openTree(ctx, namespace.ID, currentRoot, namespace.Seq)}
 	defer plan.trees.close()
-	if err := plan.compareEntries(pastRoot, currentRoot); err != nil {
+	if err := plan.compareEntries(pastRoot, currentRoot, target.Path); err != nil {
 		return nil, err
 	}
 	if pastRoot.Kind == api.KindFile {
-		if err := plan.compareCompanions(ctx, pastRoot.Path); err != nil {
+		if err := plan.compareCompanions(ctx, pastRoot.Path, target.Path); err != nil {
 			return nil, err
 		}
 	}
@@ -101,21 +127,27 @@ func (p *RestorePlan) updateLocks(ctx context.Context) (err error) {
 }
 
 func (p *RestorePlan) addDeletion(current api.FileInfo) {
-	p.Changes = append(p.Changes, RestoreChange{RestoreDelete, current.Path, current.Kind, api.NewDeleteOperation(current, p.currentSeq)})
+	p.Changes = append(p.Changes, RestoreChange{
+		Action: RestoreDelete, Path: current.Path, Kind: current.Kind, operations: []api.Operation{api.NewDeleteOperation(current, p.currentSeq)},
+	})
 }
 
-// compareCompanions restores the files that are valid only with the file at primaryPath. A later write-ahead log would corrupt a restored database.
-func (p *RestorePlan) compareCompanions(ctx context.Context, primaryPath string) error {
+// compareCompanions restores the files that are valid only with the file at primaryPath, which was
+// at pastPrimaryPath. A later write-ahead log would corrupt a restored database.
+func (p *RestorePlan) compareCompanions(ctx context.Context, pastPrimaryPath, primaryPath string) error {
+	findCompanion := func(companionPath string, seq api.Seq) (api.FileInfo, error) {
+		if api.ValidatePath(companionPath) != nil {
+			return api.FileInfo{}, nil
+		}
+		return p.client.findLocation(ctx, Location{p.namespace, companionPath, seq})
+	}
 	for _, name := range companions.ListCompanionNames(path.Base(primaryPath)) {
 		companionPath := path.Join(path.Dir(primaryPath), name)
-		if len(name) > api.MaxNameBytes || len(companionPath) > api.MaxPathBytes {
-			continue
-		}
-		past, pastError := p.client.findLocation(ctx, Location{p.namespace, companionPath, p.pastSeq})
-		current, currentError := p.client.findLocation(ctx, Location{p.namespace, companionPath, p.currentSeq})
+		past, pastError := findCompanion(companions.RenameCompanion(name, pastPrimaryPath), p.pastSeq)
+		current, currentError := findCompanion(companionPath, p.currentSeq)
 		err := errors.Join(pastError, currentError)
 		if err == nil && past.Kind == api.KindFile && current.Kind != api.KindDirectory {
-			err = p.compareEntries(past, current)
+			err = p.compareEntries(past, current, companionPath)
 		} else if err == nil && current.Kind == api.KindFile {
 			p.addDeletion(current)
 		}
@@ -126,21 +158,16 @@ func (p *RestorePlan) compareCompanions(ctx context.Context, primaryPath string)
 	return nil
 }
 
-// compareEntries plans the changes that turn current, which is zero if absent, into past.
-func (p *RestorePlan) compareEntries(past, current api.FileInfo) error {
+// compareEntries plans the changes that turn current, the entry at targetPath or zero, into past.
+func (p *RestorePlan) compareEntries(past, current api.FileInfo, targetPath string) error {
 	if current.FileID != 0 && current.Kind != past.Kind {
 		p.addDeletion(current)
 		current = api.FileInfo{}
 	}
-	operation := api.Operation{Op: api.OpRestore, FileID: current.FileID, Path: past.Path, BaseRevision: current.Revision, SourceRevision: p.pastSeq}
 	if current.FileID == 0 {
-		p.restorations = append(p.restorations, RestoreChange{RestoreUndelete, past.Path, past.Kind, operation})
-	} else if past.Kind != api.KindDirectory && !hasSameContent(past, current) {
-		if current.FileID != past.FileID {
-			// A restore would prefer the past state of current, which was at another path.
-			operation.Op, operation.Source = api.OpCopy, past.Path
-		}
-		p.restorations = append(p.restorations, RestoreChange{RestoreRevert, past.Path, past.Kind, operation})
+		p.addUndeletion(past, targetPath)
+	} else {
+		p.addReversion(past, current, targetPath)
 	}
 	if past.Kind != api.KindDirectory {
 		return nil
@@ -150,8 +177,43 @@ func (p *RestorePlan) compareEntries(past, current api.FileInfo) error {
 			p.addDeletion(currentChild)
 			return nil
 		}
-		return p.compareEntries(pastChild, currentChild)
+		return p.compareEntries(pastChild, currentChild, path.Join(targetPath, path.Base(pastChild.Path)))
 	})
+}
+
+func newUndeleteChange(past api.FileInfo, targetPath string, pastSeq api.Seq) RestoreChange {
+	operation := api.Operation{Op: api.OpRestore, Path: targetPath, SourceRevision: pastSeq, ConflictOf: past.ConflictOf}
+	return RestoreChange{Action: RestoreUndelete, Path: targetPath, Kind: past.Kind, operations: []api.Operation{operation}, sourceID: past.FileID}
+}
+
+func (p *RestorePlan) addUndeletion(past api.FileInfo, targetPath string) {
+	change := newUndeleteChange(past, targetPath, p.pastSeq)
+	// The path of an api.OpRestore selects both its source and its target.
+	if operation := &change.operations[0]; p.movedRoot.FileID != 0 {
+		operation.ParentID, operation.Path = p.movedRoot.FileID, strings.TrimPrefix(past.Path, p.movedRoot.Path+"/")
+	} else if api.FoldName(past.Path) != api.FoldName(targetPath) {
+		change.convertUndeleteToCopy()
+	}
+	p.restorations = append(p.restorations, change)
+}
+
+func (p *RestorePlan) addReversion(past, current api.FileInfo, targetPath string) {
+	change := RestoreChange{Action: RestoreRevert, Path: targetPath, Kind: past.Kind}
+	if past.Kind != api.KindDirectory && !hasSameContent(past, current) {
+		operation := api.Operation{Op: api.OpRestore, FileID: current.FileID, BaseRevision: current.Revision, SourceRevision: p.pastSeq}
+		if current.FileID != past.FileID {
+			operation.Op, operation.SourceFileID = api.OpCopy, past.FileID
+		}
+		change.operations = append(change.operations, operation)
+	}
+	if pastName, name := path.Base(past.Path), path.Base(current.Path); pastName != name && api.FoldName(pastName) == api.FoldName(name) {
+		change.operations = append(change.operations, api.Operation{
+			Op: api.OpMove, FileID: current.FileID, BaseRevision: current.Revision, DestinationParentID: current.ParentID, Destination: pastName,
+		})
+	}
+	if len(change.operations) > 0 {
+		p.restorations = append(p.restorations, change)
+	}
 }
 
 // CheckLocks returns a problem with api.CodeLocked if the plan has Locks.
@@ -187,9 +249,15 @@ type restoreRun struct {
 // commitBatch commits batch, which it modifies. It splits a batch that exceeds a limit of one commit.
 func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) error {
 	for retryCount := 0; len(batch) > 0; retryCount++ {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		commit := Commit{HistoryID: r.plan.historyID, KeepLogs: true} // The plan includes the logs, possibly in another commit.
-		for _, change := range batch {
-			commit.Operations = append(commit.Operations, change.operation)
+		var changeIndexes []int                                       // Of each operation.
+		for index, change := range batch {
+			for _, operation := range change.operations {
+				commit.Operations, changeIndexes = append(commit.Operations, operation), append(changeIndexes, index)
+			}
 		}
 		result, err := r.plan.client.Commit(ctx, r.plan.namespace, commit)
 		if err == nil {
@@ -206,7 +274,7 @@ func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) err
 		if !isProblem || problem.OperationIndex == nil || !slices.Contains([]api.Code{api.CodeConflict, api.CodeLocked, api.CodePurged}, problem.Code) {
 			return err
 		}
-		refusedIndex := *problem.OperationIndex
+		refusedIndex := changeIndexes[*problem.OperationIndex]
 		if problem.Code != api.CodeConflict || !batch[refusedIndex].convertUndeleteToCopy() {
 			r.skips = append(r.skips, fmt.Errorf("skipped %q: %w", batch[refusedIndex].Path, problem))
 			batch = slices.Delete(batch, refusedIndex, refusedIndex+1)
@@ -221,12 +289,15 @@ func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) err
 
 // convertUndeleteToCopy is for an entry that was moved out of the tree, and so cannot be undeleted.
 func (c *RestoreChange) convertUndeleteToCopy() (wasUndelete bool) {
-	operation := &c.operation
-	wasUndelete = operation.Op == api.OpRestore && operation.BaseRevision == 0
-	if wasUndelete && c.Kind == api.KindDirectory {
-		operation.Op, operation.SourceRevision = api.OpMkdir, 0
-	} else if wasUndelete {
-		operation.Op, operation.Source = api.OpCopy, operation.Path
+	operation := c.operations[0]
+	if c.Action != RestoreUndelete || operation.Op != api.OpRestore {
+		return false
 	}
-	return wasUndelete
+	if c.Kind == api.KindDirectory {
+		operation.Op, operation.SourceRevision = api.OpMkdir, 0
+	} else {
+		operation.Op, operation.SourceFileID = api.OpCopy, c.sourceID
+	}
+	c.operations = []api.Operation{operation} // The plan shares the previous slice.
+	return true
 }

@@ -12,7 +12,7 @@ import (
 // planCompanions returns the operations that resolve conflict for the files that are valid only with
 // its two versions, such as write-ahead logs. They belong in the same commit as those of planResolution.
 func planCompanions(ctx context.Context, sdk *client.Client, namespace api.NamespaceID, conflict api.Conflict, keptVersion string) (operations []api.Operation, err error) {
-	if keptVersion == keepBoth || conflict.Copy.Kind != api.KindFile || keptVersion == keepCopy && !hasTwoVersions(conflict) {
+	if keptVersion == keepBoth || conflict.Copy.Kind != api.KindFile || keptVersion == keepCopy && api.FoldName(conflict.Original.Path) == api.FoldName(conflict.Copy.Path) {
 		return nil, nil
 	}
 	// findFile returns a zero FileID if there is no file at filePath.

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 )
 
 func init() {
@@ -19,8 +20,15 @@ func init() {
 	withGuardedRemote(command, func(command *cobra.Command, source remote, arguments []string) error {
 		ctx, seq := command.Context(), cmp.Or(api.Seq(revision), source.namespace.Seq)
 		file, err := source.stat(ctx, seq)
+		if revision != 0 {
+			file, err = source.sdk.StatRevision(ctx, source.getLocation(seq))
+		}
 		if err != nil {
 			return err
+		}
+		past := client.Location{Namespace: source.namespace.ID, Path: file.Path, Seq: seq}
+		if api.FoldName(file.Path) != api.FoldName(source.path) {
+			file.Path = source.path // A destination directory receives the name in SOURCE.
 		}
 		destination, err := resolveRemote(ctx, source.sdk, arguments[1])
 		if err == nil {
@@ -29,7 +37,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		result, err := source.sdk.Copy(showTreeProgress(ctx, "copying"), source.getLocation(seq), destination.getLocation(api.Seq(baseRevision)))
+		result, err := source.sdk.Copy(showTreeProgress(ctx, "copying"), past, destination.getLocation(api.Seq(baseRevision)))
 		if err != nil {
 			return err
 		}

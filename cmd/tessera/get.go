@@ -27,7 +27,7 @@ LOCAL is replaced only after the whole file has been downloaded and verified.`,
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(2),
 		RunE: withRemote(0, func(command *cobra.Command, source remote, arguments []string) error {
-			file, err := source.stat(command.Context(), api.Seq(revision))
+			file, err := source.sdk.StatRevision(command.Context(), source.getLocation(api.Seq(revision)))
 			if err != nil {
 				return err
 			}

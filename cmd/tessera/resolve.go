@@ -82,6 +82,16 @@ func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptV
 	if err != nil {
 		return err
 	}
+	if keptVersion == keepCopy && conflict.Original.Op == api.ChangeDelete {
+		// The listing has the path at the time of the deletion, and the parent may have been moved since.
+		parent, err := sdk.Stat(command.Context(), target.namespace.ID, client.Query{FileID: conflict.Original.ParentID})
+		if api.GetCode(err) == api.CodeNotFound {
+			parent.FileID, parent.Path = conflict.Copy.ParentID, path.Dir(conflict.Copy.Path)
+		} else if err != nil {
+			return err
+		}
+		conflict.Original.ParentID, conflict.Original.Path = parent.FileID, path.Join(parent.Path, path.Base(conflict.Original.Path))
+	}
 	companionOperations, err := planCompanions(command.Context(), sdk, target.namespace.ID, conflict, keptVersion)
 	if err != nil {
 		return err
@@ -118,9 +128,9 @@ func planResolution(conflict api.Conflict, keptVersion string, seq api.Seq) []ap
 		return []api.Operation{check, api.NewDeleteOperation(conflictCopy, seq)}
 	case keptVersion == keepOriginal:
 		return []api.Operation{api.NewDeleteOperation(conflictCopy, seq)}
-	case keptVersion == keepBoth || !hasTwoVersions(conflict):
+	case keptVersion == keepBoth || original.Path == conflictCopy.Path:
 		return []api.Operation{{Op: api.OpResolve, FileID: conflictCopy.FileID, BaseRevision: conflictCopy.Revision}}
-	case original.Kind == conflictCopy.Kind && original.Kind != api.KindDirectory:
+	case hasTwoVersions(conflict) && original.Kind == conflictCopy.Kind && original.Kind != api.KindDirectory:
 		// A new revision of the original keeps its history and lock.
 		replacement := api.Operation{Op: api.OpCopy, FileID: original.FileID, BaseRevision: original.Revision, SourceFileID: conflictCopy.FileID}
 		return []api.Operation{replacement, api.NewDeleteOperation(conflictCopy, seq)}
@@ -128,6 +138,9 @@ func planResolution(conflict api.Conflict, keptVersion string, seq api.Seq) []ap
 	move := api.Operation{
 		Op: api.OpMove, FileID: conflictCopy.FileID, BaseRevision: conflictCopy.Revision,
 		DestinationParentID: original.ParentID, Destination: path.Base(original.Path),
+	}
+	if !hasTwoVersions(conflict) {
+		return append(planResolution(conflict, keepBoth, seq), move) // It conflicts if another entry has taken the name.
 	}
 	return append(planResolution(conflict, keepBoth, seq), api.NewDeleteOperation(original, seq), move)
 }

@@ -25,30 +25,20 @@ func init() {
 
 A restore adds revisions and erases none, so it can be undone by another restore.
 Entries created in a restored directory after that time are deleted.
-If another user has locked an affected file, nothing is changed.`,
+If another user has locked an affected file, nothing is changed.
+Repeat an interrupted command to complete it.`,
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
 	}
-	withGuardedRemote(command, func(command *cobra.Command, target remote, _ []string) (err error) {
-		seq := api.Seq(revision)
-		switch {
-		case command.Flags().Changed("time"):
-			seq, err = findSeqAtTime(command.Context(), target, timeText)
-		case !command.Flags().Changed("revision"):
-			seq, err = findSeqBeforeDeletion(command.Context(), target)
-		case seq == 0:
-			err = newUsageError("--revision is 0, expected at least 1")
-		}
-		if err != nil {
-			return err
-		}
-		plan, err := target.sdk.PlanRestore(command.Context(), target.getLocation(seq))
+	withGuardedRemote(command, func(command *cobra.Command, target remote, _ []string) error {
+		plan, err := planRestore(command, target, api.Seq(revision), timeText)
 		if err == nil && command.Flags().Changed("device") {
 			err = plan.LimitToDevice(command.Context(), deviceID)
 		}
 		if err != nil {
 			return err
 		}
+		seq := plan.GetPastSeq()
 		if isDryRun {
 			return errors.Join(printRestorePlan(plan, seq), plan.CheckLocks())
 		}
@@ -64,6 +54,24 @@ If another user has locked an affected file, nothing is changed.`,
 	command.Flags().StringVar(&deviceID, "device", "", "undo only the changes of the device with this `ID`; entries that other devices changed stay")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
 	rootCommand.AddCommand(command)
+}
+
+func planRestore(command *cobra.Command, target remote, seq api.Seq, timeText string) (plan *client.RestorePlan, err error) {
+	ctx := command.Context()
+	switch {
+	case command.Flags().Changed("time"):
+		if seq, err = findSeqAtTime(ctx, target, timeText); err != nil {
+			return nil, err
+		}
+	case !command.Flags().Changed("revision"):
+		if plan, err = target.sdk.PlanUndelete(ctx, target.namespace.ID, target.path); errors.Is(err, client.ErrNotDeleted) {
+			err = newUsageError("%v; pass --revision or --time", err)
+		}
+		return plan, err
+	case seq == 0:
+		return nil, newUsageError("--revision is 0, expected at least 1")
+	}
+	return target.sdk.PlanRestore(ctx, target.getLocation(seq))
 }
 
 func summarizeRestorePlan(plan *client.RestorePlan) string {
@@ -86,12 +94,16 @@ func printRestorePlan(plan *client.RestorePlan, seq api.Seq) error {
 	})
 }
 
+// parsePastTime takes a time with whole seconds as the end of that second, because listings truncate times.
 func parsePastTime(text string, now time.Time) (time.Time, error) {
 	if duration, err := parseDuration(text); err == nil {
 		return now.Add(-duration.Abs()), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
 		if instant, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+			if hasSeconds := layout == time.RFC3339 || layout == time.DateTime; hasSeconds && !strings.ContainsAny(text, ".,") {
+				instant = instant.Add(time.Second - time.Nanosecond)
+			}
 			return instant, nil
 		}
 	}
@@ -113,24 +125,4 @@ func findSeqAtTime(ctx context.Context, target remote, text string) (api.Seq, er
 		err = fmt.Errorf("namespace %q has no commit at or before %s", target.namespace.Name, instant.Format(time.RFC3339))
 	}
 	return seq, err
-}
-
-// findSeqBeforeDeletion returns the last seq at which target existed, whether it or an ancestor was deleted.
-func findSeqBeforeDeletion(ctx context.Context, target remote) (api.Seq, error) {
-	if _, err := target.stat(ctx, 0); err == nil {
-		return 0, newUsageError("%q is not deleted; pass --revision or --time", target.path)
-	} else if api.GetCode(err) != api.CodeNotFound {
-		return 0, err
-	}
-	for deleted, err := range target.sdk.List(ctx, target.namespace.ID, client.Deleted, client.Query{}) {
-		if err != nil {
-			return 0, err
-		}
-		if strings.HasPrefix(api.FoldName(target.path+"/"), api.FoldName(deleted.Path+"/")) {
-			if _, err := target.stat(ctx, deleted.Revision-1); api.GetCode(err) != api.CodeNotFound {
-				return deleted.Revision - 1, err
-			}
-		}
-	}
-	return 0, fmt.Errorf("namespace %q has no deleted entry at %q", target.namespace.Name, target.path)
 }
