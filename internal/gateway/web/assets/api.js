@@ -17,6 +17,9 @@ export class Problem extends Error {
     super(body?.detail ?? (status ? `The server answered with status ${status}.` : 'The server is unreachable.'));
     this.status = status;
     this.code = body?.code;
+    this.operationIndex = body?.operation_index;
+    /** Whether an attempt of the request may have been applied. */
+    this.isOutcomeUnknown = false;
   }
 }
 
@@ -38,11 +41,14 @@ export const formatUserURL = (user, suffix = '') => `/v1/users/${encodeURICompon
 export async function sendWithRetries(send) {
   const headers = {'Idempotency-Key': crypto.randomUUID()};
   if (session.identity) headers['Tessera-Session'] = session.identity.device;
+  let isOutcomeUnknown = false;
   for (let attempt = 1; ; attempt++) {
     try {
       return await send(headers);
     } catch (error) {
       if (error.status === 401 && session.identity) dispatchEvent(new Event('session-changed'));
+      isOutcomeUnknown ||= isRetryable(error) && error.status !== 429;
+      if (error instanceof Problem) error.isOutcomeUnknown = isOutcomeUnknown;
       if (!isRetryable(error) || attempt === MAX_ATTEMPTS) throw error;
       await sleep(RETRY_DELAY_MS * (1 + Math.random()));
     }
@@ -60,11 +66,39 @@ export function sendRequest(method, url, body, extraHeaders) {
       throw new Problem(0);
     }
     if (!response.ok) throw new Problem(response.status, result);
+    if (!result && response.status !== 204) throw new Problem(0); // A proxy has answered with a page of its own.
     return result;
   });
 }
 
+/** Makes one attempt to send the bytes in body. It uses XMLHttpRequest, because fetch reports no upload progress. */
+export function sendWithProgress(method, url, body, headers, onProgress, signal) {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const request = new XMLHttpRequest();
+    const abortRequest = () => request.abort();
+    request.open(method, url);
+    for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
+    request.responseType = 'json';
+    request.upload.onprogress = (event) => onProgress(event.loaded);
+    request.onload = () => {
+      if (request.status >= 300) reject(new Problem(request.status, request.response));
+      else if (request.response) resolve(request.response);
+      else reject(new Problem(0)); // A proxy has answered with a page of its own.
+    };
+    request.onerror = () => reject(new Problem(0));
+    request.onabort = () => reject(signal?.reason ?? new Problem(0));
+    request.onloadend = () => signal?.removeEventListener('abort', abortRequest);
+    signal?.addEventListener('abort', abortRequest);
+    request.send(body);
+  });
+}
+
 export const readNamespace = (namespace, suffix, parameters) => sendRequest('GET', formatNamespaceURL(namespace, suffix, parameters));
+
+/** Resolves to the entry that parameters select, or to null if it is absent or purged. */
+export const findEntry = (namespace, parameters) =>
+  readNamespace(namespace, 'stat', parameters).catch((error) => ['not_found', 'purged'].includes(error.code) ? null : Promise.reject(error));
 
 /** Resolves to the end of the journal, so that several reads can describe one state. */
 export const readSeq = async (namespace) => (await sendRequest('GET', `/v1/namespaces/${namespace.id}`)).seq;

@@ -3,20 +3,22 @@
 
 /** @import {FileInfo, Namespace} from './types.js' */
 
-import {readNamespace, session} from './api.js';
+import {readNamespace} from './api.js';
 
 const HISTORY_LENGTH = 100;
 
-/** @type {(namespace: Namespace, fileID: number) => string} */
-const formatBaseKey = (namespace, fileID) => `base/${session.identity.user}/${namespace.history_id}/${namespace.id}/${fileID}`;
+/** @type {(user: string, namespace: Namespace, fileID: number) => string} */
+const formatBaseKey = (user, namespace, fileID) => `base/${user}/${namespace.history_id}/${namespace.id}/${fileID}`;
 
 /**
+ * @param {string} user
  * @param {Namespace} namespace
  * @param {{file_id: number, revision: number}} file
  */
-export function recordBase(namespace, {file_id, revision}) {
+export function recordBase(user, namespace, {file_id, revision}) {
+  const key = formatBaseKey(user, namespace, file_id);
   try {
-    localStorage.setItem(formatBaseKey(namespace, file_id), JSON.stringify({revision}));
+    localStorage.setItem(key, JSON.stringify({revision}));
   } catch {
     localStorage.clear(); // The quota is exhausted. Without a record, an upload asks before it replaces a file.
   }
@@ -24,16 +26,17 @@ export function recordBase(namespace, {file_id, revision}) {
 
 /**
  * Reports whether another user has changed the content of file since its base, so that an upload lacks that change.
+ * @param {string} user
  * @param {Namespace} namespace
  * @param {FileInfo} file
  */
-export async function hasUnseenEdit(namespace, file) {
-  const base = JSON.parse(localStorage.getItem(formatBaseKey(namespace, file.file_id)) ?? 'null');
+export async function hasUnseenEdit(user, namespace, file) {
+  const base = JSON.parse(localStorage.getItem(formatBaseKey(user, namespace, file.file_id)) ?? 'null');
   if (!base || base.revision === file.revision) return false;
   /** @type {{files: FileInfo[]}} */
   const {files: history} = await readNamespace(namespace, 'history', {file_id: file.file_id, limit: HISTORY_LENGTH});
   const revisions = history.filter((past) => past.op !== 'delete');
   const lastEdit = revisions.find((past, index) => past.content_id !== revisions[index + 1]?.content_id);
   const baseContentID = revisions.find((past) => past.revision === base.revision)?.content_id;
-  return baseContentID !== file.content_id && lastEdit?.user !== session.identity.user;
+  return baseContentID !== file.content_id && lastEdit?.user !== user;
 }

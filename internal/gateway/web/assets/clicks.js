@@ -10,7 +10,7 @@ const shiftTimes = new WeakMap();
  * Records that row has taken the position of another item.
  * @param {Element} row
  */
-export const recordShift = (row) => shiftTimes.set(row, performance.now());
+export const recordShift = (row, time = performance.now()) => shiftTimes.set(row, time);
 
 /**
  * Reports whether event continues a double click, or hits a row that has only just moved there. A key press has detail 0.

@@ -3,12 +3,12 @@
 
 /** @import {FileInfo, ListedFile, Namespace, Operation} from './types.js' */
 
-import {commitOperations, createOperation, readNamespace, readSeq} from './api.js';
+import {commitOperations, createOperation, findEntry, readNamespace, readSeq} from './api.js';
 import {planCompanions} from './companions.js';
 import {createDownloadLink, createFilePreview} from './details.js';
 import {confirmDirectoryDeletion} from './directory-deletion.js';
 import {createButton, createElement, createHint, createListRenderer, createToolbar, showNotification} from './dom.js';
-import {describeRevision, formatSize, formatTime, getBaseName} from './format.js';
+import {describeRevision, formatSize, formatTime, getBaseName, joinPath} from './format.js';
 
 const CHANGED_MESSAGE = 'Something in this conflict has changed since it was shown, so nothing was done. Review it again.';
 
@@ -30,18 +30,36 @@ function planReplacement(original, copy) {
 }
 
 /**
+ * Returns each of files with its path at its own revision. The list of conflicts does not say at which seq its paths are valid.
+ * @param {Namespace} namespace
+ * @param {FileInfo[]} files
+ * @returns {Promise<Record<number, ListedFile>>}
+ */
+const readRevisions = async (namespace, files) => Object.fromEntries(await Promise.all(files.filter(({kind}) => kind === 'file')
+  .map(async ({file_id, revision}) => [file_id, {...await readNamespace(namespace, 'stat', {file_id, revision}), seq: revision}])));
+
+/**
  * @param {Namespace} namespace
  * @param {string} title
  * @param {ListedFile} file
  * @param {Element} keepButton
+ * @param {Promise<Record<number, ListedFile>>} revisions
  */
-function createVersion(namespace, title, file, keepButton) {
+function createVersion(namespace, title, file, keepButton, revisions) {
   const isFile = file.kind === 'file';
+  const preview = createElement('div.preview', {}, !isFile && createHint(`A ${file.kind}.`));
+  const actions = createElement('div.row', {}, keepButton);
+  if (isFile) {
+    revisions.then((byFileID) => {
+      preview.replaceWith(createFilePreview(namespace, byFileID[file.file_id]));
+      actions.append(createDownloadLink(namespace, byFileID[file.file_id]));
+    }, (error) => preview.append(createHint(error.message)));
+  }
   return createElement('div.stack', {},
     createElement('h3', {}, title),
     createHint(isFile ? `${describeRevision(file)} · ${formatSize(file.size)}` : `Changed by ${file.user}, ${formatTime(file.time)}`),
-    isFile ? createFilePreview(namespace, file) : createElement('div.preview', {}, createHint(`A ${file.kind}.`)),
-    createElement('div.row', {}, keepButton, isFile && createDownloadLink(namespace, file)));
+    preview,
+    actions);
 }
 
 /**
@@ -61,6 +79,7 @@ const createDeletion = (deletion, keepButton) => createElement('div.stack', {},
  */
 function createConflictCard(namespace, original, copy) {
   const hasOriginal = original.file_id !== copy.file_id && !['delete', 'purge'].includes(original.op ?? '');
+  const revisions = readRevisions(namespace, hasOriginal ? [original, copy] : [copy]);
 
   /** @param {Operation[]} operations */
   async function resolveConflict(operations) {
@@ -76,11 +95,22 @@ function createConflictCard(namespace, original, copy) {
     [...hasOriginal ? [createOperation('check', original)] : [], createOperation('delete', shown), ...await planCompanions(namespace, copy)]);
   const discardOriginal = () => discardVersion(original, async (shown) => [...planReplacement(shown, copy), ...await planCompanions(namespace, copy, original)]);
   const keepBoth = () => resolveConflict([createOperation('resolve', copy)]);
+  async function takeOriginalName() {
+    if (original.file_id === copy.file_id) return keepBoth();
+    const parent = await findEntry(namespace, {file_id: original.parent_id}) ?? await readNamespace(namespace, 'stat', {file_id: copy.parent_id});
+    const destination = getBaseName(original.path);
+    const path = joinPath(parent.path, destination);
+    if (path.toLowerCase() === copy.path.toLowerCase()) return keepBoth();
+    if (await findEntry(namespace, {path})) throw new Error(`Another entry is now called ${path}. Rename or delete it, or select "Keep both".`);
+    const move = createOperation('move', copy, {destination_parent_id: parent.file_id, destination});
+    return resolveConflict([createOperation('resolve', copy), move, ...await planCompanions(namespace, copy, {path})]);
+  }
+  const hasTwoNames = hasOriginal || getBaseName(original.path) !== getBaseName(copy.path);
   return createElement('section.card.stack', {'aria-label': copy.path},
-    createToolbar(createElement('h2', {}, original.path || copy.path), hasOriginal && createButton('Keep both', keepBoth)),
+    createToolbar(createElement('h2', {}, original.path || copy.path), hasTwoNames && createButton('Keep both', keepBoth)),
     createElement('div.versions', {},
-      hasOriginal ? createVersion(namespace, 'Original', original, createButton('Keep original', discardCopy)) : createDeletion(original, createButton('Keep deleted', discardCopy)),
-      createVersion(namespace, 'Conflict copy', copy, createButton('Keep copy', hasOriginal ? discardOriginal : keepBoth))));
+      hasOriginal ? createVersion(namespace, 'Original', original, createButton('Keep original', discardCopy), revisions) : createDeletion(original, createButton('Keep deleted', discardCopy)),
+      createVersion(namespace, 'Conflict copy', copy, createButton('Keep copy', hasOriginal ? discardOriginal : takeOriginalName), revisions)));
 }
 
 /** @param {{namespace: Namespace}} context */

@@ -1,6 +1,6 @@
 // The dialog of one entry: preview, actions and history.
 
-import {commitOperations, createOperation, formatNamespaceURL, readListing, readNamespace, readSeq, sendRequest} from './api.js';
+import {commitOperations, createOperation, formatNamespaceURL, readListing, readNamespace, readSeq, sendRequest, session} from './api.js';
 import {recordBase} from './bases.js';
 import {planCompanionRestore} from './companions.js';
 import {openConfirmation, openDialog} from './dialogs.js';
@@ -20,7 +20,7 @@ const formatContentURL = (namespace, file, preview) => formatNamespaceURL(namesp
 export const createFilePreview = (namespace, file) => createPreview(getBaseName(file.path), file.size, formatContentURL(namespace, file, true));
 
 export const createDownloadLink = (namespace, file) =>
-  createElement('a.button', {href: formatContentURL(namespace, file), download: getBaseName(file.path), onclick: () => recordBase(namespace, file)}, 'Download');
+  createElement('a.button', {href: formatContentURL(namespace, file), download: getBaseName(file.path), onclick: () => recordBase(session.identity.user, namespace, file)}, 'Download');
 
 function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
   return createTable({
@@ -29,8 +29,14 @@ function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
     load: (count) => readListing(count, (paging) => readNamespace(namespace, 'history', {file_id: file.file_id, ...paging})),
     renderCells(past) {
       const hasContent = past.kind === 'file' && !['delete', 'purge'].includes(past.op);
-      const restoreRevision = async () => commitAndClose(
-        [createOperation('restore', file, {source_revision: past.revision}), ...await planCompanionRestore(namespace, file, past)], `Restored revision ${past.revision}.`);
+      async function restoreRevision() {
+        const companionOperations = await planCompanionRestore(namespace, file, past);
+        const hasCurrentContent = past.content_id === file.content_id && past.executable === file.executable;
+        if (hasCurrentContent && companionOperations.length === 0) {
+          throw new Error(`The file already has the content of revision ${past.revision}. To change its name or folder, select "Rename or move".`);
+        }
+        await commitAndClose([createOperation('restore', file, {source_revision: past.revision}), ...companionOperations], `Restored revision ${past.revision}.`);
+      }
       const actions = past.revision === file.revision ? createBadge('Current') : hasContent && [
         createDownloadLink(namespace, {...past, seq: past.revision}),
         canEdit && createButton('Restore', restoreRevision, '', {'aria-label': `Restore revision ${past.revision}`}),

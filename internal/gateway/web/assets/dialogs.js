@@ -1,3 +1,4 @@
+import {recordShift} from './clicks.js';
 import {createButton, createElement, createField, createHint, createRow, createToolbar, showNotification} from './dom.js';
 
 /** Opens a modal dialog, which Escape closes. */
@@ -28,12 +29,18 @@ export function openForm(title, fields, submitLabel, submit) {
 
 export const openConfirmation = (title, message, submitLabel, submit) => openForm(title, [createElement('p', {}, message)], submitLabel, submit);
 
+let lastAnswerTime = -Infinity;
+
 /** Resolves to the selected label, or to null if the dialog is closed. */
 export function promptChoice(title, content, labels) {
   return new Promise((resolve) => {
     const buttons = labels.map((label, index) => createButton(label, () => dialog.close(label), index ? '' : 'primary'));
     const dialog = openDialog(title, [content, createRow(buttons)]);
-    dialog.addEventListener('close', () => resolve(dialog.returnValue || null));
+    recordShift(dialog, lastAnswerTime); // It takes the position of the previous prompt.
+    dialog.addEventListener('close', () => {
+      lastAnswerTime = performance.now();
+      resolve(dialog.returnValue || null);
+    });
   });
 }
 

@@ -43,6 +43,11 @@ async function listEntries(directory) {
  */
 async function enqueueEntry(namespace, resolveParent, entry, selection) {
   const label = joinPath(...entry.fullPath.split('/'));
+  if (!entry.name) {
+    // Chromium gives no name to an entry whose name is not UTF-8. The entry then denotes its parent.
+    enqueueTask(`${label}/?`, () => Promise.reject(new Error(`A name in ${label} is not valid UTF-8. Rename that file or folder, and drop it again.`)));
+    return;
+  }
   if (entry.isFile) {
     enqueueUpload(namespace, resolveParent, label, () => new Promise((resolve, reject) => /** @type {FileSystemFileEntry} */ (entry).file(resolve, reject)), selection);
     return;

@@ -52,10 +52,7 @@ async function mountView(view) {
 
 async function createPage(signal) {
   const [, section, ...parameters] = location.hash.split('/').map(decodeURIComponent);
-  if (PUBLIC_PAGES.has(section)) {
-    session.identity = null;
-    return PUBLIC_PAGES.get(section)(parameters);
-  }
+  if (PUBLIC_PAGES.has(section)) return PUBLIC_PAGES.get(section)(parameters);
   session.identity ??= await sendRequest('GET', '/v1/me');
   if (section === 'authorize') return createAuthorizationPage(parameters);
   const {namespaces, stale} = await sendRequest('GET', '/v1/namespaces?partial=true')

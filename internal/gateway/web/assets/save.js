@@ -2,15 +2,19 @@
 // Saves one local file without overwriting a revision that the user has not seen.
 // Requests name the directory or the file by ID, so a concurrent rename cannot redirect them.
 
-/** @import {Choice, FileInfo, Outcome, PutRequest, Upload} from './types.js' */
+/** @import {Choice, Content, FileInfo, Outcome, PutRequest, Upload} from './types.js' */
 
-import {Problem, formatNamespaceURL, isRetryable, readNamespace, readSeq, sendWithRetries, session} from './api.js';
+import {Problem, findEntry, formatNamespaceURL, readNamespace, readSeq, sendRequest, sendWithProgress, sendWithRetries} from './api.js';
 import {hasUnseenEdit, recordBase} from './bases.js';
+import {prepareContent} from './content.js';
 import {joinPath} from './format.js';
 
 const MAX_NAME_BYTES = 255;
 const MAX_LABEL_BYTES = 40;
 const MAX_SAVE_ATTEMPTS = 5;
+
+/** A commit got no answer. Calling saveFile again repeats it under its idempotency key. */
+export class UnknownOutcomeError extends Error {}
 
 /**
  * @param {string} text
@@ -22,12 +26,12 @@ function truncateText(text, maxBytes) {
 
 /**
  * Follows the sync client's convention: "cut (conflict ana browser 2027-01-08).prproj".
- * @param {string} name
+ * @param {Upload} upload
  * @param {number} attempt
  */
-function formatConflictName(name, attempt) {
+function formatConflictName({content: {name}, identity}, attempt) {
   const [, stem, extension = ''] = name.match(/^(.+?)(\.\w{1,31})?$/s) ?? [];
-  const author = [session.identity.user, session.identity.device_name].map((text) => truncateText(text.replace(/[^\p{L}\p{Nd}_@]/gu, '-'), MAX_LABEL_BYTES));
+  const author = [identity.user, identity.device_name].map((text) => truncateText(text.replace(/[^\p{L}\p{Nd}_@]/gu, '-'), MAX_LABEL_BYTES));
   const suffix = ` (conflict ${author.join(' ')} ${new Date().toISOString().slice(0, 10)}${attempt > 1 ? ` ${attempt}` : ''})${extension}`;
   return truncateText(stem, MAX_NAME_BYTES - new TextEncoder().encode(suffix).length) + suffix;
 }
@@ -38,35 +42,30 @@ function formatConflictName(name, attempt) {
  * @param {string} name
  * @returns {Promise<FileInfo | null>}
  */
-async function findEntry({namespace, resolveDirectory}, name) {
+async function findSibling({namespace, resolveDirectory}, name) {
   const directoryID = await resolveDirectory();
   const seq = await readSeq(namespace);
   const directory = await readNamespace(namespace, 'stat', {file_id: directoryID, revision: seq})
     .catch((error) => Promise.reject(error.code === 'not_found' ? new Error('The folder has been deleted.') : error));
-  return readNamespace(namespace, 'stat', {path: joinPath(directory.path, name), revision: seq})
-    .catch((error) => ['not_found', 'purged'].includes(error.code) ? null : Promise.reject(error));
+  return findEntry(namespace, {path: joinPath(directory.path, name), revision: seq});
 }
 
 /**
- * Uses XMLHttpRequest, because fetch reports no upload progress.
+ * Commits content, and resolves to the file's ID and revision. Aborting the request would not undo it, so it ignores upload.signal.
  * @param {Upload} upload
- * @param {string} url
- * @param {Record<string, string>} headers
+ * @param {PutRequest} request
+ * @param {Content} content
  */
-function sendContent({content, signal, onProgress}, url, headers) {
-  return new Promise((resolve, reject) => {
-    signal.throwIfAborted();
-    const request = new XMLHttpRequest();
-    request.open('PUT', url);
-    for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
-    request.responseType = 'json';
-    request.upload.onprogress = (event) => onProgress(event.loaded);
-    request.onload = () => request.status < 300 ? resolve(request.response) : reject(new Problem(request.status, request.response));
-    request.onerror = () => reject(new Problem(0));
-    request.onabort = () => reject(signal.reason);
-    signal.onabort = () => request.abort();
-    request.send(content);
-  });
+async function commitContent({namespace, identity, onProgress}, {name, parameters, baseRevision = 0, idempotencyKey}, content) {
+  const headers = {'Idempotency-Key': idempotencyKey, 'Tessera-Session': identity.device};
+  const {history_id} = namespace; // Revisions repeat after a restore.
+  if (!(content instanceof Uint8Array)) {
+    const operations = [{op: 'put', path: name, ...parameters, base_revision: baseRevision, ...content}];
+    return (await sendRequest('POST', formatNamespaceURL(namespace, 'commits'), {operations, history_id}, headers)).files[0];
+  }
+  const url = formatNamespaceURL(namespace, `files/${name}`, parameters);
+  const conditions = {'Tessera-History-Id': history_id, ...baseRevision ? {'If-Match': `"${baseRevision}"`} : {'If-None-Match': '*'}};
+  return sendWithRetries(() => sendWithProgress('PUT', url, content, {...headers, ...conditions}, onProgress, undefined));
 }
 
 /**
@@ -76,21 +75,20 @@ function sendContent({content, signal, onProgress}, url, headers) {
  * @returns {Promise<Outcome | null>}
  */
 async function putFile(upload, request) {
-  const {namespace} = upload;
-  const url = formatNamespaceURL(namespace, `files/${request.name}`, request.parameters);
-  const headers = {
-    'Idempotency-Key': request.idempotencyKey ??= crypto.randomUUID(),
-    'Tessera-History-Id': namespace.history_id, // Revisions repeat after a restore.
-    ...request.baseRevision ? {'If-Match': `"${request.baseRevision}"`} : {'If-None-Match': '*'},
-  };
+  const content = upload.preparedContent ??= await prepareContent(upload);
+  const isRepeated = request === upload.unansweredRequest;
+  if (!isRepeated) upload.signal.throwIfAborted();
+  request.idempotencyKey ??= crypto.randomUUID();
   delete upload.unansweredRequest;
   try {
-    recordBase(namespace, await sendWithRetries((/** @type {object} */ sessionHeaders) => sendContent(upload, url, {...sessionHeaders, ...headers})));
+    recordBase(upload.identity.user, upload.namespace, await commitContent(upload, request, content));
     return request.parameters.conflict_of ? 'conflict' : 'saved';
   } catch (error) {
-    if (error instanceof Problem && ['conflict', 'locked'].includes(error.code)) return null;
-    if (isRetryable(error)) upload.unansweredRequest = request;
-    throw error;
+    if (!(error instanceof Problem)) throw error;
+    if (['conflict', 'locked'].includes(error.code)) return null;
+    if (error.code === 'missing_blocks' || !(isRepeated || error.isOutcomeUnknown)) throw error;
+    upload.unansweredRequest = request;
+    throw new UnknownOutcomeError(`The file may have been saved. ${error.message}`);
   }
 }
 
@@ -100,8 +98,8 @@ async function putFile(upload, request) {
  */
 async function saveConflictCopy(upload, original) {
   for (let attempt = 1; ; attempt++) {
-    const name = formatConflictName(upload.content.name, attempt);
-    if (await findEntry(upload, name)) continue;
+    const name = formatConflictName(upload, attempt);
+    if (await findSibling(upload, name)) continue;
     return putFile(upload, {name, parameters: {parent_id: await upload.resolveDirectory(), conflict_of: original.file_id}});
   }
 }
@@ -115,9 +113,9 @@ async function saveConflictCopy(upload, original) {
 async function attemptSave(upload, chooseReplacement) {
   const {namespace, content: {name}} = upload;
   if (upload.unansweredRequest) return putFile(upload, upload.unansweredRequest);
-  const existing = await findEntry(upload, name);
+  const existing = await findSibling(upload, name);
   if (!existing) return putFile(upload, {name, parameters: {parent_id: await upload.resolveDirectory()}});
-  const choice = existing.kind !== 'file' || await hasUnseenEdit(namespace, existing) ? 'Keep both' : await chooseReplacement(existing);
+  const choice = existing.kind !== 'file' || await hasUnseenEdit(upload.identity.user, namespace, existing) ? 'Keep both' : await chooseReplacement(existing);
   if (choice === 'Skip') return 'skipped';
   const outcome = choice === 'Replace' && await putFile(upload, {name, parameters: {file_id: existing.file_id}, baseRevision: existing.revision});
   return outcome || saveConflictCopy(upload, existing);
@@ -130,9 +128,13 @@ async function attemptSave(upload, chooseReplacement) {
  * @param {(file: FileInfo) => Promise<Choice>} chooseReplacement
  */
 export async function saveFile(upload, chooseReplacement) {
-  for (let attempt = 0; attempt < MAX_SAVE_ATTEMPTS; attempt++) {
-    const outcome = await attemptSave(upload, chooseReplacement);
-    if (outcome) return outcome;
+  try {
+    for (let attempt = 0; attempt < MAX_SAVE_ATTEMPTS; attempt++) {
+      const outcome = await attemptSave(upload, chooseReplacement);
+      if (outcome) return outcome;
+    }
+  } finally {
+    if (!upload.unansweredRequest) delete upload.preparedContent;
   }
   throw new Error(`The server refused the name ${MAX_SAVE_ATTEMPTS} times, because other changes conflict with it.`);
 }

@@ -17,6 +17,7 @@
  * @property {number} size
  * @property {number} revision
  * @property {string} user
+ * @property {string} device
  * @property {string} time
  * @property {string} [content_id]
  * @property {number} [conflict_of]
@@ -29,13 +30,21 @@
 
 /** @typedef {() => Promise<number>} DirectoryResolver Returns the file ID of a directory, which survives a rename. */
 
+/** @typedef {{user: string, device: string, device_name: string, chunking: {block_size: number}}} Identity */
+
+/** @typedef {{hash: string, size: number, token: string}} BlockClaim */
+
+/** @typedef {Uint8Array | {blocks: BlockClaim[]} | {pages: string[]}} Content A file's bytes, or its uploaded blocks. */
+
 /**
  * @typedef {object} Upload
  * @property {Namespace} namespace
+ * @property {Identity} identity The session under which it is saved.
  * @property {DirectoryResolver} resolveDirectory
  * @property {File} content
  * @property {AbortSignal} signal
  * @property {(byteCount: number) => void} onProgress
+ * @property {Content} [preparedContent]
  * @property {PutRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.
  */
 

@@ -3,15 +3,15 @@
 
 import {createButton, createElement, createRow, createToolbar} from './dom.js';
 
-/** @typedef {'failed' | 'running' | 'waiting' | 'conflict' | 'skipped' | 'canceled' | 'saved'} State */
+/** @typedef {'failed' | 'running' | 'waiting' | 'unknown' | 'conflict' | 'skipped' | 'canceled' | 'saved'} State */
 
 /** @type {[State, string][]} */
 const TOTAL_LABELS = [
   ['failed', 'failed'], ['running', 'uploading'], ['waiting', 'waiting'],
-  ['conflict', 'in conflict'], ['skipped', 'skipped'], ['canceled', 'canceled'], ['saved', 'saved'],
+  ['unknown', 'unknown'], ['conflict', 'in conflict'], ['skipped', 'skipped'], ['canceled', 'canceled'], ['saved', 'saved'],
 ];
 /** @type {State[]} */
-const FINISHED_STATES = ['conflict', 'skipped', 'canceled', 'saved'];
+const FINISHED_STATES = ['unknown', 'conflict', 'skipped', 'canceled', 'saved'];
 
 const panel = /** @type {HTMLElement} */ (document.getElementById('uploads'));
 const groups = /** @type {Record<State, HTMLElement>} */ (Object.fromEntries(TOTAL_LABELS.map(([state]) => [state, createElement('div')])));

@@ -3,18 +3,22 @@
 
 /** @import {Choice, DirectoryResolver, FileInfo, Namespace, Upload} from './types.js' */
 
+import {readSeq, session} from './api.js';
 import {getDatabasePath} from './companions.js';
 import {promptChoice} from './dialogs.js';
 import {createBadge, createButton, createElement, createHint, createRow, createToolbar} from './dom.js';
 import {describeRevision, formatSize, formatTime} from './format.js';
-import {saveFile} from './save.js';
+import {UnknownOutcomeError, saveFile} from './save.js';
 import {displayRow} from './upload-panel.js';
 
 const MAX_CONCURRENT_UPLOADS = 3;
-const BADGE_LABELS = {saved: 'Saved', conflict: 'Saved as a conflict copy', skipped: 'Skipped', canceled: 'Canceled'};
+const BADGE_LABELS = {saved: 'Saved', conflict: 'Saved as a conflict copy', skipped: 'Skipped', canceled: 'Canceled', unknown: 'Result unknown'};
 
 /** @typedef {{lastSave: Promise<unknown>, savedLogs: Upload[]}} Group A database and its logs. */
-/** @typedef {{choice?: Choice, groups?: Map<string, Group>}} Selection The files of one drop or pick, with the answer for all of them. */
+/**
+ * The files of one drop or pick. choice is the answer for all of them. It replaces no revision after choiceSeq.
+ * @typedef {{choice?: Choice, choiceSeq?: number, groups?: Map<string, Group>}} Selection
+ */
 
 /** @type {Set<() => Promise<void>>} */
 const queue = new Set();
@@ -25,13 +29,15 @@ let lastPrompt = Promise.resolve();
 /**
  * Shows one prompt at a time.
  * @param {FileInfo} existing
- * @param {File} content
+ * @param {Upload} upload
  * @param {Selection} selection
  * @returns {Promise<Choice>}
  */
-function chooseReplacement(existing, content, selection) {
+function chooseReplacement(existing, {namespace, content, signal}, selection) {
   const answer = lastPrompt.then(async () => {
-    if (selection.choice) return selection.choice;
+    signal.throwIfAborted();
+    if (selection.choice && (selection.choice !== 'Replace' || existing.revision <= (selection.choiceSeq ?? 0))) return selection.choice;
+    const promptSeq = readSeq(namespace).catch(() => existing.revision);
     const checkbox = createElement('input', {type: 'checkbox'});
     const choice = await promptChoice(`${existing.path} already exists`, [
       createElement('p', {}, `On the server: ${formatSize(existing.size)}. ${describeRevision(existing)}.`),
@@ -39,10 +45,10 @@ function chooseReplacement(existing, content, selection) {
       createHint('Replace it only if your file is a newer version of it. A replaced revision stays in the history.'),
       createElement('label.checkbox', {}, checkbox, 'Do the same for the other files of this upload'),
     ], ['Keep both', 'Replace', 'Skip']);
-    if (checkbox.checked) selection.choice = choice;
+    if (checkbox.checked) Object.assign(selection, {choice, choiceSeq: await promptSeq});
     return choice ?? 'Skip';
   });
-  lastPrompt = answer;
+  lastPrompt = answer.catch(() => {});
   return answer;
 }
 
@@ -57,7 +63,7 @@ function saveInGroup(upload, label, selection) {
   const group = (selection.groups ??= new Map()).get(databasePath) ?? {lastSave: Promise.resolve(), savedLogs: []};
   selection.groups.set(databasePath, group);
   const save = group.lastSave.then(async () => {
-    const outcome = await saveFile(upload, (existing) => chooseReplacement(existing, upload.content, selection));
+    const outcome = await saveFile(upload, (existing) => chooseReplacement(existing, upload, selection));
     if (outcome !== 'saved') return outcome;
     if (label !== databasePath) group.savedLogs.push(upload);
     else for (const log of group.savedLogs) await saveFile(log, async () => 'Skip');
@@ -84,6 +90,7 @@ async function drainQueue() {
  */
 export function enqueueTask(label, task) {
   const controller = new AbortController();
+  let isUnknown = false;
   const row = createElement('div', {onretry: scheduleTask});
   const progress = createElement('progress', {value: 0, 'aria-label': label});
   /** @type {(controls: Element[], detail?: Element) => void} */
@@ -99,14 +106,19 @@ export function enqueueTask(label, task) {
     try {
       finishTask(await task(controller.signal, progress));
     } catch (error) {
-      if (controller.signal.aborted) return finishTask('canceled');
-      const controls = [createBadge('Failed', 'error'), createButton('Retry', scheduleTask), createButton('Cancel', () => finishTask('canceled'))];
+      isUnknown = error instanceof UnknownOutcomeError;
+      if (controller.signal.aborted && !isUnknown) return finishTask('canceled');
+      const controls = [
+        createBadge(isUnknown ? BADGE_LABELS.unknown : 'Failed', 'error'),
+        createButton('Retry', scheduleTask),
+        createButton(isUnknown ? 'Dismiss' : 'Cancel', () => finishTask(isUnknown ? 'unknown' : 'canceled')),
+      ];
       renderRow(controls, createHint(/** @type {Error} */ (error).message));
       displayRow(row, 'failed');
     }
   }
   function scheduleTask() {
-    renderRow([createButton('Cancel', () => queue.delete(runTask) ? finishTask('canceled') : controller.abort())], progress);
+    renderRow([createButton('Cancel', () => queue.delete(runTask) ? finishTask(isUnknown ? 'unknown' : 'canceled') : controller.abort())], progress);
     displayRow(row, 'waiting');
     queue.add(runTask);
     drainQueue();
@@ -124,8 +136,10 @@ export function enqueueTask(label, task) {
 export function enqueueUpload(namespace, resolveDirectory, label, openFile, selection) {
   /** @type {Upload | undefined} */
   let upload;
+  const {identity} = session;
   enqueueTask(label, async (signal, progress) => {
-    upload ??= {namespace, resolveDirectory, content: await openFile(), signal, onProgress: (byteCount) => { progress.value = byteCount; }};
+    upload ??= {namespace, identity, resolveDirectory, content: await openFile(), signal, onProgress: (byteCount) => { progress.value = byteCount; }};
+    if (session.identity?.user === identity.user) upload.identity = session.identity; // The user may have signed in again.
     const {content} = upload;
     progress.max = content.size || 1;
     return saveInGroup(upload, label, selection);

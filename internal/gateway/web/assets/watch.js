@@ -3,6 +3,8 @@ import {formatURL, sendRequest, sleep} from './api.js';
 const MIN_REFRESH_INTERVAL_MS = 500;
 const RECONNECT_DELAY_MS = 1000;
 const HEARTBEAT_TIMEOUT_MS = 5000;
+// Over HTTP/1.1, all tabs share six connections to a host, and each stream occupies one.
+const MAX_HTTP1_STREAMS = 2;
 
 /** Returns a function that schedules refresh. Calls never overlap, and a failed one is repeated. */
 function throttleRefresh(refresh, signal) {
@@ -47,9 +49,18 @@ function readStream(namespace, signal, onOpen, onEntries) {
   });
 }
 
+/** Runs task and resolves to true, unless other tabs hold all the streams that the connections allow. */
+async function runWithStreamSlot(task) {
+  if (['h2', 'h3'].includes(performance.getEntriesByType('navigation')[0]?.nextHopProtocol)) return task().then(() => true);
+  for (let index = 0; index < MAX_HTTP1_STREAMS; index++) {
+    if (await navigator.locks.request(`stream-${index}`, {ifAvailable: true}, (lock) => lock && task().then(() => true))) return true;
+  }
+  return false;
+}
+
 /**
  * Calls refresh after every commit to namespace, until signal aborts. Each stream starts at the end
- * of the journal and triggers a refresh when it opens, so no commit is missed.
+ * of the journal and triggers a refresh when it opens, so no commit is missed. A tab without a stream polls.
  */
 export async function watchNamespace(namespace, signal, refresh, setConnected) {
   const scheduleRefresh = throttleRefresh(refresh, signal);
@@ -57,6 +68,7 @@ export async function watchNamespace(namespace, signal, refresh, setConnected) {
     setConnected(true);
     scheduleRefresh();
   };
+  let polledSeq;
   while (!signal.aborted) {
     const current = await sendRequest('GET', `/v1/namespaces/${namespace.id}`).catch((error) => error.status === 404 ? {} : null);
     if (signal.aborted) return;
@@ -64,8 +76,12 @@ export async function watchNamespace(namespace, signal, refresh, setConnected) {
       dispatchEvent(new Event('route-invalidated'));
       return;
     }
-    if (current) await readStream(current, signal, handleOpen, scheduleRefresh);
-    setConnected(false);
+    const isPolling = current && !await runWithStreamSlot(async () => signal.aborted || readStream(current, signal, handleOpen, scheduleRefresh));
+    if (isPolling && current.seq !== polledSeq) {
+      polledSeq = current.seq;
+      scheduleRefresh();
+    }
+    setConnected(Boolean(isPolling));
     await sleep(RECONNECT_DELAY_MS * (0.5 + Math.random()));
   }
 }

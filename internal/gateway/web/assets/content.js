@@ -1,0 +1,139 @@
+// @ts-check
+// Reads and uploads one whole version of a local file, before anything is committed. A browser
+// does not notice a change to a file that it streams, and some notice none, so each byte is read twice.
+
+/** @import {BlockClaim, Content, Upload} from './types.js' */
+
+import {formatNamespaceURL, sendRequest, sendWithProgress, sendWithRetries} from './api.js';
+
+const MAX_SINGLE_REQUEST_BYTES = 1 << 20;
+const BATCH_BYTES = 4 << 20;
+const PARALLEL_BATCH_COUNT = 3;
+const PAGE_LENGTH = 1024;
+const BLOCKS_MEDIA_TYPE = 'application/vnd.tessera.blocks.v1';
+
+const createChangeError = () => new Error('The file has changed or cannot be read, so nothing was saved. Select it again when it is complete.');
+
+/** @param {Blob} blob */
+const readBytes = (blob) => blob.arrayBuffer().catch(() => Promise.reject(createChangeError()));
+
+/** @param {ArrayBuffer} digest */
+const formatHash = (digest) => Array.from(new Uint8Array(digest), (byte) => byte.toString(16).padStart(2, '0')).join('');
+
+/**
+ * Splits blob into hashed blocks.
+ * @param {Blob} blob
+ * @param {number} blockSize
+ */
+async function readBlocks(blob, blockSize) {
+  const bytes = new Uint8Array(await readBytes(blob));
+  if (bytes.length !== blob.size) throw createChangeError();
+  return Promise.all(Array.from({length: Math.ceil(bytes.length / blockSize)}, async (_, index) => {
+    const data = bytes.subarray(index * blockSize, (index + 1) * blockSize);
+    const digest = await crypto.subtle.digest('SHA-256', data);
+    return {data, digest, hash: formatHash(digest)};
+  }));
+}
+
+/**
+ * Throws unless blob still consists of expectedBlocks.
+ * @param {Blob} blob
+ * @param {number} blockSize
+ * @param {{hash: string}[]} expectedBlocks
+ */
+async function verifyBlocks(blob, blockSize, expectedBlocks) {
+  if ((await readBlocks(blob, blockSize)).some(({hash}, index) => hash !== expectedBlocks[index].hash)) throw createChangeError();
+}
+
+/** @param {{data: Uint8Array<ArrayBuffer>, digest: ArrayBuffer}} block */
+function encodeFrame({data, digest}) {
+  const size = new DataView(new ArrayBuffer(4));
+  size.setUint32(0, data.length);
+  return [new Uint8Array(digest), new Uint8Array(size.buffer), data];
+}
+
+/**
+ * A Blob would avoid the copy, but Blobs count against a quota until they are garbage collected.
+ * @param {Uint8Array[]} parts
+ */
+function concatenateBytes(parts) {
+  const bytes = new Uint8Array(parts.reduce((byteCount, part) => byteCount + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    bytes.set(part, offset);
+    offset += part.length;
+  }
+  return bytes;
+}
+
+/**
+ * Calls processBatch with each part of the file, a few at a time, and returns the results in order. The first error aborts the others.
+ * @template Result
+ * @param {Upload} upload
+ * @param {number} batchSize
+ * @param {(batch: Blob, index: number, signal: AbortSignal) => Promise<Result>} processBatch
+ */
+async function mapBatches({content, signal: uploadSignal}, batchSize, processBatch) {
+  const controller = new AbortController();
+  const signal = AbortSignal.any([uploadSignal, controller.signal]);
+  /** @type {Result[]} */
+  const results = [];
+  let nextIndex = 0;
+  async function runWorker() {
+    for (let index = nextIndex++; index * batchSize < content.size; index = nextIndex++) {
+      signal.throwIfAborted();
+      results[index] = await processBatch(content.slice(index * batchSize, (index + 1) * batchSize), index, signal);
+    }
+  }
+  await Promise.all(Array.from({length: PARALLEL_BATCH_COUNT}, runWorker)).finally(() => controller.abort());
+  return results;
+}
+
+/**
+ * @param {Upload} upload
+ * @param {BlockClaim[]} blocks
+ */
+async function stagePages({namespace, signal}, blocks) {
+  const pages = [];
+  for (let start = 0; start < blocks.length; start += PAGE_LENGTH) {
+    signal.throwIfAborted();
+    pages.push((await sendRequest('POST', formatNamespaceURL(namespace, 'pages'), {blocks: blocks.slice(start, start + PAGE_LENGTH)})).page);
+  }
+  return pages;
+}
+
+/** @param {Upload} upload */
+async function uploadBlocks(upload) {
+  const blockSize = upload.identity.chunking.block_size;
+  const batchSize = blockSize * Math.min(PAGE_LENGTH, Math.ceil(BATCH_BYTES / blockSize));
+  const url = formatNamespaceURL(upload.namespace, 'blocks');
+  let totalSentBytes = 0;
+  const batches = await mapBatches(upload, batchSize, async (batch, _, signal) => {
+    const blocks = await readBlocks(batch, blockSize);
+    const body = concatenateBytes(blocks.flatMap(encodeFrame));
+    let sentBytes = 0;
+    const onProgress = (/** @type {number} */ byteCount) => {
+      upload.onProgress(totalSentBytes += byteCount - sentBytes);
+      sentBytes = byteCount;
+    };
+    const {tokens} = await sendWithRetries((/** @type {object} */ headers) =>
+      sendWithProgress('POST', url, body, {...headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal));
+    return blocks.map(({data, hash}, index) => ({hash, size: data.length, token: tokens[index]}));
+  });
+  const claims = batches.flat();
+  const list = claims.length > PAGE_LENGTH ? {pages: await stagePages(upload, claims)} : {blocks: claims};
+  await mapBatches(upload, batchSize, (batch, index) => verifyBlocks(batch, blockSize, batches[index]));
+  return list;
+}
+
+/**
+ * Returns the bytes of a small file. Of a larger one, it uploads the blocks and returns their list.
+ * @param {Upload} upload
+ * @returns {Promise<Content>}
+ */
+export async function prepareContent(upload) {
+  if (upload.content.size > MAX_SINGLE_REQUEST_BYTES) return uploadBlocks(upload);
+  const blocks = await readBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES);
+  await verifyBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES, blocks);
+  return blocks[0]?.data ?? new Uint8Array();
+}
