@@ -116,6 +116,10 @@ func (d *device) crashClient() {
 
 func (d *device) stopClient() {
 	if d.engine != nil {
+		if !d.hasCrashed.Load() {
+			err := d.engine.Stop()
+			require.True(d.world.t, err == nil || d.hasCrashed.Load(), "Stop returned %v", err)
+		}
 		require.NoError(d.world.t, d.database.Close())
 		d.engine, d.database, d.jobs, d.disk.OnChange = nil, nil, nil, nil
 		d.hasCrashed.Store(false)

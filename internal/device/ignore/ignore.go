@@ -55,16 +55,24 @@ func ParseRules(patternFile []byte, excludedPaths []string) Rules {
 	return rules
 }
 
-// IsIgnored reports whether path or one of its ancestors is ignored.
+// IsIgnored reports whether path or one of its ancestors is ignored. No pattern matches the pattern
+// file, and a conflict copy is matched and selected under the name of its original.
 func (r Rules) IsIgnored(path string, isDirectory bool) bool {
 	for name := range strings.SplitSeq(path, "/") {
 		if names.IsDeviceLocal(name) {
 			return true
 		}
 	}
-	if isExcluded := r.isExcluded(path) || !r.isSelected(path, isDirectory) || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 {
+	originalPath := names.RemoveConflictLabels(path)
+	isSelected := r.isSelected(path, isDirectory) || r.isSelected(originalPath, isDirectory)
+	if isExcluded := r.isExcluded(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
 		return isExcluded
 	}
+	formerPath := names.RemoveRecoveredLabels(originalPath) // A recovered package has the ignored files of the original.
+	return r.matchPath(originalPath, isDirectory) || formerPath != originalPath && r.matchPath(formerPath, isDirectory)
+}
+
+func (r Rules) matchPath(path string, isDirectory bool) (isIgnored bool) {
 	// As in git, a negated pattern cannot include an entry of an ignored directory.
 	components := strings.Split(norm.NFC.String(path), "/")
 	for length := 1; length <= len(components); length++ {

@@ -49,7 +49,9 @@ type Info struct {
 	ChangeTime   int64
 	// Identity is stable across renames. It includes the birth time, because inode numbers are reused.
 	Identity uint64
-	Device   uint64
+	// HasWeakIdentity means that the volume has no precise birth time. Identity may then change, or pass to another entry, as at each mount of a FUSE or FAT volume.
+	HasWeakIdentity bool
+	Device          uint64
 	// IsMountRoot is also set for a bind mount, which may have the Device of its parent.
 	IsMountRoot bool
 	// MountID changes when a volume is mounted again. It is 0 outside Linux, and may be reused before Linux 6.8.
@@ -81,6 +83,14 @@ func (i Info) IsExecutable() bool { return i.Permissions&0o100 != 0 }
 func (i Info) MatchesAfterRename(earlier Info) bool {
 	return i.Identity == earlier.Identity && i.Size == earlier.Size && i.ModifiedTime == earlier.ModifiedTime
 }
+
+// MayHideNextWrite reports whether the volume has whole-second timestamps, as FAT does, and a write now could leave the mtime as it is.
+func (i Info) MayHideNextWrite() bool {
+	return i.Kind == KindFile && i.ChangeTime%int64(time.Second) == 0 && time.Unix(0, i.ChangeTime).Sub(time.Unix(0, i.ModifiedTime)).Abs() <= 2*time.Second
+}
+
+// isCoarseBirthTime reports whether a birth time with this fraction of a second is absent, or as coarse as that of FAT.
+func isCoarseBirthTime(nanoseconds int64) bool { return nanoseconds%int64(10*time.Millisecond) == 0 }
 
 // Traits are the properties in which filesystems differ.
 type Traits struct {
@@ -172,6 +182,26 @@ func StatExpected(filesystem Filesystem, path string, expected Fingerprint) (Inf
 		return Info{}, ErrChanged
 	}
 	return info, err
+}
+
+// OpenExpected opens the file at path for reading, or returns ErrChanged unless it has the expected fingerprint.
+func OpenExpected(filesystem Filesystem, path string, expected Fingerprint) (File, error) {
+	file, err := filesystem.Open(path)
+	if IsAbsent(err) {
+		return nil, ErrChanged
+	} else if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err != nil || info.Fingerprint() != expected {
+		_ = file.Close()
+		return nil, ErrChanged
+	}
+	return file, nil
+}
+
+// IsSyncUnsupported reports whether err means that this volume or user cannot fsync an entry, so that a retry cannot succeed.
+func IsSyncUnsupported(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
 }
 
 // JoinPath appends name to the path of a directory.

@@ -1,6 +1,7 @@
 package localfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -222,17 +223,32 @@ func (p *portableRoot) Rename(oldPath, newPath string) error {
 		}
 		return &fs.PathError{Op: "rename", Path: newPath, Err: fs.ErrExist}
 	}
-	// A hard link fails atomically if newPath has appeared since the check. Unlinking
-	// oldPath is safe only in the state directory, where no application replaces it.
-	if source.Kind == KindFile && strings.Contains("/"+oldPath, "/"+names.StateDirectory+"/") {
-		return p.renameByLink(oldPath, newPath)
+	if source.Kind == KindDirectory { // rename(2) lets it replace only an empty directory.
+		return p.runChecked(func() error { return p.root.Rename(oldPath, newPath) }, newPath)
 	}
-	return p.runChecked(func() error { return p.root.Rename(oldPath, newPath) }, newPath)
+	// Unlinking oldPath could remove a save that has just replaced it, so the entry first gets a name that no application uses.
+	temporaryPath := getTemporaryPath(oldPath, source)
+	if strings.Contains("/"+oldPath, "/"+names.StateDirectory+"/") {
+		temporaryPath = oldPath + ".link"
+	} else if _, err := p.statEntry(temporaryPath); err == nil {
+		return &fs.PathError{Op: "rename", Path: temporaryPath, Err: fs.ErrExist}
+	}
+	if err := p.root.Rename(oldPath, temporaryPath); err != nil {
+		return err
+	}
+	if err := p.renameByLink(temporaryPath, newPath); err != nil {
+		return errors.Join(err, p.renameByLink(temporaryPath, oldPath))
+	}
+	return nil
+}
+
+func getTemporaryPath(entryPath string, source Info) string {
+	return JoinPath(path.Dir(entryPath), names.FormatTemporaryName(path.Base(entryPath), int(source.Identity&math.MaxInt32)))
 }
 
 // renameCase uses an intermediate name, because rename(2) does nothing if both paths name one file, as on exFAT in Linux.
 func (p *portableRoot) renameCase(oldPath, newPath string, source Info) error {
-	temporaryPath := JoinPath(path.Dir(newPath), names.FormatTemporaryName(path.Base(newPath), int(source.Identity&math.MaxInt32)))
+	temporaryPath := getTemporaryPath(newPath, source)
 	if err := p.Rename(oldPath, temporaryPath); err != nil {
 		return err
 	}
@@ -242,23 +258,15 @@ func (p *portableRoot) renameCase(oldPath, newPath string, source Info) error {
 	return nil
 }
 
-// renameByLink frees oldPath first, so that a crash cannot leave it as a second name of the file at newPath.
+// renameByLink relies on link(2), which fails atomically if newPath exists. Without hard links, it can only check first.
 func (p *portableRoot) renameByLink(oldPath, newPath string) error {
-	linkedPath := oldPath + ".link"
-	if err := p.root.Rename(oldPath, linkedPath); err != nil {
-		return err
+	if p.MakeHardLink(oldPath, newPath) == nil {
+		return p.root.Remove(oldPath)
 	}
-	err := p.MakeHardLink(linkedPath, newPath)
-	if err == nil {
-		return p.root.Remove(linkedPath)
+	if _, err := p.Stat(newPath); !IsAbsent(err) {
+		return &fs.PathError{Op: "rename", Path: newPath, Err: cmp.Or(err, fs.ErrExist)}
 	}
-	if !errors.Is(err, fs.ErrExist) { // The volume may lack hard links.
-		err = p.runChecked(func() error { return p.root.Rename(linkedPath, newPath) }, newPath)
-	}
-	if err != nil {
-		return errors.Join(err, p.root.Rename(linkedPath, oldPath))
-	}
-	return nil
+	return p.runChecked(func() error { return p.root.Rename(oldPath, newPath) }, newPath)
 }
 
 func (p *portableRoot) Exchange(stagedPath, targetPath string) error {
@@ -291,7 +299,7 @@ func (p *portableRoot) SetModifiedTime(filePath string, modifiedTime int64) erro
 }
 
 func (p *portableRoot) SetPermissions(filePath string, permissions fs.FileMode) error {
-	if err := p.checkKind(filePath, KindFile); err != nil {
+	if err := p.checkKind(filePath, KindFile); err != nil && p.checkKind(filePath, KindDirectory) != nil {
 		return err
 	}
 	return p.root.Chmod(filePath, permissions)
@@ -328,6 +336,18 @@ func (f portableFile) Stat() (Info, error) {
 		return Info{}, err
 	}
 	return f.root.convertInfo(f.path, info), nil
+}
+
+// Sync opens the file again if Windows refuses to flush it through a read-only handle.
+func (f portableFile) Sync() error {
+	if err := f.File.Sync(); runtime.GOOS != "windows" || !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	writable, err := f.root.root.OpenFile(f.path, os.O_WRONLY, 0)
+	if err != nil {
+		return errors.Join(errors.ErrUnsupported, err)
+	}
+	return errors.Join(writable.Sync(), writable.Close())
 }
 
 func (portableFile) StartWriteback(_, _ int64) {}

@@ -12,4 +12,5 @@ func wrapPortableRoot(portable *portableRoot) (Root, error) { return portable, n
 func addPlatformInfo(info *Info, _ *os.Root, _ string, source fs.FileInfo) {
 	stat := source.Sys().(*syscall.Stat_t)
 	info.Identity, info.Device, info.ChangeTime = hashIntegers(stat.Ino), uint64(stat.Dev), stat.Ctimespec.Nano()
+	info.HasWeakIdentity = isCoarseBirthTime(stat.Birthtimespec.Nsec) && isCoarseBirthTime(stat.Ctimespec.Nsec)
 }

@@ -75,6 +75,7 @@ func statAt(directory int, name string) (Info, error) {
 		IsMountRoot:  stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 		MountID:      stat.Mnt_id,
 	}
+	info.HasWeakIdentity = stat.Mask&unix.STATX_BTIME == 0 || isCoarseBirthTime(int64(stat.Btime.Nsec))
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		info.Kind, info.HasOtherLinks = KindFile, stat.Nlink > 1
@@ -214,7 +215,8 @@ func (l *linuxRoot) IsOpen(filePath string, usage Usage) bool {
 	}
 	descriptor, err := l.openDescriptor(filePath, unix.O_RDONLY|unix.O_NONBLOCK)
 	if err != nil {
-		return false
+		// EWOULDBLOCK means that another process holds a write lease, as Samba does. After an error such as EMFILE the usage is unknown.
+		return !IsAbsent(err) && !errors.Is(err, fs.ErrPermission)
 	}
 	defer unix.Close(descriptor) // Releases the lease.
 	leaseType := unix.F_WRLCK

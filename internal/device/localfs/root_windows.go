@@ -70,5 +70,6 @@ func addPlatformInfo(info *Info, root *os.Root, entryPath string, _ fs.FileInfo)
 	var basic fileBasicInfo
 	if windows.GetFileInformationByHandleEx(handle, windows.FileBasicInfo, (*byte)(unsafe.Pointer(&basic)), uint32(unsafe.Sizeof(basic))) == nil {
 		info.ChangeTime = basic.ChangeTime.Nanoseconds()
+		info.HasWeakIdentity = isCoarseBirthTime(basic.CreationTime.Nanoseconds())
 	}
 }

@@ -2,6 +2,7 @@ package names
 
 import (
 	"path"
+	"regexp"
 	"strings"
 )
 
@@ -10,14 +11,21 @@ const StateDirectory = ".tessera"
 
 // IsSystemMetadata reports whether name is a file that a file manager or SQLite creates and can create again.
 func IsSystemMetadata(name string) bool {
-	return name == ".DS_Store" || strings.HasPrefix(name, "._") || isSharedMemoryIndex(name) ||
+	return name == ".DS_Store" || isSharedMemoryIndex(name) ||
 		strings.EqualFold(name, "Thumbs.db") || strings.EqualFold(name, "desktop.ini")
 }
 
 // IsDeviceLocal reports whether name is meaningful only on the device that has it, and is never synced.
 func IsDeviceLocal(name string) bool {
-	return strings.EqualFold(name, StateDirectory) || IsSystemMetadata(name) || isEditorLockFile(name)
+	return strings.EqualFold(name, StateDirectory) || IsSystemMetadata(name) || isEditorLockFile(name) ||
+		strings.HasPrefix(name, appleDoublePrefix) || strings.HasPrefix(name, ".") && unlinkedOpenFile.MatchString(name)
 }
+
+// appleDoublePrefix starts the name of a file with a resource fork, which nothing can create again.
+const appleDoublePrefix = "._"
+
+// unlinkedOpenFile matches the names under which libfuse and NFS keep a deleted file until it is closed.
+var unlinkedOpenFile = regexp.MustCompile(`^\.(fuse_hidden|nfs)[0-9a-f]{16,}$`)
 
 func isEditorLockFile(name string) bool {
 	switch path.Ext(name) {
@@ -26,5 +34,6 @@ func isEditorLockFile(name string) bool {
 	case ".idlk":
 		return strings.HasPrefix(name, "~")
 	}
-	return strings.HasPrefix(name, "~$") || strings.HasPrefix(name, ".#") || strings.HasPrefix(name, ".~lock.") && strings.HasSuffix(name, "#")
+	return strings.HasPrefix(name, "~$") || strings.HasPrefix(name, ".#") || strings.HasPrefix(name, ".~lock.") && strings.HasSuffix(name, "#") ||
+		strings.HasSuffix(name, affinityLockSuffix)
 }

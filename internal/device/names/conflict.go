@@ -3,6 +3,7 @@
 package names
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"regexp"
@@ -44,6 +45,18 @@ func FormatConflictName(name string, author Author, date time.Time, attempt int)
 		label += fmt.Sprintf(" %d", attempt)
 	}
 	return AddLabel(conflictSuffix.ReplaceAllString(name, ""), label)
+}
+
+// RemoveConflictLabels returns the path of the original, if entryPath is or is beneath a conflict copy.
+func RemoveConflictLabels(entryPath string) string {
+	if !strings.Contains(entryPath, " (conflict ") {
+		return entryPath
+	}
+	components := strings.Split(entryPath, "/")
+	for index, name := range components {
+		components[index] = cmp.Or(conflictSuffix.ReplaceAllString(name, ""), name)
+	}
+	return strings.Join(components, "/")
 }
 
 // FormatTemporaryName returns the name under which an entry waits while another takes its place.

@@ -10,9 +10,11 @@ import (
 // lockExtensions maps the extension of a document to the one that replaces it in the name of its lock file.
 var lockExtensions = map[string][]string{".prproj": {".prlock"}, ".avb": {".lck"}, ".dwg": {".dwl", ".dwl2"}, ".accdb": {".laccdb"}}
 
+const affinityLockSuffix = "~lock~"
+
 // ListLockNames returns the names of the sibling files by which applications mark the document name as open.
 func ListLockNames(name string) []string {
-	lockNames := []string{"~$" + name, ".~lock." + name + "#", "." + name + ".swp", ".#" + name}
+	lockNames := []string{"~$" + name, ".~lock." + name + "#", "." + name + ".swp", ".#" + name, name + affinityLockSuffix}
 	// Word replaces up to two leading characters of a long name.
 	remainder := name
 	for range 2 {
@@ -54,10 +56,10 @@ func IsLockFile(name string, size int64, hasSibling func(name string) bool) bool
 }
 
 // GetLockMatcher returns a predicate for the lock files of a document whose
-// lock name has a random part (InDesign), or nil for any other document.
+// lock name has a random part (InDesign and InCopy), or nil for any other document.
 func GetLockMatcher(name string) func(siblingName string) bool {
 	stem, extension := splitExtension(strings.ToLower(name))
-	if extension != ".indd" {
+	if !slices.Contains([]string{".indd", ".indt", ".indb", ".indl", ".icml", ".icma"}, extension) {
 		return nil
 	}
 	return func(siblingName string) bool {

@@ -86,7 +86,9 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 		s.restoreLostBlocks(ctx, filesystem)
 	}
 	cancel()
-	jobs.Wait()
+	if jobs.Wait(); err == nil && current.isRootPresent() {
+		err = current.engine.Stop()
+	}
 	s.stream.removeSubscriber(s.directory.Namespace)
 	if err = errors.Join(err, current.Close()); err != nil && !current.isRootPresent() {
 		return errRootMissing

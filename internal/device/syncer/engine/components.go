@@ -16,7 +16,10 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	e.permissions = &permissionKeeper{syncedDirectory: directory, readOnlyIdentities: map[*tree.Node]uint64{}}
 	e.selection = &pathSelection{syncedDirectory: directory}
 	e.jobs = newJobScheduler(directory, e.usage, e.holds)
-	e.restoration = &restoreDetector{syncedDirectory: directory, holds: e.holds, jobs: e.jobs, watchedEdits: findWatchedEdits(directory.state)}
+	e.restoration = &restoreDetector{
+		syncedDirectory: directory, holds: e.holds, jobs: e.jobs, watchedEdits: findWatchedEdits(directory.state),
+		watchEndTime: max(directory.state.PresenceTime, directory.state.StopTime),
+	}
 	e.copies = newCopyRegistry(directory, e.usage)
 	e.aliases = &aliasTable{syncedDirectory: directory, copies: e.copies, filesystem: aliasedFilesystem}
 	e.saves = &saveChecker{
@@ -34,12 +37,13 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 		copies: e.copies, disk: e.disk, downloads: e.downloads, waitCounts: map[*tree.Node]int{},
 	}
 	e.uploads = newUploader(directory, e.holds, e.jobs, e.saves, e.commits)
+	e.rules = &ruleLoader{syncedDirectory: directory, holds: e.holds, copies: e.copies}
 	e.executor = &executor{
 		syncedDirectory: directory, usage: e.usage, holds: e.holds, jobs: e.jobs, restoration: e.restoration,
 		aliases: e.aliases, saves: e.saves, disk: e.disk, commits: e.commits, downloads: e.downloads, conflicts: e.conflicts,
-		uploads: e.uploads, renamedFiles: newRenamedFiles(),
+		uploads: e.uploads, rules: e.rules, renamedFiles: newRenamedFiles(),
 	}
-	e.local = &localObserver{syncedDirectory: directory, usage: e.usage, holds: e.holds, selection: e.selection}
+	e.local = &localObserver{syncedDirectory: directory, usage: e.usage, holds: e.holds, selection: e.selection, rules: e.rules}
 	e.reporter = &reporter{
 		syncedDirectory: directory, usage: e.usage, holds: e.holds, permissions: e.permissions, jobs: e.jobs,
 		copies: e.copies, uploads: e.uploads, local: e.local,

@@ -46,20 +46,19 @@ func (r *conflictResolver) resolveEditConflict(ctx context.Context, node *tree.N
 	if changes.IsLockFile = r.usage.isLockFile(node); conflict.Resolve(changes) == conflict.KeepSeparate {
 		return errLockContended
 	}
-	base := node.Local
-	if node.Synced != nil {
-		base = node.Synced
-	} else if r.config.Database.IsFormerVersion(node.GetPath(tree.Local), node.Remote.Content) {
-		r.trees.SetSynced(node, base.WithContent(node.Remote.Content))
-		return nil
-	}
-	if isDownloaded, err := r.restoration.isUnrecordedDownload(ctx, node); err != nil {
+	isAncestor := node.Synced == nil && r.config.Database.IsFormerVersion(node.GetPath(tree.Local), node.Remote.Content)
+	switch downloaded, err := r.restoration.findUnrecordedDownload(ctx, node); {
+	case err != nil:
 		return err
-	} else if isDownloaded {
-		r.trees.SetSynced(node, base.WithContent(node.Local.Content))
-		return nil
+	// A rollback has the content and mtime of an ancestor, but has replaced the local version after all that this device knew.
+	case downloaded != nil && (!isAncestor || downloaded.replacementTime > r.state.FormerCursorTime):
+		r.restoration.adoptVersion(node, node.Local.Content)
+	case isAncestor:
+		r.trees.SetSynced(node, node.Local.WithContent(node.Remote.Content))
+	default:
+		return r.makeConflictCopy(ctx, node)
 	}
-	return r.makeConflictCopy(ctx, node)
+	return nil
 }
 
 // makeConflictCopy moves the local version of a file or package aside, and puts the remote one at its path.
@@ -75,7 +74,7 @@ func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node
 		}
 	}
 	// A file that was created while the name was vacant may be a new document.
-	if (!node.Base.IsPinned() || node.Synced == nil) && !r.copies.isStaleEditorOpen(node) {
+	if (!node.Base.IsPinned() || node.Synced == nil) && !r.usage.isStaleLockHeld(node.Local.Location) {
 		r.copies.releaseOwnCopy(node)
 	}
 	if _, err := localfs.StatExpected(r.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint); err != nil {
@@ -102,7 +101,6 @@ func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node
 		r.copies.linkConflict(conflictCopy, node)
 	}
 	delete(r.waitCounts, node)
-	r.copies.rememberStaleEditor(node)
 	r.copies.reportConflictCopy(node, location, "was changed here and on another device")
 	if moved, err := r.getStagingArea(location.Parent).TakeSnapshot(location.GetPath(tree.Local)); err != nil || moved.ComputeChecksum() != snapshot.ComputeChecksum() {
 		// After a save just before the exchange, no event says which version a read has seen.
@@ -129,6 +127,7 @@ func (r *conflictResolver) transferToCopy(node, conflictCopy *tree.Node, locatio
 			r.accesses.recordReadPaths(node, node.GetPath(tree.Local))
 		}
 	}
+	r.usage.recordDisplacedEditor(node.Local.Location, location, node.Kind)
 	r.permissions.restoreCopyPermissions(node, location)
 	entry := node.Local.WithLocation(location)
 	conflictCopy.Fingerprint = node.Fingerprint
@@ -160,7 +159,7 @@ func (r *conflictResolver) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Loca
 	members := r.trees.ListSubtree(tree.Local, ownCopy)
 	snapshot, err := r.downloads.takeVerifiedSnapshot(ownCopy)
 	hasUncommittedData := len(snapshot) != len(members) || slices.ContainsFunc(members, func(member *tree.Node) bool { return !member.IsInSync() })
-	if err != nil || hasUncommittedData || snapshot.ComputeChecksum() != r.state.CopyChecksums[ownCopy.ID] {
+	if _, usageErr := r.usage.findUsage(ownCopy); err != nil || usageErr != nil || hasUncommittedData || snapshot.ComputeChecksum() != r.state.CopyChecksums[ownCopy.ID] {
 		return nil, r.copies.findConflictLocation(node.Local.Location), nil // Someone is working on the copy.
 	}
 	location := ownCopy.Local.Location
@@ -174,15 +173,48 @@ func (r *conflictResolver) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Loca
 }
 
 func (r *conflictResolver) renameCollision(node, occupant *tree.Node) error {
+	err := r.giveConflictName(node, "has a name that another entry uses")
+	if err == nil {
+		r.copies.linkConflict(node, occupant)
+		r.trees.MarkChanged(node)
+	}
+	return err
+}
+
+func (r *conflictResolver) giveConflictName(node *tree.Node, cause string) error {
+	if node.IsDirectory() { // Its lock files would move away with it.
+		if err := r.usage.checkUnused(node); err != nil {
+			return fmt.Errorf(conflictWaitFormat, err)
+		}
+	}
 	location := r.copies.findConflictLocation(node.Local.Location)
 	if err := r.disk.renameEntry(node, location); err != nil {
 		return err
 	}
-	r.copies.reportConflictCopy(node, location, "has a name that another entry uses")
+	r.usage.recordDisplacedEditor(node.Local.Location, location, node.Kind)
+	for _, member := range r.trees.ListSubtree(tree.Local, node) {
+		if member.Kind == localfs.KindFile && member.Local.DiffersFrom(member.Synced) {
+			r.accesses.recordUse(member)
+		}
+		r.accesses.recordDeparture(member)
+	}
+	r.copies.reportConflictCopy(node, location, cause)
 	node.SetFlag(tree.OwnConflictCopy, false)
-	r.copies.linkConflict(node, occupant)
 	r.trees.SetLocal(node, node.Local.WithLocation(location))
 	return nil
+}
+
+// renameRestoredEntry precedes the upload of an entry that came from a backup. It may be in no revision, so it is kept.
+func (r *conflictResolver) renameRestoredEntry(ctx context.Context, node *tree.Node) (err error) {
+	if members := planner.FindGroup(r.trees, node); members != nil {
+		err = r.makeGroupCopy(ctx, members)
+	} else {
+		err = r.giveConflictName(node, "came from a backup, and is no longer on the server")
+	}
+	if err == nil {
+		delete(r.state.RestoredEntries, node.ID)
+	}
+	return err
 }
 
 // keepLocal executes planner.KeepLocal. The conflict link tells both users; of nested directories only the topmost gets one.

@@ -20,9 +20,7 @@ type copyRegistry struct {
 	linkedNodes map[*tree.Node]struct{}
 	// committedCopies holds the unresolved copies on the server.
 	committedCopies map[*tree.Node]committedCopy
-	// staleLocks holds the identity of a lock file; see isSavedByStaleEditor.
-	staleLocks   map[*tree.Node]uint64
-	createdCount int
+	createdCount    int
 }
 
 type committedCopy struct {
@@ -34,7 +32,6 @@ func newCopyRegistry(directory *syncedDirectory, usage *usageMonitor) *copyRegis
 	return &copyRegistry{
 		syncedDirectory: directory, usage: usage,
 		linkedNodes: map[*tree.Node]struct{}{}, committedCopies: map[*tree.Node]committedCopy{},
-		staleLocks: map[*tree.Node]uint64{},
 	}
 }
 
@@ -50,7 +47,7 @@ func (r *copyRegistry) trackConflict(node *tree.Node) {
 			return
 		}
 		// The resolution says nothing about a save that is not yet a copy, or that is another copy.
-		if !original.Local.DiffersFrom(original.Synced) && !r.hasOwnConflict(original) {
+		if !original.Local.DiffersFrom(original.Synced) && !r.hasOwnConflict(original) && !r.usage.hasStaleEditor(original) {
 			r.accesses.setBase(original, readbase.ApplyResolution(original.Remote.ID))
 		}
 	}
@@ -127,29 +124,4 @@ func (r *copyRegistry) describeConflict(node *tree.Node) string {
 		return fmt.Sprintf("conflict copy of %q", original.GetPath(tree.Remote))
 	}
 	return "changed on one device and deleted on another"
-}
-
-// rememberStaleEditor records the lock file, if any, of the application whose save of node has just lost a conflict.
-func (r *copyRegistry) rememberStaleEditor(node *tree.Node) {
-	if lock, isLocked := r.usage.findLockFile(node.Local.Location); isLocked {
-		r.staleLocks[node] = lock.Identity
-	}
-}
-
-// isStaleEditorOpen reports whether that application still has the document open.
-// Its next save is then based on the losing version, whatever was on disk in between.
-func (r *copyRegistry) isStaleEditorOpen(node *tree.Node) bool {
-	identity, isRemembered := r.staleLocks[node]
-	if !isRemembered || node.Local == nil {
-		return false
-	}
-	if lock, isLocked := r.usage.findLockFile(node.Local.Location); !isLocked || lock.Identity != identity {
-		delete(r.staleLocks, node)
-		return false
-	}
-	return true
-}
-
-func (r *copyRegistry) isSavedByStaleEditor(node *tree.Node) bool {
-	return r.isStaleEditorOpen(node) && node.Remote != nil && !node.Local.HasSameData(node.Remote.Content) && r.hasOwnConflict(node)
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -43,7 +41,9 @@ type syncedDirectory struct {
 	durableCursor     api.Seq
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
 	unsyncedDirectories map[*tree.Node]struct{}
-	saveError           error // Of saveScanProgress and addExclusion.
+	// editedDirectories have entries that an application changed, and may not have fsynced.
+	editedDirectories map[*tree.Node]struct{}
+	saveError         error // Of saveScanProgress and addExclusion.
 }
 
 // remoteState is what the engine knows about the server besides the remote tree.
@@ -68,8 +68,14 @@ func (d *syncedDirectory) isExcluded(node *tree.Node) bool {
 
 const maxLoggedFailures = 100
 
-// saveState makes the engine's changes to directories durable, and then records them.
+// saveState makes the changes to directories durable, and then records them.
 func (d *syncedDirectory) saveState() error {
+	if d.config.IsReadOnly {
+		return nil
+	}
+	if err := d.syncEditedDirectories(); err != nil {
+		return err
+	}
 	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor
 	for _, directory := range listSortedNodes(d.unsyncedDirectories) {
 		var err error
@@ -81,7 +87,7 @@ func (d *syncedDirectory) saveState() error {
 			// The directory has just moved. Nothing is saved until a scan has found it.
 			d.RequestScan(directory.GetPath(tree.Local), false)
 			return nil
-		case localfs.IsAbsent(err), errors.Is(err, fs.ErrPermission), errors.Is(err, errors.ErrUnsupported), errors.Is(err, syscall.EINVAL):
+		case localfs.IsAbsent(err), localfs.IsSyncUnsupported(err):
 			// A directory that cannot be fsynced must not stop the others from syncing.
 		case err != nil:
 			return err
@@ -171,6 +177,9 @@ func (d *syncedDirectory) listStagingAreas() (areas []staging.Area) {
 func (d *syncedDirectory) forgetLocalDeletions(nodes []*tree.Node) {
 	for _, node := range nodes {
 		if node.IsDeletedLocally() {
+			if node.Kind == localfs.KindFile && !node.Remote.HasSameData(node.Synced.Content) { // An application may still have the deleted version.
+				d.accesses.setBase(node, node.Base.ApplyReplacement(node.Synced.ID))
+			}
 			d.trees.SetSynced(node, nil)
 		}
 	}
@@ -234,17 +243,7 @@ func (d *syncedDirectory) verifyDirectory(directory *tree.Node) error {
 
 // openLocalFile returns localfs.ErrChanged unless the file of node is as it was scanned.
 func (d *syncedDirectory) openLocalFile(node *tree.Node) (localfs.File, error) {
-	file, err := d.config.Filesystem.Open(node.GetPath(tree.Local))
-	if localfs.IsAbsent(err) {
-		return nil, localfs.ErrChanged
-	} else if err != nil {
-		return nil, err
-	}
-	if info, err := file.Stat(); err != nil || info.Fingerprint() != node.Fingerprint {
-		_ = file.Close()
-		return nil, localfs.ErrChanged
-	}
-	return file, nil
+	return localfs.OpenExpected(d.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint)
 }
 
 func (d *syncedDirectory) readLocalFile(node *tree.Node) ([]byte, error) {

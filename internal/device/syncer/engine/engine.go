@@ -8,7 +8,7 @@
 // Durability order:
 //
 //  1. A remote change is in the state, fsynced, before the disk is changed for it.
-//  2. A downloaded file, and then its directory, is fsynced before the state records it.
+//  2. A downloaded or saved file, and then its directory, is fsynced before the state records it.
 //  3. A commit is in the state, fsynced, before it is sent. After a crash it is
 //     sent again under the same idempotency key before anything else happens.
 package engine
@@ -86,6 +86,8 @@ type Config struct {
 	Accesses accesswatch.Tracker
 	// IsUploadOnly omits the remote entries that have no local one.
 	IsUploadOnly bool
+	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
+	IsReadOnly bool
 	// StoreExclusions durably replaces the ExcludedPaths of the next start, when an excluded entry moves.
 	StoreExclusions func(excludedPaths []string) error
 	// StoreOnlyPaths does the same for OnlyPaths.
@@ -112,6 +114,7 @@ type Engine struct {
 	downloads   *packageDownloader
 	conflicts   *conflictResolver
 	uploads     *uploader
+	rules       *ruleLoader
 	executor    *executor
 	local       *localObserver
 	reporter    *reporter
@@ -142,11 +145,12 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 			Database: config.Database, LookupPath: state.Trees.LookupLocalPath,
 		},
 		queue: newWorkQueue(), accesses: newAccessLog(config, state.Trees), remote: remoteState{needsJournalRead: true},
-		mountPoints: map[*tree.Node]struct{}{}, unsyncedDirectories: map[*tree.Node]struct{}{},
+		mountPoints: map[*tree.Node]struct{}{}, unsyncedDirectories: map[*tree.Node]struct{}{}, editedDirectories: map[*tree.Node]struct{}{},
 	}}
 	e.addComponents(aliases)
 	state.IsRestoreCheckPending = state.HasRemoteTree && !config.IsConfirmed
 	config.Siblings.startEngine(config.Namespace)
+	e.scheduleVerifications()
 	e.trees.OnChange = e.handleNodeChange
 	for node := range e.trees.All() {
 		e.handleNodeChange(node)
@@ -161,9 +165,10 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 // handleNodeChange keeps the engine's indexes in step with the trees.
 func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.queue.hasProgress = true
-	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict|tree.OverwrittenByMove) {
+	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict|tree.OverwrittenByMove) || isVerificationDue(node) {
 		e.queue.pushNode(node)
 	}
+	e.trackLocalChange(node)
 	e.holds.trackRemoval(node)
 	e.copies.trackConflict(node)
 	e.jobs.trackGrowth(node)
@@ -246,5 +251,6 @@ func (e *Engine) IsSettled() bool {
 	if e.local.pauseError != nil || e.remote.offlineError != nil {
 		return true
 	}
-	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && len(e.uploads.uploads) == 0 && !e.remote.needsJournalRead && e.queue.isSettled() && e.queue.holdEndTime.Equal(never)
+	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && len(e.uploads.uploads) == 0 && !e.remote.needsJournalRead &&
+		e.queue.isSettled() && e.queue.holdEndTime.Equal(never) && !e.rules.hasUnloadedRules()
 }

@@ -18,6 +18,7 @@ type jobKind string
 
 const (
 	hashJob     jobKind = "hashing"
+	verifyJob   jobKind = "verifying"
 	compareJob  jobKind = "comparing"
 	uploadJob   jobKind = "uploading"
 	downloadJob jobKind = "downloading"
@@ -232,7 +233,7 @@ func (s *jobScheduler) describeFile(kind jobKind, node *tree.Node) *transfer.Fil
 }
 
 func (s *jobScheduler) launchBatchedJobs(ctx context.Context) {
-	for _, kind := range [...]jobKind{hashJob, compareJob, uploadJob, downloadJob} {
+	for _, kind := range [...]jobKind{hashJob, verifyJob, compareJob, uploadJob, downloadJob} {
 		s.launchBatch(ctx, batchKey{kind, false})
 		s.launchBatch(ctx, batchKey{kind, true})
 	}
@@ -256,6 +257,9 @@ func (s *jobScheduler) launchJob(ctx context.Context, selected lane, launched *j
 		switch launched.kind {
 		case hashJob:
 			s.transfers.HashFiles(ctx, launched.files, s.config.Now(), s.config.SettleDelay)
+			syncHashedFiles(s.config.Filesystem, launched.files)
+		case verifyJob:
+			s.verifyFiles(ctx, launched.files)
 		case compareJob:
 			s.transfers.CompareFiles(ctx, launched.files)
 		case uploadJob:
@@ -298,6 +302,8 @@ func (s *jobScheduler) completeJob(selected lane, completed *job) {
 		case node.Fingerprint != file.Fingerprint:
 		case completed.kind == hashJob:
 			s.completeHash(node, file)
+		case completed.kind == verifyJob:
+			s.completeVerification(node, file)
 		case file.Err == nil:
 			s.completeComparison(node, file)
 		case errors.Is(file.Err, transfer.ErrNeedsHash):
@@ -313,11 +319,15 @@ func (s *jobScheduler) completeJob(selected lane, completed *job) {
 
 func (s *jobScheduler) completeHash(node *tree.Node, file *transfer.File) {
 	if file.Err != nil {
-		if earlier, isObserved := s.observations[node]; !isObserved || earlier.fingerprint != node.Fingerprint {
-			unsettled, _ := errors.AsType[transfer.UnsettledError](file.Err)
-			now := s.config.Now()
-			s.observations[node] = observation{node.Fingerprint, now, now.Add(max(unsettled.Remaining, s.config.SettleDelay))}
+		observed, now := s.observations[node], s.config.Now()
+		if observed.fingerprint != node.Fingerprint {
+			observed = observation{node.Fingerprint, now, never}
 		}
+		// Only this error accounts for the granularity of the volume's timestamps.
+		if unsettled, isUnsettled := errors.AsType[transfer.UnsettledError](file.Err); isUnsettled {
+			observed.settleTime = getEarlier(observed.settleTime, now.Add(max(unsettled.Remaining, s.config.SettleDelay)))
+		}
+		s.observations[node] = observed
 		return
 	}
 	delete(s.observations, node)
@@ -326,6 +336,8 @@ func (s *jobScheduler) completeHash(node *tree.Node, file *transfer.File) {
 	if node.Synced != nil && node.Synced.HasSameData(file.Content) && isRoundedTime(file.Content.ModifiedTime, node.Synced.ModifiedTime) {
 		file.Content.ModifiedTime = node.Synced.ModifiedTime
 	}
+	node.Verification, s.editedDirectories[node.Local.Parent] = tree.Verified, struct{}{}
+	file.Err = s.checkUnexplainedChange(node, file)
 	s.trees.SetLocal(node, node.Local.WithContent(file.Content))
 }
 

@@ -109,8 +109,12 @@ func (w *diskWriter) recordInstalledVersion(node *tree.Node, version *tree.Entry
 // setInstalledEntry is recordInstalledVersion for a caller that has applied the events of the previous entry.
 func (w *diskWriter) setInstalledEntry(node *tree.Node, version *tree.Entry, fingerprint localfs.Fingerprint) {
 	w.accesses.recordReplacement(node)
+	w.usage.recordStaleLock(version.Location)
+	if node.Fingerprint.Identity != fingerprint.Identity { // A package keeps the inodes of its unchanged files.
+		node.Verification = tree.Verified
+	}
 	node.Fingerprint = fingerprint
-	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove, false)
+	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove|tree.PresumedUnwritten, false)
 	w.trees.SetEntries(node, version, version, node.Remote)
 	if fingerprint.Stamp == 0 { // A directory, which needs a watch, or a file that has already changed.
 		w.RequestScan(node.GetPath(tree.Local), true)
@@ -142,6 +146,7 @@ func (w *diskWriter) updateAttributes(node *tree.Node) error {
 		return err
 	}
 	w.RequestScan(path, false)
+	w.presumeUnwritten(node)
 	if err := localfs.SetAttributes(w.config.Filesystem, path, info, node.Remote.ModifiedTime, node.Remote.IsExecutable); err != nil {
 		return err
 	}
@@ -182,6 +187,8 @@ func (w *diskWriter) moveLocal(node *tree.Node, destination tree.Location) error
 		}
 	}
 	w.accesses.recordMove(node, destination)
+	w.usage.recordStaleLock(destination)
+	w.presumeUnwritten(node)
 	synced := node.Synced
 	if synced != nil {
 		synced = synced.WithLocation(destination)
@@ -254,7 +261,7 @@ func (w *diskWriter) removeDirectory(node *tree.Node) error {
 // has excluded and keeps. One that cannot be removed at once is kept in that way.
 func (w *diskWriter) removeExcludedDescendants(directory *tree.Node) {
 	for _, node := range slices.Backward(w.trees.ListSubtree(tree.Local, directory)[1:]) {
-		if node.Local == node.Synced && w.isExcluded(node) && len(w.trees.ListChildren(tree.Local, node)) == 0 && w.jobs.running[node] == "" {
+		if node.Local == node.Synced && w.isExcluded(node) && len(w.trees.ListChildren(tree.Local, node)) == 0 && w.jobs.running[node] == "" && w.jobs.verifyWithoutJob(node) {
 			_ = w.deleteLocal(node)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -47,6 +48,7 @@ type executor struct {
 	downloads   *packageDownloader
 	conflicts   *conflictResolver
 	uploads     *uploader
+	rules       *ruleLoader
 
 	renamedFiles renamedFiles
 }
@@ -114,6 +116,12 @@ func (x *executor) finishNode(node *tree.Node) {
 	delete(x.queue.delays, node)
 	delete(x.saves.stagedChanges, node)
 	delete(x.usage.lastUses, node)
+	if x.trees.Contains(node) {
+		delete(x.state.RestoredEntries, node.ID)
+	}
+	if x.state.FormerCursorTime != 0 && node.Kind == localfs.KindFile && node.Local != nil {
+		x.config.Database.RebindFormerVersions(node.GetPath(tree.Local), node.FileID)
+	}
 	if !x.conflicts.isWinnerMember(node) {
 		x.jobs.forgetNode(node)
 	}
@@ -129,6 +137,14 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	}
 	if (action.Kind == planner.Download || action.Kind == planner.DownloadPackage) && x.aliases.adoptAlias(action.Node) {
 		return nil
+	}
+	if action.Kind == planner.Upload || action.Kind == planner.UploadPackage {
+		if err := x.rules.checkUploadable(ctx, append([]*tree.Node{action.Node}, action.Members...)...); err != nil {
+			return err
+		}
+		if x.restoration.isRestoredEntry(action.Node) {
+			return x.conflicts.renameRestoredEntry(ctx, action.Node)
+		}
 	}
 	if action.Kind == planner.Upload || action.Kind == planner.MoveRemote {
 		if err := x.saves.linkSaveAtReadPath(action.Node); err != nil {
@@ -157,6 +173,8 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 			return err
 		}
 		return x.jobs.startJob(ctx, hashJob, node)
+	case planner.Verify:
+		return x.jobs.startJob(ctx, verifyJob, node)
 	case planner.Download:
 		return x.disk.downloadNode(ctx, node)
 	case planner.MoveLocal:

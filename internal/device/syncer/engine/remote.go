@@ -50,7 +50,7 @@ func (f *journalFollower) updateRemoteTree(ctx context.Context) bool {
 	if code := api.GetCode(err); code == api.CodeHistoryMismatch || code == api.CodeFutureCursor || errors.Is(err, errInconsistentJournal) {
 		f.addNotice(".", "the server's history changed; nothing is deleted, and newer local files are uploaded again")
 		if err = f.config.Database.ArchiveVersions(f.trees); err == nil {
-			f.state.HasRemoteTree, f.state.Commit = false, nil
+			f.state.HasRemoteTree, f.state.Commit, f.state.FormerCursorTime = false, nil, max(1, f.state.CursorTime)
 			err = f.exchangeChanges(ctx, nil)
 		}
 	}
@@ -212,9 +212,18 @@ func (f *journalFollower) applyFileState(file api.FileInfo) error {
 	if err := f.recordNewContent(node, entry.Content, file); err != nil {
 		return err
 	}
+	isResolved := node.HasFlag(tree.OwnConflictCopy) && !node.HasFlag(tree.UnsentConflict) && node.ConflictOf != 0 && file.ConflictOf == 0
+	if isResolved && node.Local != nil { // A pending losing save must not replace the version that a user has chosen to keep.
+		for _, member := range f.trees.ListSubtree(tree.Local, node) {
+			if isRewritten(member) {
+				f.handleFailure(member, f.discardBase(member))
+			}
+		}
+	}
 	if node.Revision = file.Revision; !node.HasFlag(tree.UnsentConflict) {
 		node.ConflictOf = file.ConflictOf
 	}
+	f.state.CursorTime = max(f.state.CursorTime, localfs.ConvertTime(file.Time))
 	f.trees.SetRemote(node, entry)
 	f.queue.cancelDelay(node)
 	return nil

@@ -57,6 +57,8 @@ func (r *reporter) buildReport() status.Report {
 		}
 		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !r.usage.isContendedLock(node) {
 			r.reportUnsyncedNode(&report, node)
+		} else if isVerificationDue(node) {
+			addItem(&report.Pending, &report.PendingCount, node, "to be verified after an unclean shutdown")
 		}
 	}
 	for path, problem := range r.scanner.ListProblems() {

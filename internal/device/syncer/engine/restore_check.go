@@ -1,14 +1,17 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"path"
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
@@ -24,6 +27,8 @@ type restoreDetector struct {
 	// watchedEdits holds the uncommitted edits that the previous run saw happen, until checkForRestore has run.
 	watchedEdits             map[*tree.Node]localfs.Fingerprint
 	restoreCheckAttemptCount int
+	// watchEndTime is the latest time, in Unix nanoseconds, at which the previous run is known to have seen the directory.
+	watchEndTime int64
 }
 
 // isAllowedBeforeRestoreCheck selects the actions that establish what changed while the client was stopped.
@@ -39,6 +44,7 @@ func (r *restoreDetector) isAllowedBeforeRestoreCheck(action planner.Action) boo
 // checkForRestore decides whether the files were restored from a backup while the client was
 // stopped and its state was not. Deletions and reverts are then undone instead of committed.
 // That discards no data: a reverted file is replaced only if its content is in the history.
+// Any other edit has no known base, and becomes a conflict copy.
 func (r *restoreDetector) checkForRestore(ctx context.Context) {
 	if err := r.adoptSupersededDownloads(ctx); err != nil {
 		r.setOfflineError(err)
@@ -50,23 +56,94 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 		return
 	}
 	r.state.IsRestoreCheckPending, r.state.AreAllFilesReplaced, r.queue.hasProgress = false, false, true
+	if isRestored {
+		r.undoRestore(reverted)
+	}
 	r.watchedEdits = nil
-	missingCount := r.holds.deletions.CountPending()
-	if !isRestored || len(reverted)+len(r.holds.removals.startTimes) == 0 {
+}
+
+// undoRestore does nothing if all that differs is newer than the previous run, as after a copy of the directory to another disk.
+func (r *restoreDetector) undoRestore(reverted map[*tree.Node]tree.Content) {
+	var edited, added []*tree.Node
+	hasOriginalTimes := true
+	for node := range reverted {
+		hasOriginalTimes = hasOriginalTimes && node.Local.ModifiedTime < node.Synced.ModifiedTime
+	}
+	for node := range r.trees.All() {
+		_, isReverted := reverted[node]
+		switch fingerprint, isWatched := r.watchedEdits[node]; {
+		case node.Local == nil || isReverted:
+		case node.Synced != nil && node.Remote != nil:
+			if node.Local.Content != node.Synced.Content && fingerprint != node.Fingerprint && r.predatesTracking(node) {
+				edited = append(edited, node)
+			}
+		case node.Synced == nil && node.Remote == nil && !isWatched && node.Local.Parent.Remote != nil && findDocument(node) == node:
+			if companions.GetPrimaryName(node.Local.Name) == node.Local.Name && r.predatesTracking(node) && (!hasOriginalTimes || r.hasOldEntry(node)) {
+				added = append(added, node)
+			}
+		}
+	}
+	if len(reverted)+len(added)+len(r.holds.removals.startTimes) == 0 && !slices.ContainsFunc(edited, r.hasOldEntry) {
 		return
 	}
-	for _, node := range reverted {
-		r.trees.SetSynced(node, node.Synced.WithContent(node.Local.Content))
+	for _, node := range listSortedNodes(reverted) {
+		r.adoptVersion(node, reverted[node])
 	}
+	for _, node := range edited {
+		if node.Local.HasSameData(node.Synced.Content) {
+			r.adoptVersion(node, node.Local.Content)
+		} else {
+			r.handleFailure(node, r.discardBase(node))
+		}
+	}
+	for _, node := range added {
+		if r.state.RestoredEntries == nil {
+			r.state.RestoredEntries = map[tree.NodeID]uint64{}
+		}
+		r.state.RestoredEntries[node.ID] = node.Fingerprint.Identity
+	}
+	r.addNotice(".", fmt.Sprintf("looks restored from a backup, so %d older and %d missing files are downloaded again, and other differences become conflict copies; "+
+		"to commit such changes, start sync with --confirm", len(reverted), r.holds.deletions.CountPending()))
 	r.holds.restoreDeletions()
-	r.addNotice(".", fmt.Sprintf("looks restored from a backup, so %d older and %d missing files are downloaded again; "+
-		"to commit such changes, start sync with --confirm", len(reverted), missingCount))
+}
+
+// hasOldEntry reports whether the subtree root has an mtime from before watchEndTime, so that no application has created it since.
+func (r *restoreDetector) hasOldEntry(root *tree.Node) bool {
+	return slices.ContainsFunc(r.trees.ListSubtree(tree.Local, root), func(node *tree.Node) bool {
+		info, err := r.config.Filesystem.Stat(node.GetPath(tree.Local))
+		return err == nil && info.ModifiedTime < r.watchEndTime
+	})
+}
+
+// isRestoredEntry reports whether the upload of node could undo a deletion or move.
+func (r *restoreDetector) isRestoredEntry(node *tree.Node) bool {
+	identity, isRecorded := r.state.RestoredEntries[node.ID]
+	return isRecorded && identity == node.Fingerprint.Identity && node.Local != nil && node.Remote == nil
+}
+
+// adoptVersion makes content, which the local file of node has or seems to have, its base.
+func (r *restoreDetector) adoptVersion(node *tree.Node, content tree.Content) {
+	node.SetFlag(tree.PresumedUnwritten, node.NeedsHash())
+	r.trees.SetSynced(node, cmp.Or(node.Synced, node.Local).WithContent(content))
+}
+
+// pastVersion is a revision in the history of a file.
+type pastVersion struct {
+	tree.Content
+	// replacementTime is the time of the next revision, in Unix nanoseconds.
+	replacementTime int64
+}
+
+// matchesLocalFile goes by size and mtime if the hash of node has failed or must wait, because the check cannot be repeated.
+func (v pastVersion) matchesLocalFile(node *tree.Node) bool {
+	return v.Content == node.Local.Content || node.NeedsHash() && v.Size == node.Local.Size && v.ModifiedTime == node.Local.ModifiedTime
 }
 
 // findRevertedFiles returns the files whose local content is a past revision. They come from
 // a backup if one has an older mtime than its base, or if all inodes are new and most contents are not.
 // The mtime of a known file that was moved onto another says nothing.
-func (r *restoreDetector) findRevertedFiles(ctx context.Context) (reverted []*tree.Node, isRestored bool, err error) {
+func (r *restoreDetector) findRevertedFiles(ctx context.Context) (reverted map[*tree.Node]tree.Content, isRestored bool, err error) {
+	reverted = map[*tree.Node]tree.Content{}
 	var fileCount, unchangedCount int
 	displaced := r.findDisplacedContents()
 	for node := range r.trees.All() {
@@ -78,12 +155,15 @@ func (r *restoreDetector) findRevertedFiles(ctx context.Context) (reverted []*tr
 		if node.Local.HasSameData(node.Synced.Content) {
 			unchangedCount++
 		} else if (isOlder || r.state.AreAllFilesReplaced) && r.watchedEdits[node] != node.Fingerprint && r.predatesTracking(node) {
-			versions, err := r.listPastVersions(ctx, node)
-			if err != nil {
-				return nil, false, err
-			}
-			if slices.ContainsFunc(versions, node.Local.HasSameData) {
-				reverted, isRestored = append(reverted, node), isRestored || isOlder
+			for version, err := range r.listPastVersions(ctx, node) {
+				if err != nil {
+					return nil, false, err
+				}
+				if content := node.Local.Content; version.HasSameData(content) || version.matchesLocalFile(node) {
+					content.ID = version.ID
+					reverted[node], isRestored = content, isRestored || isOlder
+					break
+				}
 			}
 		}
 	}
@@ -95,7 +175,7 @@ func (r *restoreDetector) findRevertedFiles(ctx context.Context) (reverted []*tr
 func findWatchedEdits(state *statedb.State) map[*tree.Node]localfs.Fingerprint {
 	edits := map[*tree.Node]localfs.Fingerprint{}
 	for node := range state.Trees.All() {
-		if !state.IsRestoreCheckPending && node.Synced != nil && node.Local != nil && node.Local != node.Synced {
+		if !state.IsRestoreCheckPending && node.Local != nil && node.Local != node.Synced {
 			edits[node] = node.Fingerprint
 		}
 	}
@@ -119,24 +199,31 @@ func (r *restoreDetector) findDisplacedContents() map[block.Hash]bool {
 	return displaced
 }
 
-// listPastVersions returns the contents of the newest api.DefaultListLimit revisions of a remote file.
+// listPastVersions yields the revisions of a remote file, newest first.
 // If node was never synced, only those that the client can have left at its local location count: they were
 // at that location, and do not precede this device's last commit of the file. A user has put any other one there.
-func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node) (versions []tree.Content, err error) {
-	history, err := r.config.Server.ListPage(ctx, r.config.Namespace, client.History, client.Query{FileID: node.FileID})
-	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodePurged {
-		return nil, nil
-	}
-	for _, revision := range history.Files {
-		isAtLocation := revision.ParentID == node.Local.Parent.FileID && api.FoldName(path.Base(revision.Path)) == api.FoldName(node.Local.Name)
-		if revision.Revision <= node.Revision && !revision.ContentID.IsZero() && (node.Synced != nil || isAtLocation) {
-			versions = append(versions, convertContent(revision, nil))
+func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node) iter.Seq2[pastVersion, error] {
+	return func(yield func(pastVersion, error) bool) {
+		var replacementTime int64
+		for query := (client.Query{FileID: node.FileID}); ; {
+			history, err := r.config.Server.ListPage(ctx, r.config.Namespace, client.History, query)
+			if code := api.GetCode(err); err != nil && code != api.CodeNotFound && code != api.CodePurged {
+				yield(pastVersion{}, err)
+				return
+			}
+			for _, revision := range history.Files {
+				isAtLocation := revision.ParentID == node.Local.Parent.FileID && api.FoldName(path.Base(revision.Path)) == api.FoldName(node.Local.Name)
+				isEligible := revision.Revision <= node.Revision && !revision.ContentID.IsZero() && (node.Synced != nil || isAtLocation)
+				if isEligible && !yield(pastVersion{convertContent(revision, nil), replacementTime}, nil) || node.Synced == nil && revision.Device == r.remote.identity.Device {
+					return
+				}
+				replacementTime = localfs.ConvertTime(revision.Time)
+			}
+			if query.PageToken = history.NextPageToken; query.PageToken == "" {
+				return
+			}
 		}
-		if node.Synced == nil && revision.Device == r.remote.identity.Device {
-			break
-		}
 	}
-	return versions, err
 }
 
 // maxRestoreCheckAttempts ends the wait for a directory that changes continuously.
@@ -155,34 +242,38 @@ func (r *restoreDetector) isReadyForRestoreCheck() bool {
 // newer journal entries are read: after a remote deletion, such a file would pass for a local change.
 func (r *restoreDetector) adoptSupersededDownloads(ctx context.Context) error {
 	for node := range r.trees.All() {
-		if node.Kind != localfs.KindFile || node.Local == nil || node.Remote == nil || node.NeedsHash() || node.Local.Content == node.Remote.Content {
+		if node.IsDirectory() || node.Local == nil || node.Remote == nil || node.Local.Content == node.Remote.Content {
 			continue
 		}
-		base := node.Local
-		if node.Synced != nil {
-			if base = node.Synced; base.Content == node.Local.Content || base.Content == node.Remote.Content {
-				continue
-			}
+		// The engine may have removed it for a move to an excluded path, so this may be an unrelated file.
+		if node.Synced != nil && !node.Local.HasSameData(node.Synced.Content) && r.watchedEdits[node] != node.Fingerprint && r.isExcluded(node) {
+			r.handleFailure(node, r.discardBase(node))
 		}
-		if isDownloaded, err := r.isUnrecordedDownload(ctx, node); err != nil {
+		if base := node.Synced; node.Kind != localfs.KindFile || base != nil && (base.Content == node.Local.Content || base.Content == node.Remote.Content) {
+			continue
+		}
+		if version, err := r.findUnrecordedDownload(ctx, node); err != nil {
 			return err
-		} else if isDownloaded {
-			r.trees.SetSynced(node, base.WithContent(node.Local.Content))
+		} else if version != nil {
+			r.adoptVersion(node, version.Content)
 		}
 	}
 	return nil
 }
 
-// isUnrecordedDownload reports whether a local file that predates this run is a revision newer than its base.
-func (r *restoreDetector) isUnrecordedDownload(ctx context.Context, node *tree.Node) (bool, error) {
+// findUnrecordedDownload returns the revision, newer than its base, that a local file from before this run has, or nil.
+func (r *restoreDetector) findUnrecordedDownload(ctx context.Context, node *tree.Node) (found *pastVersion, _ error) {
 	if !r.predatesTracking(node) {
-		return false, nil
+		return found, nil
 	}
-	versions, err := r.listPastVersions(ctx, node)
-	if node.Synced != nil {
-		if baseIndex := slices.Index(versions, node.Synced.Content); baseIndex >= 0 {
-			versions = versions[:baseIndex]
+	for version, err := range r.listPastVersions(ctx, node) {
+		if err != nil || node.Synced != nil && version.Content == node.Synced.Content {
+			return nil, err
+		}
+		if version.matchesLocalFile(node) {
+			found = &version
+			break
 		}
 	}
-	return slices.Contains(versions, node.Local.Content), err
+	return found, nil
 }

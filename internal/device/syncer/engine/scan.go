@@ -3,10 +3,8 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -18,11 +16,11 @@ type localObserver struct {
 	usage     *usageMonitor
 	holds     *changeGuard
 	selection *pathSelection
+	rules     *ruleLoader
 
 	// pauseError is the reason why the local tree cannot be trusted. Nothing is planned while it is set.
 	pauseError       error
 	hasScanned       bool
-	rulesFingerprint localfs.Fingerprint
 	fullScanTime     time.Time
 	fullScanDuration time.Duration
 }
@@ -39,7 +37,7 @@ func (o *localObserver) scanChanges() error {
 	o.selection.dropReplacedExclusions()
 	o.usage.pollLinkedFiles()
 	changes := o.takeChanges()
-	hasNewRules, err := o.loadRules()
+	hasNewRules, err := o.rules.loadRules(!o.hasScanned || o.pauseError != nil) // A pause must end with a full scan.
 	if o.pauseError = err; err != nil {
 		return nil
 	}
@@ -96,42 +94,9 @@ func (o *localObserver) saveScanProgress(partial scanner.Result) {
 	}
 }
 
-// loadRules reads the ignore file if it changed, and during a pause, which must end with a full scan.
-func (o *localObserver) loadRules() (hasChanged bool, err error) {
-	var fingerprint localfs.Fingerprint
-	info, err := o.config.Filesystem.Stat(ignore.FileName)
-	exists := err == nil && info.Kind == localfs.KindFile
-	if exists {
-		fingerprint = info.Fingerprint()
-	}
-	if o.hasScanned && o.pauseError == nil && fingerprint == o.rulesFingerprint {
-		return false, nil
-	}
-	var patterns []byte
-	if exists {
-		if patterns, err = o.readIgnoreFile(); err != nil {
-			return false, err
-		}
-	}
-	o.rulesFingerprint = fingerprint
-	o.scanner.Rules = ignore.ParseRules(patterns, o.config.ExcludedPaths).WithOnlyPaths(o.config.OnlyPaths)
-	return true, nil
-}
-
-func (o *localObserver) readIgnoreFile() ([]byte, error) {
-	file, err := o.config.Filesystem.Open(ignore.FileName)
-	if err != nil {
-		return nil, err
-	}
-	patterns, err := io.ReadAll(io.NewSectionReader(file, 0, ignore.MaxFileBytes+1))
-	if len(patterns) > ignore.MaxFileBytes {
-		err = fmt.Errorf("%s exceeds %d bytes", ignore.FileName, ignore.MaxFileBytes)
-	}
-	return patterns, errors.Join(err, file.Close())
-}
-
 func (o *localObserver) recoverDisplacedEntries() {
 	for _, area := range o.listStagingAreas() {
+		area.FindVacatedPath = o.findVacatedPath
 		recoveredNames, err := area.RecoverDisplaced()
 		if err != nil {
 			o.addNotice(area.VolumePath, fmt.Sprintf("files of an interrupted replacement remain in the staging directory: %v", err))
@@ -142,10 +107,27 @@ func (o *localObserver) recoverDisplacedEntries() {
 	}
 }
 
+// findVacatedPath implements staging.Area.FindVacatedPath before the first scan.
+func (o *localObserver) findVacatedPath(name string) (vacatedPath string) {
+	for node := range o.trees.All() {
+		if !node.IsDirectory() || node.Local == nil || node.Local.Name != name {
+			continue
+		}
+		if _, err := o.config.Filesystem.Stat(node.GetPath(tree.Local)); localfs.IsAbsent(err) {
+			if vacatedPath != "" {
+				return ""
+			}
+			vacatedPath = node.GetPath(tree.Local)
+		}
+	}
+	return vacatedPath
+}
+
 func (o *localObserver) updateLocalTree() error {
 	o.accesses.applyEventsBeforeScan()
 	o.usage.pollWriters()
 	defer o.accesses.applyEventsAfterScan()
+	defer o.usage.forgetClosedEditors()
 	return o.scanChanges()
 }
 

@@ -121,6 +121,7 @@ func (k *permissionKeeper) restoreCopyPermissions(root *tree.Node, location tree
 func (k *permissionKeeper) changePermissions(node *tree.Node, current, expected fs.FileMode) {
 	if path := node.GetPath(tree.Local); current != expected && k.config.Filesystem.SetPermissions(path, expected) == nil {
 		k.RequestScan(path, false)
+		k.presumeUnwritten(node)
 	}
 }
 

@@ -20,6 +20,16 @@ func isRewritten(node *tree.Node) bool {
 // errStaleSave makes a save wait until its base is durable. The planner then finds a conflict.
 var errStaleSave = fmt.Errorf("based on an earlier revision; %w", errCopyUnsettled)
 
+// discardBase makes the local version of node conflict with the remote one, and returns errStaleSave.
+// If the file were renamed before that is durable, a crash would make the conflict copy look like a user's rename.
+func (d *syncedDirectory) discardBase(node *tree.Node) error {
+	content := node.Synced.Content
+	content.ID = readbase.UnknownContentID
+	d.trees.SetSynced(node, node.Synced.WithContent(content))
+	d.unsyncedDirectories[node.Local.Parent] = struct{}{}
+	return errStaleSave
+}
+
 // saveChecker finds the local saves that conflict although the server would accept them.
 type saveChecker struct {
 	*syncedDirectory
@@ -46,12 +56,7 @@ func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, member
 		if isStale, err := c.isStaleSave(ctx, document, member); err != nil {
 			return err
 		} else if isStale {
-			// If the file were renamed first, a crash would make the conflict copy look like a user's rename.
-			content := member.Synced.Content
-			content.ID = readbase.UnknownContentID
-			c.trees.SetSynced(member, member.Synced.WithContent(content))
-			c.unsyncedDirectories[member.Local.Parent] = struct{}{}
-			return errStaleSave
+			return c.discardBase(member)
 		}
 	}
 	hasNewData := slices.ContainsFunc(members, func(member *tree.Node) bool { return member.Synced == nil || isRewritten(member) })
@@ -67,7 +72,7 @@ func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.No
 	if !isRewritten(member) || companions.GetPrimaryName(member.Local.Name) != member.Local.Name {
 		return false, nil
 	}
-	if c.copies.isSavedByStaleEditor(member) {
+	if (c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)) && !member.Local.HasSameData(member.Remote.Content) {
 		return true, nil
 	}
 	if document.Synced == nil || !document.Base.IsStale(document.Synced.ID) {
@@ -109,6 +114,9 @@ func (c *saveChecker) isPureAppend(ctx context.Context, node *tree.Node) (bool, 
 func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
 	if node.Local != nil && synced != nil && node.Local.HasSameData(synced.Content) && (node.Synced == nil || !node.Synced.HasSameData(synced.Content)) {
 		node.SetFlag(tree.AuthoredHere, node.HasFlag(tree.AuthoredHere) || c.usage.isLockFile(node))
+		if c.state.IsRestoreCheckPending && node.Synced != nil { // A crash may have left its installation unrecorded.
+			c.usage.recordStaleLock(node.Local.Location)
+		}
 		if document := findDocument(node); document.Base.IsPinned() {
 			c.accesses.setBase(document, readbase.Current)
 		}

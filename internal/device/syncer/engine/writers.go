@@ -38,6 +38,10 @@ func (s *writerState) trackNode(node *tree.Node) {
 }
 
 func (u *usageMonitor) handleDescriptorEvent(node *tree.Node, kind readbase.EventKind) {
+	if kind == readbase.Released && node.HasFlag(tree.PresumedUnwritten) {
+		node.SetFlag(tree.PresumedUnwritten, false)
+		u.trees.MarkChanged(node)
+	}
 	if kind == readbase.Released && node.Local != nil && !node.NeedsHash() {
 		node.SetFlag(tree.HashedWhileOpen, true) // The writer may have left the fingerprint unchanged.
 		u.trees.MarkChanged(node)

@@ -21,6 +21,8 @@ type Volume struct {
 	VolumeTraits localfs.Traits
 	// CapacityBytes limits the file data, if it is positive.
 	CapacityBytes int64
+	// HasWholeSeconds truncates the timestamps of changes.
+	HasWholeSeconds bool
 	// OnChange, if set, is called like a change notification.
 	OnChange func(path string, isRecursive bool)
 
@@ -70,8 +72,10 @@ func (v *Volume) newInode(kind localfs.Kind) *inode {
 // touchInode gives node a new ctime, and returns it.
 func (v *Volume) touchInode(node *inode) int64 {
 	v.lastTime = max(v.lastTime, v.now().UnixNano()) + 1
-	node.info.ChangeTime = v.lastTime
-	return v.lastTime
+	if node.info.ChangeTime = v.lastTime; v.HasWholeSeconds {
+		node.info.ChangeTime -= v.lastTime % int64(time.Second)
+	}
+	return node.info.ChangeTime
 }
 
 func (v *Volume) notifyChange(entryPath string, isRecursive bool) {

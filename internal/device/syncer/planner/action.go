@@ -34,6 +34,8 @@ const (
 const (
 	// Hash computes the content ID of a local file.
 	Hash Kind = "hash"
+	// Verify checks that a local file still has the bytes of its content ID.
+	Verify Kind = "verify"
 	// Download creates or replaces the local entry with the remote one.
 	Download Kind = "download"
 	// MoveLocal moves the local entry to the remote location.

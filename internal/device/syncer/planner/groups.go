@@ -60,6 +60,11 @@ func (p *Planner) decideWithGroup(node *tree.Node, action Action) Action {
 		return action
 	}
 	primary := members[0]
+	for _, member := range members {
+		if p.needsVerification(member) { // It may be in sync, and so in no queue.
+			return p.decideNode(member)
+		}
+	}
 	if p.groups[primary] || slices.ContainsFunc(members, p.isMemberUnsettled) {
 		return Action{Kind: Wait, Node: node}
 	}

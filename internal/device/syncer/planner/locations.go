@@ -1,6 +1,10 @@
 package planner
 
-import "github.com/tessera-drive/tessera/internal/device/syncer/tree"
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
 
 // decideLocalMove first applies the remote moves and deletions of entries in the subdirectories of node that
 // the move excludes. Afterwards scans omit those entries, so they would stay on disk. A busy entry does not delay the move.
@@ -34,12 +38,18 @@ func (p *Planner) decideLocalLocation(node *tree.Node, kind Kind) Action {
 	switch {
 	case occupant == nil:
 		return Action{Kind: kind, Node: node}
-	case p.conditions.IsBusy(occupant):
+	case p.conditions.IsBusy(occupant) && !p.isLeftoverDirectory(occupant):
 		return Action{Kind: Wait, Node: node}
 	case kind == Download && occupant.Remote == nil && occupant.Kind == node.Kind:
 		return Action{Kind: Rebind, Node: occupant, Other: node}
 	}
 	return Action{Kind: awaitLocalName, Node: node, Other: occupant}
+}
+
+// isLeftoverDirectory reports whether the server has deleted node, and only unsynced entries can keep it on disk. It then waits for retries without end.
+func (p *Planner) isLeftoverDirectory(node *tree.Node) bool {
+	return node.IsDirectory() && node.Remote == nil && node.Local == node.Synced &&
+		!slices.ContainsFunc(p.trees.ListChildren(tree.Local, node), func(child *tree.Node) bool { return !p.isLeftoverDirectory(child) })
 }
 
 // decideRemoteLocation returns kind (Upload or MoveRemote) once the local location of node is free on the server.

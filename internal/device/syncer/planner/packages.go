@@ -19,7 +19,9 @@ func FindPackage(side tree.Side, node *tree.Node) *tree.Node {
 }
 
 // isPreparation reports whether an action only establishes what has changed.
-func isPreparation(kind Kind) bool { return kind == Hash || kind == SetBase || kind == Rebind }
+func isPreparation(kind Kind) bool {
+	return kind == Hash || kind == Verify || kind == SetBase || kind == Rebind
+}
 
 // decideWithPackage replaces the action of a package member with one for the whole package, and likewise for a group.
 func (p *Planner) decideWithPackage(node *tree.Node) Action {

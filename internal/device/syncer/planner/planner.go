@@ -87,6 +87,8 @@ func (p *Planner) decideNode(node *tree.Node) Action {
 		return Action{Kind: Wait, Node: node}
 	case node.NeedsHash():
 		return Action{Kind: Hash, Node: node}
+	case p.needsVerification(node):
+		return Action{Kind: Verify, Node: node}
 	case node.Local != nil && node.Remote != nil:
 		return p.decideMerge(node)
 	case node.Local != nil && node.Synced == nil:
@@ -106,6 +108,16 @@ func (p *Planner) decideNode(node *tree.Node) Action {
 		return p.decideLocalLocation(node, Download)
 	}
 	return p.decideLocallyDeleted(node)
+}
+
+// needsVerification is true for every unverified file that a later action could replace or remove.
+func (p *Planner) needsVerification(node *tree.Node) bool {
+	if node.Verification == tree.Verified || node.Local == nil {
+		return false
+	}
+	isUnchanged := node.Synced != nil && node.Local.HasSameData(node.Synced.Content)
+	return node.Verification == tree.VerificationDue ||
+		isUnchanged && (node.Remote == nil || !node.Local.HasSameData(node.Remote.Content) || p.conditions.IsExcluded(node))
 }
 
 // decideMerge handles a node that exists on both sides.

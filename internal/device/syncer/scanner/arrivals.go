@@ -29,7 +29,7 @@ func (s *Scanner) followDirectoryMoves() {
 	s.arrivals = nil
 	arrivals = slices.DeleteFunc(arrivals, func(entry arrival) bool {
 		node := missing[entry.info.Identity]
-		if node == nil || isMoved[node] || entry.info.Kind != localfs.KindDirectory {
+		if node == nil || isMoved[node] || entry.info.Kind != localfs.KindDirectory || !s.isPlausibleMove(node, entry) {
 			return false
 		}
 		isMoved[node] = true
@@ -114,7 +114,7 @@ func (s *Scanner) findNode(entry arrival, isByIdentity bool) *tree.Node {
 	if node == nil || node.Local != nil || node.Kind != entry.info.Kind {
 		return nil
 	}
-	if isByIdentity && s.trees.Contains(node) && node.Fingerprint.Identity == entry.info.Identity || !isByIdentity && node.Synced != nil {
+	if isByIdentity && s.trees.Contains(node) && node.Fingerprint.Identity == entry.info.Identity && s.isPlausibleMove(node, entry) || !isByIdentity && node.Synced != nil {
 		return node
 	}
 	return nil
@@ -141,7 +141,7 @@ func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 // updateNode records a file or symlink.
 func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 	fingerprint := entry.info.Fingerprint()
-	s.trackIdentity(node, fingerprint.Identity)
+	s.trackIdentity(node, entry.info)
 	if entry.info.HasOtherLinks {
 		s.LinkedFiles[node] = struct{}{}
 	} else {
@@ -170,14 +170,20 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 		if s.filesystem.Traits().LacksExecutableBit {
 			content.IsExecutable = node.Synced != nil && node.Synced.IsExecutable
 		}
+		if node.Fingerprint.Identity != fingerprint.Identity {
+			node.SetFlag(tree.PresumedUnwritten, false)
+		} else if node.Local == nil && node.Fingerprint.Stamp != 0 && !node.HasFlag(tree.HashedWhileOpen) {
+			node.SetFlag(tree.PresumedUnwritten, true) // The move explains the new ctime.
+		}
 	}
 	node.Fingerprint = fingerprint
 	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation(), Content: content})
 }
 
-// trackIdentity notes whether node, which is about to get identity, keeps its inode.
-func (s *Scanner) trackIdentity(node *tree.Node, identity uint64) {
-	if node.Fingerprint.Identity == identity {
+// trackIdentity notes whether node, which is about to get info, keeps its inode.
+func (s *Scanner) trackIdentity(node *tree.Node, info localfs.Info) {
+	identity := info.Identity
+	if node.Fingerprint.Identity == identity || isRenumberedFile(node, info) {
 		s.result.KeptFileCount++
 		return
 	}

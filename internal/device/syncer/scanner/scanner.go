@@ -113,6 +113,11 @@ func (s *Scanner) ForgetVanished() {
 // GetListingError returns the reason why the last listing of a directory failed, or nil.
 func (s *Scanner) GetListingError(node *tree.Node) error { return s.problems[node][ownName] }
 
+// HasOmittedEntry reports whether the last scan of parent found an entry called name, and left it out.
+func (s *Scanner) HasOmittedEntry(parent *tree.Node, name string) bool {
+	return s.problems[parent][name] != nil
+}
+
 // ListProblems yields the path of each entry that cannot be synced, with the reason.
 func (s *Scanner) ListProblems() iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
@@ -244,6 +249,10 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 		} else if s.holdMountChange(child) {
 			return
 		}
+	}
+	if child != nil && isSyncable && isRenumberedDirectory(parent, child, info) {
+		child.Fingerprint, changes = info.Fingerprint(), &Changes{isRecursive: true}
+		s.trees.MarkChanged(child)
 	}
 	if child != nil && (!isSyncable || !s.isSameEntry(child, info)) {
 		if !s.detachNode(child) {

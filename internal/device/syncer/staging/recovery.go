@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,10 +17,10 @@ import (
 
 // keepEntry moves an entry with unsynced changes back into the synced directory, beside originalPath if possible.
 func (a Area) keepEntry(swapPath, originalPath string) error {
-	a.separateFromSuccessor(swapPath)
+	a.separateFromSuccessor(swapPath, originalPath)
 	directory := path.Dir(originalPath)
 	for attempt := 1; ; attempt++ {
-		name := names.AddLabel(path.Base(originalPath), fmt.Sprintf("recovered %d", attempt))
+		name := names.FormatRecoveredName(path.Base(originalPath), attempt)
 		switch err := a.Filesystem.Rename(swapPath, localfs.JoinPath(directory, name)); {
 		case err == nil:
 			return a.Filesystem.SyncDirectory(directory)
@@ -34,24 +35,24 @@ func (a Area) keepEntry(swapPath, originalPath string) error {
 
 // separateFromSuccessor replaces the files of a displaced package with copies, because its successor
 // shares their inodes. A file that cannot be copied stays linked: keeping it matters more.
-func (a Area) separateFromSuccessor(swapPath string) {
+func (a Area) separateFromSuccessor(swapPath, originalPath string) {
 	snapshot, _ := a.TakeSnapshot(swapPath)
 	for _, relativePath := range slices.Sorted(maps.Keys(snapshot)) {
 		filePath, info := path.Join(swapPath, relativePath), snapshot[relativePath]
 		if relativePath != "." && info.Kind == localfs.KindFile && !a.Filesystem.IsOpen(filePath, localfs.OpenForWriting) {
 			if copyPath, err := a.stageCopy(filePath, info); err == nil {
-				_, _ = a.Filesystem.Exchange(copyPath, filePath), a.Filesystem.RemoveFile(copyPath)
+				_, _ = Area{Filesystem: a.Filesystem, VolumePath: a.VolumePath}.InstallFile(copyPath, filePath, &info)
 			}
 		}
 	}
 	if snapshot["."].Kind == localfs.KindDirectory {
-		_ = a.renewDirectories(swapPath)
+		_ = a.renewDirectories(swapPath, originalPath)
 	}
 }
 
 // renewDirectories gives the directories of a displaced package new identities.
 // After a crash, a scan would otherwise take the kept package for a user's rename of its successor.
-func (a Area) renewDirectories(swapPath string) error {
+func (a Area) renewDirectories(swapPath, originalPath string) error {
 	snapshot, snapshotErr := a.TakeSnapshot(swapPath)
 	assemblyPath, err := a.prepareStagedPath("renewed")
 	if err = errors.Join(err, snapshotErr); err != nil {
@@ -78,6 +79,8 @@ func (a Area) renewDirectories(swapPath string) error {
 		if err := a.Filesystem.Exchange(assemblyPath, swapPath); err != nil {
 			return err
 		}
+	} else if err == nil {
+		return a.discardEntry(assemblyPath, originalPath, previous, snapshot)
 	}
 	return errors.Join(err, a.removeRecursively(assemblyPath))
 }
@@ -109,32 +112,69 @@ func (a Area) listEntries() ([]localfs.Info, error) {
 	return entries, err
 }
 
-// RecoverDisplaced examines the entries that a crash left displaced. It removes those
-// that are unchanged, moves the others to the root of the volume, and returns their original names.
+// splitDisplacedName returns the prefix, the two numbers and the original name of a displaced entry, or nil for any other name.
+func splitDisplacedName(name string) []string {
+	if fields := strings.SplitN(name, "-", 4); len(fields) == 4 && (fields[0]+"-" == swapPrefix || fields[0]+"-" == discardPrefix) {
+		return fields
+	}
+	return nil
+}
+
+// RecoverDisplaced examines the entries that a crash left displaced. It removes those that are unchanged
+// and unused, moves the others to the root of the volume, and returns their original names.
 func (a Area) RecoverDisplaced() (recoveredNames []string, err error) {
 	entries, err := a.listEntries()
 	for _, entry := range entries {
-		fields := strings.SplitN(entry.Name, "-", 4)
-		if !strings.HasPrefix(entry.Name, swapPrefix) || len(fields) != 4 {
-			continue
+		if fields := splitDisplacedName(entry.Name); fields != nil {
+			name := strings.TrimSuffix(fields[3], localfs.ExchangeSuffix)
+			isKept, recoveryErr := a.recoverEntry(a.getDirectory()+"/"+entry.Name, localfs.JoinPath(a.VolumePath, cmp.Or(name, fields[3])))
+			if err = errors.Join(err, recoveryErr); isKept {
+				recoveredNames = append(recoveredNames, name)
+			}
 		}
-		swapPath := a.getDirectory() + "/" + entry.Name
-		snapshot, snapshotErr := a.TakeSnapshot(swapPath)
-		if checksum := fmt.Sprintf("%x", snapshot.ComputeChecksum()); snapshotErr == nil && (checksum == fields[1] || checksum == fields[2]) {
-			err = errors.Join(err, a.discardEntry(swapPath, snapshot))
-			continue
-		}
-		err = errors.Join(err, a.keepEntry(swapPath, localfs.JoinPath(a.VolumePath, fields[3])))
-		recoveredNames = append(recoveredNames, fields[3])
 	}
 	return recoveredNames, err
+}
+
+// recoverEntry reports whether it has kept the entry at displacedPath beside originalPath.
+func (a Area) recoverEntry(displacedPath, originalPath string) (isKept bool, err error) {
+	fields := splitDisplacedName(path.Base(displacedPath))
+	if fields[0]+"-" == discardPrefix {
+		return a.resumeDiscard(displacedPath, originalPath)
+	}
+	snapshot, err := a.TakeSnapshot(displacedPath)
+	checksum := fmt.Sprintf("%x", snapshot.ComputeChecksum())
+	isDisposable := err == nil && (checksum == fields[1] || checksum == fields[2])
+	shared := Snapshot{}
+	for relativePath, info := range snapshot {
+		if relativePath != "." && info.HasOtherLinks {
+			shared[relativePath] = info
+		} else if info.Kind == localfs.KindFile && a.Filesystem.IsOpen(path.Join(displacedPath, relativePath), localfs.OpenForWriting) {
+			isDisposable = false
+		}
+	}
+	if snapshot["."].Kind == localfs.KindDirectory && strings.HasSuffix(displacedPath, localfs.ExchangeSuffix) {
+		// The exchange has not ended, so no installed package may have the ignored files of this one.
+		if a.FindVacatedPath != nil {
+			if vacatedPath := a.FindVacatedPath(path.Base(originalPath)); vacatedPath != "" && a.Filesystem.Rename(displacedPath, vacatedPath) == nil {
+				return false, a.Filesystem.SyncDirectory(path.Dir(vacatedPath))
+			}
+		}
+	} else if isDisposable {
+		return false, a.discardEntry(displacedPath, originalPath, snapshot, shared)
+	}
+	return true, a.keepEntry(displacedPath, originalPath)
 }
 
 // RemoveDownloads removes all temporary files of downloads. None may be in progress.
 func (a Area) RemoveDownloads() error {
 	entries, err := a.listEntries()
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name, swapPrefix) && !strings.Contains(entry.Name, localfs.ExchangeSuffix) {
+		discardName, isManifest := strings.CutPrefix(entry.Name, manifestPrefix)
+		if isManifest && slices.ContainsFunc(entries, func(other localfs.Info) bool { return other.Name == discardName }) {
+			continue
+		}
+		if splitDisplacedName(entry.Name) == nil && !strings.Contains(entry.Name, localfs.ExchangeSuffix) {
 			err = errors.Join(err, a.removeRecursively(a.getDirectory()+"/"+entry.Name))
 		}
 	}

@@ -54,6 +54,14 @@ func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
 	return true
 }
 
+func (s Snapshot) indexIdentities() map[uint64]bool {
+	identities := make(map[uint64]bool, len(s))
+	for _, info := range s {
+		identities[info.Identity] = true
+	}
+	return identities
+}
+
 // ComputeChecksum covers the paths, sizes and mtimes of the files and symlinks, in any order.
 func (s Snapshot) ComputeChecksum() (checksum uint64) {
 	for relativePath, info := range s {

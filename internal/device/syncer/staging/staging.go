@@ -22,6 +22,8 @@ import (
 const (
 	downloadSuffix        = ".partial"
 	swapPrefix            = "swap-"
+	discardPrefix         = "discard-"
+	manifestPrefix        = "manifest-"
 	maxDisplacedNameBytes = 180
 )
 
@@ -40,6 +42,8 @@ type Area struct {
 	InheritedPath string
 	// CopyPath, if set, receives the replaced entry in whatever state it is, as a conflict copy.
 	CopyPath string
+	// FindVacatedPath, if set, returns the path of the only package called name that is missing from the disk, or "".
+	FindVacatedPath func(name string) string
 	// WatchDirectory, if set, is called for each directory of an assembled package before an application can open it.
 	WatchDirectory func(path string, identity uint64)
 }
@@ -98,9 +102,9 @@ func (a Area) InstallFile(stagedPath, targetPath string, current *localfs.Info) 
 	return a.getInstalledFingerprint(targetPath, staged), nil
 }
 
-// getInstalledFingerprint returns a fingerprint that cannot match if the entry was changed right after its installation.
+// getInstalledFingerprint returns a fingerprint that cannot match if the entry was, or may unnoticeably be, changed right after its installation.
 func (a Area) getInstalledFingerprint(targetPath string, staged localfs.Info) localfs.Fingerprint {
-	if installed, err := a.Filesystem.Stat(targetPath); err == nil && installed.MatchesAfterRename(staged) {
+	if installed, err := a.Filesystem.Stat(targetPath); err == nil && installed.MatchesAfterRename(staged) && !installed.MayHideNextWrite() {
 		return installed.Fingerprint()
 	}
 	return localfs.Fingerprint{Identity: staged.Identity}
@@ -132,15 +136,20 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 		return a.keepEntry(swapPath, a.CopyPath)
 	} else if err == nil {
 		if a.matchesSnapshot(swapPath, current) {
-			_ = a.discardEntry(swapPath, current) // The exchange stands; RecoverDisplaced removes what is left.
+			_ = a.discardEntry(swapPath, targetPath, current, staged) // The exchange stands; RecoverDisplaced removes what is left.
 			return nil
 		}
 		if a.KeepChangedEntry != nil && !a.hasChangedSharedFile(swapPath, staged, current) {
-			if a.separateFromSuccessor(swapPath); a.KeepChangedEntry(swapPath) == nil {
+			if a.separateFromSuccessor(swapPath, targetPath); a.KeepChangedEntry(swapPath) == nil {
 				return nil
 			}
 		}
 		err = errors.Join(localfs.ErrChanged, a.Filesystem.Exchange(swapPath, targetPath))
+	}
+	// An application has taken targetPath between the renames of an exchange that is not atomic.
+	if _, statErr := a.Filesystem.Stat(swapPath + localfs.ExchangeSuffix); statErr == nil {
+		_, recoveryErr := a.recoverEntry(swapPath+localfs.ExchangeSuffix, targetPath)
+		err = errors.Join(err, recoveryErr)
 	}
 	if a.matchesSnapshot(swapPath, staged) {
 		return errors.Join(err, a.Filesystem.Rename(swapPath, stagedPath))
@@ -150,10 +159,7 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 
 // hasChangedSharedFile reports whether a write to the displaced package at swapPath has also reached staged, through a hard link.
 func (a Area) hasChangedSharedFile(swapPath string, staged, current Snapshot) bool {
-	isStaged := map[uint64]bool{}
-	for _, info := range staged {
-		isStaged[info.Identity] = true
-	}
+	isStaged := staged.indexIdentities()
 	for relativePath, info := range current {
 		if isStaged[info.Identity] && !a.matchesSnapshot(path.Join(swapPath, relativePath), Snapshot{".": info}) {
 			return true
@@ -172,24 +178,12 @@ func (a Area) RemoveEntry(targetPath string, current Snapshot) error {
 		return convertRaceError(err)
 	}
 	if a.matchesSnapshot(swapPath, current) {
-		return a.discardEntry(swapPath, current)
+		return a.discardEntry(swapPath, targetPath, current, nil)
 	}
 	if a.Filesystem.Rename(swapPath, targetPath) != nil {
 		return errors.Join(localfs.ErrChanged, a.keepEntry(swapPath, targetPath))
 	}
 	return localfs.ErrChanged
-}
-
-// discardEntry renames a directory first. Half removed, it would not match its checksum after a crash.
-func (a Area) discardEntry(swapPath string, snapshot Snapshot) error {
-	if snapshot["."].Kind != localfs.KindDirectory {
-		return a.Filesystem.RemoveFile(swapPath)
-	}
-	discardedPath, err := a.prepareStagedPath("discarded")
-	if err != nil {
-		return err
-	}
-	return errors.Join(a.Filesystem.Rename(swapPath, discardedPath), a.removeRecursively(discardedPath))
 }
 
 func (a Area) removeRecursively(entryPath string) error {

@@ -63,12 +63,17 @@ type Metadata struct {
 	Cursor        api.Seq `json:"cursor"`
 	// CommittedSeq is this device's last commit. Nothing is planned until Cursor reaches it.
 	CommittedSeq api.Seq `json:"committed_seq"`
+	// CursorTime is the time of the newest known revision, in Unix nanoseconds. FormerCursorTime was its value when the history last changed.
+	CursorTime       int64 `json:"cursor_time,omitempty"`
+	FormerCursorTime int64 `json:"former_cursor_time,omitempty"`
 	// RootPath is where the synced subdirectory was last seen on the server.
 	RootPath string `json:"root_path,omitempty"`
 	// NodeIDLimit is at least every stored node ID. It bounds the memory that a damaged record can allocate.
 	NodeIDLimit tree.NodeID `json:"node_id_limit,omitempty"`
 	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
 	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
+	// StaleEditors is indexed by the local path of a document.
+	StaleEditors map[string]StaleEditor `json:"stale_editors,omitempty"`
 	// IsRestoreCheckPending means that the local changes were found at start-up and may come from a backup.
 	IsRestoreCheckPending bool `json:"audit_pending,omitempty"`
 	// AreAllFilesReplaced records that a start-up scan found only new inodes, until the files are examined.
@@ -76,6 +81,12 @@ type Metadata struct {
 	Notices             []status.Notice `json:"notices,omitempty"`
 	// PresenceTime is the start, in Unix nanoseconds, of the last full scan that found every synced entry. Version 1 has none.
 	PresenceTime int64 `json:"presence_time,omitempty"`
+	// NeedsVerification is set while a client runs, and after a crash until every file has been read.
+	NeedsVerification bool `json:"needs_verification,omitempty"`
+	// StopTime is the last clean shutdown, in Unix nanoseconds.
+	StopTime int64 `json:"stop_time,omitempty"`
+	// RestoredEntries holds the identity of each entry that came from a backup and that the server lacks, until it has a conflict name.
+	RestoredEntries map[tree.NodeID]uint64 `json:"restored_entries,omitempty"`
 	masschange.Alarm
 	// HeldDeletionCount and HeldRewriteCount keep a hold of package masschange across restarts.
 	HeldDeletionCount int         `json:"held_deletion_count,omitempty"`
@@ -85,6 +96,14 @@ type Metadata struct {
 	PendingModes map[api.FileID]bool `json:"pending_modes,omitempty"`
 	// RemovedPermissions holds the write permissions that each locked file gets back after its lock.
 	RemovedPermissions map[tree.NodeID]fs.FileMode `json:"removed_permissions,omitempty"`
+}
+
+// StaleEditor is an application that had a document open when another revision took its path.
+type StaleEditor struct {
+	// LockIdentity is that of its lock file, or 0.
+	LockIdentity uint64 `json:"lock_identity,omitempty"`
+	// CopyPath is the conflict copy of which it has a descriptor, or "".
+	CopyPath string `json:"copy_path,omitempty"`
 }
 
 // PendingCommit is a commit whose outcome is unknown. It is durable before it is sent.

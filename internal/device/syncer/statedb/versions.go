@@ -58,6 +58,16 @@ func (d *Database) ArchiveVersions(trees *tree.Tree) error {
 	return d.store.DeleteRange([]byte{versionPrefix}, []byte{versionPrefix + 1}, pebble.NoSync)
 }
 
+// RebindFormerVersions gives the archived versions at path to the file that is now in sync there. A later file at path does not descend from them.
+func (d *Database) RebindFormerVersions(path string, fileID api.FileID) {
+	if archived, _ := d.readValue(encodeFormerVersionKey(path)); archived != nil {
+		versions, _ := d.readValue(encodeVersionKey(fileID))
+		// The next Save reports a failure of the store.
+		_ = d.store.Set(encodeVersionKey(fileID), append(archived, versions...), pebble.NoSync)
+		_ = d.store.Delete(encodeFormerVersionKey(path), pebble.NoSync)
+	}
+}
+
 // IsFormerVersion reports whether the local file at path descends from content in an archived history.
 func (d *Database) IsFormerVersion(path string, content tree.Content) bool {
 	versions, _ := d.readValue(encodeFormerVersionKey(path))

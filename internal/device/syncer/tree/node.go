@@ -89,6 +89,20 @@ const (
 	RewrittenRemotely
 	// HashedWhileOpen marks a file whose bytes may differ from its content ID although its fingerprint matches.
 	HashedWhileOpen
+	// PresumedUnwritten marks a file that is to be hashed again although no application is known to have written it.
+	PresumedUnwritten
+)
+
+// Verification says whether the fingerprint of a local file vouches for its content ID.
+type Verification uint8
+
+const (
+	// Verified means that this run of the client has read or written the bytes.
+	Verified Verification = iota
+	// Unverified means that an earlier run did. The file is read before it is replaced or removed.
+	Unverified
+	// VerificationDue means that the file is read in any case.
+	VerificationDue
 )
 
 // Node is a file, directory or symlink. Invariants, kept by the callers of Tree:
@@ -104,7 +118,9 @@ type Node struct {
 	Flags Flags
 	// QueueState belongs to the scheduler and is not stored.
 	QueueState uint8
-	isUnsaved  bool
+	// Verification is not stored.
+	Verification Verification
+	isUnsaved    bool
 
 	Local, Synced, Remote *Entry
 

@@ -1,0 +1,92 @@
+package engine
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// A conflict, a name collision or a restored deletion puts another revision at a path that an application has open.
+// Each save of that path is then stale until the application closes it, whatever was read or resolved meanwhile.
+
+// recordStaleLock runs whenever the engine has put an entry at location.
+func (u *usageMonitor) recordStaleLock(location tree.Location) {
+	isScanned := func(name string) bool {
+		return u.scanner.HasOmittedEntry(location.Parent, name) || u.trees.FindChild(tree.Local, tree.Location{Parent: location.Parent, Name: name}) != nil
+	}
+	if names.GetLockMatcher(location.Name) == nil && !slices.ContainsFunc(names.ListLockNames(location.Name), isScanned) {
+		return
+	}
+	if lock, isLocked := u.findLockFile(location); isLocked {
+		u.setStaleEditor(location, statedb.StaleEditor{LockIdentity: lock.Identity})
+	}
+}
+
+// recordDisplacedEditor runs when the entry at location has become the conflict copy at copyLocation.
+func (u *usageMonitor) recordDisplacedEditor(location, copyLocation tree.Location, kind localfs.Kind) {
+	if lock, isLocked := u.findLockFile(location); isLocked {
+		u.setStaleEditor(location, statedb.StaleEditor{LockIdentity: lock.Identity})
+	} else if copyPath := copyLocation.GetPath(tree.Local); kind == localfs.KindFile && u.config.Filesystem.IsOpen(copyPath, localfs.OpenForReading) {
+		u.setStaleEditor(location, statedb.StaleEditor{CopyPath: copyPath})
+	}
+}
+
+func (u *usageMonitor) setStaleEditor(location tree.Location, editor statedb.StaleEditor) {
+	if u.state.StaleEditors == nil {
+		u.state.StaleEditors = map[string]statedb.StaleEditor{}
+	}
+	u.state.StaleEditors[location.GetPath(tree.Local)] = editor
+}
+
+func (u *usageMonitor) hasStaleEditor(node *tree.Node) bool {
+	return len(u.state.StaleEditors) > 0 && isBeneath(node, u.trees.Root()) && u.state.StaleEditors[node.GetPath(tree.Local)] != statedb.StaleEditor{}
+}
+
+// isStaleLockHeld reports whether the document at location still has the lock file of its stale editor.
+func (u *usageMonitor) isStaleLockHeld(location tree.Location) bool {
+	identity := u.state.StaleEditors[location.GetPath(tree.Local)].LockIdentity
+	if identity == 0 {
+		return false
+	}
+	lock, isLocked := u.findLockFile(location)
+	return isLocked && lock.Identity == identity
+}
+
+// forgetClosedEditors follows each scan. It keeps an editor that may have saved just before it closed, until that save is a conflict copy.
+func (u *usageMonitor) forgetClosedEditors() {
+	for _, documentPath := range slices.Sorted(maps.Keys(u.state.StaleEditors)) {
+		copyPath := u.state.StaleEditors[documentPath].CopyPath
+		if copyPath != "" && u.config.Filesystem.IsOpen(copyPath, localfs.OpenForReading) {
+			continue
+		}
+		if location, isFound := u.findLocalLocation(documentPath); !isFound || !u.isStaleLockHeld(location) && !u.mayHaveSave(location) {
+			delete(u.state.StaleEditors, documentPath)
+		}
+	}
+}
+
+func (u *usageMonitor) mayHaveSave(location tree.Location) bool {
+	node := u.trees.FindChild(tree.Local, location)
+	info, err := u.config.Filesystem.Stat(location.GetPath(tree.Local))
+	if node == nil {
+		return !localfs.IsAbsent(err)
+	}
+	return err != nil || info.Fingerprint() != node.Fingerprint || slices.ContainsFunc(u.trees.ListSubtree(tree.Local, node), isRewritten)
+}
+
+// findLocalLocation fails unless the local tree has the directory of entryPath.
+func (u *usageMonitor) findLocalLocation(entryPath string) (location tree.Location, isFound bool) {
+	parent := u.trees.Root()
+	for name := range strings.SplitSeq(entryPath, "/") {
+		if location = (tree.Location{Parent: parent, Name: name}); parent == nil {
+			return location, false
+		}
+		parent = u.trees.FindChild(tree.Local, location)
+	}
+	return location, true
+}

@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// A power loss can keep the bytes of a write and lose its timestamps, and a disk can damage bytes. A fingerprint
+// from an earlier run therefore proves nothing. The two cannot be told apart, so such bytes become a conflict copy.
+
+// scheduleVerifications runs at start-up. After a run that did not reach Stop, every file is read.
+func (d *syncedDirectory) scheduleVerifications() {
+	verification := tree.Unverified
+	if d.state.NeedsVerification {
+		verification = tree.VerificationDue
+	}
+	for node := range d.trees.All() {
+		if node.Kind == localfs.KindFile && node.Fingerprint.Stamp != 0 {
+			node.Verification = verification
+		}
+	}
+	d.state.NeedsVerification = true
+}
+
+func isVerificationDue(node *tree.Node) bool {
+	return node.Local != nil && node.Verification == tree.VerificationDue
+}
+
+// Stop records a clean shutdown. No step may follow it.
+func (e *Engine) Stop() error {
+	if !e.state.IsRestoreCheckPending {
+		e.state.StopTime = e.config.Now().UnixNano()
+	}
+	e.state.NeedsVerification = false
+	for node := range e.trees.All() {
+		e.state.NeedsVerification = e.state.NeedsVerification || isVerificationDue(node)
+	}
+	return e.saveStateDurably()
+}
+
+// verifyFiles reads one file at a time, because several jobs run at once.
+func (s *jobScheduler) verifyFiles(ctx context.Context, files []*transfer.File) {
+	for index := range files {
+		s.transfers.VerifyFiles(ctx, files[index:index+1])
+	}
+}
+
+// verifyWithoutJob reports whether the local entry of node is known to have its content.
+func (s *jobScheduler) verifyWithoutJob(node *tree.Node) bool {
+	if node.Verification != tree.Verified {
+		file := s.describeFile(verifyJob, node)
+		s.verifyFiles(context.Background(), []*transfer.File{file})
+		s.completeVerification(node, file)
+	}
+	return node.Verification == tree.Verified
+}
+
+func (s *jobScheduler) completeVerification(node *tree.Node, file *transfer.File) {
+	if file.Err == nil {
+		node.Verification = tree.Verified
+	} else if errors.Is(file.Err, transfer.ErrNeedsHash) {
+		s.presumeUnwritten(node)
+		content := node.Local.Content
+		content.ID = block.Hash{}
+		s.trees.SetLocal(node, node.Local.WithContent(content))
+	}
+}
+
+// presumeUnwritten runs when the engine itself causes node to be hashed again, as by changing its ctime.
+func (d *syncedDirectory) presumeUnwritten(node *tree.Node) {
+	if node.Kind == localfs.KindFile && !node.NeedsHash() && !node.HasFlag(tree.HashedWhileOpen) && node.Synced != nil && node.Local.HasSameData(node.Synced.Content) {
+		node.SetFlag(tree.PresumedUnwritten, true)
+		d.trees.MarkChanged(node)
+	}
+}
+
+// checkUnexplainedChange returns errStaleSave if the hashed file has new bytes that no known write explains.
+func (d *syncedDirectory) checkUnexplainedChange(node *tree.Node, file *transfer.File) error {
+	isUnwritten := node.HasFlag(tree.PresumedUnwritten) && !file.WasOpen && hasSyncedMetadata(node, file.Content.Size, file.Content.ModifiedTime)
+	if node.SetFlag(tree.PresumedUnwritten, false); !isUnwritten || node.Synced.HasSameData(file.Content) {
+		return nil
+	}
+	d.addNotice(node.GetPath(tree.Local), "has new bytes and its old mtime, from a power loss or disk damage; they are kept as a conflict")
+	return d.discardBase(node)
+}
