@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessera-drive/tessera/internal/base/clock"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
@@ -14,6 +15,8 @@ import (
 // accountCache is a gateway's copy of every user and of every device that is not revoked.
 type accountCache struct {
 	clock *clock.Clock
+	// nextExpiryUnixMs is at most the first expiry that NotifyExpiredSessions has not reported. Client.applyMutex guards its changes.
+	nextExpiryUnixMs atomic.Int64
 
 	mutex          sync.RWMutex
 	version        uint64
@@ -51,6 +54,9 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 			if device.User == AdministratorName && device.Name == OperatorDeviceName {
 				a.operatorCandidates[device.Id] = device.CreatedUnixMs
 			}
+			if device.ExpiresUnixMs != 0 && !device.IsRevoked {
+				a.nextExpiryUnixMs.Store(min(a.nextExpiryUnixMs.Load(), device.ExpiresUnixMs))
+			}
 			tokenHash := [sha256.Size]byte(device.TokenHash)
 			if a.removeDeviceLocked(tokenHash); device.IsRevoked {
 				revocations = append(revocations, Revocation{User: device.User, DeviceID: device.Id})
@@ -73,6 +79,7 @@ func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool
 	}
 	return Identity{
 		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: user.IsAdministrator, IsOperator: a.isOperatorLocked(device.Id),
+		ExpiresUnixMs: device.ExpiresUnixMs,
 	}, true
 }
 

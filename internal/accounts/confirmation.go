@@ -20,10 +20,10 @@ func (c *Client) ConfirmAccountChanges(ctx context.Context, revocation Revocatio
 	clusterMap := c.control.Map()
 	isConfirmed := c.collectConfirmations(ctx, clusterMap)
 	gatewayIDs := listUnconfirmedGateways(clusterMap, isConfirmed)
-	if len(gatewayIDs) == 0 {
+	if isConfirmedByAllGateways(clusterMap, isConfirmed) {
 		return nil
 	}
-	if c.cache.affectsOperator(revocation) {
+	if len(gatewayIDs) > 0 && c.cache.affectsOperator(revocation) {
 		return api.NewProblem(api.CodeUnavailable, "the change is stored, but gateways %v have not confirmed it, and may accept the operator's token "+
 			"for a forced recovery; start or remove them, and repeat the request to confirm it", gatewayIDs)
 	}
@@ -43,6 +43,16 @@ func (c *Client) ConfirmAccountChanges(ctx context.Context, revocation Revocatio
 	}
 	return api.NewProblem(api.CodeUnavailable, "the change is stored, but gateways %v and the shards of groups %v have not confirmed it; "+
 		"if they run in a network partition, they apply it when that ends; repeat the request to confirm it", gatewayIDs, groupIDs)
+}
+
+// isConfirmedByAllGateways is false once a gateway has been removed: it may still run in a partition whose shards do not know of that.
+func isConfirmedByAllGateways(clusterMap *clustermap.Map, isConfirmed map[string]bool) bool {
+	for _, member := range clusterMap.Nodes {
+		if member.Role == clustermap.RoleGateway && !isConfirmed[member.ID] {
+			return false
+		}
+	}
+	return true
 }
 
 func listUnconfirmedGateways(clusterMap *clustermap.Map, isConfirmed map[string]bool) (nodeIDs []string) {
@@ -69,7 +79,7 @@ func (c *Client) collectConfirmations(ctx context.Context, clusterMap *clusterma
 		}()
 	}
 	for range peers {
-		if len(listUnconfirmedGateways(clusterMap, isConfirmed)) == 0 {
+		if isConfirmedByAllGateways(clusterMap, isConfirmed) {
 			cancel()
 		}
 		isConfirmed[(<-confirmations).NodeId] = true

@@ -15,7 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// SessionSweepInterval bounds how long a watch stream outlives its expired session.
+// SessionSweepInterval is the period at which a gateway revokes the expired sessions.
 const SessionSweepInterval = time.Minute
 
 // SessionSweepTimeout bounds the revocations of one sweep, including a leader election.
@@ -39,7 +39,11 @@ func (c *Client) CreateInvitation(ctx context.Context, actor Identity, user stri
 		},
 		AuditEvent: actor.NewEvent("invitation.create", user, "lifetime="+lifetime.String()),
 	})
-	return api.Invitation{User: user, Code: deriveCode(receipt.Salt), ExpiresAt: time.UnixMilli(receipt.UnixMs).Add(lifetime).UTC()}, err
+	expiresUnixMs := receipt.UnixMs + lifetime.Milliseconds()
+	if actor.ExpiresUnixMs != 0 { // An invitation ends with the session that issued it.
+		expiresUnixMs = min(expiresUnixMs, actor.ExpiresUnixMs)
+	}
+	return api.Invitation{User: user, Code: deriveCode(receipt.Salt), ExpiresAt: time.UnixMilli(expiresUnixMs).UTC()}, err
 }
 
 // signInvitationCode appends a MAC to secret, so that a gateway refuses a guessed code without a Raft entry.
@@ -139,7 +143,7 @@ func (w *accountWriter) redeemInvitation(codeHash []byte, device *Device) error 
 		!hasStayedEnabled(records.Read[User](w.batch, prefixUser+device.User), invitation.AccountVersion) {
 		return errInvalidInvitation
 	}
-	if err := w.createDevice(device); err != nil {
+	if err := w.createDevice(device, invitation.IssuerDeviceId); err != nil {
 		return err
 	}
 	w.batch.Delete([]byte(key))

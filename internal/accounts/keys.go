@@ -20,6 +20,7 @@ const (
 	keyDeletedVersion    = "ax" // counter: AccountDelta.deleted_version
 	prefixFoldedName     = "af" // result of foldUserName: user name
 	prefixOIDCIdentity   = "ao" // issuer, NUL, subject: user name
+	prefixOrigins        = "ab" // user name, slash, key of a device or share link: IDs of the devices from which it derives, oldest first, separated by spaces
 	prefixDailyUsage     = "aq" // kind, slash, scope: DailyUsage
 	prefixNamespace      = "nr" // ID of a reserved namespace: a counter, which is added to the ID
 	prefixNamespaceCount = "nn" // user name: number of reserved namespaces

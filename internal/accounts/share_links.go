@@ -143,7 +143,7 @@ func (s queryService) listShareLinks(ctx context.Context, query *ShareLink) (*co
 }
 
 // createShareLink also deletes the links of the namespace that can never work again.
-func (w *accountWriter) createShareLink(link *ShareLink) error {
+func (w *accountWriter) createShareLink(link *ShareLink, creatorID string) error {
 	linkCount := 0
 	for _, existing := range scanShareLinks(w.batch, &ShareLink{Namespace: link.Namespace}) {
 		if isShareLinkExpired(existing, link.CreatedUnixMs) || records.Read[User](w.batch, prefixUser+existing.User).GetEnabledAt() > existing.AccountVersion {
@@ -161,6 +161,8 @@ func (w *accountWriter) createShareLink(link *ShareLink) error {
 	}
 	if !w.isVersion1 {
 		link.AccountVersion = w.version
+		w.recordOrigins(link.User, formatShareLinkKey(link), creatorID)
+		ScheduleDeletion(w.batch, formatOriginKey(link.User, formatShareLinkKey(link)), link.CreatedUnixMs+link.LifetimeMs)
 	}
 	records.Write(w.batch, formatShareLinkKey(link), link)
 	return nil

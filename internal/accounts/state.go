@@ -55,14 +55,11 @@ func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 		if len(command.InvitationCodeHash) > 0 {
 			err = w.redeemInvitation(command.InvitationCodeHash, command.CreateDevice)
 		} else {
-			err = w.createDevice(command.CreateDevice)
+			err = w.createDevice(command.CreateDevice, command.AuditEvent.GetDeviceId())
 		}
 	}
 	if err == nil && command.RevokeDevice != nil {
-		if records.Read[Device](w.batch, prefixDevice+command.RevokeDevice.Id).GetIsRevoked() {
-			command.AuditEvent = nil // The first revocation has recorded it.
-		}
-		err = w.revokeDevice(command.RevokeDevice.User, command.RevokeDevice.Id)
+		err = w.applyRevocation(command)
 	}
 	if err == nil && command.CreateInvitation != nil {
 		command.CreateInvitation.CreatedUnixMs = command.UnixMs
@@ -70,7 +67,7 @@ func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 	}
 	if err == nil && command.CreateShareLink != nil {
 		command.CreateShareLink.CreatedUnixMs = command.UnixMs
-		err = w.createShareLink(command.CreateShareLink)
+		err = w.createShareLink(command.CreateShareLink, command.AuditEvent.GetDeviceId())
 	}
 	if err == nil && command.RevokeShareLink != nil {
 		err = w.revokeShareLink(command.RevokeShareLink)
@@ -91,8 +88,9 @@ func (w *accountWriter) checkActor(deviceID string) error {
 	}
 	device := records.Read[Device](w.batch, prefixDevice+deviceID)
 	user := records.Read[User](w.batch, prefixUser+device.GetUser())
-	if device == nil || device.IsRevoked || user.GetIsDisabled() || isSessionEnded(device, user) {
-		return rpc.Errorf(rpc.PermissionDenied, "device %q is revoked or its user is disabled", deviceID)
+	isExpired := !w.isVersion1 && device.GetExpiresUnixMs() != 0 && w.unixMs >= device.GetExpiresUnixMs()
+	if device == nil || device.IsRevoked || isExpired || user.GetIsDisabled() || isSessionEnded(device, user) {
+		return rpc.Errorf(rpc.PermissionDenied, "device %q is revoked or expired, or its user is disabled", deviceID)
 	}
 	return nil
 }
@@ -151,7 +149,7 @@ func (w *accountWriter) updateUser(update *controlpb.UserUpdate) error {
 	return nil
 }
 
-func (w *accountWriter) createDevice(device *Device) error {
+func (w *accountWriter) createDevice(device *Device, creatorID string) error {
 	if len(device.TokenHash) != sha256.Size {
 		return rpc.Errorf(rpc.InvalidArgument, "token_hash has %d bytes, expected %d", len(device.TokenHash), sha256.Size)
 	}
@@ -163,7 +161,21 @@ func (w *accountWriter) createDevice(device *Device) error {
 	if err := w.countDailyUse(dailyDeviceLimit, device.User); err != nil {
 		return err
 	}
+	w.recordOrigins(device.User, prefixDevice+device.Id, creatorID)
 	return w.writeDevice(device, deviceCount+1)
+}
+
+func (w *accountWriter) applyRevocation(command *controlpb.Command) error {
+	user, deviceID := command.RevokeDevice.User, command.RevokeDevice.Id
+	wasRevoked := records.Read[Device](w.batch, prefixDevice+deviceID).GetIsRevoked()
+	if err := w.revokeDevice(user, deviceID); err != nil {
+		return err
+	}
+	hasRevokedOthers, err := w.revokeDerivedCredentials(user, deviceID, command.AuditEvent)
+	if wasRevoked && !hasRevokedOthers {
+		command.AuditEvent = nil // The first revocation has recorded it.
+	}
+	return err
 }
 
 func (w *accountWriter) revokeDevice(user, deviceID string) error {
@@ -177,6 +189,7 @@ func (w *accountWriter) revokeDevice(user, deviceID string) error {
 	device.IsRevoked = true
 	err := w.writeDevice(device, records.ReadCounter(w.batch, formatCountKey(device))-1)
 	if err == nil && !w.isVersion1 {
+		w.batch.Delete([]byte(formatOriginKey(user, prefixDevice+deviceID)))
 		endUnixMs := cmp.Or(device.ExpiresUnixMs, w.unixMs)
 		ScheduleDeletion(w.batch, prefixDevice+device.Id, endUnixMs)
 		ScheduleDeletion(w.batch, records.FormatNumberKey(prefixChange, device.ChangedAt), endUnixMs)

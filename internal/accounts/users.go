@@ -32,6 +32,8 @@ type Identity struct {
 	IsAdministrator bool
 	// IsOperator marks the device that the bootstrap created. Only it administers the cluster without a quorum of the control group.
 	IsOperator bool
+	// ExpiresUnixMs is set for a browser session only.
+	ExpiresUnixMs int64
 }
 
 // Revocation names devices that have lost access.

@@ -15,6 +15,8 @@ const (
 	// A namespace is admitted while it has fewer requests than there are free slots, and a user while
 	// it has fewer than userShareFactor times as many. Alone, they get a half and three quarters.
 	userShareFactor = 3
+	// The last sixteenth of the slots is for users with fewer than maxReserveUsage requests, so a few users cannot take all.
+	reserveDivisor, maxReserveUsage = 16, 4
 	// lateConcurrency is the limit while deliveries are late.
 	lateConcurrency = 32
 	// A queue that lasts for burstDuration is an overload, until nothing has been shed for as long.
@@ -142,8 +144,10 @@ func (g *Gate) CountRetrySlots(interval time.Duration) int {
 func (g *Gate) admitOrEnqueue(tenant Tenant, now time.Time) (Slot, *waiter, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	freeCount := max(g.config.GetMaxRequests(), 1) - g.requestCount
-	if g.namespaceUsage[tenant.Namespace] >= freeCount || g.userUsage[tenant.User] >= userShareFactor*freeCount {
+	maxCount := max(g.config.GetMaxRequests(), 1)
+	freeCount, userUsage := maxCount-g.requestCount, g.userUsage[tenant.User]
+	if g.namespaceUsage[tenant.Namespace] >= freeCount || userUsage >= userShareFactor*freeCount ||
+		freeCount <= maxCount/reserveDivisor && userUsage >= maxReserveUsage {
 		return Slot{}, nil, ErrTooManyRequests
 	}
 	if limit := g.computeLimitLocked(now); g.waiters.GetKeyCount() == 0 {

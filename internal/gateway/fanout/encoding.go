@@ -55,38 +55,57 @@ const (
 	ChannelFrames
 )
 
-// appendEntries appends entries until buffer reaches maxWriteBytes, and returns how many.
-func (e Encoding) appendEntries(buffer []byte, namespace api.NamespaceID, entries []*entry) ([]byte, int) {
+// getBytes returns the shared encoding of source.
+func (e Encoding) getBytes(source *entry) []byte {
+	if e == ServerSentEvents {
+		return source.getJSON()
+	}
+	return source.frame
+}
+
+// isLarge reports whether source is sent in parts.
+func (e Encoding) isLarge(source *entry) bool { return len(e.getBytes(source)) > maxWriteBytes }
+
+// appendEntries appends a prefix of entries, until buffer reaches maxWriteBytes, and advances subscription.
+func (s *Stream) appendEntries(buffer []byte, subscription *subscription, entries []*entry) []byte {
 	count := 0
-	if e != ServerSentEvents {
-		for ; count < len(entries) && len(buffer) < maxWriteBytes; count++ {
-			buffer = append(buffer, entries[count].frame...)
-		}
-		return buffer, count
-	}
 	for count < len(entries) && len(buffer) < maxWriteBytes {
-		var eventCount int
-		buffer, eventCount = appendEntriesEvent(buffer, namespace, entries[count:])
-		count += eventCount
+		if s.encoding.isLarge(entries[count]) {
+			buffer = s.startPartialEntry(buffer, subscription, entries[count])
+			break
+		}
+		appendedCount := 1
+		if s.encoding == ServerSentEvents {
+			buffer, appendedCount = s.appendEntriesEvent(buffer, subscription, entries[count:])
+		} else {
+			buffer = append(buffer, entries[count].frame...)
+			subscription.seq++
+		}
+		count += appendedCount
 	}
-	return buffer, count
+	s.hub.deliveryCount.Add(int64(count))
+	return buffer
 }
 
 // maxEventBytes keeps an event's data line within the 64 KiB that common line
 // readers accept, unless one entry is longer.
 const maxEventBytes = 32 << 10
 
-func appendEntriesEvent(buffer []byte, namespace api.NamespaceID, entries []*entry) ([]byte, int) {
-	limit := len(buffer) + maxEventBytes
+func appendEventStart(buffer []byte, namespace api.NamespaceID) []byte {
 	buffer = append(buffer, "event: entries\ndata: {\"namespace\":\""...)
 	buffer = append(buffer, namespace.String()...)
-	buffer = append(buffer, `","entries":[`...)
-	buffer = append(buffer, entries[0].getJSON()...)
+	return append(buffer, `","entries":[`...)
+}
+
+func (s *Stream) appendEntriesEvent(buffer []byte, subscription *subscription, entries []*entry) ([]byte, int) {
+	limit := len(buffer) + maxEventBytes
+	buffer = append(appendEventStart(buffer, subscription.topic.namespace), entries[0].getJSON()...)
 	count := 1
 	for ; count < len(entries) && len(buffer)+len(entries[count].getJSON()) < limit; count++ {
 		buffer = append(append(buffer, ','), entries[count].getJSON()...)
 	}
-	return append(buffer, "]}\n\n"...), count
+	subscription.seq += uint64(count)
+	return s.appendEventEnd(buffer), count
 }
 
 func (e Encoding) appendHeartbeat(buffer []byte) []byte {

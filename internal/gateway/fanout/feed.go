@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -50,7 +51,7 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 	// Removals go first: a removed member must not receive a later entry.
 	for _, removal := range batch.Removals {
 		if topic := feed.findTopic(removal.Namespace); topic != nil && !removal.RemainsViewer {
-			topic.closeUserStreams(removal.User)
+			topic.closeUserStreams(removal.User, cmp.Or(batch.Position, math.MaxUint64))
 		}
 	}
 	for _, purge := range batch.Purges {
@@ -73,8 +74,8 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 		topic.isInBatch = false
 		topic.scheduleWake(now)
 	}
-	if batch.IsConfirmed {
-		feed.confirmationTime.Store(new(now))
+	if confirmationTime := now.Add(-batch.Delay); batch.IsConfirmed && confirmationTime.After(*feed.confirmationTime.Load()) {
+		feed.confirmationTime.Store(new(confirmationTime))
 	}
 }
 
@@ -215,7 +216,7 @@ func (f *feed) resynchronizeUser(ctx context.Context, topic *topic, user string,
 	return retry.DoUntilSuccess(ctx, retryDelay, func() error {
 		head, err := f.hub.config.Journal.ReadHead(ctx, user, topic.namespace)
 		if isRefusal(err) {
-			topic.closeUserStreams(user)
+			topic.closeUserStreams(user, math.MaxUint64)
 			return nil
 		}
 		if err == nil && head.Seq < knownSeq {

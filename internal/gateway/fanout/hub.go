@@ -5,7 +5,7 @@
 // once. A stream is a set of cursors into topics and has no goroutine, timer or
 // queue of its own. A few workers copy entries from the rings to non-blocking
 // sinks. A stream whose cursor precedes the ring reads pages from the journal, so
-// a slow reader holds at most one page and one write.
+// a slow reader holds a bounded number of pages and one write.
 //
 // A cursor advances only by one seq at a time, whichever source supplied the
 // entry. That gives every stream each namespace's order without gaps.
@@ -80,6 +80,7 @@ type Hub struct {
 	workers   []*worker
 	pageSlots chan struct{}
 	pageReads sync.WaitGroup
+	holds     entryHolds
 
 	deliveriesPerSecond                      atomic.Int64
 	openCount, pageTimeoutCount              atomic.Uint64
@@ -90,6 +91,7 @@ type Hub struct {
 // NewHub returns a hub that delivers while Run runs and until ctx ends.
 func NewHub(ctx context.Context, config Config) *Hub {
 	hub := &Hub{config: config, ctx: ctx, pageSlots: make(chan struct{}, maxPageReads)}
+	hub.holds.countByKey, hub.holds.bytesByUser = map[holdKey]int{}, map[string]int{}
 	hub.SetShardCount(0)
 	for range max(2, runtime.GOMAXPROCS(0)/4) {
 		hub.workers = append(hub.workers, newWorker())
@@ -153,6 +155,10 @@ func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cu
 		encoding:      encoding,
 		subscriptions: make([]subscription, len(cursors)),
 	}
+	stream.memberships.positions = make([]membershipPositions, len(cursors))
+	for index, cursor := range cursors {
+		stream.memberships.positions[index].namespace = cursor.Namespace
+	}
 	stream.isQueued.Store(true) // suppresses wake-ups until Start
 	h.streamCount.Add(1)
 	// Subscribing precedes the access check, so that no removal falls between them.
@@ -162,8 +168,8 @@ func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cu
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxHeadReads)
-	for _, subscription := range stream.subscriptions {
-		group.Go(func() error { return h.verifySubscription(ctx, identity.User, subscription) })
+	for index := range stream.subscriptions {
+		group.Go(func() error { return h.verifySubscription(ctx, stream, index) })
 	}
 	if err := group.Wait(); err != nil {
 		stream.Discard()
@@ -172,7 +178,8 @@ func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cu
 	return stream, nil
 }
 
-func (h *Hub) verifySubscription(ctx context.Context, user string, subscription subscription) error {
+func (h *Hub) verifySubscription(ctx context.Context, stream *Stream, index int) error {
+	user, subscription := stream.identity.User, stream.subscriptions[index]
 	topic := subscription.topic
 	if topic.feed.isStale(time.Now()) {
 		return errStaleFeed
@@ -192,8 +199,9 @@ func (h *Hub) verifySubscription(ctx context.Context, user string, subscription 
 	}
 	topic.applyPurge(head.LastPurgeSeq) // The feed may not have reported it yet.
 	if !topic.initialize(head.Seq) {    // The user may have been removed between head and a concurrent read.
-		_, err = h.config.Journal.ReadHead(ctx, user, topic.namespace)
+		head, err = h.config.Journal.ReadHead(ctx, user, topic.namespace)
 	}
+	stream.recordAccessCheck(index, head.FeedPosition)
 	return err
 }
 

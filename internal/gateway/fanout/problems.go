@@ -9,6 +9,8 @@ var errFeedReset = api.NewProblem(api.CodeUnavailable, "the gateway's feed resta
 
 var errStaleFeed = api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of a watched namespace's shard; reconnect to another gateway")
 
+var errTooManyHeldBytes = api.NewProblem(api.CodeUnavailable, "other streams of this user are still receiving too many large entries; reconnect")
+
 func newAccessRemovedProblem(namespace api.NamespaceID) *api.Problem {
 	return api.NewProblem(api.CodeNamespaceNotFound, "the user is no longer a member of namespace %s", namespace)
 }

@@ -2,22 +2,16 @@ package fanout
 
 import (
 	"container/list"
-	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/base/fault"
-	"github.com/tessera-drive/tessera/internal/base/retry"
 )
 
 // maxWriteBytes bounds one write, and so the memory of a blocked stream and the
-// time for which one stream occupies its worker. A write has at least one entry.
+// time for which one stream occupies its worker. A longer entry is sent in parts.
 const maxWriteBytes = 128 << 10
-
-var errEmptyPage = errors.New("the journal replica has not applied the requested entries")
 
 // Identity names the device that owns a stream.
 type Identity struct {
@@ -39,15 +33,8 @@ type Sink interface {
 
 type subscription struct {
 	topic *topic
-	seq   uint64 // last seq passed to the sink
-}
-
-// page holds entries read from the journal for one lagging subscription.
-type page struct {
-	topic   *topic
-	entries []*entry
-	// purgeSeq is the value of topic.purgeSeq before the read. A later purge invalidates the page.
-	purgeSeq uint64
+	seq   uint64    // last seq passed to the sink
+	read  *pageRead // nil unless a page is being read or sent
 }
 
 // Stream is one device's watch stream.
@@ -56,16 +43,19 @@ type Stream struct {
 	worker   *worker
 	identity Identity
 	encoding Encoding
+	// historyID is empty unless events have IDs.
+	historyID string
 
 	isQueued    atomic.Bool
 	closeReason atomic.Pointer[api.Problem]
-	page        atomic.Pointer[page]
+	memberships membershipOrder
 
 	// Owned by the worker after Start.
 	sink             Sink
 	subscriptions    []subscription
-	rotation         int  // index of the subscription that is served first
-	isPaging         bool // a page is being read or sent
+	rotation         int           // index of the subscription that is served first
+	pageCount        int           // of the subscriptions with a read
+	partial          *partialEntry // nothing else may be sent until its end
 	isFinished       bool
 	heartbeatTime    time.Time
 	heartbeatElement *list.Element
@@ -109,7 +99,7 @@ func (s *Stream) flush(now time.Time) {
 	if s.isFinished {
 		return
 	}
-	isWritable := s.sink.IsWritable()
+	isWritable, wasWithinEntry := s.sink.IsWritable(), s.partial != nil
 	buffer := s.worker.buffer[:0]
 	hasHeartbeats := s.encoding != ChannelFrames
 	if isWritable {
@@ -119,18 +109,20 @@ func (s *Stream) flush(now time.Time) {
 		}
 		buffer = s.appendAvailableEntries(buffer)
 	}
+	s.holdWaitingPages()
 	// A heartbeat that shares a write with entries saves a write of its own.
 	age := now.Sub(s.heartbeatTime)
 	if hasHeartbeats && (age >= heartbeatInterval || len(buffer) > 0 && age >= heartbeatInterval/8) {
-		s.closeIfFeedIsStale(now)
-		buffer = s.encoding.appendHeartbeat(buffer)
+		if s.closeIfFeedIsStale(now); s.partial == nil {
+			buffer = s.encoding.appendHeartbeat(buffer)
+		}
 		s.worker.recordHeartbeat(s, now)
 	}
 	s.worker.buffer = buffer
 
 	// The reason is loaded after the entries, so a removal hides later entries.
 	if reason := s.closeReason.Load(); reason != nil {
-		if event := s.encoding.appendError(buffer[:0], reason); isWritable && len(event) > 0 {
+		if event := s.encoding.appendError(buffer[:0], reason); isWritable && !wasWithinEntry && len(event) > 0 {
 			_ = s.sink.Send(event) // best effort
 		}
 		s.finish()
@@ -156,6 +148,15 @@ func (s *Stream) finish() {
 	if s.heartbeatElement != nil {
 		s.worker.heartbeatOrder.Remove(s.heartbeatElement)
 	}
+	if s.partial != nil {
+		s.releaseEntry(s.partial.entry)
+		s.partial = nil
+	}
+	for index := range s.subscriptions {
+		if s.subscriptions[index].read != nil {
+			s.dropPage(&s.subscriptions[index])
+		}
+	}
 	s.sink.Close()
 	s.Discard()
 }
@@ -163,6 +164,9 @@ func (s *Stream) finish() {
 // appendAvailableEntries serves the subscriptions round-robin, so that a long
 // catch-up in one namespace does not delay the others.
 func (s *Stream) appendAvailableEntries(buffer []byte) []byte {
+	if s.partial != nil {
+		return s.appendNextPart(buffer)
+	}
 	first := s.rotation
 	for offset := range s.subscriptions {
 		index := (first + offset) % len(s.subscriptions)
@@ -171,10 +175,7 @@ func (s *Stream) appendAvailableEntries(buffer []byte) []byte {
 		if len(entries) == 0 {
 			continue
 		}
-		var count int
-		buffer, count = s.encoding.appendEntries(buffer, subscription.topic.namespace, entries)
-		subscription.seq += uint64(count)
-		s.hub.deliveryCount.Add(int64(count))
+		buffer = s.appendEntries(buffer, subscription, entries)
 		if fault.IsDefectEnabled(fault.DropWatchEvent) && subscription.seq%7 == 0 {
 			subscription.seq++
 		}
@@ -185,84 +186,4 @@ func (s *Stream) appendAvailableEntries(buffer []byte) []byte {
 		}
 	}
 	return buffer
-}
-
-// readEntries returns entries that start at the subscription's next seq, from
-// its page or its topic's ring. It starts a page read if neither has that seq.
-func (s *Stream) readEntries(subscription *subscription) []*entry {
-	if page := s.page.Load(); page != nil && page.topic == subscription.topic {
-		s.Wake()
-		offset := subscription.seq + 1 - page.entries[0].seq
-		if offset < uint64(len(page.entries)) && page.purgeSeq == page.topic.purgeSeq.Load() {
-			return page.entries[offset:]
-		}
-		// The subscriptions that follow get the next page read before this one.
-		s.page.Store(nil)
-		s.isPaging = false
-		return nil
-	}
-	entries, isLagging := subscription.topic.readAfter(subscription.seq)
-	if isLagging && !s.isPaging {
-		s.isPaging = true
-		topic, afterSeq := subscription.topic, subscription.seq
-		s.hub.pageReads.Go(func() {
-			// The only error is the end of the hub's context.
-			_ = retry.DoUntilSuccess(s.hub.ctx, retryDelay, func() error { return s.readPage(topic, afterSeq) })
-		})
-	}
-	return entries
-}
-
-func (s *Stream) readPage(topic *topic, afterSeq uint64) error {
-	timeoutCount := s.hub.pageTimeoutCount.Load()
-	topic.pageSlots <- struct{}{}
-	defer func() { <-topic.pageSlots }()
-	purgeSeq := topic.purgeSeq.Load()
-	// Another stream's page may have extended the ring meanwhile.
-	if entries, _ := topic.readAfter(afterSeq); len(entries) > 0 {
-		s.setPage(topic, []*entry{entries[0]}, purgeSeq)
-		return nil
-	}
-	s.hub.pageSlots <- struct{}{}
-	defer func() { <-s.hub.pageSlots }()
-	// A stream that was queued behind a read that timed out cannot afford a second timeout.
-	if s.hub.pageTimeoutCount.Load() != timeoutCount {
-		s.Close(errStaleFeed)
-	}
-	if s.closeReason.Load() != nil {
-		return nil
-	}
-	s.hub.pageReadCount.Add(1)
-	ctx, cancel := context.WithTimeout(s.hub.ctx, s.hub.config.FeedTimeout)
-	defer cancel()
-	encodedEntries, err := s.hub.config.Journal.ReadEntries(ctx, s.identity.User, topic.namespace, afterSeq)
-	switch {
-	case isRefusal(err):
-		s.Close(newAccessRemovedProblem(topic.namespace))
-		return nil
-	case err != nil && ctx.Err() != nil:
-		// Heartbeats must not hold a device on a gateway that cannot send its entries.
-		s.hub.pageTimeoutCount.Add(1)
-		s.Close(errStaleFeed)
-		return nil
-	case err != nil:
-		return err
-	case len(encodedEntries) == 0:
-		return errEmptyPage
-	}
-	entries := make([]*entry, len(encodedEntries))
-	for index, data := range encodedEntries {
-		entries[index] = newEntry(wire.EntryFrame{Namespace: topic.namespace, Seq: api.Seq(afterSeq) + api.Seq(index+1), Encoded: data})
-		if s.encoding == ServerSentEvents {
-			entries[index].getJSON() // keeps JSON encoding off the worker
-		}
-	}
-	topic.prependEntries(entries, purgeSeq)
-	s.setPage(topic, entries, purgeSeq)
-	return nil
-}
-
-func (s *Stream) setPage(topic *topic, entries []*entry, purgeSeq uint64) {
-	s.page.Store(&page{topic: topic, entries: entries, purgeSeq: purgeSeq})
-	s.Wake()
 }

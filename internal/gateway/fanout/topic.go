@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/tessera-drive/tessera/api"
 )
@@ -40,6 +41,7 @@ type topic struct {
 		expirySeq     uint64 // lastSeq at the previous expiry pass
 		wasUnwatched  bool   // no subscriber since the previous expiry pass
 		subscribers   map[*Stream]struct{}
+		largeEntries  map[largeEntryKey]weak.Pointer[entry]
 		nextWakeTime  time.Time
 		isWakePending bool
 	}
@@ -218,11 +220,11 @@ func (t *topic) visitSubscribers(visit func(*Stream)) {
 	}
 }
 
-// closeUserStreams ends the streams through which user watches the topic.
-func (t *topic) closeUserStreams(user string) {
+// closeUserStreams ends the streams through which user watches the topic, unless their access was checked at or after feedPosition.
+func (t *topic) closeUserStreams(user string, feedPosition uint64) {
 	t.visitSubscribers(func(stream *Stream) {
 		if stream.identity.User == user {
-			stream.Close(newAccessRemovedProblem(t.namespace))
+			stream.recordRemoval(t.namespace, feedPosition)
 		}
 	})
 }

@@ -94,4 +94,5 @@ func (h *Handler) VerifyStreams(ctx context.Context) {
 	if err := h.verifyCachedAccounts(ctx); err != nil {
 		h.hub.Reset(convertError(ctx, err))
 	}
+	h.accounts.NotifyExpiredSessions()
 }

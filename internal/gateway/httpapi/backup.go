@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,18 @@ type maintenance struct {
 // backupWriter starts the response at the first write, so that an earlier failure is reported as a problem.
 type backupWriter struct{ call *call }
 
-func (w backupWriter) Write(data []byte) (int, error) {
+// Write checks the credential before each chunk, because a slow reader can take long for data.
+func (w backupWriter) Write(data []byte) (writtenCount int, err error) {
+	for chunk := range slices.Chunk(data, progressChunkSize) {
+		count, err := w.writeChunk(chunk)
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
+func (w backupWriter) writeChunk(data []byte) (int, error) {
 	if err := w.call.reauthorizeCredential(); err != nil {
 		return 0, err
 	}

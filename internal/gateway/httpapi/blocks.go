@@ -88,12 +88,16 @@ func (h fileEndpoints) fetchBlocks(ctx context.Context, call *call) error {
 	})
 }
 
-// streamBlocks calls send with a sink that passes each block to write. See reauthorizeDownload for checkAccess.
+// streamBlocks calls send with a sink that passes each block to write. See downloadAccess for checkAccess.
 func (c *call) streamBlocks(ctx context.Context, checkAccess func(context.Context) error, write func(block.Ref, []byte) error, send func(files.Sink) error) error {
+	c.download = c.startDownloadAccess(ctx, checkAccess)
+	defer c.download.stop()
 	err := send(files.Sink{CheckAccess: checkAccess, Write: func(ref block.Ref, data []byte) error {
-		if err := c.reauthorizeDownload(ctx, checkAccess); err != nil {
+		if err := c.download.requireAccess(); err != nil {
 			return err
 		}
+		c.download.isWriting.Store(true)
+		defer c.download.isWriting.Store(false)
 		return write(ref, data)
 	}})
 	// The caller must receive all of the last block, so that its retry begins with the failed one and gets the reason.

@@ -29,6 +29,8 @@ type call struct {
 	accessCheckTime time.Time
 	watchdog        watchdog
 	query           url.Values
+	// download is set by streamBlocks.
+	download *downloadAccess
 
 	hasReadBody   bool
 	bodyError     error

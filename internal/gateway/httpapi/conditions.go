@@ -33,11 +33,12 @@ func parseBaseRevision(request *http.Request) (api.Seq, error) {
 		// "If-Match: *" would replace a revision that the author has not seen.
 		return 0, api.NewProblem(api.CodePreconditionRequired, `send If-Match: "REVISION" to change a file, or If-None-Match: * to create one`)
 	}
+	ifMatch, isWeak := strings.CutPrefix(ifMatch, "W/") // If-Match compares strongly, so a weak tag matches nothing.
 	tag := strings.Trim(ifMatch, `"`)
 	if len(tag) != len(ifMatch)-2 || ifMatch[0] != ifMatch[len(ifMatch)-1] || strings.Contains(tag, `"`) {
 		return 0, api.NewProblem(api.CodeInvalidRequest, `If-Match is %s, expected one revision in double quotes, such as "7"`, ifMatch)
 	}
-	if revision, err := strconv.ParseUint(tag, 10, 63); err == nil && revision > 0 && formatETag(api.Seq(revision)) == ifMatch {
+	if revision, err := strconv.ParseUint(tag, 10, 63); err == nil && !isWeak && revision > 0 && formatETag(api.Seq(revision)) == ifMatch {
 		return api.Seq(revision), nil
 	}
 	return unmatchedRevision, nil

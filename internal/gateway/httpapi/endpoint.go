@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
 // access is the credential that an endpoint requires.
@@ -170,5 +171,5 @@ func (h *Handler) runHandler(ctx context.Context, route *endpoint, call *call) e
 			return err
 		}
 	}
-	return route.handle(h, ctx, call)
+	return route.handle(h, shard.WithCredentialChecker(ctx, call), call)
 }

@@ -50,7 +50,7 @@ func (h *Handler) serveFile(ctx context.Context, call *call, selector shard.Sele
 	file.Revision = cmp.Or(content.PathRevision, file.Revision)
 	etag, conditions := formatETag(file.Revision), call.request.Header
 	ifMatch, ifNoneMatch := getETagLists(conditions)
-	if ifMatch != "" && !containsETag(ifMatch, etag) {
+	if len(conditions.Values("If-Match")) > 0 && !containsETag(ifMatch, etag) {
 		// The detail omits the directories, which the holder of a share link must not learn.
 		problem := api.NewProblem(api.CodeConflict, "%q has revision %d, but If-Match is %s", path.Base(file.Path), file.Revision, ifMatch)
 		problem.CurrentRevision = &file.Revision

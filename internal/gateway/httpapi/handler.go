@@ -55,6 +55,7 @@ type Handler struct {
 	gate        *admission.Gate
 	buffers     *admission.Budget
 	listings    *admission.Lane
+	members     knownMembers
 }
 
 // NewHandler returns the handler of all endpoints. The caller must run the server that Channels returns.
@@ -64,7 +65,7 @@ func NewHandler(config Config) *Handler {
 		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics),
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
-		gate:        config.Gate, buffers: config.Buffers, listings: admission.NewLane(),
+		gate:        config.Gate, buffers: config.Buffers, listings: admission.NewLane(), members: newKnownMembers(),
 	}
 	h.channels, h.mux = channel.NewServer(h, channel.Config{Buffers: config.Buffers, CountRetrySlots: config.Gate.CountRetrySlots, IsInStorm: config.IsInStorm}), h.newMux()
 	return h

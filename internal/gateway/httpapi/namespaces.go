@@ -77,7 +77,7 @@ func (h namespaceEndpoints) createNamespace(ctx context.Context, call *call) err
 		return err
 	}
 	call.watchdog.monitorShard(h.shards.GetShard(id))
-	namespace, err := h.shards.CreateNamespace(ctx, newScope(call.identity, id), request.Name)
+	namespace, err := h.shards.CreateNamespaceOnce(ctx, newScope(call.identity, id), call.getIdempotencyKey(), request.Name)
 	if api.GetCode(err) == api.CodeAlreadyExists {
 		return api.NewProblem(api.CodeIdempotencyKeyReused, "%s %q already created another namespace", api.HeaderIdempotencyKey, call.getIdempotencyKey())
 	}
@@ -131,6 +131,10 @@ func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
 
 func (h namespaceEndpoints) removeMember(ctx context.Context, call *call) error {
 	user := call.request.PathValue("user")
+	// Removing a misspelled name would succeed, and leave the member's access.
+	if _, err := h.accounts.GetUser(ctx, user); err != nil {
+		return err
+	}
 	if err := h.shards.RemoveMember(ctx, call.scope, user); err != nil {
 		return err
 	}

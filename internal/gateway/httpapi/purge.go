@@ -24,12 +24,6 @@ func (h fileEndpoints) purgeFile(ctx context.Context, call *call) error {
 	if _, err := h.control.Refresh(ctx); err != nil {
 		return err
 	}
-	if !PurgeEnabled.Get(h.runtime.Settings) {
-		return api.NewProblem(api.CodeForbidden, "purging is disabled; the cluster setting purge.enabled is false")
-	}
-	if !request.IsConfirmed {
-		return api.NewProblem(api.CodeInvalidRequest, "confirm is false; a purge irreversibly erases every revision of the file")
-	}
 	result, err := h.executePurge(ctx, call, request)
 	if err != nil {
 		return err
@@ -44,6 +38,14 @@ func (h fileEndpoints) purgeFile(ctx context.Context, call *call) error {
 
 func (h fileEndpoints) executePurge(ctx context.Context, call *call, request api.PurgeRequest) (api.FileResult, error) {
 	switch {
+	case !PurgeEnabled.Get(h.runtime.Settings):
+		result, isRetry, err := h.shards.FindRecordedPurge(ctx, call.scope, call.getIdempotencyKey(), request.Path, request.FileID)
+		if err == nil && !isRetry {
+			err = api.NewProblem(api.CodeForbidden, "purging is disabled; the cluster setting purge.enabled is false")
+		}
+		return result, err
+	case !request.IsConfirmed:
+		return api.FileResult{}, api.NewProblem(api.CodeInvalidRequest, "confirm is false; a purge irreversibly erases every revision of the file")
 	case request.FileID == 0:
 		return h.shards.Purge(ctx, call.scope, call.getIdempotencyKey(), request.Path)
 	case request.Path == "":

@@ -48,20 +48,9 @@ func (c *call) reauthorizeCredential() error {
 	return err
 }
 
-// reauthorizeDownload checks the credential, and calls checkAccess, which fails if the caller may no longer
-// read the content. An unanswered check ends the download, because it could hide a revocation or a purge.
-func (c *call) reauthorizeDownload(ctx context.Context, checkAccess func(context.Context) error) error {
-	if time.Since(c.accessCheckTime) < accessCheckInterval {
-		return nil
-	}
+// CheckCredential implements shard.CredentialChecker.
+func (c *call) CheckCredential(ctx context.Context) error {
 	_, err := c.authorize(ctx)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
-	defer cancel()
-	err = checkAccess(ctx)
-	c.accessCheckTime = time.Now()
 	return err
 }
 

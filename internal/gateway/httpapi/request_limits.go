@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -52,10 +51,7 @@ func (c *call) prepareBody(route *endpoint) (err error) {
 // runAdmitted calls run once the gate admits the request. The visitors of all share links, who
 // can hold downloads open, count as one user, and each link as one namespace.
 func (h *Handler) runAdmitted(ctx context.Context, call *call, run func() error) error {
-	tenant := admission.Tenant{User: call.identity.User, Namespace: cmp.Or(call.request.PathValue("namespace"), call.identity.User)}
-	if token := call.request.PathValue("token"); token != "" {
-		tenant = admission.Tenant{User: shareLinkUser, Namespace: token}
-	}
+	tenant := h.members.selectTenant(call)
 	if stream, isOnChannel := call.writer.(*channel.Stream); isOnChannel && stream.ShouldYield() {
 		return admission.ErrOverloaded
 	}
@@ -72,5 +68,7 @@ func (h *Handler) runAdmitted(ctx context.Context, call *call, run func() error)
 		return err
 	}
 	defer slot.Release()
-	return run()
+	err = run()
+	h.members.recordOutcome(call, err)
+	return err
 }

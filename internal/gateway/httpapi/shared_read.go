@@ -48,7 +48,9 @@ func (h *Handler) authorizeShareLink(ctx context.Context, call *call) (link *acc
 	if link, err = h.accounts.FindShareLink(ctx, call.request.PathValue("token")); err != nil {
 		return nil, namespace, err
 	}
-	call.scope = shard.Scope{Namespace: api.NamespaceID(link.Namespace), User: link.User}
+	if call.scope.User == "" { // Later checks run concurrently with the download.
+		call.scope = shard.Scope{Namespace: api.NamespaceID(link.Namespace), User: link.User}
+	}
 	namespace, err = h.shards.GetNamespace(ctx, call.scope)
 	if err == nil && h.explainLinkRefusal(namespace.Role) != "" {
 		err = accounts.ErrInvalidShareLink
@@ -115,6 +117,8 @@ func (h linkEndpoints) readSharedListing(ctx context.Context, call *sharedCall) 
 	if !hmac.Equal([]byte(signedToken), []byte(h.signPageToken(call, pageToken))) {
 		return api.NewProblem(api.CodeInvalidRequest, "parameter page_token was not issued for this link and path")
 	}
+	// Each page describes the current state, so that an old token shows no entry that has left the link.
+	pageToken = shard.ReplacePageTokenSeq(pageToken, call.seq)
 	listing, err := h.shards.ListChildren(ctx, call.scope,
 		shard.Selector{FileID: call.file.FileID, Seq: call.seq}, shard.Pagination{Token: pageToken, Limit: limit})
 	for _, child := range listing.Files {

@@ -55,6 +55,7 @@ func (h fileEndpoints) watchNamespaces(ctx context.Context, call *call) error {
 		}
 		return channelStream.Subscribe(stream, pusher)
 	}
+	stream.EnableEventIDs(historyID)
 	httpstream.Serve(call.writer, call.request, stream)
 	return nil
 }
@@ -84,6 +85,12 @@ func (h fileEndpoints) parseCursors(ctx context.Context, call *call) ([]api.Curs
 			}
 		}
 		cursors, isWatched[cursor.Namespace] = append(cursors, cursor), true
+	}
+	if lastEventID := call.request.Header.Get("Last-Event-ID"); lastEventID != "" {
+		if err := fanout.ResumeCursors(cursors, lastEventID); err != nil {
+			return nil, err
+		}
+		return cursors, h.checkHistoryID(cursors[0].HistoryID)
 	}
 	return cursors, nil
 }

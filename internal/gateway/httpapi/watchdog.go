@@ -73,6 +73,9 @@ func (w *watchdog) RecordProgress() { w.progressOffset.Store(int64(time.Since(w.
 // writeContent writes part of a response body. A block can take longer than progressTimeout on a slow link.
 func (c *call) writeContent(data []byte) error {
 	for chunk := range slices.Chunk(data, progressChunkSize) {
+		if err := c.download.requireAccess(); err != nil {
+			return err
+		}
 		if _, err := c.writer.Write(chunk); err != nil {
 			return err
 		}

@@ -43,8 +43,13 @@ func runHandlerSink(ctx context.Context, writer http.ResponseWriter, stream Stre
 			if !isOpen {
 				return
 			}
-			_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // unsupported by test recorders
-			if _, err := writer.Write(data); err != nil || controller.Flush() != nil {
+			for chunk := range slices.Chunk(data, progressChunkSize) {
+				_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // unsupported by test recorders
+				if _, err := writer.Write(chunk); err != nil {
+					return
+				}
+			}
+			if controller.Flush() != nil {
 				return
 			}
 			sink.isWriting.Store(false)

@@ -10,8 +10,12 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 )
 
-// writeTimeout disconnects a reader that does not accept one write in this time.
-const writeTimeout = 2 * time.Minute
+const (
+	// writeTimeout disconnects a reader that accepts no data for this time.
+	writeTimeout = 2 * time.Minute
+	// progressChunkSize is the unit in which a write to a handler's response counts as progress.
+	progressChunkSize = 16 << 10
+)
 
 // Stream is the part of fanout.Stream that a sink drives.
 type Stream interface {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,12 +122,35 @@ func (s *Socket) Flush() error {
 
 // writeRemainder ends when the peer accepts remainder, at the timeout, or on Abort.
 func (s *Socket) writeRemainder(remainder []byte) {
-	_ = s.accepted.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
-	if _, err := s.accepted.Conn.Write(remainder); err != nil {
+	if writeWhileProgressing(s.accepted.Conn, remainder) != nil {
 		s.Abort()
 	}
 	s.isBlocked.Store(false)
 	s.onWritable()
+}
+
+// progressWriter is the part of netio.Conn that writeWhileProgressing uses.
+type progressWriter interface {
+	Write(data []byte) (int, error)
+	SetWriteDeadline(deadline time.Time) error
+	CountAcknowledgedBytes() uint64
+}
+
+// writeWhileProgressing fails after a writeTimeout without progress. Acknowledged bytes
+// count too, because a socket becomes writable only when a third of its buffer is free.
+func writeWhileProgressing(destination progressWriter, data []byte) error {
+	const progressChecksPerTimeout = 24
+	for progressTime := time.Now(); ; {
+		acknowledgedBytes := destination.CountAcknowledgedBytes()
+		_ = destination.SetWriteDeadline(time.Now().Add(writeTimeout / progressChecksPerTimeout)) // Write reports a closed socket.
+		count, err := destination.Write(data)
+		if count > 0 || destination.CountAcknowledgedBytes() != acknowledgedBytes {
+			data, progressTime = data[count:], time.Now()
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(progressTime) >= writeTimeout {
+			return err
+		}
+	}
 }
 
 // Abort closes the connection without a TLS alert. It does not wait for a blocked reader to run.

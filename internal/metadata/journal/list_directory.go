@@ -25,6 +25,15 @@ func (p pageToken) String() string {
 	return base64.RawURLEncoding.EncodeToString(append(binary.AppendUvarint(nil, p.seq), p.position...))
 }
 
+// ReplacePageTokenSeq returns the token that continues a listing as of seq. It does not change an empty or malformed token.
+func ReplacePageTokenSeq(token string, seq uint64) string {
+	decoded, err := base64.RawURLEncoding.DecodeString(token)
+	if _, size := binary.Uvarint(decoded); err == nil && size > 0 {
+		return pageToken{seq: seq, position: string(decoded[size:])}.String()
+	}
+	return token
+}
+
 // parsePageToken returns the view that the page describes and the position within it.
 func (v *view) parsePageToken(query *journalpb.Query) (*view, pageToken, *refusal) {
 	var token pageToken

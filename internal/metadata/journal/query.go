@@ -35,6 +35,10 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 		answer.AuditRecords, answer.HasMore = listAuditRecords(state)
 	case journalpb.Query_PREVIEW_COMMIT:
 		reason = previewCommit(state, query.Command, answer)
+	case journalpb.Query_FIND_RECORDED_RESULT:
+		execution := newTransaction(getShardState(state), state, nil, cmp.Or(query.Command, &journalpb.Command{}), 0)
+		answer.RecordedResult = execution.findRecordedResult()
+		reason = answer.RecordedResult.GetRefusal()
 	default:
 		current := view{state: state, namespace: query.Namespace}
 		if reason = current.authorizeUser(query.User, api.RoleViewer); reason == nil {
@@ -52,7 +56,7 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 	switch query.Type {
 	case journalpb.Query_GET_NAMESPACE:
 		answer.Memberships = append(answer.Memberships, v.getMembership(query.User))
-		answer.LastPurgeSeq = v.head.LastPurgeSeq
+		answer.LastPurgeSeq, answer.FeedPosition = v.head.LastPurgeSeq, getShardState(v.state).FeedPosition
 	case journalpb.Query_LIST_MEMBERS:
 		answer.Memberships = v.listMembers()
 	case journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE:

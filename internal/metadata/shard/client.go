@@ -74,6 +74,11 @@ type Scope struct {
 	HistoryID string
 }
 
+// ReplacePageTokenSeq returns the token that continues the listing of a directory as of seq.
+func ReplacePageTokenSeq(token string, seq api.Seq) string {
+	return journal.ReplacePageTokenSeq(token, uint64(seq))
+}
+
 // Removal reports that a user has lost access to a namespace.
 type Removal = journal.Removal
 
@@ -89,9 +94,13 @@ type FeedBatch struct {
 	Entries  []wire.EntryFrame
 	Removals []Removal
 	Purges   []Purge
-	// IsConfirmed reports that a quorum has just confirmed that the feed is
+	// IsConfirmed reports that a quorum has confirmed that the feed is
 	// current, up to and including this batch. It is set every ConfirmationInterval.
 	IsConfirmed bool
+	// Delay is how long the batch waited on its way, and so the age of its confirmation.
+	Delay time.Duration
+	// Position is that of the batch's last events, which include all of Removals. It is 0 if unknown.
+	Position uint64
 }
 
 // Subscribe passes the events of shard to receive, in order and on the caller's

@@ -128,16 +128,35 @@ func (c *Client) StagePage(ctx context.Context, scope Scope, blocks block.List, 
 // It gives api.CodeInvalidState if the path has held another file that is not purged.
 // It does not require membership: the caller checks that scope.User is an administrator.
 func (c *Client) Purge(ctx context.Context, scope Scope, idempotencyKey, path string) (api.FileResult, error) {
-	return c.executePurge(ctx, scope.newCommand(idempotencyKey), &journalpb.Purge{Path: path}, "purge:"+path)
+	return c.executePurge(ctx, newPurgeCommand(scope, idempotencyKey, path, 0))
 }
 
 // PurgeByID is Purge for the file with fileID, wherever it is or was.
 func (c *Client) PurgeByID(ctx context.Context, scope Scope, idempotencyKey string, fileID api.FileID) (api.FileResult, error) {
-	return c.executePurge(ctx, scope.newCommand(idempotencyKey), &journalpb.Purge{FileId: uint64(fileID)}, "purge-id:"+fileID.String())
+	return c.executePurge(ctx, newPurgeCommand(scope, idempotencyKey, "", fileID))
 }
 
-func (c *Client) executePurge(ctx context.Context, command *journalpb.Command, purge *journalpb.Purge, request string) (api.FileResult, error) {
-	command.Action, command.RequestDigest = &journalpb.Command_Purge{Purge: purge}, computeRequestDigest([]byte(request))
+// FindRecordedPurge returns the result of an earlier PurgeByID, or if fileID is 0 of a Purge, with these arguments. It changes nothing.
+func (c *Client) FindRecordedPurge(ctx context.Context, scope Scope, idempotencyKey, path string, fileID api.FileID) (result api.FileResult, isFound bool, err error) {
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_FIND_RECORDED_RESULT, Command: newPurgeCommand(scope, idempotencyKey, path, fileID)})
+	if err != nil || answer.RecordedResult == nil {
+		return result, false, err
+	}
+	result, err = getOnlyElement(answer.RecordedResult.ToAPI().Files, nil)
+	return result, true, err
+}
+
+func newPurgeCommand(scope Scope, idempotencyKey, path string, fileID api.FileID) *journalpb.Command {
+	command, request := scope.newCommand(idempotencyKey), "purge:"+path
+	if fileID != 0 {
+		request = "purge-id:" + fileID.String()
+	}
+	command.Action = &journalpb.Command_Purge{Purge: &journalpb.Purge{Path: path, FileId: uint64(fileID)}}
+	command.RequestDigest = computeRequestDigest([]byte(request))
+	return command
+}
+
+func (c *Client) executePurge(ctx context.Context, command *journalpb.Command) (api.FileResult, error) {
 	result, err := c.executeInNamespace(ctx, command)
 	if err != nil {
 		return api.FileResult{}, err

@@ -14,11 +14,18 @@ import (
 // succeeds if that user owns the namespace already and name is equal; any other
 // existing namespace gives api.CodeAlreadyExists.
 func (c *Client) CreateNamespace(ctx context.Context, scope Scope, name string) (api.Namespace, error) {
-	command := &journalpb.Command{
-		Namespace: uint64(scope.Namespace),
-		User:      scope.User,
-		Action:    &journalpb.Command_CreateNamespace{CreateNamespace: &journalpb.CreateNamespace{Name: name}},
+	return c.CreateNamespaceOnce(ctx, scope, "", name)
+}
+
+// CreateNamespaceOnce is CreateNamespace that repeats its result for a non-empty idempotencyKey, whoever owns the namespace by then.
+func (c *Client) CreateNamespaceOnce(ctx context.Context, scope Scope, idempotencyKey, name string) (api.Namespace, error) {
+	command := &journalpb.Command{Namespace: uint64(scope.Namespace), User: scope.User}
+	if idempotencyKey != "" {
+		// A header has no NUL, so the key stays unused for requests within the namespace.
+		command = scope.newCommand("create\x00" + idempotencyKey)
+		command.RequestDigest = computeRequestDigest([]byte(name))
 	}
+	command.Action = &journalpb.Command_CreateNamespace{CreateNamespace: &journalpb.CreateNamespace{Name: name}}
 	result, err := c.executeInNamespace(ctx, command)
 	if err != nil {
 		return api.Namespace{}, err
@@ -56,6 +63,8 @@ type Head struct {
 	LastPurgeSeq uint64
 	// Role is that of the caller.
 	Role api.Role
+	// FeedPosition is the FeedBatch.Position of the last events that the read observed.
+	FeedPosition uint64
 }
 
 // GetHead returns the end of the journal.
@@ -65,7 +74,7 @@ func (c *Client) GetHead(ctx context.Context, scope Scope) (Head, error) {
 	if memberships := answer.GetMemberships(); len(memberships) > 0 {
 		role = api.Role(memberships[0].Role)
 	}
-	return Head{Seq: answer.GetSeq(), LastPurgeSeq: answer.GetLastPurgeSeq(), Role: role}, err
+	return Head{Seq: answer.GetSeq(), LastPurgeSeq: answer.GetLastPurgeSeq(), Role: role, FeedPosition: answer.GetFeedPosition()}, err
 }
 
 func decodeNamespaces(answer *journalpb.Answer, historyID string) []api.Namespace {

@@ -106,6 +106,8 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 			updates.Go(func() { cancel(s.sendFilterChanges(ctx, address, request.FilterId)) })
 		}
 	})
+	var delays delayEstimator
+	var previousDelay time.Duration // of the previous confirmation
 	err := rpc.Stream(ctx, s.transport.pool, address, methodFeed, request, func(message *shardpb.FeedMessage) error {
 		if startUpdates(); message.IsConfirmed {
 			s.transport.lastRoundInterval.Store(message.RoundIntervalNs)
@@ -114,9 +116,15 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 			stopSearch()
 			s.confirmedAddress = address
 		}
-		if err := s.deliverMessage(message); err != nil || !message.IsConfirmed {
+		delay := delays.estimateDelay(time.Now(), time.Duration(message.StreamAgeNs))
+		if err := s.deliverMessage(message, delay); err != nil || !message.IsConfirmed {
 			return err
 		}
+		// After a pause of this process the delay falls at once. Behind a congested link it persists.
+		if previousDelay > feedTimeout && delay > previousDelay-ConfirmationInterval/2 {
+			return errFeedTimeout
+		}
+		previousDelay = delay
 		return s.followLeader(address, message.LeaderAddress)
 	})
 	if ctx.Err() != nil {
@@ -177,7 +185,7 @@ func (s *subscription) followLeader(address, leaderAddress string) error {
 	return nil
 }
 
-func (s *subscription) deliverMessage(message *shardpb.FeedMessage) error {
+func (s *subscription) deliverMessage(message *shardpb.FeedMessage, delay time.Duration) error {
 	entries, size, err := wire.ParseFrames(nil, message.Frames)
 	if err != nil {
 		return err
@@ -185,7 +193,7 @@ func (s *subscription) deliverMessage(message *shardpb.FeedMessage) error {
 	if size != len(message.Frames) {
 		return fmt.Errorf("feed message has an incomplete frame at offset %d of %d", size, len(message.Frames))
 	}
-	batch := &FeedBatch{IsReset: message.IsReset, Entries: entries, IsConfirmed: message.IsConfirmed}
+	batch := &FeedBatch{IsReset: message.IsReset, Entries: entries, IsConfirmed: message.IsConfirmed, Delay: delay, Position: message.Position}
 	for _, removal := range message.Removals {
 		batch.Removals = append(batch.Removals, Removal{Namespace: api.NamespaceID(removal.Namespace), User: removal.User, RemainsViewer: removal.RemainsViewer})
 	}

@@ -46,6 +46,7 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 	tasks.Go(func() error { return confirmPeriodically(ctx, group, confirmations) })
 	tasks.Go(func() error {
 		var frames []byte
+		startTime := time.Now()
 		return sendEvents(ctx, host, source, request.AfterPosition, confirmations, func(message *shardpb.FeedMessage) (err error) {
 			if selection != nil {
 				if frames, err = selection.appendSelectedFrames(frames[:0], message.Frames); err != nil {
@@ -59,6 +60,7 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 			if status := group.Status(); message.IsConfirmed && status.Role != multiraft.RoleLeader {
 				message.LeaderAddress = status.Leader.Address
 			}
+			message.StreamAgeNs = int64(time.Since(startTime))
 			return send(message)
 		})
 	})

@@ -126,7 +126,8 @@ func (r *replica) readEvents(afterPosition *uint64) (message *shardpb.FeedMessag
 		message = &shardpb.FeedMessage{Position: *afterPosition}
 	}
 	for ; message.Position < r.lastPosition; message.Position++ {
-		if len(message.Frames) >= maxFeedMessageBytes {
+		// A removal ends the message, whose position is then that of the removal.
+		if len(message.Frames) >= maxFeedMessageBytes || len(message.Removals) > 0 {
 			return message, nil, nil
 		}
 		appendEvents(message, r.retained[len(r.retained)-int(r.lastPosition-message.Position)])

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -126,16 +127,20 @@ func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalp
 	}
 	result := &journalpb.Result{}
 	isOutcomeKnown := true
+	var credentialError error
 	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
+		if credentialError = checkCredential(ctx, command); credentialError != nil {
+			return rpc.Errorf(rpc.PermissionDenied, "%v", credentialError)
+		}
 		err := t.callLeader(ctx, leaderContext, address, methodExecute, request, result, true)
 		isOutcomeKnown = isOutcomeKnown && rpc.GetCode(err) != rpc.Unavailable
 		return err
 	})
-	if rpc.GetCode(err) == rpc.Overloaded && !isOutcomeKnown {
+	if (rpc.GetCode(err) == rpc.Overloaded || credentialError != nil) && !isOutcomeKnown {
 		// A refusal would promise that nothing changed, but an earlier attempt may have been applied.
 		return nil, rpc.Errorf(rpc.Unavailable, "the outcome is unknown, and the retry was refused: %v", err)
 	}
-	return result, convertOverload(err)
+	return result, cmp.Or(credentialError, convertOverload(err))
 }
 
 // Query implements Transport.

@@ -44,6 +44,7 @@ const (
 	Query_LIST_REFERENCES          Query_Type = 17
 	Query_FIND_REVISIONS           Query_Type = 18
 	Query_LIST_AUDIT_RECORDS       Query_Type = 19
+	Query_FIND_RECORDED_RESULT     Query_Type = 20 // Of command.
 	Query_FILTER_REFERENCED_BLOCKS Query_Type = 30
 	Query_LIST_LOST_BLOCKS         Query_Type = 31
 	Query_LIST_LOST_RANGES         Query_Type = 32
@@ -72,6 +73,7 @@ var (
 		17: "LIST_REFERENCES",
 		18: "FIND_REVISIONS",
 		19: "LIST_AUDIT_RECORDS",
+		20: "FIND_RECORDED_RESULT",
 		30: "FILTER_REFERENCED_BLOCKS",
 		31: "LIST_LOST_BLOCKS",
 		32: "LIST_LOST_RANGES",
@@ -97,6 +99,7 @@ var (
 		"LIST_REFERENCES":          17,
 		"FIND_REVISIONS":           18,
 		"LIST_AUDIT_RECORDS":       19,
+		"FIND_RECORDED_RESULT":     20,
 		"FILTER_REFERENCED_BLOCKS": 30,
 		"LIST_LOST_BLOCKS":         31,
 		"LIST_LOST_RANGES":         32,
@@ -326,6 +329,7 @@ type Answer struct {
 	PathRevision         uint64         `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
 	LastPurgeSeq         uint64         `protobuf:"varint,15,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // For GET_NAMESPACE; see Head.
 	AuditRecords         []*AuditRecord `protobuf:"bytes,16,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	FeedPosition         uint64         `protobuf:"varint,17,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`                        // For GET_NAMESPACE; see ShardState.
 	UnclassifiedContents []*Content     `protobuf:"bytes,29,rep,name=unclassified_contents,json=unclassifiedContents,proto3" json:"unclassified_contents,omitempty"` // For PREVIEW_COMMIT; see Databases.
 	LostRanges           []*LostRange   `protobuf:"bytes,30,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	NextLostRange        *LostRange     `protobuf:"bytes,31,opt,name=next_lost_range,json=nextLostRange,proto3" json:"next_lost_range,omitempty"` // Only file_id and offset are set.
@@ -473,6 +477,13 @@ func (x *Answer) GetAuditRecords() []*AuditRecord {
 		return x.AuditRecords
 	}
 	return nil
+}
+
+func (x *Answer) GetFeedPosition() uint64 {
+	if x != nil {
+		return x.FeedPosition
+	}
+	return 0
 }
 
 func (x *Answer) GetUnclassifiedContents() []*Content {
@@ -800,7 +811,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xc5\a\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xdf\a\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -821,7 +832,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
-	"\x06offset\x18\x1e \x01(\x04R\x06offset\"\xc0\x03\n" +
+	"\x06offset\x18\x1e \x01(\x04R\x06offset\"\xda\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -844,10 +855,11 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0ePREVIEW_COMMIT\x10\x10\x12\x13\n" +
 	"\x0fLIST_REFERENCES\x10\x11\x12\x12\n" +
 	"\x0eFIND_REVISIONS\x10\x12\x12\x16\n" +
-	"\x12LIST_AUDIT_RECORDS\x10\x13\x12\x1c\n" +
+	"\x12LIST_AUDIT_RECORDS\x10\x13\x12\x18\n" +
+	"\x14FIND_RECORDED_RESULT\x10\x14\x12\x1c\n" +
 	"\x18FILTER_REFERENCED_BLOCKS\x10\x1e\x12\x14\n" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
-	"\x10LIST_LOST_RANGES\x10 \"\xa1\a\n" +
+	"\x10LIST_LOST_RANGES\x10 \"\xc6\a\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -866,7 +878,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x11is_page_committed\x18\r \x01(\bR\x0fisPageCommitted\x12#\n" +
 	"\rpath_revision\x18\x0e \x01(\x04R\fpathRevision\x12$\n" +
 	"\x0elast_purge_seq\x18\x0f \x01(\x04R\flastPurgeSeq\x12D\n" +
-	"\raudit_records\x18\x10 \x03(\v2\x1f.tessera.journal.v1.AuditRecordR\fauditRecords\x12P\n" +
+	"\raudit_records\x18\x10 \x03(\v2\x1f.tessera.journal.v1.AuditRecordR\fauditRecords\x12#\n" +
+	"\rfeed_position\x18\x11 \x01(\x04R\ffeedPosition\x12P\n" +
 	"\x15unclassified_contents\x18\x1d \x03(\v2\x1b.tessera.journal.v1.ContentR\x14unclassifiedContents\x12>\n" +
 	"\vlost_ranges\x18\x1e \x03(\v2\x1d.tessera.journal.v1.LostRangeR\n" +
 	"lostRanges\x12E\n" +

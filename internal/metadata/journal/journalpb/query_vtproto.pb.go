@@ -236,6 +236,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
+	if m.FeedPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedPosition))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.AuditRecords) > 0 {
 		for iNdEx := len(m.AuditRecords) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AuditRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -789,6 +796,9 @@ func (m *Answer) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FeedPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedPosition))
 	}
 	if len(m.UnclassifiedContents) > 0 {
 		for _, e := range m.UnclassifiedContents {
@@ -1875,6 +1885,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedPosition", wireType)
+			}
+			m.FeedPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 29:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnclassifiedContents", wireType)
@@ -3683,6 +3712,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedPosition", wireType)
+			}
+			m.FeedPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 29:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnclassifiedContents", wireType)

@@ -304,8 +304,10 @@ type FeedMessage struct {
 	Purges        []*Purge `protobuf:"bytes,7,rep,name=purges,proto3" json:"purges,omitempty"`
 	// The time between the rounds of the sender, or 0 while it starts them at once.
 	RoundIntervalNs int64 `protobuf:"varint,8,opt,name=round_interval_ns,json=roundIntervalNs,proto3" json:"round_interval_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time from the start of the stream to this message, on the sender's monotonic clock.
+	StreamAgeNs   int64 `protobuf:"varint,9,opt,name=stream_age_ns,json=streamAgeNs,proto3" json:"stream_age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedMessage) Reset() {
@@ -390,6 +392,13 @@ func (x *FeedMessage) GetPurges() []*Purge {
 func (x *FeedMessage) GetRoundIntervalNs() int64 {
 	if x != nil {
 		return x.RoundIntervalNs
+	}
+	return 0
+}
+
+func (x *FeedMessage) GetStreamAgeNs() int64 {
+	if x != nil {
+		return x.StreamAgeNs
 	}
 	return 0
 }
@@ -533,7 +542,7 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fFilterUpdate\x12\x1b\n" +
 	"\tfilter_id\x18\x01 \x01(\x06R\bfilterId\x12\x14\n" +
 	"\x05added\x18\x02 \x03(\x06R\x05added\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\x06R\aremoved\"\xba\x02\n" +
+	"\aremoved\x18\x03 \x03(\x06R\aremoved\"\xde\x02\n" +
 	"\vFeedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x125\n" +
@@ -542,7 +551,8 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bis_reset\x18\x05 \x01(\bR\aisReset\x12%\n" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12/\n" +
 	"\x06purges\x18\a \x03(\v2\x17.tessera.shard.v1.PurgeR\x06purges\x12*\n" +
-	"\x11round_interval_ns\x18\b \x01(\x03R\x0froundIntervalNs\"7\n" +
+	"\x11round_interval_ns\x18\b \x01(\x03R\x0froundIntervalNs\x12\"\n" +
+	"\rstream_age_ns\x18\t \x01(\x03R\vstreamAgeNs\"7\n" +
 	"\x05Purge\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"b\n" +

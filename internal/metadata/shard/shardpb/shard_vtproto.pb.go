@@ -287,6 +287,11 @@ func (m *FeedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StreamAgeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamAgeNs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RoundIntervalNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundIntervalNs))
 		i--
@@ -583,6 +588,9 @@ func (m *FeedMessage) SizeVT() (n int) {
 	}
 	if m.RoundIntervalNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundIntervalNs))
+	}
+	if m.StreamAgeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamAgeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1469,6 +1477,25 @@ func (m *FeedMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundIntervalNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamAgeNs", wireType)
+			}
+			m.StreamAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamAgeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2535,6 +2562,25 @@ func (m *FeedMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundIntervalNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamAgeNs", wireType)
+			}
+			m.StreamAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamAgeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
