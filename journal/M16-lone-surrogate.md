@@ -7,3 +7,5 @@
 **Cause.** `encoding/json` replaces escaped surrogates.
 
 **Fix.** Made earlier: [strict-input.md](strict-input.md). The original reproduction gets 400 for both requests.
+
+**Tests.** `TestUnknownFieldsAndParametersAreRefusedByName`.

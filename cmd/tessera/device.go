@@ -27,7 +27,7 @@ func init() {
 	command := newParentCommand("device", "Issue, list and revoke device tokens", groupSharing,
 		&cobra.Command{Use: "create NAME", Short: "Create a device and print its token once", Args: cobra.ExactArgs(1), RunE: withUser(createDevice)},
 		&cobra.Command{Use: "list", Short: "List devices", Args: cobra.NoArgs, RunE: withUser(printDevices)},
-		&cobra.Command{Use: "revoke ID", Short: "End a device's access within 5 seconds", Args: cobra.ExactArgs(1), RunE: withUser(revokeDevice)},
+		&cobra.Command{Use: "revoke ID", Short: "End a device's access within 5 seconds, with the links and devices that it created", Args: cobra.ExactArgs(1), RunE: withUser(revokeDevice)},
 	)
 	command.PersistentFlags().StringVar(&user, "user", "", "manage the devices of this `user` instead of your own (administrators only)")
 	rootCommand.AddCommand(command)
