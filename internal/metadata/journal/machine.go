@@ -127,7 +127,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 			results[index] = &journalpb.Result{Refusal: &refusal{Code: string(CodeDeferred)}}
 			continue
 		}
-		m.buffer.lookupCount = 0
+		m.buffer.lookupCount, m.buffer.usesExactSpelling = 0, batch.FormatVersion == 1
 		execution = newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		execution.isVersion1 = batch.FormatVersion == 1
 		results[index] = execution.executeCommand()

@@ -145,11 +145,16 @@ func (v *view) findChild(directory *entry, name string) *entry {
 	if !directory.isDirectory() {
 		return nil
 	}
-	link := v.findLink(directory.node, api.FoldName(name))
-	if link == nil {
-		return nil
+	foldedName := api.FoldName(name)
+	if link := v.findLink(directory.node, foldedName); link != nil {
+		return v.getChild(directory, link.FileId)
 	}
-	return v.getChild(directory, link.FileId)
+	for _, spelling := range v.listOtherSpellings(directory.node, foldedName) {
+		if link := v.findLink(directory.node, spelling); link != nil {
+			return v.getChild(directory, link.FileId)
+		}
+	}
+	return nil
 }
 
 // getChild returns the node that a link of directory names. It is nil only after a storage error.
