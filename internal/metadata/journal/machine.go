@@ -130,6 +130,9 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 		m.buffer.lookupCount, m.buffer.usesExactSpelling = 0, batch.FormatVersion == 1
 		execution = newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		execution.isVersion1 = batch.FormatVersion == 1
+		if execution.isVersion1 {
+			execution.getCommittedView().state.usesExactSpelling = true
+		}
 		results[index] = execution.executeCommand()
 		budget.addCost(command.Namespace, execution.getApplyCost())
 		m.buffer.flushWrites(m.cache)

@@ -35,10 +35,6 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 		answer.AuditRecords, answer.HasMore = listAuditRecords(state)
 	case journalpb.Query_PREVIEW_COMMIT:
 		reason = previewCommit(state, query.Command, answer)
-	case journalpb.Query_FIND_RECORDED_RESULT:
-		execution := newTransaction(getShardState(state), state, nil, cmp.Or(query.Command, &journalpb.Command{}), 0)
-		answer.RecordedResult = execution.findRecordedResult()
-		reason = answer.RecordedResult.GetRefusal()
 	default:
 		current := view{state: state, namespace: query.Namespace}
 		if reason = current.authorizeUser(query.User, api.RoleViewer); reason == nil {
@@ -214,14 +210,14 @@ func (v *view) scanEntries(firstSeq, lastSeq uint64) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// previewCommit executes command and discards its writes.
+// previewCommit executes a commit and discards its writes. For a purge it returns only a recorded result.
 func previewCommit(state *writeBuffer, command *journalpb.Command, answer *journalpb.Answer) *refusal {
-	if command.GetCommit() == nil {
+	if command.GetCommit() == nil && command.GetPurge() == nil {
 		return newRefusal(api.CodeInvalidRequest, "the previewed command is not a commit")
 	}
 	execution := newTransaction(getShardState(state), state, &Events{}, command, 0)
-	if answer.RecordedResult = execution.findRecordedResult(); answer.RecordedResult != nil {
-		return answer.RecordedResult.Refusal
+	if answer.RecordedResult = execution.findRecordedResult(); answer.RecordedResult != nil || command.GetPurge() != nil {
+		return answer.RecordedResult.GetRefusal()
 	}
 	if reason := execution.executeCommand().Refusal; reason != nil && reason.Code != string(CodeStalePins) {
 		return reason

@@ -100,7 +100,7 @@ func (t *transaction) getPreviousRevision(target *entry) uint64 {
 // Reads of history must use it, because scans do not observe buffered writes.
 func (t *transaction) getCommittedView() *view {
 	if t.committedState == nil {
-		t.committedState = &writeBuffer{Reader: t.buffer.Reader, usesExactSpelling: t.isVersion1}
+		t.committedState = &writeBuffer{Reader: t.buffer.Reader}
 	}
 	return &view{state: t.committedState, namespace: t.namespace, head: t.head, seq: t.head.Seq}
 }

@@ -138,7 +138,7 @@ func (c *Client) PurgeByID(ctx context.Context, scope Scope, idempotencyKey stri
 
 // FindRecordedPurge returns the result of an earlier PurgeByID, or if fileID is 0 of a Purge, with these arguments. It changes nothing.
 func (c *Client) FindRecordedPurge(ctx context.Context, scope Scope, idempotencyKey, path string, fileID api.FileID) (result api.FileResult, isFound bool, err error) {
-	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_FIND_RECORDED_RESULT, Command: newPurgeCommand(scope, idempotencyKey, path, fileID)})
+	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_PREVIEW_COMMIT, Command: newPurgeCommand(scope, idempotencyKey, path, fileID)})
 	if err != nil || answer.RecordedResult == nil {
 		return result, false, err
 	}

@@ -44,7 +44,6 @@ const (
 	Query_LIST_REFERENCES          Query_Type = 17
 	Query_FIND_REVISIONS           Query_Type = 18
 	Query_LIST_AUDIT_RECORDS       Query_Type = 19
-	Query_FIND_RECORDED_RESULT     Query_Type = 20 // Of command.
 	Query_FILTER_REFERENCED_BLOCKS Query_Type = 30
 	Query_LIST_LOST_BLOCKS         Query_Type = 31
 	Query_LIST_LOST_RANGES         Query_Type = 32
@@ -73,7 +72,6 @@ var (
 		17: "LIST_REFERENCES",
 		18: "FIND_REVISIONS",
 		19: "LIST_AUDIT_RECORDS",
-		20: "FIND_RECORDED_RESULT",
 		30: "FILTER_REFERENCED_BLOCKS",
 		31: "LIST_LOST_BLOCKS",
 		32: "LIST_LOST_RANGES",
@@ -99,7 +97,6 @@ var (
 		"LIST_REFERENCES":          17,
 		"FIND_REVISIONS":           18,
 		"LIST_AUDIT_RECORDS":       19,
-		"FIND_RECORDED_RESULT":     20,
 		"FILTER_REFERENCED_BLOCKS": 30,
 		"LIST_LOST_BLOCKS":         31,
 		"LIST_LOST_RANGES":         32,
@@ -811,7 +808,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xdf\a\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xc5\a\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -832,7 +829,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
-	"\x06offset\x18\x1e \x01(\x04R\x06offset\"\xda\x03\n" +
+	"\x06offset\x18\x1e \x01(\x04R\x06offset\"\xc0\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -855,8 +852,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0ePREVIEW_COMMIT\x10\x10\x12\x13\n" +
 	"\x0fLIST_REFERENCES\x10\x11\x12\x12\n" +
 	"\x0eFIND_REVISIONS\x10\x12\x12\x16\n" +
-	"\x12LIST_AUDIT_RECORDS\x10\x13\x12\x18\n" +
-	"\x14FIND_RECORDED_RESULT\x10\x14\x12\x1c\n" +
+	"\x12LIST_AUDIT_RECORDS\x10\x13\x12\x1c\n" +
 	"\x18FILTER_REFERENCED_BLOCKS\x10\x1e\x12\x14\n" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \"\xc6\a\n" +
