@@ -31,6 +31,12 @@ type Sink interface {
 	Close()
 }
 
+// QueueingSink is a Sink that accepts one last Send while it is not writable.
+type QueueingSink interface {
+	Sink
+	QueuesLastSend()
+}
+
 type subscription struct {
 	topic *topic
 	seq   uint64    // last seq passed to the sink
@@ -122,7 +128,8 @@ func (s *Stream) flush(now time.Time) {
 
 	// The reason is loaded after the entries, so a removal hides later entries.
 	if reason := s.closeReason.Load(); reason != nil {
-		if event := s.encoding.appendError(buffer[:0], reason); isWritable && !wasWithinEntry && len(event) > 0 {
+		_, isQueueing := s.sink.(QueueingSink)
+		if event := s.encoding.appendError(buffer[:0], reason); (isWritable || isQueueing) && !wasWithinEntry && len(event) > 0 {
 			_ = s.sink.Send(event) // best effort
 		}
 		s.finish()

@@ -26,12 +26,15 @@ func (s *handlerSink) Send(data []byte) error {
 	return nil
 }
 
+// QueuesLastSend implements fanout.QueueingSink. Every send makes this sink unwritable for a moment, which must not drop the error event.
+func (*handlerSink) QueuesLastSend() {}
+
 func (s *handlerSink) Close() {
 	close(s.sends)
 }
 
 func runHandlerSink(ctx context.Context, writer http.ResponseWriter, stream Stream) {
-	sink := &handlerSink{sends: make(chan []byte, 1)}
+	sink := &handlerSink{sends: make(chan []byte, 2)}
 	controller := http.NewResponseController(writer)
 	stream.Start(sink)
 	defer stream.Close(fanout.ErrDisconnected)
