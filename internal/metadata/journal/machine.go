@@ -131,7 +131,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 		execution = newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		execution.isVersion1 = batch.FormatVersion == 1
 		if execution.isVersion1 {
-			execution.getCommittedView().state.usesExactSpelling = true
+			execution.committedState = &writeBuffer{Reader: m.cache, usesExactSpelling: true}
 		}
 		results[index] = execution.executeCommand()
 		budget.addCost(command.Namespace, execution.getApplyCost())
