@@ -28,6 +28,8 @@ const (
 	initialRetryDelay     = 20 * time.Millisecond
 	maxRetryDelay         = 500 * time.Millisecond
 	maxImmediateFailovers = 2
+	// A call tries another gateway once it has been refused with status 429 this many times.
+	overloadFailoverCount = 3
 )
 
 var errUnresponsive = errors.New("gateway is unresponsive")
@@ -117,7 +119,10 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		}
 		if api.GetCode(err) == api.CodeOverloaded {
 			current.retryAfter <<= min(overloadCount, maxOverloadDoublings)
-			overloadCount++
+			// A deferral means that the cluster is overloaded. Any other refusal may be for a limit of this gateway.
+			if overloadCount++; overloadCount >= overloadFailoverCount && current.gateway != nil && current.deferringChannel == nil && len(*c.baseURLs.Load()) > 1 {
+				c.avoidGateway(current.gateway, err)
+			}
 		} else if index < maxImmediateFailovers {
 			current.retryAfter = 0
 		}

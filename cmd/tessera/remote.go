@@ -25,22 +25,44 @@ type remote struct {
 
 // resolveRemote parses NAMESPACE[:PATH], where NAMESPACE is an ID or a name.
 func resolveRemote(ctx context.Context, sdk *client.Client, argument string) (remote, error) {
-	name, remotePath, _ := strings.Cut(argument, ":")
-	target := remote{sdk: sdk, path: strings.Trim(remotePath, "/"), isDirectorySyntax: remotePath == "" || strings.HasSuffix(remotePath, "/")}
+	name, _, _ := strings.Cut(argument, ":")
 	if name == "" {
-		return target, newUsageError("remote path %q does not have the form NAMESPACE:PATH", argument)
+		return remote{}, newUsageError("remote path %q does not have the form NAMESPACE:PATH", argument)
 	}
-	var err error
-	if target.path != "" {
-		err = api.ValidatePath(target.path)
-	}
-	if err == nil {
-		target.namespace, err = sdk.ResolveNamespace(ctx, name)
-	}
+	namespace, remotePath, err := splitRemote(ctx, sdk, argument)
 	if api.GetCode(err) == api.CodeNamespaceNotFound && name == argument && strings.ContainsAny(name, "./") {
 		err = fmt.Errorf("%w; a remote path has the form NAMESPACE:PATH", err)
 	}
+	target := remote{sdk: sdk, namespace: namespace, path: strings.Trim(remotePath, "/"), isDirectorySyntax: remotePath == "" || strings.HasSuffix(remotePath, "/")}
+	if err == nil && target.path != "" {
+		err = api.ValidatePath(target.path)
+	}
 	return target, err
+}
+
+// splitRemote returns the namespace with which argument starts. Names and paths may contain colons, so
+// several names can match. Those namespaces then compete as if they had the same name.
+func splitRemote(ctx context.Context, sdk *client.Client, argument string) (namespace api.Namespace, remotePath string, err error) {
+	name, remotePath, hasColon := strings.Cut(argument, ":")
+	if _, parseError := api.ParseNamespaceID(name); parseError != nil && hasColon {
+		list, err := sdk.ListAvailableNamespaces(ctx)
+		if err != nil {
+			return namespace, "", err
+		}
+		nameByID, hasLongerMatch := map[api.NamespaceID]string{}, false
+		for index, candidate := range list.Namespaces {
+			if strings.HasPrefix(argument+":", candidate.Name+":") {
+				nameByID[candidate.ID], list.Namespaces[index].Name = candidate.Name, argument
+				hasLongerMatch = hasLongerMatch || candidate.Name != name
+			}
+		}
+		if namespace, err = list.SelectByName(argument); err == nil || hasLongerMatch {
+			namespace.Name = nameByID[namespace.ID]
+			return namespace, strings.TrimPrefix(argument[len(namespace.Name):], ":"), err
+		}
+	}
+	namespace, err = sdk.ResolveNamespace(ctx, name)
+	return namespace, remotePath, err
 }
 
 // stat returns the entry at r as of seq, or as of now if seq is 0.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
@@ -95,7 +96,15 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 		return err
 	}
 	var remotePath string
-	if namespace != binding.NamespaceName {
+	if !isBound {
+		var resolved api.Namespace
+		if resolved, remotePath, err = splitRemote(ctx, f.config.Client, namespace); err != nil {
+			return err
+		}
+		namespace = resolved.ID.String()
+	} else if suffix, hasName := strings.CutPrefix(namespace, binding.NamespaceName+":"); hasName {
+		namespace, remotePath = binding.NamespaceName, suffix
+	} else if namespace != binding.NamespaceName {
 		namespace, remotePath, _ = strings.Cut(namespace, ":")
 	}
 	if !isBound {

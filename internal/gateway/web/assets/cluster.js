@@ -1,8 +1,9 @@
 import {sendRequest, sleep} from './api.js';
 import {createBadge, createElement, createHeading, createHint, createToolbar} from './dom.js';
-import {formatSize} from './format.js';
+import {formatSize, formatTime} from './format.js';
 
 const POLL_INTERVAL_MS = 2000;
+const MAX_REPORT_AGE_MS = 8000;
 
 const sumField = (items, field) => items.reduce((total, item) => total + item[field], 0);
 
@@ -51,11 +52,16 @@ function createDomainCards(nodes) {
 export function createClusterView(_, signal) {
   const health = createElement('span');
   const report = createElement('div.stack');
+  let expiryTimer;
   return {
     content: [createToolbar(createHeading('Cluster'), health), report],
     async refresh() {
+      const requestTime = Date.now();
       const cluster = await sendRequest('GET', '/v1/cluster');
       health.replaceChildren(cluster.healthy ? createBadge('Healthy') : createBadge(cluster.is_stale ? 'Last known state' : 'Not healthy', 'error'));
+      clearTimeout(expiryTimer);
+      const markOutOfDate = () => health.replaceChildren(createBadge(`Out of date since ${formatTime(requestTime)}`, 'error'));
+      expiryTimer = setTimeout(markOutOfDate, requestTime + MAX_REPORT_AGE_MS - Date.now());
       report.replaceChildren(
         ...cluster.alarms.map((alarm) => createElement('p.card.error', {}, `${alarm.kind}: ${alarm.message}`)),
         createElement('div.grid', {}, createCapacityMetric(cluster.nodes), createRepairMetric(cluster), createLatencyMetric(cluster.nodes)),
