@@ -50,6 +50,7 @@ func (c *Client) FindMissingBlocks(ctx context.Context, namespace api.NamespaceI
 // StagePage stages one page of a block list and returns its hash.
 func (c *Client) StagePage(ctx context.Context, namespace api.NamespaceID, claims []api.BlockClaim) (block.Hash, error) {
 	call := newNamespaceRequest(http.MethodPost, namespace, "/pages", nil)
+	call.addVerificationTime(claims, 0)
 	result, err := callJSON[api.StagePageResult](ctx, c, call, api.StagePageRequest{Blocks: claims})
 	return result.Page, err
 }

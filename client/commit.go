@@ -41,6 +41,9 @@ func (c *Client) Commit(ctx context.Context, namespace api.NamespaceID, commit C
 	}
 	call := newNamespaceRequest(http.MethodPost, namespace, "/commits", nil)
 	call.contentType, call.idempotencyKey = api.MediaTypeCommit, commit.IdempotencyKey
+	for index := range commit.Operations {
+		call.addVerificationTime(commit.Operations[index].Blocks, len(commit.Operations[index].Pages))
+	}
 	call.body = appendBlockFrames([][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded}, commit.Blocks)
 	return callJSON[api.CommitResult](ctx, c, call, nil)
 }

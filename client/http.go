@@ -186,6 +186,9 @@ func (e *exchange) runWatchdog(ctx context.Context, cancel context.CancelCauseFu
 		if e.gateway.isProxied.Load() {
 			timeout = min(timeout, proxiedTimeout)
 		}
+		if e.index > 0 {
+			timeout += e.call.verificationTime
+		}
 		switch {
 		case isMoving():
 		case !e.call.isLongRunning && e.progress.getIdleTime() > timeout:

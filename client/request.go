@@ -49,6 +49,8 @@ type request struct {
 	isLongRunning bool
 	// responseSize is set where the response may be large.
 	responseSize int64
+	// verificationTime extends the timeouts of a retry. The first attempt keeps its own, to leave a failed gateway soon.
+	verificationTime time.Duration
 }
 
 func (r *request) getBodySize() (size int) {

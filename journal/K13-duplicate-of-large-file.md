@@ -2,6 +2,8 @@
 
 - **Found by:** An independent test of the block path.
 - **Symptom:** The SDK abandoned the commit after a minute, while the gateway verified its blocks.
-- **Fixed earlier:** A commit on the channel waits for as long as heartbeats arrive ([device-channel.md](device-channel.md)).
-- **Verified by:** The reproduction script: saved after 71 s. `TestWaitingRequestGetsHeartbeatsAndItsCreditReturnsAfterAReset`.
-- **Remaining:** By reading, the timeout still applies to a commit over HTTP, as behind a proxy that does not pass WebSocket.
+- **Cause:** The gateway sends nothing during the verification, and each retry starts it again.
+- **Fix:** A commit on the channel already waited for as long as heartbeats arrived ([device-channel.md](device-channel.md)), and the script passed after 71 s. Over HTTP,
+  as behind a proxy that does not pass WebSocket, the timeout remained. A retry there now gets one more second for each 2 MiB that may need verification.
+- **Test:** `TestCommitThroughAProxyWaitsForTheVerificationOfItsBlocks`.
+- **Cost:** If the proxy sends that retry to a paused gateway, it waits for the proxy's timeout. A verification that outlasts the proxy's timeout still fails.
