@@ -29,6 +29,16 @@ func TestUploadResults(t *testing.T) {
 	t.Run("a directory name that is not UTF-8 fails alone", f.testInvalidDirectoryName)
 }
 
+func TestReplacementPromptNamesTheAuthorOfTheContent(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	p := f.openProject(t, "Authors")
+	p.writeRemoteFile("draft.txt", 0, "edited by bob")
+	p.moveRemoteFile(f.alice.Client, "draft.txt", "final.txt", 0)
+	p.dropFile("final.txt", "edited by alice")
+	p.waitForText("already exists")
+	require.Contains(t, evaluateScript[string](p.page, "document.querySelector('dialog').innerText"), "by bob")
+}
+
 func TestUploadOfAFileWithSeveralPages(t *testing.T) {
 	p := startFixture(t, localcluster.Options{Settings: map[string]string{"block.size": "1024"}}).openProject(t, "Pages")
 	content := string(testcluster.GenerateContent(1, 1<<20+1500))

@@ -25,6 +25,18 @@ export function recordBase(user, namespace, {file_id, revision}) {
 }
 
 /**
+ * Returns the newest revisions of file, and the last one that changed its content.
+ * @param {Namespace} namespace
+ * @param {FileInfo} file
+ */
+export async function readEdits(namespace, file) {
+  /** @type {{files: FileInfo[]}} */
+  const {files: history} = await readNamespace(namespace, 'history', {file_id: file.file_id, limit: HISTORY_LENGTH});
+  const revisions = history.filter((past) => past.op !== 'delete');
+  return {revisions, lastEdit: revisions.find((past, index) => past.content_id !== revisions[index + 1]?.content_id) ?? file};
+}
+
+/**
  * Reports whether another user has changed the content of file since its base, so that an upload lacks that change.
  * @param {string} user
  * @param {Namespace} namespace
@@ -33,10 +45,7 @@ export function recordBase(user, namespace, {file_id, revision}) {
 export async function hasUnseenEdit(user, namespace, file) {
   const base = JSON.parse(localStorage.getItem(formatBaseKey(user, namespace, file.file_id)) ?? 'null');
   if (!base || base.revision === file.revision) return false;
-  /** @type {{files: FileInfo[]}} */
-  const {files: history} = await readNamespace(namespace, 'history', {file_id: file.file_id, limit: HISTORY_LENGTH});
-  const revisions = history.filter((past) => past.op !== 'delete');
-  const lastEdit = revisions.find((past, index) => past.content_id !== revisions[index + 1]?.content_id);
+  const {revisions, lastEdit} = await readEdits(namespace, file);
   const baseContentID = revisions.find((past) => past.revision === base.revision)?.content_id;
-  return baseContentID !== file.content_id && lastEdit?.user !== user;
+  return baseContentID !== file.content_id && lastEdit.user !== user;
 }

@@ -35,17 +35,48 @@ export function createLinksView({namespace}) {
   return {content: [table.element], refresh: table.refresh};
 }
 
+/** Reloads player at its position when file has been saved again. A link serves only the current revision, whose offsets differ. */
+function followRevisions(player, file, listingURL, formatPreviewURL) {
+  let position = 0;
+  let loadedTime = file.time;
+  async function reloadIfChanged({type}) {
+    if (type === 'seeking' || type === 'waiting') position = player.currentTime; // A failed read may skip to the end.
+    const current = await sendRequest('GET', listingURL).catch((error) => {
+      if (error.status === 404 && type === 'error') dispatchEvent(new Event('route-invalidated'));
+    });
+    if (!current || current.file.time === loadedTime) return;
+    loadedTime = current.file.time;
+    container.replaceChildren(player); // An error has replaced it with a message.
+    player.autoplay = !player.paused;
+    player.src = formatPreviewURL(current.file);
+    player.currentTime = position;
+  }
+  const container = player.parentElement;
+  player.addEventListener('timeupdate', () => { if (player.readyState && !player.ended) position = player.currentTime; });
+  for (const type of ['seeking', 'waiting', 'ended', 'error']) player.addEventListener(type, reloadIfChanged);
+}
+
 export async function createSharedPage([token, ...names]) {
   const path = joinPath(...names);
   const url = `/v1/shared/${encodeURIComponent(token)}`;
   const rootRoute = `#/shared/${encodeURIComponent(token)}`;
-  const {name, file, expires_at} = await sendRequest('GET', formatURL(url, {path, limit: 1}));
+  const entry = await sendRequest('GET', formatURL(url, {path, limit: 1})).catch((error) => path && error.status === 404 ? null : Promise.reject(error));
+  if (!entry) {
+    const parentPage = await createSharedPage([token, ...path.split('/').slice(0, -1)]); // It fails if the link itself has ended.
+    parentPage.querySelector('h1').after(createElement('p.card.error', {role: 'alert'}, `${getBaseName(path)} has been moved or deleted.`));
+    return parentPage;
+  }
+  const {name, file, expires_at} = entry;
   const page = createElement('main.public.stack', {},
     createBrand(), createHeading(file.name || name), createHint(`Shared read-only until ${formatTime(expires_at)}`), path && createBreadcrumbs(rootRoute, name, path));
   if (file.kind === 'file') {
+    // The fragment keeps the media cache from serving parts of an earlier revision.
+    const formatPreviewURL = ({time}) => `${formatURL(`${url}/content`, {path, preview: true})}#${time}`;
     page.append(
-      createElement('div.card', {}, createPreview(file.name, file.size, formatURL(`${url}/content`, {path, preview: true}))),
+      createElement('div.card', {}, createPreview(file.name, file.size, formatPreviewURL(file))),
       createRow(createElement('a.button.primary', {href: formatURL(`${url}/content`, {path}), download: file.name}, `Download (${formatSize(file.size)})`)));
+    const player = page.querySelector('audio, video');
+    if (player) followRevisions(player, file, formatURL(url, {path}), formatPreviewURL);
     return page;
   }
   const readPage = (paging) => sendRequest('GET', formatURL(url, {path, ...paging})).then((listing) => ({...listing, files: listing.children}));

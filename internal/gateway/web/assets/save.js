@@ -5,7 +5,7 @@
 /** @import {Choice, Content, FileInfo, Outcome, PutRequest, Upload} from './types.js' */
 
 import {Problem, findEntry, formatNamespaceURL, readNamespace, readSeq, sendRequest, sendWithProgress, sendWithRetries} from './api.js';
-import {hasUnseenEdit, recordBase} from './bases.js';
+import {hasUnseenEdit, readEdits, recordBase} from './bases.js';
 import {prepareContent} from './content.js';
 import {joinPath} from './format.js';
 
@@ -115,7 +115,12 @@ async function attemptSave(upload, chooseReplacement) {
   if (upload.unansweredRequest) return putFile(upload, upload.unansweredRequest);
   const existing = await findSibling(upload, name);
   if (!existing) return putFile(upload, {name, parameters: {parent_id: await upload.resolveDirectory()}});
-  const choice = existing.kind !== 'file' || await hasUnseenEdit(upload.identity.user, namespace, existing) ? 'Keep both' : await chooseReplacement(existing);
+  /** @type {Choice} */
+  let choice = 'Keep both';
+  if (existing.kind === 'file' && !await hasUnseenEdit(upload.identity.user, namespace, existing)) {
+    const {user, time} = (await readEdits(namespace, existing)).lastEdit; // The last revision may be another user's move.
+    choice = await chooseReplacement({...existing, user, time});
+  }
   if (choice === 'Skip') return 'skipped';
   const outcome = choice === 'Replace' && await putFile(upload, {name, parameters: {file_id: existing.file_id}, baseRevision: existing.revision});
   return outcome || saveConflictCopy(upload, existing);

@@ -7,7 +7,7 @@ import {readSeq, session} from './api.js';
 import {getDatabasePath} from './companions.js';
 import {promptChoice} from './dialogs.js';
 import {createBadge, createButton, createElement, createHint, createRow, createToolbar} from './dom.js';
-import {describeRevision, formatSize, formatTime} from './format.js';
+import {formatSize, formatTime} from './format.js';
 import {UnknownOutcomeError, saveFile} from './save.js';
 import {displayRow} from './upload-panel.js';
 
@@ -40,7 +40,7 @@ function chooseReplacement(existing, {namespace, content, signal}, selection) {
     const promptSeq = readSeq(namespace).catch(() => existing.revision);
     const checkbox = createElement('input', {type: 'checkbox'});
     const choice = await promptChoice(`${existing.path} already exists`, [
-      createElement('p', {}, `On the server: ${formatSize(existing.size)}. ${describeRevision(existing)}.`),
+      createElement('p', {}, `On the server: ${formatSize(existing.size)}. Revision ${existing.revision}, saved by ${existing.user}, ${formatTime(existing.time)}.`),
       createElement('p', {}, `Your file: ${formatSize(content.size)}, modified ${formatTime(content.lastModified)}.`),
       createHint('Replace it only if your file is a newer version of it. A replaced revision stays in the history.'),
       createElement('label.checkbox', {}, checkbox, 'Do the same for the other files of this upload'),
