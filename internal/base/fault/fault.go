@@ -48,6 +48,8 @@ type Conditions struct {
 	WriteBytesPerSecond int64 `json:"write_bytes_per_s,omitempty"`
 	// IsDiskFull makes writes fail with ENOSPC and reports no available space.
 	IsDiskFull bool `json:"disk_full,omitempty"`
+	// IsReadFailing makes the reads that ReadDelay applies to fail with EIO.
+	IsReadFailing bool `json:"read_failing,omitempty"`
 	// IsSyncFailing makes every fsync fail with EIO.
 	IsSyncFailing bool `json:"sync_failing,omitempty"`
 }

@@ -82,18 +82,30 @@ func (f *faultyFS) admitWrite(size int) error {
 	return nil
 }
 
+func admitRead() error {
+	current := conditions.Load()
+	if time.Sleep(current.ReadDelay); current.IsReadFailing {
+		return syscall.EIO
+	}
+	return nil
+}
+
 type faultyFile struct {
 	vfs.File
 	filesystem *faultyFS
 }
 
 func (f *faultyFile) Read(buffer []byte) (int, error) {
-	time.Sleep(conditions.Load().ReadDelay)
+	if err := admitRead(); err != nil {
+		return 0, err
+	}
 	return f.File.Read(buffer)
 }
 
 func (f *faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	time.Sleep(conditions.Load().ReadDelay)
+	if err := admitRead(); err != nil {
+		return 0, err
+	}
 	return f.File.ReadAt(buffer, offset)
 }
 

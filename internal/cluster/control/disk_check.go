@@ -67,7 +67,7 @@ func (s *Survey) confirmHealth(ctx context.Context, reader *hostReader) {
 }
 
 func (s *Survey) addDiskCheckAlarms(alarms *alarmList) {
-	alarms.addIf(len(s.damagedDisks) > 0, api.AlarmNodeFault, "%s: segment files or the data directory have just been lost", strings.Join(s.damagedDisks, ", "))
+	alarms.addIf(len(s.damagedDisks) > 0, api.AlarmNodeFault, "%s: copies, segment files or the data directory have just been lost", strings.Join(s.damagedDisks, ", "))
 	alarms.addIf(len(s.unconfirmedDisks) > 0, api.AlarmNodeFault,
 		"%s: no confirmation of the segment files within %v", strings.Join(s.unconfirmedDisks, ", "), diskCheckTimeout)
 }

@@ -90,7 +90,7 @@ func (d *draft) applyUpdate(request *controlpb.MapUpdate) error {
 	case *controlpb.MapUpdate_Reports:
 		d.applyReports(update.Reports)
 	case *controlpb.MapUpdate_Suspects:
-		d.addSuspects(update.Suspects.GetPartitions())
+		d.applySuspects(update.Suspects)
 	case *controlpb.MapUpdate_Losses:
 		d.applyLossReport(update.Losses)
 	case *controlpb.MapUpdate_NewHistoryId:

@@ -11,6 +11,16 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
+func (d *draft) applySuspects(list *controlpb.PartitionList) {
+	d.addSuspects(list.GetPartitions())
+	damaged := d.Nodes[list.GetDamagedNodeId()]
+	for _, partition := range list.GetPartitions() {
+		if damaged != nil && int(partition) < len(d.Table) {
+			d.Table[partition] = d.Table[partition].WithDamage(damaged.ID, d.Version, d.GCEpoch)
+		}
+	}
+}
+
 func (d *draft) addSuspects(partitions []uint32) {
 	suspects := map[placement.PartitionID]uint64{}
 	maps.Copy(suspects, d.Losses.Suspects)
@@ -71,6 +81,12 @@ func convertPartitionIDs(partitions []placement.PartitionID) []uint32 {
 func (c *Client) ReportSuspects(ctx context.Context, partitions []placement.PartitionID) error {
 	update := &controlpb.MapUpdate_Suspects{Suspects: &controlpb.PartitionList{Partitions: convertPartitionIDs(partitions)}}
 	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update})
+}
+
+// ReportDamage is ReportSuspects for partitions in which this storage node has lost copies. It stops counting as a complete copy of them.
+func (c *Client) ReportDamage(ctx context.Context, partitions []placement.PartitionID) error {
+	list := &controlpb.PartitionList{Partitions: convertPartitionIDs(partitions), DamagedNodeId: c.runtime.NodeID}
+	return c.updateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_Suspects{Suspects: list}})
 }
 
 // ReportLosses replaces the summary of lost blocks. It also ends the suspicion of checked, the

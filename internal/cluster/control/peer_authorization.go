@@ -22,6 +22,9 @@ func (s *Service) authorizeMapUpdate(ctx context.Context, update *controlpb.MapU
 	if reports := update.GetReports(); reports != nil && len(update.AuditEvents) == 0 {
 		return node.CheckCallerIdentity(ctx, reports.NodeId, node.RoleStorage)
 	}
+	if nodeID := update.GetSuspects().GetDamagedNodeId(); nodeID != "" && len(update.AuditEvents) == 0 {
+		return node.CheckCallerIdentity(ctx, nodeID, node.RoleStorage)
+	}
 	if update.GetSuspects() != nil && len(update.AuditEvents) == 0 {
 		return nil // Any node may ask for a check.
 	}

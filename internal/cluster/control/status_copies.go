@@ -70,7 +70,7 @@ func (s *Survey) describeAbsentDisks() []string {
 			}
 		}
 		for _, nodeID := range partition.Lost {
-			descriptions[nodeID+" (disk replaced or rolled back)"] = true
+			descriptions[nodeID+" (disk replaced or rolled back, or copies damaged)"] = true
 		}
 	}
 	return slices.Sorted(maps.Keys(descriptions))

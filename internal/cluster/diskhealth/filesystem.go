@@ -1,6 +1,11 @@
 package diskhealth
 
 import (
+	"errors"
+	"io"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +16,8 @@ import (
 type timedFS struct {
 	vfs.FS
 	reads, writes callTracker
+	// hasFailedCall is set by an error that may come from the disk.
+	hasFailedCall atomic.Bool
 }
 
 func newTimedFS(filesystem vfs.FS) *timedFS {
@@ -21,9 +28,21 @@ func (f *timedFS) getOldestCallAge() time.Duration {
 	return max(f.reads.getOldestCallAge(), f.writes.getOldestCallAge())
 }
 
+// noteError returns err.
+func (f *timedFS) noteError(err error) error {
+	if isDiskFailure(err) && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EINVAL) {
+		f.hasFailedCall.Store(true)
+	}
+	return err
+}
+
+func (f *timedFS) noteTransfer(byteCount int, err error) (int, error) {
+	return byteCount, f.noteError(err)
+}
+
 func (f *timedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
-		return nil, err
+		return nil, f.noteError(err)
 	}
 	return &timedFile{File: file, filesystem: f}, nil
 }
@@ -77,22 +96,22 @@ type timedFile struct {
 
 func (f *timedFile) Read(buffer []byte) (int, error) {
 	defer f.filesystem.reads.finishCall(f.filesystem.reads.startCall())
-	return f.File.Read(buffer)
+	return f.filesystem.noteTransfer(f.File.Read(buffer))
 }
 
 func (f *timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.filesystem.reads.finishCall(f.filesystem.reads.startCall())
-	return f.File.ReadAt(buffer, offset)
+	return f.filesystem.noteTransfer(f.File.ReadAt(buffer, offset))
 }
 
 func (f *timedFile) Write(data []byte) (int, error) {
 	defer f.filesystem.writes.finishCall(f.filesystem.writes.startCall())
-	return f.File.Write(data)
+	return f.filesystem.noteTransfer(f.File.Write(data))
 }
 
 func (f *timedFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.filesystem.writes.finishCall(f.filesystem.writes.startCall())
-	return f.File.WriteAt(data, offset)
+	return f.filesystem.noteTransfer(f.File.WriteAt(data, offset))
 }
 
 func (f *timedFile) Preallocate(offset, length int64) error {
@@ -102,10 +121,10 @@ func (f *timedFile) Preallocate(offset, length int64) error {
 
 func (f *timedFile) Sync() error {
 	defer f.filesystem.writes.finishCall(f.filesystem.writes.startCall())
-	return f.File.Sync()
+	return f.filesystem.noteError(f.File.Sync())
 }
 
 func (f *timedFile) SyncData() error {
 	defer f.filesystem.writes.finishCall(f.filesystem.writes.startCall())
-	return f.File.SyncData()
+	return f.filesystem.noteError(f.File.SyncData())
 }

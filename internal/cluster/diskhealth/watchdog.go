@@ -6,6 +6,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,7 +23,9 @@ import (
 
 const (
 	checkInterval = time.Second
-	probeFileName = "probe.tmp"
+	// maxIdleProbeInterval separates the reads that find the failure of a disk without other I/O.
+	maxIdleProbeInterval = 10 * time.Second
+	probeFileName        = "probe.tmp"
 	// probeSize random bytes are too many for a filesystem to store in its cached metadata.
 	probeSize = 8 << 10
 	// alarmDelay is the age of an unfinished read, write or fsync that raises an alarm.
@@ -47,7 +52,8 @@ type Watchdog struct {
 	heartbeats Heartbeats
 	filesystem *timedFS
 	// probeSlot holds a token while probeFileName is in use.
-	probeSlot chan struct{}
+	probeSlot    chan struct{}
+	isUnreadable atomic.Bool
 }
 
 // NewWatchdog replaces runtime.FS with a wrapper, so it must precede every use of that field.
@@ -66,6 +72,9 @@ func NewWatchdog(runtime *node.Runtime, heartbeats Heartbeats) *Watchdog {
 // GetOldestReadAge returns the duration of the oldest read in progress, or 0.
 func (w *Watchdog) GetOldestReadAge() time.Duration { return w.filesystem.reads.getOldestCallAge() }
 
+// IsDiskUnreadable reports whether the latest probe could read nothing from the disk.
+func (w *Watchdog) IsDiskUnreadable() bool { return w.isUnreadable.Load() }
+
 type probeResult struct {
 	err      error
 	duration time.Duration
@@ -77,7 +86,7 @@ type probeResult struct {
 func (w *Watchdog) Run(ctx context.Context, getErrors func() (openError, writeError error)) error {
 	var pendingProbe chan probeResult
 	var probeError, openError, writeError error
-	workingTime, isFailed, successCount := time.Now(), false, 0
+	workingTime, probeTime, isFailed, successCount := time.Now(), time.Now(), false, 0
 	for pacing.SleepUntilMultiple(ctx, checkInterval) == nil {
 		timeout := FailureTimeout.Get(w.runtime.Settings)
 		select {
@@ -91,12 +100,13 @@ func (w *Watchdog) Run(ctx context.Context, getErrors func() (openError, writeEr
 		if getErrors != nil {
 			openError, writeError = getErrors()
 		}
-		err := openError
-		if isFailed || writeError != nil {
-			if err = errors.Join(err, probeError); pendingProbe == nil {
-				pendingProbe = w.startProbe()
+		if pendingProbe == nil {
+			isSuspect := w.filesystem.hasFailedCall.Swap(false) || isFailed || writeError != nil || probeError != nil
+			if isSuspect || (timeout > 0 && time.Since(probeTime) >= min(timeout, maxIdleProbeInterval)) {
+				pendingProbe, probeTime = w.startProbe(isSuspect), time.Now()
 			}
 		}
+		err := errors.Join(openError, probeError)
 		if !isDiskFailure(err) {
 			workingTime = time.Now()
 		}
@@ -119,14 +129,30 @@ func isDiskFailure(err error) bool {
 	return err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
 }
 
-// startProbe runs ProbeDisk on a goroutine for which nothing waits, because it may never return.
-func (w *Watchdog) startProbe() chan probeResult {
+// startProbe runs checkDisk on a goroutine for which nothing waits, because it may never return.
+func (w *Watchdog) startProbe(isSuspect bool) chan probeResult {
 	results, startTime := make(chan probeResult, 1), time.Now()
 	go func() {
-		err := w.ProbeDisk()
+		err := w.checkDisk(isSuspect)
 		results <- probeResult{err: err, duration: time.Since(startTime)}
 	}()
 	return results
+}
+
+// checkDisk reads the identity file, and runs ProbeDisk if that fails or isSuspect is set. ProbeDisk
+// decides, because one bad sector is no failed disk, unless the disk has no space for it.
+func (w *Watchdog) checkDisk(isSuspect bool) (err error) {
+	readError := w.readUncached(w.filesystem.PathJoin(w.runtime.DataDirectory, node.IdentityFileName), make([]byte, 1))
+	if errors.Is(readError, fs.ErrNotExist) || errors.Is(readError, io.EOF) {
+		readError = nil
+	}
+	if isSuspect || readError != nil {
+		if err = w.ProbeDisk(); err != nil && !isDiskFailure(err) {
+			err = readError
+		}
+	}
+	w.isUnreadable.Store(err != nil && readError != nil)
+	return err
 }
 
 // ProbeDisk writes, fsyncs and reads a temporary file in the data directory.

@@ -70,7 +70,7 @@ func quarantineRoleData(directory string) error {
 func listQuarantineAlarms(directory string) (alarms []string, err error) {
 	names, err := listMatchingNames(directory, unidentifiedPattern)
 	for _, name := range names {
-		alarms = append(alarms, fmt.Sprintf("data without an identity was moved to %s; if tessera fsck passes, delete it and restart the node", filepath.Join(directory, name)))
+		alarms = append(alarms, fmt.Sprintf("data without an identity was moved to %s; if tessera fsck passes, delete it and restart the node, and otherwise see \"Damaged files\" in the runbook", filepath.Join(directory, name)))
 	}
 	return alarms, err
 }

@@ -16,7 +16,8 @@ import (
 
 const (
 	directoryFormatVersion = 2
-	identityFileName       = "identity.json"
+	// IdentityFileName is a small file in every data directory, unless it was damaged.
+	IdentityFileName = "identity.json"
 )
 
 var markerPattern = regexp.MustCompile(`^identity\+`)
@@ -25,7 +26,7 @@ var markerPattern = regexp.MustCompile(`^identity\+`)
 //
 //  1. As the name of an empty marker file, identity+VERSION+CLUSTER+ROLE+NODE. The marker has no
 //     content that could be damaged, so it is authoritative. A format upgrade must rename it first.
-//  2. In identityFileName, which decides only if there is no marker.
+//  2. In IdentityFileName, which decides only if there is no marker.
 //
 // See journal/damaged-start-files.md.
 type identity struct {
@@ -105,7 +106,7 @@ func claimMarkers(directory string, expected identity) (hasMarker bool, err erro
 // A file that is missing or cannot be decoded is no error.
 func checkIdentityFile(directory string, expected identity) (version int, err error) {
 	var actual identity
-	switch err = atomicfile.ReadVersionedJSON(filepath.Join(directory, identityFileName), directoryFormatVersion, &actual); {
+	switch err = atomicfile.ReadVersionedJSON(filepath.Join(directory, IdentityFileName), directoryFormatVersion, &actual); {
 	case err == nil:
 		if err := checkOwner(directory, actual, expected); err != nil {
 			return 0, err
@@ -129,5 +130,5 @@ func writeIdentity(directory string, owner identity) error {
 	if err := atomicfile.WriteBytes(filepath.Join(directory, owner.formatMarkerName()), 0o600, nil); err != nil {
 		return err
 	}
-	return atomicfile.WriteJSON(filepath.Join(directory, identityFileName), owner)
+	return atomicfile.WriteJSON(filepath.Join(directory, IdentityFileName), owner)
 }

@@ -67,7 +67,7 @@ func createDataDirectory(t *testing.T, owner identity) string {
 func TestOneDamagedIdentityRecordIsRestored(t *testing.T) {
 	directory := createDataDirectory(t, testIdentity)
 	expected := readFiles(t, directory)
-	for _, name := range []string{identityFileName, testIdentity.formatMarkerName()} {
+	for _, name := range []string{IdentityFileName, testIdentity.formatMarkerName()} {
 		for damage := range iterateDamage(t, filepath.Join(directory, name), 1) {
 			require.NoError(t, claimDirectory(directory, testIdentity, discardLogger), "%s: %s", name, damage)
 			require.Equal(t, expected, readFiles(t, directory), "%s: %s", name, damage)
@@ -82,7 +82,7 @@ func TestForeignDirectoryWithOneDamagedRecordIsRefusedUnchanged(t *testing.T) {
 		"belongs to metadata node metadata-2": {1, "cluster", "metadata-2", RoleMetadata}, // One bit from testIdentity.
 		"belongs to storage node":             {1, "cluster", "metadata-0", RoleStorage},
 	} {
-		for _, name := range []string{identityFileName, owner.formatMarkerName()} {
+		for _, name := range []string{IdentityFileName, owner.formatMarkerName()} {
 			directory := createDataDirectory(t, owner)
 			for damage := range iterateDamage(t, filepath.Join(directory, name), 1) {
 				expected := readFiles(t, directory)
@@ -96,7 +96,7 @@ func TestForeignDirectoryWithOneDamagedRecordIsRefusedUnchanged(t *testing.T) {
 func TestDataWithoutAnIdentityIsQuarantinedIntact(t *testing.T) {
 	directory := createDataDirectory(t, testIdentity)
 	require.NoError(t, os.Remove(filepath.Join(directory, testIdentity.formatMarkerName())))
-	require.NoError(t, os.Truncate(filepath.Join(directory, identityFileName), 0))
+	require.NoError(t, os.Truncate(filepath.Join(directory, IdentityFileName), 0))
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0o700))
 	for range 2 {
 		require.NoError(t, claimDirectory(directory, testIdentity, discardLogger))
@@ -118,7 +118,7 @@ func TestVersion1DirectoryIsUpgradedFromEitherRecord(t *testing.T) {
 	// Removing no record is also the state before an upgrade; a renamed marker beside the old file is an interrupted one.
 	for _, change := range []func(directory string) error{
 		func(string) error { return nil },
-		func(directory string) error { return os.Remove(filepath.Join(directory, identityFileName)) },
+		func(directory string) error { return os.Remove(filepath.Join(directory, IdentityFileName)) },
 		func(directory string) error { return os.Remove(filepath.Join(directory, old.formatMarkerName())) },
 		func(directory string) error {
 			return os.Rename(filepath.Join(directory, old.formatMarkerName()), filepath.Join(directory, testIdentity.formatMarkerName()))

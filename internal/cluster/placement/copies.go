@@ -79,6 +79,19 @@ func (p *Partition) WithReconciled(nodeID string, version uint64, liveness Liven
 	return &next
 }
 
+// WithDamage returns p after nodeID has reported copies that it lost and has not replaced. Its disk
+// counts as lost until the members have reconciled at version, which must exceed p.Version.
+func (p *Partition) WithDamage(nodeID string, version, gcEpoch uint64) *Partition {
+	if !p.isWriter(nodeID) {
+		return p
+	}
+	next := *p
+	next.Version, next.StampEpoch, next.Reconciled, next.Move.IsCopied = version, gcEpoch, nil, false
+	next.Lost = appendIfAbsent(p.Lost, nodeID)
+	next.Complete = slices.DeleteFunc(slices.Clone(p.Complete), func(other string) bool { return other == nodeID })
+	return &next
+}
+
 // clearIfMerged forgets the earlier disks once the members have merged a copy of every block.
 func (p *Partition) clearIfMerged(liveness Liveness) {
 	if p.IsReconciled() && !p.IsIncomplete(liveness) {

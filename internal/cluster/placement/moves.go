@@ -196,7 +196,7 @@ func (p *memberPlanner) evacuateMember(index int) {
 	partition, set := p.table[index], p.finalSets[index]
 	for _, nodeID := range set {
 		member := p.byID[nodeID]
-		isFullTarget := member.IsFull && member.IsUp() && !partition.IsComplete(nodeID) && partition.CountCopies(p.getLiveness) < MemberCount
+		isFullTarget := member.IsFull && member.IsUp() && p.mustReceiveCopies(partition, nodeID)
 		if (member.IsDraining || isFullTarget) && p.canStartMove(index) {
 			destination := p.findReplacement(p.listDomains(set, nodeID), partition.Standbys)
 			for _, primaryID := range p.getPrimarySet(index) {
@@ -209,6 +209,17 @@ func (p *memberPlanner) evacuateMember(index int) {
 			}
 		}
 	}
+}
+
+// mustReceiveCopies reports whether a repair or drain waits for member nodeID. A complete member
+// that is full still lacks the blocks that were written to standbys instead.
+func (p *memberPlanner) mustReceiveCopies(partition *Partition, nodeID string) bool {
+	if slices.Contains(partition.Reconciled, nodeID) {
+		return false
+	}
+	hasDeparted := func(holderID string) bool { return p.byID[holderID].isLeaving() || p.byID[holderID].IsOverdue }
+	return len(partition.Lost) > 0 || slices.ContainsFunc(partition.Unmerged, hasDeparted) || slices.ContainsFunc(partition.Standbys, hasDeparted) ||
+		(!partition.IsComplete(nodeID) && partition.CountCopies(p.getLiveness) < MemberCount)
 }
 
 func (p *memberPlanner) getLiveness(nodeID string) (domain string, isLive bool) {

@@ -50,7 +50,7 @@ type Partition struct {
 	// Unmerged lists the former members and removed nodes that left after the partition was last
 	// reconciled while it was not incomplete.
 	Unmerged []string
-	// Lost lists the nodes that lost a disk in that period while they were members, standbys or unmerged.
+	// Lost lists the nodes that lost a disk, or copies on it, in that period while they were members, standbys or unmerged.
 	Lost []string
 	// Replaced is nil or parallel to Members. It names the member that repair first replaced at each index in that period.
 	Replaced []string

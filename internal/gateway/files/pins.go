@@ -78,6 +78,8 @@ type pinRound struct {
 	carriedBytes atomic.Int64
 	// hasSources is set if the commit copies or restores, so the caller has no bytes to send.
 	hasSources bool
+	// isRenewal is set if an earlier round of the same attempt has verified the copies.
+	isRenewal bool
 
 	mu struct {
 		sync.Mutex
@@ -183,6 +185,9 @@ func (r *pinRound) addPage(page block.Hash, isCarriedOver bool) {
 
 // pinRefs bounds the bytes that one call verifies, so that it ends within the storage timeout.
 func (r *pinRound) pinRefs(refs block.List, mode chain.PinMode) {
+	if r.isRenewal {
+		mode = chain.PinFromMemory
+	}
 	batchLength := block.PageLength
 	if mode == chain.PinVerified && len(refs) > 0 {
 		batchLength = int(int64(len(refs)) * verifiedBatchBytes / refs.Size())

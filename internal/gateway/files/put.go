@@ -22,7 +22,7 @@ type Body struct {
 func (s *Service) PutFile(ctx context.Context, request Request, operation api.Operation, body Body) (api.FileResult, error) {
 	result, err := s.commitBody(ctx, request, operation, body)
 	if api.GetCode(err) == api.CodeMissingBlocks {
-		err = api.NewProblem(api.CodeUnavailable, "the upload outlasted gc.grace_period and lost blocks to garbage collection; retry it")
+		err = api.NewProblem(api.CodeUnavailable, "blocks of the upload were lost before its commit, to failed storage nodes or to garbage collection; retry it")
 	}
 	if err != nil {
 		return api.FileResult{}, err

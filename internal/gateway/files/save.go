@@ -25,8 +25,6 @@ type save struct {
 	// attached are the verified blocks whose bytes are in the request.
 	attached []chain.Block
 	proofs   *proofSet
-	// writeEpoch is set for the first attempt if this request has already written every block.
-	writeEpoch *uint64
 	// requiresCurrentSources is set once an attempt has used sources that may be stale.
 	requiresCurrentSources bool
 }
@@ -126,14 +124,13 @@ func (s *save) run(ctx context.Context) (result api.CommitResult, err error) {
 }
 
 func (s *save) runAttempt(ctx context.Context) (api.CommitResult, error) {
-	if s.writeEpoch != nil {
-		s.commit.Pins.Epoch, s.writeEpoch = *s.writeEpoch, nil
-		return s.proposeCommit(ctx)
-	}
-	wereSourcesCurrent := s.requiresCurrentSources
-	err := s.obtainPins(ctx)
+	wereSourcesCurrent, pinned := s.requiresCurrentSources, s.service.newPinSnapshot()
+	err := s.obtainPins(ctx, false)
 	if s.requiresCurrentSources != wereSourcesCurrent && api.GetCode(err) == api.CodeMissingBlocks {
-		err = s.obtainPins(ctx) // The blocks of a stale source may have been purged.
+		err = s.obtainPins(ctx, false) // The blocks of a stale source may have been purged.
+	}
+	if err == nil {
+		err = s.service.renewPins(pinned, func() error { return s.obtainPins(ctx, true) })
 	}
 	if err != nil {
 		return s.resolvePinFailure(ctx, err)
@@ -158,8 +155,9 @@ func (s *save) resolvePinFailure(ctx context.Context, pinError error) (api.Commi
 	return result, err
 }
 
-func (s *save) obtainPins(ctx context.Context) (err error) {
+func (s *save) obtainPins(ctx context.Context, isRenewal bool) (err error) {
 	round := s.service.newPinRound(ctx, s.request)
+	round.isRenewal = isRenewal
 	for index := range s.commit.Operations {
 		operation := &s.commit.Operations[index]
 		round.hasSources = round.hasSources || operation.Op == api.OpCopy || operation.Op == api.OpRestore
@@ -169,7 +167,7 @@ func (s *save) obtainPins(ctx context.Context) (err error) {
 		s.pinSources(round)
 	}
 	round.startQueuedPins()
-	if len(s.attached) > 0 {
+	if len(s.attached) > 0 && !isRenewal {
 		var written chain.PinResult
 		err := s.service.writes.runWrite(ctx, s.request.User, sumBlockSizes(s.attached), func() (err error) {
 			written.Epoch, err = s.service.writeBlocks(ctx, s.request, s.attached)
@@ -189,7 +187,7 @@ func (s *save) pinOperation(round *pinRound, operation *api.Operation) {
 	for _, claim := range operation.Blocks {
 		if isAttached, isProven := s.proofs.isAttachedByRef[claim.Ref]; !isProven {
 			claimed = append(claimed, claim.Ref)
-		} else if !isAttached {
+		} else if !isAttached || round.isRenewal {
 			uploaded = append(uploaded, claim.Ref)
 		}
 	}

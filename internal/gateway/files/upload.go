@@ -38,7 +38,6 @@ type fileUpload struct {
 
 	mu struct {
 		sync.Mutex
-		epoch      uint64 // lowest GC epoch of the finished writes
 		pageHashes []block.Hash
 	}
 }
@@ -65,7 +64,6 @@ func getUploadBufferSize(chunking block.Chunking) int64 {
 // uploadFile commits body as the content of operation.
 func (s *Service) uploadFile(ctx context.Context, request Request, operation api.Operation, body Body, chunking block.Chunking) (api.CommitResult, error) {
 	upload := &fileUpload{service: s, request: request, page: new(uploadPage)}
-	upload.mu.epoch = chain.NoEpoch
 	upload.tasks, upload.ctx = errgroup.WithContext(ctx)
 	defer func() { releaseBlocks(upload.batch) }()
 
@@ -96,7 +94,7 @@ func (s *Service) uploadFile(ctx context.Context, request Request, operation api
 		return api.CommitResult{}, err
 	}
 	if !isSingleBatch {
-		save.writeEpoch = &upload.mu.epoch
+		// The commit pins the blocks again, because their holders may have failed during the upload.
 		for _, ref := range refs {
 			save.proofs.isAttachedByRef[ref] = false
 		}
@@ -154,9 +152,6 @@ func (u *fileUpload) dispatchBatch() error {
 		var blocks []chain.Block
 		blocks, batch.refs = hashBlocks(buffers)
 		batch.epoch, batch.err = u.service.writeBlocks(u.ctx, u.request, blocks)
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.mu.epoch = min(u.mu.epoch, batch.epoch)
 		return batch.err
 	}
 	// The request's own reservation covers one batch, so an admitted upload never waits for memory.

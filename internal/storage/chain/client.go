@@ -134,7 +134,7 @@ func (c *Client) runWithRetries(ctx context.Context, attempt func(view *clusterV
 		if len(view.Table) > 0 {
 			err = attempt(view, deadline)
 		}
-		if err == nil || errors.Is(err, ErrFull) && !c.hasWritableDomains() || errors.Is(err, ErrNotFound) {
+		if err == nil || errors.Is(err, ErrFull) && !c.hasWritableDomains() || errors.Is(err, ErrNotFound) || errors.Is(err, errUnreadable) {
 			return err
 		}
 		if isStaleError(err) && c.cluster.Map() == view.Map {

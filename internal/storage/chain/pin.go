@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,7 +42,7 @@ type PinResult struct {
 	Epoch uint64
 	// Missing lists the blocks that are not pinned. A reference with the wrong size is missing.
 	Missing []block.Hash
-	// HasUnaskedHolders tells that a node that is down may hold some of Missing.
+	// HasUnaskedHolders tells that a node that is down, or whose read failed, may hold some of Missing.
 	HasUnaskedHolders bool
 }
 
@@ -112,6 +113,7 @@ func pinInWindows(refs []block.Ref, mode PinMode, pinWindow func([]block.Ref, *P
 // copyBlocks reads each block from any holder and writes the copies that it lacks.
 func (c *Client) copyBlocks(ctx context.Context, batch []pendingPin, result *PinResult) error {
 	writes := make([]blockWrite, 0, len(batch))
+	var hasUnreadableBlocks atomic.Bool
 	readers, readContext := errgroup.WithContext(ctx)
 	for _, pending := range batch {
 		confirmed := pending.getConfirmed(result)
@@ -123,17 +125,21 @@ func (c *Client) copyBlocks(ctx context.Context, batch []pendingPin, result *Pin
 		hasDownNodeConfirmed := confirmed&^pending.pin.list.selectCurrent(holder.IsUp) != 0
 		readers.Go(func() error {
 			data, err := c.readBlock(readContext, pending.pin.ref, hasDownNodeConfirmed)
-			if err == nil {
+			switch {
+			case err == nil:
 				write.block.Data, write.block.Checksum = data, segment.ComputeChecksum(data)
-			} else if errors.Is(err, ErrNotFound) {
-				return nil
+			case errors.Is(err, errUnreadable):
+				hasUnreadableBlocks.Store(true)
+			case !errors.Is(err, ErrNotFound):
+				return err
 			}
-			return err
+			return nil
 		})
 	}
 	if err := readers.Wait(); err != nil {
 		return err
 	}
+	result.HasUnaskedHolders = result.HasUnaskedHolders || hasUnreadableBlocks.Load()
 	byteCount := 0
 	writes = slices.DeleteFunc(writes, func(write blockWrite) bool {
 		if byteCount += len(write.block.Data); write.block.Data == nil {

@@ -15,6 +15,12 @@ import (
 // Reads of up to maxSmallReadSize share the connections, and so the system calls, of small writes and pins.
 const maxSmallReadSize = 16 << 10
 
+// unreadableHint marks the rpc.NotFound of a node that holds the block, and whose read failed with an I/O error.
+const unreadableHint = "unreadable"
+
+// errUnreadable replaces ErrNotFound if a reply had unreadableHint.
+var errUnreadable = fmt.Errorf("%w: the holders of the block cannot read it", ErrUnavailable)
+
 // Read returns the bytes of a block from the first holder whose copy has the right SHA-256. The
 // caller owns the result.
 func (c *Client) Read(ctx context.Context, ref block.Ref) ([]byte, error) {
@@ -29,7 +35,7 @@ func (c *Client) readBlock(ctx context.Context, ref block.Ref, shouldAskDownNode
 	}
 	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) (err error) {
 		data, err = c.readFromHolders(ctx, ref, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
-		if !errors.Is(err, ErrNotFound) {
+		if !errors.Is(err, ErrNotFound) && !errors.Is(err, errUnreadable) {
 			return err
 		}
 		if err := c.refreshMap(ctx, deadline); err != nil {
@@ -80,6 +86,7 @@ func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []h
 		pool = c.smallWrites.pool
 	}
 	var failure error
+	absence := ErrNotFound
 	for unansweredCount := len(holders); unansweredCount > 0; {
 		if len(holders) > 0 {
 			source, startTime := holders[0], time.Now()
@@ -99,6 +106,8 @@ func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []h
 			if reply.err != nil && rpc.GetCode(reply.err) != rpc.NotFound {
 				reply.source.health.avoidFor(failureBackoff)
 				failure = reply.err
+			} else if rpcError, isRPCError := errors.AsType[*rpc.Error](reply.err); isRPCError && rpcError.Hint == unreadableHint {
+				absence = errUnreadable
 			}
 		case <-timer.C:
 			if time.Until(deadline) <= 0 {
@@ -118,7 +127,7 @@ func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []h
 	if failure != nil {
 		return nil, failure
 	}
-	return nil, fmt.Errorf("%w: hash %s, size %d", ErrNotFound, ref.Hash, ref.Size)
+	return nil, fmt.Errorf("%w: hash %s, size %d", absence, ref.Hash, ref.Size)
 }
 
 // isReaderIsolated reports whether the control group reaches one of holders and this client reaches none.

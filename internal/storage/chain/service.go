@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -216,7 +217,9 @@ func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
 		s.logger.Error("a read restored a block from the trash", "hash", ref.Hash)
 	}
 	err := s.store.View(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) })
-	if err != nil {
+	if errors.Is(err, segment.ErrUnreadable) {
+		request.Reply(nil, &rpc.Error{Code: rpc.NotFound, Message: fmt.Sprintf("node %s: %v", s.guard.nodeID, err), Hint: unreadableHint})
+	} else if err != nil {
 		request.Reply(nil, rpc.Errorf(rpc.NotFound, "node %s: %v", s.guard.nodeID, err))
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// FlagDropPrepared marks a surplus copy that a handoff removes unless it is pinned first.
 	FlagDropPrepared
 	// FlagUnreadable marks a record whose last read failed with an I/O error. The error may be
-	// transient, so the record stays on disk, but it does not count as a copy.
+	// transient, so the record is still listed and read, but it does not count as a copy.
 	FlagUnreadable
 
 	sizeMask  = 1<<28 - 1
@@ -43,6 +43,9 @@ func (e *Entry) HasAnyFlag(flags Flags) bool { return e.Flags&flags != 0 }
 
 // IsLive reports whether the entry counts as a copy of its block.
 func (e *Entry) IsLive() bool { return e.Size != 0 && !e.HasAnyFlag(FlagTrashed|FlagUnreadable) }
+
+// IsHeld reports whether the entry is live, or will be once its record can be read.
+func (e *Entry) IsHeld() bool { return e.Size != 0 && !e.HasAnyFlag(FlagTrashed) }
 
 func (e *Entry) encode(buffer []byte) {
 	fields := buffer[copy(buffer, e.Hash[:]):entrySize]

@@ -140,7 +140,7 @@ func (x *Index) loadManifest() error {
 	}
 	x.runs, x.flushed = runs, loaded.checkpoint
 	for _, row := range loaded.partitions {
-		x.partitions[row.ID] = partitionTotals{live: row.Stored, stored: row.Stored}
+		x.partitions[row.ID] = partitionTotals{live: row.Stored, held: row.Stored, stored: row.Stored}
 		x.totals.Stored.BlockCount += row.Stored.BlockCount
 		x.totals.Stored.ByteCount += row.Stored.ByteCount
 		x.totals.Stored.Digest += row.Stored.Digest

@@ -50,7 +50,7 @@ type Totals struct {
 	SegmentBytes int64
 }
 
-type partitionTotals struct{ live, stored Summary }
+type partitionTotals struct{ live, held, stored Summary }
 
 // countLocked adds (sign 1) or subtracts (sign -1) an entry in every total.
 func (x *Index) countLocked(counted *Entry, sign int64) {
@@ -60,6 +60,9 @@ func (x *Index) countLocked(counted *Entry, sign int64) {
 	partition := &x.partitions[placement.FindPartition(counted.Hash, len(x.partitions))]
 	partition.stored.Add(&counted.Hash, counted.Size, sign)
 	x.totals.Stored.Add(&counted.Hash, counted.Size, sign)
+	if counted.IsHeld() {
+		partition.held.Add(&counted.Hash, counted.Size, sign)
+	}
 	if counted.IsLive() {
 		partition.live.Add(&counted.Hash, counted.Size, sign)
 		x.totals.Live.Add(&counted.Hash, counted.Size, sign)
@@ -84,6 +87,13 @@ func (x *Index) Summarize(id placement.PartitionID) Summary {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return x.partitions[id].live
+}
+
+// SummarizeHeld is Summarize for the live and the unreadable blocks.
+func (x *Index) SummarizeHeld(id placement.PartitionID) Summary {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.partitions[id].held
 }
 
 // GetSegment returns the state of a segment, which is zero for an unknown one.

@@ -1,9 +1,11 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,24 +16,39 @@ import (
 	"github.com/tessera-drive/tessera/internal/storage/throttle"
 )
 
+// errUnreadableSource means that every block was copied except those that a source holds and cannot read now.
+var errUnreadableSource = errors.New("a source cannot read its copy of a missing block")
+
 // copyGroup copies the blocks of group, rotating batches over its sources. A batch runs on a copy
 // worker if one is free, and otherwise on the calling goroutine.
 func (r *Replica) copyGroup(ctx context.Context, partition placement.PartitionID, group copyGroup) (err error) {
 	workers, ctx := errgroup.WithContext(ctx)
+	var hasUnreadableBlocks atomic.Bool
+	copyBatch := func(batch copyGroup, rotation int) error {
+		err := r.copyBatch(ctx, partition, batch, rotation)
+		if errors.Is(err, errUnreadableSource) {
+			hasUnreadableBlocks.Store(true)
+			return nil
+		}
+		return err
+	}
 	for rotation := int(partition); len(group.refs) > 0 && err == nil; rotation++ {
 		batch := group
 		batch.refs, group.refs = r.CutBatch(group.refs)
 		if !r.copyWorkers.TryAcquire(1) {
-			err = r.copyBatch(ctx, partition, batch, rotation)
+			err = copyBatch(batch, rotation)
 			continue
 		}
 		workers.Go(func() error {
 			defer r.copyWorkers.Release(1)
-			return r.copyBatch(ctx, partition, batch, rotation)
+			return copyBatch(batch, rotation)
 		})
 		err = ctx.Err()
 	}
-	return errors.Join(workers.Wait(), err)
+	if err = errors.Join(workers.Wait(), err); err == nil && hasUnreadableBlocks.Load() {
+		return errUnreadableSource
+	}
+	return err
 }
 
 // copyBatch asks each source in turn for the blocks that are still missing. It fails only if a
@@ -49,24 +66,26 @@ func (r *Replica) copyBatch(ctx context.Context, partition placement.PartitionID
 			return err
 		}
 	}
-	var failures error
+	var failures, unreadableError error
 	missing := batch.refs
 	for attempt := 0; attempt < len(batch.sources) && len(missing) > 0; attempt++ {
 		source := batch.sources[(rotation+attempt)%len(batch.sources)]
-		if remainder, err := r.copyBlocks(ctx, source, missing, class); err != nil {
+		if remainder, err := r.copyBlocks(ctx, source, missing, class); errors.Is(err, errUnreadableSource) {
+			missing, unreadableError = remainder, err
+		} else if err != nil {
 			failures = errors.Join(failures, err)
 		} else {
 			missing = remainder
 		}
 	}
-	if len(missing) > 0 && failures != nil {
-		return failures
+	if err := cmp.Or(failures, unreadableError); len(missing) > 0 && err != nil {
+		return err
 	}
 	r.reduceBacklog(partition, batch.refs)
 	return nil
 }
 
-// copyBlocks durably stores the blocks of refs that source returns intact, and returns the rest.
+// copyBlocks durably stores the blocks of refs that source returns intact, and returns the rest, also with errUnreadableSource.
 func (r *Replica) copyBlocks(ctx context.Context, source string, refs block.List, class throttle.Class) (missing block.List, err error) {
 	// Admission precedes the request, so that the rate also limits the network.
 	if err := r.config.Throttle.Acquire(ctx, class, computeCost(refs)); err != nil {
@@ -94,5 +113,8 @@ func (r *Replica) copyBlocks(ctx context.Context, source string, refs block.List
 	}
 	r.copiedBlocks.Add(uint64(len(verified)))
 	r.copiedBytes.Add(uint64(refs.Size() - missing.Size()))
+	if response.HasUnreadableBlocks {
+		return missing, errUnreadableSource
+	}
 	return missing, nil
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,7 +42,7 @@ func (r *Replica) handOff(ctx context.Context, partition placement.PartitionID) 
 }
 
 func (r *Replica) handOffWindow(ctx context.Context, entry *placement.Partition, listed window) error {
-	retained, condemned, err := r.listWindow(ctx, listed)
+	retained, condemned, err := r.listWindow(ctx, listed, heldCopies)
 	for remainder := append(retained, condemned...); len(remainder) > 0 && err == nil; {
 		var batch block.List
 		batch, remainder = r.CutBatch(remainder)
@@ -137,7 +138,7 @@ func (r *Replica) Adopt(ctx context.Context, request *repairpb.AdoptRequest) (*r
 		}
 	}
 	if len(missing) > 0 && !r.config.Cluster.Map().Nodes[r.config.NodeID].IsFull {
-		if missing, err = r.copyBlocks(ctx, request.Source, missing, throttle.Maintenance); err != nil {
+		if missing, err = r.copyBlocks(ctx, request.Source, missing, throttle.Maintenance); err != nil && !errors.Is(err, errUnreadableSource) {
 			return nil, err
 		}
 	}

@@ -38,6 +38,8 @@ type reconciliation struct {
 	largestCount uint64
 	// backlog estimates what remains to be copied, and copied counts the finished windows.
 	backlog, copied Backlog
+	// unreadableError prevents the report, but not the copies of the other blocks.
+	unreadableError error
 }
 
 // copyGroup holds missing blocks that have the same sources.
@@ -70,7 +72,7 @@ func (r *Replica) mergeHolders(ctx context.Context, entry *placement.Partition, 
 	partition := entry.ID
 	r.dropMutex.RLock()
 	r.dropMutex.RUnlock() //nolint:staticcheck // A drop that starts later sees the version of entry.
-	local, err := r.summarizePartition(partition)
+	local, err := r.summarizePartition(partition, readableCopies)
 	if err != nil {
 		return Backlog{}, err
 	}
@@ -96,7 +98,7 @@ func (r *Replica) mergeHolders(ctx context.Context, entry *placement.Partition, 
 		}
 	}
 	r.setBacklog(partition, Backlog{})
-	return union.copied, summaryError
+	return union.copied, errors.Join(summaryError, union.unreadableError)
 }
 
 // mergeWindow copies the missing blocks of the window that have at most maxSourceCount sources.
@@ -119,7 +121,9 @@ func (u *reconciliation) mergeWindow(ctx context.Context, maxSourceCount int) er
 	u.setBacklog(u.entry.ID, u.backlog)
 	for _, group := range groups {
 		group.isRebalancing = isRebalancing(u.config.Cluster.Map(), u.entry.ID, u.config.NodeID)
-		if err := u.copyGroup(ctx, u.entry.ID, group); err != nil {
+		if err := u.copyGroup(ctx, u.entry.ID, group); errors.Is(err, errUnreadableSource) {
+			u.unreadableError = err
+		} else if err != nil {
 			return err
 		}
 	}
@@ -162,7 +166,7 @@ func (u *reconciliation) compareSummaries(ctx context.Context, local *repairpb.S
 
 // findMissingByDigests lists the local window, and the buckets in which the sources differ from it.
 func (u *reconciliation) findMissingByDigests(ctx context.Context) ([]copyGroup, error) {
-	local, condemned, err := u.listWindow(ctx, u.window)
+	local, condemned, err := u.listWindow(ctx, u.window, readableCopies)
 	if err != nil {
 		return nil, err
 	}

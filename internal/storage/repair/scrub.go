@@ -26,7 +26,7 @@ func (r *Replica) Scrub(ctx context.Context, start segment.ScrubPosition, pace f
 	})
 }
 
-// VerifyBlocks reads a batch and checks its hashes. Each result is nil for a valid copy,
+// VerifyBlocks reads a batch from the device and checks its hashes. Each result is nil for a valid copy,
 // segment.ErrNotFound for an absent one, or another error for a corrupt or unreadable one.
 func (r *Replica) VerifyBlocks(ctx context.Context, batch block.List, class throttle.Class) (results []error, err error) {
 	if err := r.config.Throttle.Acquire(ctx, class, computeCost(batch)); err != nil {
@@ -34,19 +34,19 @@ func (r *Replica) VerifyBlocks(ctx context.Context, batch block.List, class thro
 	}
 	results = make([]error, len(batch))
 	for index, ref := range batch {
-		_, results[index] = r.readVerified(ref.Hash)
+		_, results[index] = r.readVerified(ref.Hash, r.config.Store.ReadUncached)
 	}
 	return results, r.config.Store.GetIndexError()
 }
 
 // readVerified returns a block's bytes. A corrupt copy is quarantined, and the store reports it.
-func (r *Replica) readVerified(hash block.Hash) ([]byte, error) {
-	data, err := r.config.Store.Read(hash)
+func (r *Replica) readVerified(hash block.Hash, readBlock func(block.Hash) ([]byte, error)) ([]byte, error) {
+	data, err := readBlock(hash)
 	if err == nil && block.Sum(data) != hash {
 		r.config.Store.Quarantine(hash)
 		data, err = nil, fmt.Errorf("SHA-256 mismatch in block %s: %w", hash, segment.ErrCorrupt)
 	}
-	if errors.Is(err, segment.ErrCorrupt) {
+	if errors.Is(err, segment.ErrCorrupt) && !errors.Is(err, segment.ErrUnreadable) {
 		r.damagedBlocks.Add(1)
 	}
 	return data, err

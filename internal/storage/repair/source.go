@@ -2,9 +2,11 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tessera-drive/tessera/internal/storage/repair/repairpb"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
 	"github.com/tessera-drive/tessera/internal/storage/throttle"
 )
 
@@ -14,7 +16,7 @@ func (r *Replica) Summarize(ctx context.Context, scope *repairpb.Scope) (*repair
 	if err != nil {
 		return nil, err
 	}
-	return r.summarizePartition(entry.ID)
+	return r.summarizePartition(entry.ID, heldCopies)
 }
 
 // ListDifference returns one page of the retained blocks in buckets that differ from the caller's,
@@ -30,7 +32,7 @@ func (r *Replica) ListDifference(ctx context.Context, request *repairpb.Differen
 	if err != nil {
 		return nil, err
 	}
-	retained, _, err := r.listWindow(ctx, window{entry.ID, int(request.Window), int(request.WindowCount)})
+	retained, _, err := r.listWindow(ctx, window{entry.ID, int(request.Window), int(request.WindowCount)}, heldCopies)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +53,8 @@ func (r *Replica) Fetch(ctx context.Context, request *repairpb.FetchRequest) (*r
 	response := &repairpb.FetchResponse{Blocks: make([][]byte, len(refs))}
 	for index, ref := range refs {
 		// An unreadable block stays empty, and the caller tries its next source.
-		response.Blocks[index], _ = r.readVerified(ref.Hash)
+		response.Blocks[index], err = r.readVerified(ref.Hash, r.config.Store.Read)
+		response.HasUnreadableBlocks = response.HasUnreadableBlocks || errors.Is(err, segment.ErrUnreadable)
 	}
 	return response, r.config.Store.GetIndexError()
 }

@@ -35,8 +35,22 @@ func (r *Replica) splitPartition(partition placement.PartitionID, blockCount uin
 	return windows
 }
 
-// listWindow returns the live blocks of a window in their order on disk, split by whether the last GC mark condemned them.
-func (r *Replica) listWindow(ctx context.Context, listed window) (retained, condemned block.List, err error) {
+// copyFilter selects whether a listing includes the unreadable copies.
+type copyFilter bool
+
+const (
+	// readableCopies are those that this node need not replace.
+	readableCopies copyFilter = false
+	// heldCopies are those that it offers to other nodes. Each fetch of an unreadable one reads it again.
+	heldCopies copyFilter = true
+)
+
+func (f copyFilter) includesCopy(stored segment.Info) bool {
+	return f == heldCopies || !stored.IsUnreadable
+}
+
+// listWindow returns the blocks of a window in their order on disk, split by whether the last GC mark condemned them.
+func (r *Replica) listWindow(ctx context.Context, listed window, filter copyFilter) (retained, condemned block.List, err error) {
 	if blockCount := r.config.Store.Count(listed.partition) / listed.count; blockCount > 0 {
 		if err := r.config.Throttle.Acquire(ctx, throttle.Repair, blockCount*listedBlockCost); err != nil {
 			return nil, nil, err
@@ -47,6 +61,9 @@ func (r *Replica) listWindow(ctx context.Context, listed window) (retained, cond
 	isCondemned := r.config.GetCondemnation(listed.partition)
 	blocks, err := r.config.Store.ListByLocation(r.config.Store.GetRange(listed.partition).Split(listed.number, listed.count))
 	for _, stored := range blocks {
+		if !filter.includesCopy(stored) {
+			continue
+		}
 		if isCondemned != nil && isCondemned(stored) {
 			condemned = append(condemned, stored.Ref())
 		} else {
@@ -57,13 +74,16 @@ func (r *Replica) listWindow(ctx context.Context, listed window) (retained, cond
 }
 
 // summarizePartition describes the retained blocks. It scans only between a mark that condemned blocks and its sweep.
-func (r *Replica) summarizePartition(partition placement.PartitionID) (_ *repairpb.Summary, err error) {
+func (r *Replica) summarizePartition(partition placement.PartitionID, filter copyFilter) (_ *repairpb.Summary, err error) {
 	var summary index.Summary
-	if isCondemned := r.config.GetCondemnation(partition); isCondemned == nil {
+	switch isCondemned := r.config.GetCondemnation(partition); {
+	case isCondemned == nil && filter == heldCopies:
+		summary, err = r.config.Store.SummarizeHeld(partition)
+	case isCondemned == nil:
 		summary, err = r.config.Store.Summarize(partition)
-	} else {
+	default:
 		err = r.config.Store.Scan(r.config.Store.GetRange(partition), func(stored segment.Info) bool {
-			if !isCondemned(stored) {
+			if filter.includesCopy(stored) && !isCondemned(stored) {
 				summary.Add(&stored.Hash, stored.Size, 1)
 			}
 			return true

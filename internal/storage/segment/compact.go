@@ -150,7 +150,7 @@ func (s *Store) moveRecords(ctx context.Context, records []record, throttle func
 func (s *Store) moveBatch(records []record, buffer []byte) error {
 	request := &writeRequest{}
 	for _, source := range records {
-		if moved, err := s.readRecord(source, buffer[:source.getDiskSize()]); err == nil {
+		if moved, err := s.readRecord(source, buffer[:source.getDiskSize()], s.files.readAt); err == nil {
 			request.blocks, request.sources = append(request.blocks, moved), append(request.sources, source)
 		}
 		buffer = buffer[source.getDiskSize():]

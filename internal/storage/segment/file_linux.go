@@ -24,7 +24,7 @@ func releasePreallocation(file vfs.File, size int64) {
 	}
 }
 
-// setDirectIO sets whether the writes to file, which has a descriptor, bypass the page cache.
+// setDirectIO sets whether the reads and writes of file, which has a descriptor, bypass the page cache.
 func setDirectIO(file vfs.File, isDirect bool) error {
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
 	if flags &^= unix.O_DIRECT; isDirect {

@@ -23,6 +23,8 @@ type Info struct {
 	// Stamp is the highest GC epoch of a write or pin since the store was opened, or 0.
 	Stamp     uint64
 	IsTrashed bool
+	// IsUnreadable is set while the last read of the block has failed with an I/O error.
+	IsUnreadable bool
 }
 
 // Ref returns the hash and size of the block.
@@ -34,6 +36,7 @@ func getRecord(found *index.Entry) record {
 
 func getInfo(found *index.Entry) Info {
 	info := Info{Hash: found.Hash, Size: found.Size, Stamp: uint64(found.Stamp), IsTrashed: found.HasAnyFlag(index.FlagTrashed)}
+	info.IsUnreadable = found.HasAnyFlag(index.FlagUnreadable)
 	if found.Stamp == math.MaxUint32 {
 		info.Stamp = math.MaxUint64
 	}
@@ -98,12 +101,12 @@ func (s *Store) GetRange(id placement.PartitionID) index.Range {
 }
 
 // Scan calls visit in hash order, until it returns false, for the blocks within bounds that were
-// live at the time of the call. It holds no lock meanwhile.
+// live or unreadable at the time of the call. It holds no lock meanwhile.
 func (s *Store) Scan(bounds index.Range, visit func(Info) bool) error {
-	return s.index.Scan(bounds, func(listed *index.Entry) bool { return !listed.IsLive() || visit(getInfo(listed)) })
+	return s.index.Scan(bounds, func(listed *index.Entry) bool { return !listed.IsHeld() || visit(getInfo(listed)) })
 }
 
-// ListByLocation returns the live blocks within bounds in the order of their records on disk, which
+// ListByLocation returns the live and unreadable blocks within bounds in the order of their records on disk, which
 // shortens the seeks between their reads.
 func (s *Store) ListByLocation(bounds index.Range) ([]Info, error) {
 	type key struct {
@@ -113,7 +116,7 @@ func (s *Store) ListByLocation(bounds index.Range) ([]Info, error) {
 	var infos []Info
 	var keys []key
 	err := s.index.Scan(bounds, func(listed *index.Entry) bool {
-		if listed.IsLive() {
+		if listed.IsHeld() {
 			keys, infos = append(keys, key{getRecord(listed).location, len(infos)}), append(infos, getInfo(listed))
 		}
 		return true
@@ -138,8 +141,13 @@ func (s *Store) Summarize(id placement.PartitionID) (index.Summary, error) {
 	return s.index.Summarize(id), s.index.GetError()
 }
 
-// Count returns the number of live blocks of a partition, in constant time.
-func (s *Store) Count(id placement.PartitionID) int { return int(s.index.Summarize(id).BlockCount) }
+// SummarizeHeld is Summarize for the live and the unreadable blocks.
+func (s *Store) SummarizeHeld(id placement.PartitionID) (index.Summary, error) {
+	return s.index.SummarizeHeld(id), s.index.GetError()
+}
+
+// Count returns the number of live and unreadable blocks of a partition, in constant time.
+func (s *Store) Count(id placement.PartitionID) int { return int(s.index.SummarizeHeld(id).BlockCount) }
 
 // GetIndexError returns an error once the index is unreadable. The store then holds no block and
 // takes none, and the next Open rebuilds the index.

@@ -28,7 +28,7 @@ func (s *Store) FindLiveSizes(refs block.List) ([]uint32, error) {
 	position := 0
 	return sizes, s.Scan(index.Range{First: refs[0].Hash, Last: refs[len(refs)-1].Hash}, func(stored Info) bool {
 		for ; position < len(refs) && bytes.Compare(refs[position].Hash[:], stored.Hash[:]) <= 0; position++ {
-			if refs[position].Hash == stored.Hash {
+			if refs[position].Hash == stored.Hash && !stored.IsUnreadable {
 				sizes[position] = stored.Size
 			}
 		}

@@ -28,13 +28,24 @@ const (
 // Read returns the bytes of a live or trashed block after verifying their checksum. A copy that
 // fails the checksum or cannot be read is quarantined, and the error is ErrCorrupt.
 func (s *Store) Read(hash block.Hash) ([]byte, error) {
-	stored, _, err := s.readBlock(hash, func(size int) []byte { return make([]byte, size) })
+	stored, _, err := s.readBlock(hash, allocateBuffer, s.files.readAt)
 	return stored.Data, err
 }
 
+// ReadUncached is Read from the device. The page cache can hold intact bytes that the device has lost.
+func (s *Store) ReadUncached(hash block.Hash) ([]byte, error) {
+	stored, _, err := s.readBlock(hash, allocateBuffer, s.files.readUncachedAt)
+	return stored.Data, err
+}
+
+func allocateBuffer(size int) []byte { return make([]byte, size) }
+
+// readFunc fills buffer from position.
+type readFunc func(buffer []byte, position location) error
+
 // View is Read without an allocation: the block's bytes are valid only until visit returns.
 func (s *Store) View(hash block.Hash, visit func(Block)) error {
-	stored, buffer, err := s.readBlock(hash, bufferpool.Get)
+	stored, buffer, err := s.readBlock(hash, bufferpool.Get, s.files.readAt)
 	if err == nil {
 		visit(stored)
 		bufferpool.Put(buffer)
@@ -66,7 +77,7 @@ func (s *Store) TryViewCached(hash block.Hash, visit func(Block)) bool {
 	return err == nil
 }
 
-func (s *Store) readBlock(hash block.Hash, allocate func(size int) []byte) (Block, []byte, error) {
+func (s *Store) readBlock(hash block.Hash, allocate func(size int) []byte, readAt readFunc) (Block, []byte, error) {
 	for {
 		found, err := s.index.Get(hash)
 		if err != nil {
@@ -79,7 +90,7 @@ func (s *Store) readBlock(hash block.Hash, allocate func(size int) []byte) (Bloc
 		weight := max(int64(stored.Size), minReadWeight)
 		_ = s.readSemaphore.Acquire(context.Background(), weight) // Fails only when its context ends.
 		buffer := allocate(int(stored.getDiskSize()))
-		result, err := s.readRecord(stored, buffer)
+		result, err := s.readRecord(stored, buffer, readAt)
 		s.readSemaphore.Release(weight)
 		if err == nil && found.HasAnyFlag(index.FlagUnreadable) {
 			s.visitRecord(stored, func(found *index.Entry) { found.Flags &^= index.FlagUnreadable })
@@ -92,33 +103,37 @@ func (s *Store) readBlock(hash block.Hash, allocate func(size int) []byte) (Bloc
 
 // readRecord reads stored into buffer and verifies it. It returns errRecordMoved, or ErrCorrupt
 // after it has quarantined the record.
-func (s *Store) readRecord(stored record, buffer []byte) (Block, error) {
-	result, err := s.readAndVerify(stored, buffer)
+func (s *Store) readRecord(stored record, buffer []byte, readAt readFunc) (Block, error) {
+	result, err := readAndVerify(stored, buffer, readAt)
 	// A quarantine is durable, so it needs a second read from the disk. The cache may hold a bad
 	// transfer, or a page that a direct write did not invalidate.
 	if errors.Is(err, errChecksumMismatch) && s.files.evictPages(stored.segmentID, 0, 0) {
-		result, err = s.readAndVerify(stored, buffer)
+		result, err = readAndVerify(stored, buffer, readAt)
 	}
 	if err == nil {
 		return result, nil
 	}
 	isCertainlyCorrupt := errors.Is(err, errChecksumMismatch) || errors.Is(err, io.EOF)
+	kind, isReported := ErrCorrupt, false
 	isCurrent := s.visitRecord(stored, func(found *index.Entry) {
 		if isCertainlyCorrupt {
 			s.removeEntry(found)
 		} else {
+			kind, isReported = ErrUnreadable, found.HasAnyFlag(index.FlagUnreadable)
 			found.Flags |= index.FlagUnreadable
 		}
 	})
 	if !isCurrent {
 		return Block{}, errRecordMoved
 	}
-	s.reportDamage(stored, err)
-	return Block{}, fmt.Errorf("%w: block %s in segment %d at offset %d: %w", ErrCorrupt, stored.Hash, stored.segmentID, stored.offset, err)
+	if !isReported {
+		s.reportDamage(stored, err)
+	}
+	return Block{}, fmt.Errorf("%w: block %s in segment %d at offset %d: %w", kind, stored.Hash, stored.segmentID, stored.offset, err)
 }
 
-func (s *Store) readAndVerify(stored record, buffer []byte) (Block, error) {
-	if err := s.files.readAt(buffer, stored.location); err != nil {
+func readAndVerify(stored record, buffer []byte, readAt readFunc) (Block, error) {
+	if err := readAt(buffer, stored.location); err != nil {
 		return Block{}, err
 	}
 	return verifyRecord(stored, buffer)

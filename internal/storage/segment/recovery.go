@@ -49,6 +49,10 @@ func (s *Store) recoverSegments() (lastID uint32, err error) {
 	if err := s.forgetSegments(staleSizes); err != nil {
 		return 0, err
 	}
+	if lastID, err = s.importSegments(lastID); err != nil {
+		return 0, fmt.Errorf("import the segments in %s: %w", s.options.ImportDirectory, err)
+	}
+	files = s.files.list()
 	progressLog := rate.Sometimes{Interval: 5 * time.Second}
 	for position, file := range files {
 		if !s.index.GetSegment(file.id).IsComplete {
@@ -221,6 +225,7 @@ func (s *Store) rebuildSummary(scanned *segmentFile, fileSize int64) (summary, e
 	}
 	sectorCount := len(reader.isUnreadable)
 	if scanned.isPartiallyIndexed.Store(sectorCount > 0); sectorCount > 0 {
+		s.mayLackSegments = true
 		s.options.Logger.Warn("skipped unreadable sectors of a segment", "segment", id, "sector_count", sectorCount)
 	} else {
 		s.saveSummary(id, entries)

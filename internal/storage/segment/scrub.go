@@ -18,7 +18,7 @@ type ScrubPosition struct {
 }
 
 // Scrub verifies the SHA-256 of every block from start to the end of the newest segment, with large
-// sequential reads, and quarantines the bad copies. It calls admit before each read, with a position
+// sequential reads of the device, and quarantines the bad copies. It calls admit before each read, with a position
 // from which a later call can resume. An error of admit ends the scrub. It calls report after each read.
 func (s *Store) Scrub(start ScrubPosition, admit func(position ScrubPosition, byteCount int) error, report func(byteCount, damagedCount int)) error {
 	var buffer []byte
@@ -53,12 +53,12 @@ func (s *Store) Scrub(start ScrubPosition, admit func(position ScrubPosition, by
 func (s *Store) scrubSpan(records []record, buffer []byte) (damagedCount int) {
 	_ = s.readSemaphore.Acquire(context.Background(), minReadWeight) // Fails only when its context ends.
 	defer s.readSemaphore.Release(minReadWeight)
-	spanError := s.files.readAt(buffer, records[0].location)
+	spanError := s.files.readUncachedAt(buffer, records[0].location)
 	for _, stored := range records {
 		recordBuffer := buffer[stored.offset-records[0].offset:][:stored.getDiskSize()]
 		found, err := verifyRecord(stored, recordBuffer)
 		if spanError != nil || err != nil {
-			found, err = s.readRecord(stored, recordBuffer)
+			found, err = s.readRecord(stored, recordBuffer, s.files.readUncachedAt)
 		}
 		if err == nil && block.Sum(found.Data) != stored.Hash && s.visitRecord(stored, s.removeEntry) {
 			err = ErrCorrupt

@@ -23,6 +23,8 @@ var (
 	ErrNotFound = errors.New("block not found")
 	// ErrCorrupt is returned by Read and View for a copy that is damaged or unreadable.
 	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrUnreadable is the ErrCorrupt of an I/O error. The copy may be intact, and a later read may succeed.
+	ErrUnreadable = fmt.Errorf("%w or unreadable", ErrCorrupt)
 	// ErrFull is returned by Put and Compact when the disk has no space for the write.
 	ErrFull = errors.New("disk is full")
 	// ErrClosed is returned by Put and Compact after Close.
@@ -45,6 +47,8 @@ type Options struct {
 	Directory string
 	// IndexDirectory holds the runs of the index, and is Directory if empty. No other store may use it.
 	IndexDirectory string
+	// ImportDirectory, if it exists, holds the segments of another store on the same filesystem. Open moves them to Directory.
+	ImportDirectory string
 	// IndexMemtableLength is index.Options.MemtableLength.
 	IndexMemtableLength int
 	// PartitionCount is the length of the cluster's partition table. Another value rebuilds the index.

@@ -179,5 +179,5 @@ func (s *Store) removeRecordsBeyond(intactSizes map[uint32]int64, onRemoval func
 	return nil
 }
 
-// MayLackSegments reports whether Open found no segment, or lacked one that a summary or the index names.
+// MayLackSegments reports whether Open found no segment, could not read all of one, or lacked one that a summary or the index names.
 func (s *Store) MayLackSegments() bool { return s.mayLackSegments }

@@ -40,7 +40,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return controlClient.Run(taskContext) })
-	tasks.Go(func() error { return serveBlocks(taskContext, runtime, controlClient, status) })
+	tasks.Go(func() error { return serveBlocks(taskContext, runtime, controlClient, status, watchdog) })
 	tasks.Go(func() error { return watchdog.Run(taskContext, status.getDiskErrors) })
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err
@@ -48,7 +48,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	return nil
 }
 
-func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *control.Client, status *monitor) error {
+func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *control.Client, status *monitor, watchdog *diskhealth.Watchdog) error {
 	// The map then includes this incarnation's registration, so its GC epoch is at least that of every earlier pin.
 	if err := controlClient.WaitReady(ctx); err != nil {
 		return err
@@ -62,6 +62,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 		FS:                 runtime.FS,
 		Directory:          runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
 		IndexDirectory:     indexDirectory,
+		ImportDirectory:    runtime.FS.PathJoin(runtime.DataDirectory, segment.ImportDirectoryName),
 		PartitionCount:     len(controlClient.Map().Table),
 		BusySyncInterval:   busySyncInterval,
 		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },
@@ -89,7 +90,9 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 	defer runtime.SetReady(false)
 	tasks, taskContext := errgroup.WithContext(ctx)
 	watcher := &diskWatcher{runtime: runtime, store: store}
-	controlClient.ServeDiskChecks(watcher.hasUnrecordedLoss)
+	controlClient.ServeDiskChecks(func() bool {
+		return watcher.hasUnrecordedLoss() || background.suspects.hasRecentDamage(store) || watchdog.IsDiskUnreadable()
+	})
 	tasks.Go(func() error { return watcher.run(taskContext, status) })
 	background.runTasks(taskContext, store, guard, service)
 	return tasks.Wait()

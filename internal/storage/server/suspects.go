@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -21,12 +22,30 @@ const (
 	maxTrackedHashes = 16
 )
 
-// suspectReporter asks for a check of the partitions in which this node may have lost the last copy of a block.
+// damageSet holds up to maxTrackedHashes quarantined copies of each partition.
+type damageSet map[placement.PartitionID][]block.Hash
+
+// listUnrepaired returns the partitions of which store may still lack a quarantined copy.
+func (s damageSet) listUnrepaired(store *segment.Store) (partitions []placement.PartitionID) {
+	isAbsent := func(hash block.Hash) bool {
+		_, isFound := store.Lookup(hash)
+		return !isFound
+	}
+	for partition, hashes := range s {
+		if len(hashes) == maxTrackedHashes || slices.ContainsFunc(hashes, isAbsent) {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
+}
+
+// suspectReporter tells the control group of the partitions in which this node has lost copies.
 type suspectReporter struct {
 	control *control.Client
 
-	mutex       sync.Mutex
-	quarantined map[placement.PartitionID][]block.Hash
+	mutex sync.Mutex
+	// A set moves to the next field after each repairGracePeriod. reported serves a status that read the map before the report.
+	quarantined, waiting, reported damageSet
 }
 
 func (r *suspectReporter) addDamage(hash block.Hash) {
@@ -34,39 +53,37 @@ func (r *suspectReporter) addDamage(hash block.Hash) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.quarantined == nil {
-		r.quarantined = map[placement.PartitionID][]block.Hash{}
+		r.quarantined = damageSet{}
 	}
 	if len(r.quarantined[partition]) < maxTrackedHashes {
 		r.quarantined[partition] = append(r.quarantined[partition], hash)
 	}
 }
 
-// run reports until ctx ends. It begins with initial.
+// hasRecentDamage reports whether store lacks a copy whose loss the cluster map may not show yet.
+func (r *suspectReporter) hasRecentDamage(store *segment.Store) bool {
+	r.mutex.Lock()
+	sets := []damageSet{maps.Clone(r.quarantined), r.waiting, r.reported}
+	r.mutex.Unlock()
+	return slices.ContainsFunc(sets, func(set damageSet) bool { return len(set.listUnrepaired(store)) > 0 })
+}
+
+// run reports until ctx ends. It begins with a request to check initial.
 func (r *suspectReporter) run(ctx context.Context, store *segment.Store, initial []placement.PartitionID) {
-	isAbsent := func(hash block.Hash) bool {
-		_, isFound := store.Lookup(hash)
-		return !isFound
-	}
-	suspects := map[placement.PartitionID]bool{}
-	for _, partition := range initial {
-		suspects[partition] = true
-	}
-	for {
-		if len(suspects) > 0 && r.control.ReportSuspects(ctx, slices.Collect(maps.Keys(suspects))) == nil {
-			clear(suspects)
+	sendReport := func(report func(context.Context, []placement.PartitionID) error, partitions []placement.PartitionID) {
+		if len(partitions) > 0 {
+			_ = retry.DoUntilSuccess(ctx, repairGracePeriod, func() error { return report(ctx, partitions) }) // Fails only when ctx ends.
 		}
+	}
+	sendReport(r.control.ReportSuspects, initial)
+	for {
 		r.mutex.Lock()
-		quarantined := r.quarantined
-		r.quarantined = nil
+		r.quarantined, r.waiting, r.reported = nil, r.quarantined, r.waiting
 		r.mutex.Unlock()
 		if wait.Sleep(ctx, repairGracePeriod) != nil {
 			return
 		}
-		for partition, hashes := range quarantined {
-			if len(hashes) == maxTrackedHashes || slices.ContainsFunc(hashes, isAbsent) {
-				suspects[partition] = true
-			}
-		}
+		sendReport(r.control.ReportDamage, r.waiting.listUnrepaired(store))
 	}
 }
 

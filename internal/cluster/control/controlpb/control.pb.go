@@ -3367,8 +3367,10 @@ func (*MapUpdate_ExpirePins) isMapUpdate_Update() {}
 func (*MapUpdate_GroupEpoch) isMapUpdate_Update() {}
 
 type PartitionList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partitions    []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partitions []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	// If set, the storage node that has lost copies in each of the partitions.
+	DamagedNodeId string `protobuf:"bytes,2,opt,name=damaged_node_id,json=damagedNodeId,proto3" json:"damaged_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3408,6 +3410,13 @@ func (x *PartitionList) GetPartitions() []uint32 {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *PartitionList) GetDamagedNodeId() string {
+	if x != nil {
+		return x.DamagedNodeId
+	}
+	return ""
 }
 
 // See Client.ReportLosses.
@@ -4410,11 +4419,12 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"groupEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
-	"\x06update\"/\n" +
+	"\x06update\"W\n" +
 	"\rPartitionList\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
-	"partitions\"\x94\x01\n" +
+	"partitions\x12&\n" +
+	"\x0fdamaged_node_id\x18\x02 \x01(\tR\rdamagedNodeId\"\x94\x01\n" +
 	"\n" +
 	"LossReport\x126\n" +
 	"\asummary\x18\x01 \x01(\v2\x1c.tessera.control.LossSummaryR\asummary\x12-\n" +

@@ -324,9 +324,11 @@ func (x *FetchRequest) GetClass() uint32 {
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One element per requested block; empty if the node has no valid copy.
-	Blocks        [][]byte `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Blocks [][]byte `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// An element is empty because of an I/O error, so the node may have a valid copy.
+	HasUnreadableBlocks bool `protobuf:"varint,2,opt,name=has_unreadable_blocks,json=hasUnreadableBlocks,proto3" json:"has_unreadable_blocks,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FetchResponse) Reset() {
@@ -364,6 +366,13 @@ func (x *FetchResponse) GetBlocks() [][]byte {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *FetchResponse) GetHasUnreadableBlocks() bool {
+	if x != nil {
+		return x.HasUnreadableBlocks
+	}
+	return false
 }
 
 // AdoptRequest asks a member to pin and verify blocks, and to copy those that it lacks from source.
@@ -508,9 +517,10 @@ const file_internal_storage_repair_repairpb_repair_proto_rawDesc = "" +
 	"nextBucket\"8\n" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\fR\x04refs\x12\x14\n" +
-	"\x05class\x18\x02 \x01(\rR\x05class\"'\n" +
+	"\x05class\x18\x02 \x01(\rR\x05class\"[\n" +
 	"\rFetchResponse\x12\x16\n" +
-	"\x06blocks\x18\x01 \x03(\fR\x06blocks\"\x80\x01\n" +
+	"\x06blocks\x18\x01 \x03(\fR\x06blocks\x122\n" +
+	"\x15has_unreadable_blocks\x18\x02 \x01(\bR\x13hasUnreadableBlocks\"\x80\x01\n" +
 	"\fAdoptRequest\x12.\n" +
 	"\x05scope\x18\x01 \x01(\v2\x18.tessera.repair.v1.ScopeR\x05scope\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x14\n" +

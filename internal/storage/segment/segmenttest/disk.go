@@ -2,6 +2,7 @@
 package segmenttest
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,8 @@ type Disk struct {
 	PendingReadCount atomic.Int64
 	// IsSyncFailing makes an fsync of data fail and, as Linux may, discard the unsynced writes.
 	IsSyncFailing atomic.Bool
+	// UnreadablePath, if set, makes ReadAt fail with EIO on each result of Open whose path starts with it.
+	UnreadablePath atomic.Pointer[string]
 }
 
 // NewDisk returns an empty disk without faults.
@@ -54,18 +57,22 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 // Open implements vfs.FS.
 func (d *Disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	opened, err := d.MemFS.Open(name, options...)
-	return &readOnlyFile{File: opened, disk: d}, err
+	return &readOnlyFile{File: opened, disk: d, path: name}, err
 }
 
 type readOnlyFile struct {
 	vfs.File
 	disk *Disk
+	path string
 }
 
 func (f *readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.disk.PendingReadCount.Add(1)
 	defer f.disk.PendingReadCount.Add(-1)
 	time.Sleep(time.Duration(f.disk.ReadDelay.Load()))
+	if prefix := f.disk.UnreadablePath.Load(); prefix != nil && strings.HasPrefix(f.path, *prefix) {
+		return 0, syscall.EIO
+	}
 	return f.File.ReadAt(buffer, offset)
 }
 
