@@ -6,6 +6,9 @@ import "slices"
 // wait for a new table.
 const toleratedFailureCount = 2
 
+// MaxCurrentCount bounds the members and standbys of a partition, so that a writer considers all of them.
+const MaxCurrentCount = 32
+
 // planStandbys returns the standbys for members, keeping those in previous where possible.
 //
 // The goal is that writes survive the loss of toleratedFailureCount more nodes: the writable members
@@ -25,11 +28,15 @@ func (b *balancer) planStandbys(members, previous []string) []string {
 	selected := b.extendWriteSet(writable, reusable)[len(writable):]
 
 	var standbys []string
+	spareCount := MaxCurrentCount - len(members) - len(selected)
 	for _, nodeID := range previous {
 		node := b.byID[nodeID]
 		// A standby that is down or full keeps its position, so that its substitute is the one
 		// dropped when it recovers.
-		isSuspended := !node.isWritable() && !node.isLeaving()
+		isSuspended := !node.isWritable() && !node.isLeaving() && spareCount > 0
+		if isSuspended {
+			spareCount--
+		}
 		if isSuspended || slices.Contains(selected, node) {
 			standbys = append(standbys, nodeID)
 		} else {

@@ -24,8 +24,9 @@ import (
 const (
 	methodWrite rpc.Method = 400 + iota
 	methodPin
-	methodRead   // A packed block.Ref, answered with the block's bytes.
-	methodVerify // A packed block.Ref whose copy failed its SHA-256 at a reader. One-way.
+	methodRead       // A packed block.Ref, answered with the block's bytes.
+	methodVerify     // A packed block.Ref whose copy failed its SHA-256 at a reader. One-way.
+	methodReadForPin // methodRead of a block that may have no reference yet, and so may rightly be in the trash.
 )
 
 // Outcomes in a chainpb.PinResponse.

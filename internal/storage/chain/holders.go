@@ -17,7 +17,7 @@ import (
 type nodeSet uint32
 
 const (
-	maxNodeSetSize         = 32
+	maxNodeSetSize         = placement.MaxCurrentCount
 	memberSet      nodeSet = 1<<placement.MemberCount - 1
 )
 

@@ -124,7 +124,7 @@ func (c *Client) copyBlocks(ctx context.Context, batch []pendingPin, result *Pin
 		write := &writes[len(writes)-1]
 		hasDownNodeConfirmed := confirmed&^pending.pin.list.selectCurrent(holder.IsUp) != 0
 		readers.Go(func() error {
-			data, err := c.readBlock(readContext, pending.pin.ref, hasDownNodeConfirmed)
+			data, err := c.readBlock(readContext, methodReadForPin, pending.pin.ref, hasDownNodeConfirmed)
 			switch {
 			case err == nil:
 				write.block.Data, write.block.Checksum = data, segment.ComputeChecksum(data)

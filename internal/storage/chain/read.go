@@ -24,24 +24,24 @@ var errUnreadable = fmt.Errorf("%w: the holders of the block cannot read it", Er
 // Read returns the bytes of a block from the first holder whose copy has the right SHA-256. The
 // caller owns the result.
 func (c *Client) Read(ctx context.Context, ref block.Ref) ([]byte, error) {
-	return c.readBlock(ctx, ref, true)
+	return c.readBlock(ctx, methodRead, ref, true)
 }
 
 // readBlock returns ErrNotFound only after two passes over the holders, the second under a current
 // map: during one pass a rebalance can move the block to a node that has already answered.
-func (c *Client) readBlock(ctx context.Context, ref block.Ref, shouldAskDownNodes bool) (data []byte, err error) {
+func (c *Client) readBlock(ctx context.Context, method rpc.Method, ref block.Ref, shouldAskDownNodes bool) (data []byte, err error) {
 	if err := ref.Validate(); err != nil {
 		return nil, err
 	}
 	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) (err error) {
-		data, err = c.readFromHolders(ctx, ref, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
+		data, err = c.readFromHolders(ctx, method, ref, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
 		if !errors.Is(err, ErrNotFound) && !errors.Is(err, errUnreadable) {
 			return err
 		}
 		if err := c.refreshMap(ctx, deadline); err != nil {
 			return err
 		}
-		data, err = c.readFromHolders(ctx, ref, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
+		data, err = c.readFromHolders(ctx, method, ref, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
 		return err
 	})
 	return data, err
@@ -75,7 +75,7 @@ type readReply struct {
 }
 
 // readFromHolders asks the next holder after each failure and each hedge delay.
-func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []holder, deadline time.Time) ([]byte, error) {
+func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref block.Ref, holders []holder, deadline time.Time) ([]byte, error) {
 	request := rpc.Bytes(ref.AppendPacked(make([]byte, 0, block.PackedRefSize)))
 	replies := make(chan readReply, len(holders))
 	allHolders, delay := holders, c.getHedgeDelay(&c.reads)+estimateDiskTime(int64(ref.Size))
@@ -91,7 +91,7 @@ func (c *Client) readFromHolders(ctx context.Context, ref block.Ref, holders []h
 		if len(holders) > 0 {
 			source, startTime := holders[0], time.Now()
 			holders = holders[1:]
-			pool.Start(source.Address, methodRead, request, func(body []byte, err error) {
+			pool.Start(source.Address, method, request, func(body []byte, err error) {
 				source.health.recordResult(startTime, err)
 				replies <- readReply{source, body, err, time.Since(startTime)}
 			})

@@ -66,6 +66,7 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 	runtime.Server.Handle(methodWrite, service.handleWrite)
 	runtime.Server.Handle(methodPin, service.handlePin)
 	runtime.Server.Handle(methodRead, newRefHandler(service.handleRead))
+	runtime.Server.Handle(methodReadForPin, newRefHandler(service.handleReadForPin))
 	runtime.Server.Handle(methodVerify, newRefHandler(service.handleVerify))
 	return service
 }
@@ -202,20 +203,30 @@ func newRefHandler(handle func(*rpc.Request, block.Ref)) func(*rpc.Request) {
 
 func (s *Service) handleRead(request *rpc.Request, ref block.Ref) {
 	if !s.store.TryViewCached(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) }) {
-		s.runInBackground(request, int(ref.Size), func() { s.serveRead(request, ref) })
+		s.runInBackground(request, int(ref.Size), func() {
+			s.restoreIfTrashed(ref)
+			s.serveRead(request, ref)
+		})
 	}
+}
+
+func (s *Service) handleReadForPin(request *rpc.Request, ref block.Ref) {
+	s.runInBackground(request, int(ref.Size), func() { s.serveRead(request, ref) })
 }
 
 func (s *Service) handleVerify(request *rpc.Request, ref block.Ref) {
 	s.runInBackground(request, int(ref.Size), func() { s.verifyHash(ref) })
 }
 
-// serveRead ignores roles and versions: any copy whose hash verifies is right.
-func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
+func (s *Service) restoreIfTrashed(ref block.Ref) {
 	if info, _ := s.store.Lookup(ref.Hash); info.IsTrashed && s.store.Pin(ref, s.guard.cluster.Map().GCEpoch) {
 		s.trashReadCount.Add(1)
 		s.logger.Error("a read restored a block from the trash", "hash", ref.Hash)
 	}
+}
+
+// serveRead ignores roles and versions: any copy whose hash verifies is right.
+func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
 	err := s.store.View(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) })
 	if errors.Is(err, segment.ErrUnreadable) {
 		request.Reply(nil, &rpc.Error{Code: rpc.NotFound, Message: fmt.Sprintf("node %s: %v", s.guard.nodeID, err), Hint: unreadableHint})

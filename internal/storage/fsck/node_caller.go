@@ -52,7 +52,7 @@ func (n *nodeCaller) Inspect(ctx context.Context, nodeID string, request *fsckpb
 		return nil, previous.err
 	}
 	endpoint := noderpc.Endpoint{Pool: n.pool, GetMap: n.getMap, NodeID: nodeID}
-	response, err := noderpc.Call[fsckpb.InspectResponse](ctx, endpoint, methodInspect, request, noderpc.CallTimeout)
+	response, err := noderpc.Call[fsckpb.InspectResponse](ctx, endpoint, methodInspect, request, noderpc.QueuedCallTimeout)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil {
@@ -60,9 +60,9 @@ func (n *nodeCaller) Inspect(ctx context.Context, nodeID string, request *fsckpb
 		return response, nil
 	}
 	if previous, isAbsent := n.absences[nodeID]; isAbsent {
-		n.absences[nodeID] = absence{previous.startTime, time.Now().Add(retryDelayFactor * time.Since(startTime)), err}
+		n.absences[nodeID] = absence{previous.startTime, time.Now().Add(retryDelayFactor * min(time.Since(startTime), noderpc.CallTimeout)), err}
 	} else {
-		n.absences[nodeID] = absence{startTime: startTime, err: err} // The first failure may be that of an old connection.
+		n.absences[nodeID] = absence{startTime: time.Now(), err: err} // The first failure may be that of an old connection.
 	}
 	return nil, err
 }

@@ -3,6 +3,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -95,6 +96,9 @@ func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, err
 		}
 	}
 	compactedBytes, err := store.Compact(ctx, minDeadFraction, admit)
+	if count := store.CountUnreadableSegments(); count > 0 && err == nil && !isQuick {
+		err = fmt.Errorf("%d segments are partly unreadable and may still hold collected blocks; replace the disk", count)
+	}
 	reclaimedBytes := max(punchedBytes+compactedBytes, 0)
 	r.reclaimedBytes.Add(float64(reclaimedBytes))
 	return uint64(reclaimedBytes), cmp.Or(err, punchError)

@@ -31,7 +31,7 @@ func (p remotePeer) Fetch(ctx context.Context, request *repairpb.FetchRequest) (
 }
 
 func (p remotePeer) Adopt(ctx context.Context, request *repairpb.AdoptRequest) (*repairpb.AdoptResponse, error) {
-	return noderpc.Call[repairpb.AdoptResponse](ctx, p.Endpoint, methodAdopt, request, noderpc.CallTimeout)
+	return noderpc.Call[repairpb.AdoptResponse](ctx, p.Endpoint, methodAdopt, request, noderpc.QueuedCallTimeout)
 }
 
 func registerHandlers(server *rpc.Server, replica *Replica) {

@@ -37,6 +37,7 @@ func (s *Store) Compact(ctx context.Context, minDeadFraction float64, throttle f
 	for _, file := range candidates {
 		deadBytes := getDeadBytes(file, s.index.GetSegment(file.id))
 		if s.verifyIdentity(file); !file.isIdentified.Load() {
+			file.hasFailedCompaction.Store(true)
 			continue
 		}
 		records, err := s.listReferencedRecords(file)
@@ -47,6 +48,7 @@ func (s *Store) Compact(ctx context.Context, minDeadFraction float64, throttle f
 			return reclaimedBytes, err
 		}
 		if s.index.GetSegment(file.id).BlockCount > 0 {
+			file.hasFailedCompaction.Store(true)
 			continue // A record is unreadable. The segment stays until repair replaces it or a read succeeds.
 		}
 		if len(records) > 0 {
@@ -58,6 +60,16 @@ func (s *Store) Compact(ctx context.Context, minDeadFraction float64, throttle f
 		reclaimedBytes += deadBytes
 	}
 	return reclaimedBytes, atomicfile.SyncDirectoryOn(s.options.FS, s.options.Directory)
+}
+
+// CountUnreadableSegments returns the number of segments that Compact skips because they could not be read completely.
+func (s *Store) CountUnreadableSegments() (count int) {
+	for _, file := range s.files.list() {
+		if file.isPartiallyIndexed.Load() || file.hasFailedCompaction.Load() {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Store) removeSegment(file *segmentFile) error {

@@ -27,6 +27,17 @@ const (
 	maxOpenFiles = 512
 )
 
+// readerPair holds the open descriptors of a segment. direct bypasses the page cache.
+type readerPair struct{ buffered, direct vfs.File }
+
+func (p readerPair) close() {
+	for _, reader := range []vfs.File{p.buffered, p.direct} {
+		if reader != nil {
+			reader.Close()
+		}
+	}
+}
+
 type segmentFile struct {
 	id uint32
 	// inode is 0 until the file is first examined.
@@ -44,9 +55,11 @@ type segmentFile struct {
 	// isPartiallyIndexed is set if the file may hold the last copy of a block that the index lacks: a
 	// scan skipped unreadable sectors, or it is another segment. It gets no summary and is not compacted.
 	isPartiallyIndexed atomic.Bool
+	// hasFailedCompaction is set once a read error has kept Compact from deleting the file.
+	hasFailedCompaction atomic.Bool
 
 	// These fields are guarded by fileSet.mutex.
-	reader      vfs.File
+	readers     readerPair
 	readerCount int
 	isRemoved   bool
 }
@@ -129,7 +142,7 @@ func (s *fileSet) readCached(buffer []byte, position location) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file := s.openFiles[position.segmentID]
-	return file != nil && readCachedAt(file.reader, buffer, position.offset)
+	return file != nil && file.readers.buffered != nil && readCachedAt(file.readers.buffered, buffer, position.offset)
 }
 
 // evictPages calls pagecache.EvictRange on a segment, and reports whether it could be opened.
@@ -145,14 +158,26 @@ func (s *fileSet) evictPages(id uint32, offset, length int64) bool {
 
 // readAt fills buffer from position.
 func (s *fileSet) readAt(buffer []byte, position location) error {
+	return s.useReader(position.segmentID, false, func(reader vfs.File) error {
+		_, err := reader.ReadAt(buffer, int64(position.offset))
+		return err
+	})
+}
+
+// useReader calls read with a descriptor of a segment, which it opens if necessary.
+func (s *fileSet) useReader(id uint32, isDirect bool, read func(vfs.File) error) error {
 	s.mutex.Lock()
-	file := s.files[position.segmentID]
+	file := s.files[id]
 	if file == nil {
 		s.mutex.Unlock()
 		return fs.ErrNotExist
 	}
 	file.readerCount++
-	reader := file.reader
+	slot := &file.readers.buffered
+	if isDirect {
+		slot = &file.readers.direct
+	}
+	reader := *slot
 	s.mutex.Unlock()
 	defer s.releaseReader(file)
 
@@ -161,22 +186,26 @@ func (s *fileSet) readAt(buffer []byte, position location) error {
 		if reader, err = s.filesystem.Open(s.getPath(file.id, segmentSuffix)); err != nil {
 			return err
 		}
-		if !s.cacheReader(file, reader) {
+		if isDirect {
+			if err := enableDirectReads(reader); err != nil {
+				return errors.Join(err, reader.Close())
+			}
+		}
+		if !s.cacheReader(file, slot, reader) {
 			defer reader.Close()
 		}
 	}
-	_, err := reader.ReadAt(buffer, int64(position.offset))
-	return err
+	return read(reader)
 }
 
 // cacheReader takes ownership of reader unless a concurrent read has opened file too.
-func (s *fileSet) cacheReader(file *segmentFile, reader vfs.File) bool {
+func (s *fileSet) cacheReader(file *segmentFile, slot *vfs.File, reader vfs.File) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if file.reader != nil {
+	if *slot != nil {
 		return false
 	}
-	file.reader, s.openFiles[file.id] = reader, file
+	*slot, s.openFiles[file.id] = reader, file
 	return true
 }
 
@@ -184,25 +213,23 @@ func (s *fileSet) cacheReader(file *segmentFile, reader vfs.File) bool {
 func (s *fileSet) releaseReader(file *segmentFile) {
 	s.mutex.Lock()
 	file.readerCount--
-	var evicted vfs.File
+	var evicted readerPair
 	if file.isRemoved {
 		evicted = s.evictIfIdleLocked(file)
 	} else if len(s.openFiles) > maxOpenFiles {
 		for _, candidate := range s.openFiles {
-			if evicted = s.evictIfIdleLocked(candidate); evicted != nil {
+			if evicted = s.evictIfIdleLocked(candidate); evicted != (readerPair{}) {
 				break
 			}
 		}
 	}
 	s.mutex.Unlock()
-	if evicted != nil {
-		evicted.Close()
-	}
+	evicted.close()
 }
 
-func (s *fileSet) evictIfIdleLocked(file *segmentFile) (evicted vfs.File) {
+func (s *fileSet) evictIfIdleLocked(file *segmentFile) (evicted readerPair) {
 	if file.readerCount == 0 {
-		evicted, file.reader = file.reader, nil
+		evicted, file.readers = file.readers, readerPair{}
 		delete(s.openFiles, file.id)
 	}
 	return evicted
@@ -214,8 +241,6 @@ func (s *fileSet) close() {
 	defer s.mutex.Unlock()
 	for _, file := range s.files {
 		file.isRemoved = true
-		if evicted := s.evictIfIdleLocked(file); evicted != nil {
-			evicted.Close()
-		}
+		s.evictIfIdleLocked(file).close()
 	}
 }

@@ -16,6 +16,9 @@ import (
 // indexRetryDelay follows a failed flush or merge, so that a full or failing disk is not kept busy.
 const indexRetryDelay = 5 * time.Second
 
+// quarantineSyncInterval limits the flushes that a disk with many corrupt copies causes.
+const quarantineSyncInterval = time.Second
+
 // Info describes a stored block.
 type Info struct {
 	Hash block.Hash
@@ -183,6 +186,13 @@ func (s *Store) startIndexWorkers() {
 		}
 	}
 	s.indexWorkers.Go(func() { serve(s.index.GetFlushRequests(), s.SyncIndex) })
+	// Without a flush, a crash would make a corrupt copy count again.
+	s.indexWorkers.Go(func() {
+		serve(s.quarantineSignal, func() error {
+			defer wait.SleepUntil(ctx, time.Now().Add(quarantineSyncInterval))
+			return s.SyncIndex()
+		})
+	})
 	s.indexWorkers.Go(func() {
 		serve(s.mergeRequests, func() error {
 			err := s.index.Merge(ctx)

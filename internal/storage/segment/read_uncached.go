@@ -8,36 +8,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
-	"github.com/tessera-drive/tessera/internal/base/pagecache"
 )
 
 // readUncachedAt is readAt from the device. It prefers a direct read, because the eviction of a
 // range skips the partly covered folios, and that of a whole segment slows down its readers.
 func (s *fileSet) readUncachedAt(buffer []byte, position location) error {
-	file, err := s.filesystem.Open(s.getPath(position.segmentID, segmentSuffix))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err = readDirectAt(file, buffer, int64(position.offset)); err == nil {
+	err := s.useReader(position.segmentID, true, func(file vfs.File) error { return readDirectAt(file, buffer, int64(position.offset)) })
+	if err == nil {
 		return nil
 	}
 	// After an I/O error, this keeps a later cached read from making the record count as a copy again.
-	pagecache.EvictRange(file, 0, 0)
+	s.evictPages(position.segmentID, 0, 0)
 	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) {
 		return s.readAt(buffer, position)
 	}
 	return err
 }
 
-// readDirectAt fails with EINVAL or errors.ErrUnsupported if file allows no direct reads at multiples of sectorSize.
-func readDirectAt(file vfs.File, buffer []byte, offset int64) error {
+func enableDirectReads(file vfs.File) error {
 	if file.Fd() == vfs.InvalidFd {
-		return errors.ErrUnsupported
+		return nil // A file in memory has no cache to bypass.
 	}
-	if err := setDirectIO(file, true); err != nil {
-		return err
-	}
+	return setDirectIO(file, true)
+}
+
+// readDirectAt fails with EINVAL if file allows no direct reads at multiples of sectorSize.
+func readDirectAt(file vfs.File, buffer []byte, offset int64) error {
 	prefixSize := int(offset % sectorSize)
 	alignedSize := (prefixSize + len(buffer) + sectorSize - 1) / sectorSize * sectorSize
 	memory := bufferpool.Get(alignedSize + sectorSize)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/index"
 )
@@ -119,5 +120,6 @@ func (s *Store) Quarantine(hash block.Hash) {
 
 func (s *Store) reportDamage(damaged record, err error) {
 	s.options.Logger.Warn("quarantined a block", "hash", damaged.Hash, "segment", damaged.segmentID, "offset", damaged.offset, "error", err)
+	wait.SendSignal(s.quarantineSignal)
 	s.options.OnDamage(damaged.Hash)
 }

@@ -113,6 +113,7 @@ type Store struct {
 	writer  *writer
 
 	mergeRequests       chan struct{}
+	quarantineSignal    chan struct{}
 	indexWorkers        sync.WaitGroup
 	stopIndexWorkers    context.CancelFunc
 	hasUnsyncedRemovals atomic.Bool
@@ -159,12 +160,13 @@ func Open(options Options) (*Store, error) {
 			FS: options.FS, ManifestDirectory: options.Directory, RunDirectory: options.IndexDirectory,
 			PartitionCount: options.PartitionCount, MemtableLength: options.IndexMemtableLength, Logger: options.Logger,
 		}),
-		mergeRequests:  make(chan struct{}, 1),
-		trash:          trashSchedule{oldestTimes: map[placement.PartitionID]int64{}},
-		files:          newFileSet(options.FS, options.Directory),
-		space:          &spaceMonitor{filesystem: options.FS, directory: options.Directory, reservedBytes: options.ReservedBytes},
-		readSemaphore:  semaphore.NewWeighted(maxConcurrentReadBytes),
-		compactionSlot: make(chan struct{}, 1),
+		mergeRequests:    make(chan struct{}, 1),
+		quarantineSignal: make(chan struct{}, 1),
+		trash:            trashSchedule{oldestTimes: map[placement.PartitionID]int64{}},
+		files:            newFileSet(options.FS, options.Directory),
+		space:            &spaceMonitor{filesystem: options.FS, directory: options.Directory, reservedBytes: options.ReservedBytes},
+		readSemaphore:    semaphore.NewWeighted(maxConcurrentReadBytes),
+		compactionSlot:   make(chan struct{}, 1),
 	}
 	lastSegmentID, err := store.recoverSegments()
 	if err != nil {

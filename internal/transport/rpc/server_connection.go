@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 
 const (
 	handshakeTimeout      = 10 * time.Second
+	progressChunkSize     = 64 << 10
 	maxHelloSize          = 1024
 	maxCallsPerConnection = 16384
 )
@@ -33,6 +35,9 @@ type serverConnection struct {
 	peerAddress     string
 	peerCertificate *x509.Certificate
 	goroutines      sync.WaitGroup
+	// uncheckedBytes and pongTime belong to the reader. See noteProgress.
+	uncheckedBytes int
+	pongTime       time.Time
 
 	mutex sync.Mutex
 	calls map[uint64]*serverCall
@@ -183,8 +188,11 @@ func (c *serverConnection) dispatchRequest(reader *bufio.Reader, frame header, s
 	} else {
 		body = make([]byte, size)
 	}
-	if _, err := io.ReadFull(reader, body); err != nil {
-		return err
+	for part := range slices.Chunk(body, progressChunkSize) {
+		if _, err := io.ReadFull(reader, part); err != nil {
+			return err
+		}
+		c.noteProgress(len(part))
 	}
 	if handlers.handleInline != nil {
 		handlers.handleInline(&Request{Body: body, connection: c, callID: frame.callID})
@@ -192,6 +200,17 @@ func (c *serverConnection) dispatchRequest(reader *bufio.Reader, frame header, s
 		c.startCall(handlers, frame.callID, body)
 	}
 	return nil
+}
+
+// noteProgress sends a pong in each livenessInterval while requests arrive, because the client's ping queues behind them.
+func (c *serverConnection) noteProgress(byteCount int) {
+	if c.uncheckedBytes += byteCount; c.uncheckedBytes < progressChunkSize {
+		return
+	}
+	if c.uncheckedBytes = 0; time.Since(c.pongTime) >= livenessInterval {
+		c.pongTime = time.Now()
+		_ = c.queue.enqueue(header{kind: kindPong}, nil) // A full queue has other frames for the client.
+	}
 }
 
 func (c *serverConnection) startCall(handlers *route, callID uint64, body []byte) {
