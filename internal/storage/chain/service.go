@@ -228,7 +228,7 @@ func (s *Service) restoreIfTrashed(ref block.Ref) {
 // serveRead ignores roles and versions: any copy whose hash verifies is right.
 func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
 	err := s.store.View(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) })
-	if errors.Is(err, segment.ErrUnreadable) {
+	if err != nil && (errors.Is(err, segment.ErrUnreadable) || s.store.GetIndexError() != nil) {
 		request.Reply(nil, &rpc.Error{Code: rpc.NotFound, Message: fmt.Sprintf("node %s: %v", s.guard.nodeID, err), Hint: unreadableHint})
 	} else if err != nil {
 		request.Reply(nil, rpc.Errorf(rpc.NotFound, "node %s: %v", s.guard.nodeID, err))

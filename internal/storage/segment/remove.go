@@ -120,6 +120,8 @@ func (s *Store) Quarantine(hash block.Hash) {
 
 func (s *Store) reportDamage(damaged record, err error) {
 	s.options.Logger.Warn("quarantined a block", "hash", damaged.Hash, "segment", damaged.segmentID, "offset", damaged.offset, "error", err)
-	wait.SendSignal(s.quarantineSignal)
+	if s.hasUnsyncedRemovals.Load() {
+		wait.SendSignal(s.quarantineSignal)
+	}
 	s.options.OnDamage(damaged.Hash)
 }
