@@ -4,17 +4,13 @@ import (
 	"errors"
 	"io"
 	"os"
-	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
 )
 
-const (
-	unknownLengthBuffer = 16 << 10
-	maxDiscardBytes     = 64 << 20
-)
+const unknownLengthBuffer = 16 << 10
 
 // Read reads the request body. Its only errors are io.EOF and *api.Problem.
 func (c *call) Read(buffer []byte) (int, error) {
@@ -87,17 +83,5 @@ func (c *call) releaseBody() {
 	bufferpool.Put(c.body)
 	if c.reservedBytes > 0 {
 		c.handler.buffers.Release(c.identity.User, c.reservedBytes)
-	}
-}
-
-// discardBody precedes a refusal. Many clients read the response only after they
-// have sent the whole body, and would otherwise see a connection reset.
-func (c *call) discardBody() {
-	isAwaitingContinue := !c.hasReadBody && c.request.Header.Get("Expect") != ""
-	if c.request.ProtoMajor == 1 && !isAwaitingContinue && c.request.ContentLength <= maxDiscardBytes {
-		_, _ = io.CopyN(io.Discard, c, maxDiscardBytes) // On failure net/http closes the connection.
-	}
-	if c.bodyError == nil {
-		setBodyDeadline(c.writer, c.request, time.Now().Add(smallBodyTimeout)) // net/http reads part of the remainder.
 	}
 }

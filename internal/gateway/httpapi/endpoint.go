@@ -130,8 +130,7 @@ func (h *Handler) serveEndpoint(route *endpoint, writer http.ResponseWriter, req
 		stream.Defer()
 		return
 	}
-	call.discardBody()
-	writeProblem(writer, problem)
+	call.writeRefusal(problem)
 }
 
 func (h *Handler) runEndpoint(ctx context.Context, route *endpoint, call *call) (err error) {
