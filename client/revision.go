@@ -9,6 +9,7 @@ import (
 // StatRevision returns the entry whose History is listed at past.Path, as of past.Seq. The result has the path
 // that it had then. If that entry did not exist at past.Seq, the result is the one that was at past.Path.
 // For a directory, and for an entry that was moved away from past.Path, the path has priority unless the history lists past.Seq.
+// Between two directories that both have that revision, the path decides.
 func (c *Client) StatRevision(ctx context.Context, past Location) (api.FileInfo, error) {
 	if past.Path == "" || past.Seq == 0 {
 		return c.statLocation(ctx, past)
@@ -24,13 +25,17 @@ func (c *Client) StatRevision(ctx context.Context, past Location) (api.FileInfo,
 	if api.GetCode(err) == api.CodeNotFound {
 		return c.statLocation(ctx, past)
 	}
-	if err != nil || revision.Revision == past.Seq {
-		return revision, err
+	if err != nil {
+		return api.FileInfo{}, err
 	}
+	isListed := revision.Revision == past.Seq
 	if revision.Kind == api.KindDirectory {
-		if occupant, err := c.findLocation(ctx, past); err != nil || occupant.FileID != 0 {
+		if occupant, err := c.findLocation(ctx, past); err != nil || occupant.FileID != 0 && (!isListed || occupant.Revision == past.Seq) {
 			return occupant, err
 		}
+	}
+	if isListed {
+		return revision, nil
 	}
 	if last.Op != api.ChangeDelete {
 		if last, err = c.Stat(ctx, past.Namespace, Query{FileID: last.FileID}); err != nil {
