@@ -15,7 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
-var seedCount = flag.Int("seeds", 20, "number of seeds for the comparison with the model")
+var seedCount = flag.Int("seeds", 40, "number of seeds for the comparison with the model")
 
 // A few names that collide under case folding and normalization make every kind of conflict frequent.
 var generatedNames = []string{"a", "A", "b", "c", "caf\u00e9", "cafe\u0301"}
@@ -80,7 +80,7 @@ func TestRandomCommitsMatchModel(t *testing.T) {
 			f := newFixture(t)
 			expected := &model{trees: []modelTree{{}}, lastID: api.RootID, isPurged: map[api.FileID]bool{}}
 			random := generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), model: expected}
-			for range 150 {
+			for range 300 {
 				applyRandomStep(f, random)
 			}
 			require.Greater(t, expected.getHeadSeq(), api.Seq(10))
