@@ -10,6 +10,8 @@ CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
 SLOW_PACKAGES := $(addprefix ./test/,chaos independent repair storage httpapi sync e2e access)
 # Each seed runs on one thread, so the race detector would only add time and memory.
 SIMULATIONS := ./internal/raft/simulation ./test/repairsim
+# These run on one thread with the race detector, so they run again without it.
+THREADED_PACKAGES := ./internal/cluster/control ./internal/metadata/shard
 
 list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list -tags faults $(1)))
 
@@ -24,7 +26,7 @@ test-units:
 	@go test -race -tags faults -timeout 60m $(call list_packages,./...,./test/... $(SIMULATIONS))
 
 test-simulations:
-	go test -tags faults -timeout 60m $(SIMULATIONS)
+	go test -tags faults -timeout 60m $(SIMULATIONS) $(THREADED_PACKAGES)
 
 test-clusters:
 	@go test $(CLUSTER_RACE_FLAG) -tags faults -timeout 60m -count 1 -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) \
