@@ -55,7 +55,7 @@ func (c *Client) findLastDeletion(ctx context.Context, namespace api.NamespaceID
 }
 
 // listEarlierParts returns, newest first, the deletions beneath the directory of last that belong to
-// the same recursive deletion. A sync client or a mount commits those while the deletion is in progress.
+// the same recursive deletion. A sync client commits those while the deletion is in progress.
 func (p *RestorePlan) listEarlierParts(ctx context.Context, last deletion) (parts []deletion, err error) {
 	var earliest api.JournalEntry
 	for endSeq := last.seq; endSeq > 0; {

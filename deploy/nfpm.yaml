@@ -6,14 +6,12 @@ maintainer: Tessera Drive maintainers <maintainers@tessera.example>
 description: Replicated file storage and directory sync
 license: Apache-2.0
 depends: [passwd]
-recommends: [fuse3]
 scripts:
   postinstall: deploy/postinstall.sh
 contents:
   - {src: "dist/staging/linux-${ARCH}/tessera", dst: /usr/bin/tessera, expand: true}
   - {src: deploy/systemd/tessera-server@.service, dst: /usr/lib/systemd/system/tessera-server@.service}
   - {src: deploy/systemd/tessera-sync@.service, dst: /usr/lib/systemd/user/tessera-sync@.service}
-  - {src: deploy/systemd/tessera-mount.service, dst: /usr/lib/systemd/user/tessera-mount.service}
   - {src: dist/staging/completion.bash, dst: /usr/share/bash-completion/completions/tessera}
   - {src: dist/staging/completion.zsh, dst: /usr/share/zsh/vendor-completions/_tessera}
   - {src: dist/staging/completion.fish, dst: /usr/share/fish/vendor_completions.d/tessera.fish}

@@ -11,10 +11,10 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/bandwidth"
 )
 
-// syncRetryTimeout is short because sync and mount retry by themselves, and report that they are offline meanwhile.
+// syncRetryTimeout is short because sync retries by itself, and reports that it is offline meanwhile.
 const syncRetryTimeout = 10 * time.Second
 
-// bandwidthFlags are the limits that sync and mount share.
+// bandwidthFlags are the transfer limits of sync.
 type bandwidthFlags struct{ uploadLimit, downloadLimit string }
 
 func (f *bandwidthFlags) addFlags(set *pflag.FlagSet) {

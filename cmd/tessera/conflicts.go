@@ -86,11 +86,9 @@ func selectNamespaces(ctx context.Context, sdk *client.Client, arguments []strin
 	return []api.Namespace{target.namespace}, err
 }
 
-// resolveLocalOrRemote accepts an existing path within a synced directory or a mount, or else NAMESPACE[:PATH].
+// resolveLocalOrRemote accepts an existing path within a synced directory, or else NAMESPACE[:PATH].
 func resolveLocalOrRemote(ctx context.Context, sdk *client.Client, argument string) (remote, error) {
-	if remotePath, isMounted := convertMountPath(argument); isMounted {
-		argument = remotePath
-	} else if binding, relativePath, err := convertLocalPath(argument); err == nil {
+	if binding, relativePath, err := convertLocalPath(argument); err == nil {
 		rootPath, err := binding.FindRemoteRoot(ctx, sdk)
 		if err != nil {
 			return remote{}, err

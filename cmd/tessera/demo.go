@@ -13,7 +13,6 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
-	"github.com/tessera-drive/tessera/internal/device/mount/fusefs"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 )
 
@@ -23,10 +22,9 @@ var demoUsers = []string{"alice", "bob"}
 type demoState struct {
 	Namespace   api.NamespaceID   `json:"namespace"`
 	TokenByUser map[string]string `json:"tokens"`
-	MountToken  string            `json:"mount_token,omitempty"`
 }
 
-// startDemo runs one sync process for each demo user, and a mount where FUSE is available, until ctx ends, and prints what to try.
+// startDemo runs one sync process for each demo user until ctx ends, and prints what to try.
 func startDemo(ctx context.Context, cluster *localcluster.Cluster, executable string, processes *sync.WaitGroup) error {
 	directory := filepath.Join(cluster.Directory, "demo")
 	statePath := filepath.Join(cluster.Directory, "demo.json")
@@ -50,21 +48,6 @@ func startDemo(ctx context.Context, cluster *localcluster.Cluster, executable st
 			return err
 		}
 	}
-	mountStep := ""
-	if fusefs.IsAvailable() {
-		if state.MountToken == "" {
-			if state.MountToken, err = createDemoMountToken(ctx, cluster); err != nil {
-				return err
-			} else if err := atomicfile.WriteJSON(statePath, state); err != nil {
-				return err
-			}
-		}
-		mountStep = "  ls -l drive/demo                             # a mount of bob's, which fetches files when they are read\n"
-		arguments := []string{"mount", filepath.Join(directory, "drive"), "--cache-directory", cluster.Directory}
-		if err := startDemoClient(ctx, processes, cluster.BuildClientEnvironment(state.MountToken), executable, arguments...); err != nil {
-			return err
-		}
-	}
 	fmt.Printf(`
 alice and bob share the namespace "demo". In another terminal, try:
 
@@ -75,8 +58,8 @@ alice and bob share the namespace "demo". In another terminal, try:
   echo 'by bob' > bob/notes.txt; sleep 2       # bob saves without having read her version
   head alice/*.txt                             # his save is a conflict copy; hers is intact
   . ./alice.env; %s log demo:notes.txt
-%s
-`, quoteForShell(directory), quoteForShell(executable), mountStep)
+
+`, quoteForShell(directory), quoteForShell(executable))
 	if err := printDemoInvitations(ctx, cluster); ctx.Err() == nil {
 		return err
 	}
@@ -96,16 +79,6 @@ func startDemoClient(ctx context.Context, processes *sync.WaitGroup, environment
 		}
 	})
 	return nil
-}
-
-func createDemoMountToken(ctx context.Context, cluster *localcluster.Cluster) (string, error) {
-	administrator, err := cluster.NewClient(cluster.AdminToken)
-	if err != nil {
-		return "", err
-	}
-	defer administrator.Close()
-	device, err := administrator.CreateDevice(ctx, demoUsers[1], "drive")
-	return device.Token, err
 }
 
 func printDemoInvitations(ctx context.Context, cluster *localcluster.Cluster) error {

@@ -29,7 +29,7 @@ func init() {
 		Short: "Resolve a conflict, or decide about held changes",
 		Long: "Resolve the conflict at PATH, which is a conflict copy or its original, as a local path or NAMESPACE:PATH.\n" +
 			"A version that is not kept remains in the history.\n" +
-			"With --confirm-deletes or --restore-deletes, PATH is a mount, or a synced directory whose client is running.",
+			"With --confirm-deletes or --restore-deletes, PATH is a synced directory whose client is running.",
 		GroupID: groupSync,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -55,9 +55,7 @@ func init() {
 
 func decideDeletions(directory string, decision ipc.Request) error {
 	root, err := syncer.FindRoot(directory)
-	if mountPoint, _, isMounted := findMount(directory); isMounted {
-		root = getMountSocketKey(mountPoint)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	report, err := ipc.Send(root, decision)

@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
-	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
@@ -24,10 +23,10 @@ func init() {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:     "status [PATH]",
-		Short:   "Show what is synced, pending, blocked or in conflict in a synced directory or a mount, and why",
+		Short:   "Show what is synced, pending, blocked or in conflict in a synced directory, and why",
 		GroupID: groupSync,
 		Args:    cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) (err error) {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			ctx, path := command.Context(), append(arguments, ".")[0]
 			if timeout < 0 || timeout > 0 && !isWaiting {
 				return newUsageError("--timeout is %v, expected a positive duration together with --wait", timeout)
@@ -36,12 +35,7 @@ func init() {
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
-			var report status.Report
-			if mountPoint, _, isMounted := findMount(path); isMounted {
-				report, err = getMountStatus(ctx, mountPoint, isWaiting)
-			} else {
-				report, err = getSyncStatus(ctx, path, isWaiting)
-			}
+			report, err := getSyncStatus(ctx, path, isWaiting)
 			if report.Directory == "" {
 				return err
 			}
@@ -81,26 +75,6 @@ func getSyncStatus(ctx context.Context, path string, isWaiting bool) (status.Rep
 	}
 }
 
-func getMountStatus(ctx context.Context, mountPoint string, isWaiting bool) (status.Report, error) {
-	var isAcknowledged bool
-	if isWaiting {
-		report, err := sendToMount(mountPoint, ipc.Flush)
-		for lastNumber := report.Mount.LastChangeNumber; err == nil && report.Mount.SettledNumber < lastNumber && wait.Sleep(ctx, waitInterval) == nil; {
-			report, err = sendToMount(mountPoint, ipc.GetProgress)
-			isAcknowledged = report.Mount.AcknowledgedNumber >= lastNumber
-		}
-		if err != nil {
-			return status.Report{}, err
-		}
-		isAcknowledged = isAcknowledged || report.Mount.AcknowledgedNumber == report.Mount.LastChangeNumber
-	}
-	report, err := sendToMount(mountPoint, ipc.GetStatus)
-	if err == nil && isWaiting && !isAcknowledged {
-		err = newUnacknowledgedError(report)
-	}
-	return report, err
-}
-
 func describeSyncState(report status.Report) string {
 	if report.Reason == "" {
 		return string(report.State)
@@ -111,11 +85,7 @@ func describeSyncState(report status.Report) string {
 func printSyncStatus(report status.Report) error {
 	return printReport(report, func(output io.Writer) {
 		writeRow(output, report.Directory+": "+describeSyncState(report))
-		if report.Mount != nil {
-			writeMountStatus(output, report.Mount)
-		} else {
-			writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
-		}
+		writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
 		if report.PollingReason != "" {
 			writeRow(output, "polling for local changes: "+report.PollingReason)
 		}

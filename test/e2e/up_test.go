@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
-	"github.com/tessera-drive/tessera/internal/device/mount/fusefs"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
@@ -80,9 +79,6 @@ func TestDemoSyncsAndTurnsConcurrentEditsIntoAConflictCopy(t *testing.T) {
 	first, stop := startDemo(t, directory, nil)
 	writeLocalFile(t, filepath.Join(alice, "notes.txt"), "original")
 	waitForContents(t, bob, "original")
-	if fusefs.IsAvailable() {
-		waitForContents(t, filepath.Join(directory, "demo", "drive", "demo"), "original")
-	}
 
 	refusal := runTessera(t, "up", "--dir", directory, "--port", "0")
 	require.Equal(t, 1, refusal.ExitCode)

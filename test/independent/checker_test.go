@@ -72,7 +72,7 @@ func checkRecord(r *record, maxDelay time.Duration) *checker {
 	c.checkCopies()
 	c.checkErasure()
 	c.checkAuditLog()
-	c.checkDirectories(maxDelay)
+	c.checkDirectories()
 	for _, span := range r.Subscriptions {
 		if c.isLate("P7 first subscription", span, maxDelay) {
 			c.addViolation("P7", "the first entry of a new subscription took from %s to %s", span.Start, span.End)

@@ -206,10 +206,8 @@ func (f *faultInjector) interruptClients() {
 		}
 		for _, target := range killed {
 			target.waitUntilRunning(f.t)
-			target.generation.Add(1)
 		}
 		f.updateRecord(func(r *record) {
-			r.Directories.Outages = append(r.Directories.Outages, interval{start, f.getTime()})
 			for _, target := range killed {
 				r.Directories.Stops[target.id] = append(r.Directories.Stops[target.id], interval{start, f.getTime()})
 			}
@@ -220,17 +218,14 @@ func (f *faultInjector) interruptClients() {
 
 // interruptClientsWithoutReplies kills clients whose commits were applied but not answered, and restarts them offline.
 func (f *faultInjector) interruptClientsWithoutReplies() {
-	start := f.getTime()
 	f.link.areRepliesBlocked.Store(true)
 	f.holdFault()
 	f.interruptClients()
 	f.link.areRepliesBlocked.Store(false)
-	f.updateRecord(func(r *record) { r.Directories.Outages = append(r.Directories.Outages, interval{start, f.getTime()}) })
 }
 
 // impairClientLink slows the link down, drops requests, and drops replies, so that commits have unknown outcomes.
 func (f *faultInjector) impairClientLink() {
-	start := f.getTime()
 	f.link.isSlow.Store(true)
 	f.holdFault()
 	f.link.isSlow.Store(false)
@@ -241,5 +236,4 @@ func (f *faultInjector) impairClientLink() {
 	f.holdFault()
 	f.link.resetCount.Add(1)
 	f.link.areRepliesBlocked.Store(false)
-	f.updateRecord(func(r *record) { r.Directories.Outages = append(r.Directories.Outages, interval{start, f.getTime()}) })
 }

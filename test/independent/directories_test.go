@@ -5,14 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -27,7 +25,7 @@ const (
 	counterPath = "counter"
 )
 
-// directoryWorkload runs one application on each tessera sync and tessera mount of a shared namespace.
+// directoryWorkload runs one application on each tessera sync of a shared namespace.
 type directoryWorkload struct {
 	*workload
 	owner      *device
@@ -37,23 +35,11 @@ type directoryWorkload struct {
 
 type directoryClient struct {
 	*device
-	root     string // The directory of the namespace.
-	treeRoot string // The directory of the namespace of probeTree.
-	// generation increases when the process is killed, and again when it runs.
-	generation           atomic.Int64
-	mountPoint           string // Empty for tessera sync.
+	root                 string // The directory of the namespace.
+	treeRoot             string // The directory of the namespace of probeTree.
 	command, environment []string
 	logPath              string
 	pid                  int
-}
-
-func canMount() bool {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err == nil {
-		device.Close()
-		_, err = exec.LookPath("fusermount3")
-	}
-	return err == nil
 }
 
 func formatDocumentPath(index int) string { return fmt.Sprintf("document-%d.bin", index) }
@@ -68,12 +54,7 @@ func (w *workload) startDirectories(t *testing.T) *directoryWorkload {
 		path := formatDocumentPath(index)
 		d.owner.saveFile(t, d.prefix+"/files/"+path, []byte(path), "If-None-Match", "*")
 	}
-	clientCount := *syncCount + *mountCount
-	if !canMount() {
-		t.Log("no mount runs, because /dev/fuse or fusermount3 is unavailable")
-		clientCount = *syncCount
-	}
-	for index := range clientCount {
+	for range *syncCount {
 		member := &directoryClient{device: w.cluster.createDevice(t, d.owner.user)}
 		home := filepath.Join(w.cluster.directory, "device-"+member.id)
 		member.root, member.logPath = filepath.Join(home, "files"), filepath.Join(home, "client.log")
@@ -81,12 +62,6 @@ func (w *workload) startDirectories(t *testing.T) *directoryWorkload {
 		require.NoError(t, errors.Join(os.MkdirAll(member.root, 0o700), os.Mkdir(member.treeRoot, 0o700)))
 		member.environment = w.cluster.buildEnvironment(home, member.token, w.link.gateways)
 		member.command, w.record.Interfaces[member.id] = []string{*binaryPath, "sync", d.id, member.root, treeNamespaceName, member.treeRoot}, "sync"
-		if index >= *syncCount {
-			member.mountPoint, member.root = member.root, filepath.Join(member.root, sharedNamespaceName)
-			member.command, w.record.Interfaces[member.id] = []string{*binaryPath, "mount", member.mountPoint, "--cache-size", "16MiB"}, "mount"
-			member.treeRoot = filepath.Join(member.mountPoint, treeNamespaceName)
-			t.Cleanup(member.unmount)
-		}
 		member.command = append(member.command, "--max-deletes", "1000000")
 		member.startProcess(t)
 		member.waitUntilRunning(t)
@@ -105,13 +80,8 @@ func (c *directoryClient) startProcess(t *testing.T) {
 }
 
 func (c *directoryClient) killProcess(t *testing.T) {
-	c.generation.Add(1)
 	require.NoError(t, syscall.Kill(c.pid, syscall.SIGKILL), "%v exited unexpectedly", c.command)
 	waitUntil(t, "the client exited", func() bool { return syscall.Kill(c.pid, 0) != nil })
-}
-
-func (c *directoryClient) unmount() {
-	_ = exec.Command("fusermount3", "-u", "-z", "-q", c.mountPoint).Run() // It fails if the process has unmounted.
 }
 
 func (c *directoryClient) runCLI(arguments ...string) ([]byte, error) {
@@ -154,7 +124,6 @@ func (d *directoryWorkload) buildTasks(t *testing.T) []func(context.Context) {
 func (d *directoryWorkload) runCounter(ctx context.Context, t *testing.T) {
 	for size, revision := 1, int64(1); ctx.Err() == nil; size++ {
 		revision = d.owner.saveFile(t, d.prefix+"/files/"+counterPath, make([]byte, size), "If-Match", formatETag(revision))
-		d.updateRecord(func(r *record) { r.Directories.CounterTimes = append(r.Directories.CounterTimes, d.getTime()) })
 		time.Sleep(5 * *writeInterval)
 	}
 }
@@ -177,7 +146,7 @@ func (d *directoryWorkload) runApplication(ctx context.Context, member *director
 		previous, err := os.ReadFile(filepath.Join(member.root, save.Path))
 		if err != nil {
 			d.updateRecord(func(r *record) {
-				r.Directories.FailedReads = append(r.Directories.FailedReads, failedRead{interval{save.Start, d.getTime()}, member.id, save.Path, err.Error(), errors.Is(err, fs.ErrNotExist)})
+				r.Directories.FailedReads = append(r.Directories.FailedReads, failedRead{interval{save.Start, d.getTime()}, member.id, save.Path, err.Error()})
 			})
 			continue
 		}

@@ -7,16 +7,14 @@ import (
 	"time"
 )
 
-// directoryRecord holds what applications did in synced and mounted directories, and what the server kept of it.
+// directoryRecord holds what applications did in synced directories, and what the server kept of it.
 type directoryRecord struct {
 	Owner         string // The device that created the documents and writes the counter.
 	Saves         []localSave
 	FailedReads   []failedRead
 	Confirmations []confirmation
-	CounterTimes  []time.Duration // The acknowledgement of each size of the counter, by size-1.
 	Observations  []counterObservation
 	Stops         map[string][]interval // By device, the times without a running client.
-	Outages       []interval            // Clients were stopped, paused or cut off.
 	Revisions     []serverRevision      // In the order of the journal.
 	FinalTrees    map[string]map[string]string
 }
@@ -30,7 +28,6 @@ type localSave struct {
 type failedRead struct {
 	interval
 	Device, Path, Error string
-	IsAbsent            bool
 }
 
 // confirmation is a "tessera status --wait" that started after Time and exited with 0. Head was read afterwards.
@@ -70,7 +67,7 @@ type directoryChecker struct {
 	savesByHash map[string]localSave
 }
 
-func (c *checker) checkDirectories(maxDelay time.Duration) {
+func (c *checker) checkDirectories() {
 	d := directoryChecker{c, &c.record.Directories, map[string]localSave{}}
 	for _, save := range d.Saves {
 		d.savesByHash[save.Hash] = save
@@ -78,7 +75,7 @@ func (c *checker) checkDirectories(maxDelay time.Duration) {
 	d.checkContents()
 	d.checkBases()
 	d.checkSavesAreKept()
-	d.checkCounter(maxDelay)
+	d.checkCounter()
 	expected := d.computeFinalTree()
 	for device, tree := range d.FinalTrees {
 		if c.countCheck("convergence", device); !maps.Equal(tree, expected) {
@@ -90,12 +87,7 @@ func (c *checker) checkDirectories(maxDelay time.Duration) {
 	}
 }
 
-// wasMountStopped reports whether device is a mount whose process did not run during a part of span.
-func (d directoryChecker) wasMountStopped(device string, span interval) bool {
-	return d.record.getInterface(device) == "mount" && span.overlapsAny(d.Stops[device])
-}
-
-// checkContents requires that applications and the server see only whole saves, and that only a dead mount fails a write.
+// checkContents requires that applications and the server see only whole saves, and that no write fails.
 func (d directoryChecker) checkContents() {
 	isValid := map[string]bool{}
 	for _, revision := range d.Revisions {
@@ -116,15 +108,12 @@ func (d directoryChecker) checkContents() {
 		if _, isSave := d.savesByHash[save.ParentHash]; !isSave && !isValid[save.ParentHash] && !isInterrupted {
 			d.addViolation("P2", "%s read content that nobody saved: %+v", d.record.getInterface(save.Device), save)
 		}
-		if save.Error != "" && !d.wasMountStopped(save.Device, save.interval) {
+		if save.Error != "" {
 			d.addViolation("local write", "%s failed %+v", d.record.getInterface(save.Device), save)
 		}
 	}
 	for _, read := range d.FailedReads {
-		isOfflineMount := d.record.getInterface(read.Device) == "mount" && !read.IsAbsent
-		if !isOfflineMount && !d.wasMountStopped(read.Device, read.interval) {
-			d.addViolation("I10", "%s failed the read of a document that nobody deleted: %+v", d.record.getInterface(read.Device), read)
-		}
+		d.addViolation("I10", "%s failed the read of a document that nobody deleted: %+v", d.record.getInterface(read.Device), read)
 	}
 }
 
@@ -210,23 +199,13 @@ func (d directoryChecker) descendsFrom(save localSave, hash string) bool {
 	return false
 }
 
-// checkCounter requires that no directory shows an older revision again, and that a mount follows the journal within maxDelay.
-func (d directoryChecker) checkCounter(maxDelay time.Duration) {
+// checkCounter requires that no directory shows an older revision again. P7 does not cover a download.
+func (d directoryChecker) checkCounter() {
 	sizes := map[string]int{}
 	for _, observed := range d.Observations {
 		if d.countCheck("P5", observed.Device); observed.Size < sizes[observed.Device] {
 			d.addViolation("P5", "%s showed %+v after size %d", d.record.getInterface(observed.Device), observed, sizes[observed.Device])
 		}
 		sizes[observed.Device] = observed.Size
-		if d.record.getInterface(observed.Device) != "mount" {
-			continue // P7 does not cover a download.
-		}
-		span := interval{observed.Time, observed.Time}
-		if observed.Size < len(d.CounterTimes) {
-			span.Start = min(span.Start, d.CounterTimes[observed.Size])
-		}
-		if !span.overlapsAny(d.Outages) && d.isLate("P7 mount", span, maxDelay) {
-			d.addViolation("P7", "a mount showed %+v, which was replaced at %s", observed, span.Start)
-		}
 	}
 }

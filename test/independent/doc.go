@@ -1,17 +1,17 @@
 // Package independent checks the promises of docs/operators/guarantees.md from outside.
 //
-// It uses only the HTTP API, the Go SDK, cluster.json and the CLI, with sync and mount, and the
+// It uses only the HTTP API, the Go SDK, cluster.json and the CLI, with sync, and the
 // fault injection of a build with -tags faults. A workload records every request and reply
 // while nodes and clients fail, and a checker compares the record with a model built from the final journal.
 //
 //	go test ./test/independent
 //	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 10m -writers 32 -watchers 400 -aged-revisions 1000000 -discount-stalls=false
-//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 5m -seed 2 -scenarios client -mounts 3 -write-interval 30ms
+//	go test ./test/independent -v -run UnderFaults -timeout 0 -duration 5m -seed 2 -scenarios client -syncs 5 -write-interval 30ms
 //
 // By default a delay excludes the time for which the test process itself waited for a CPU or the disk.
 //
 // With -cluster FILE the workload runs against an existing cluster, which tessera-bench fill
-// can age first. The test kills and pauses sync and the mount, and the operator applies the
+// can age first. The test kills and pauses sync, and the operator applies the
 // faults of the nodes. FILE needs the keys gateways, ca_file and admin_token of cluster.json.
 // SIGTERM ends the load early and starts the checks.
 // Send SIGUSR1 before a deliberate loss of quorum and SIGUSR2 after restarting the

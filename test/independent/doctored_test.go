@@ -44,13 +44,13 @@ func buildValidRecord() *record {
 		PurgeNamespaceTimes: []time.Duration{3 * time.Second},
 		AuditedActions:      []auditedAction{{share, true}, {unshare, true}},
 		AuditLog:            []auditEvent{share, unshare},
-		Interfaces:          map[string]string{"s": "sync", "m": "mount"},
+		Interfaces:          map[string]string{"s": "sync", "m": "sync"},
 		Subscriptions:       []interval{newInterval(1)},
 		Directories:         buildValidDirectoryRecord(),
 	}
 }
 
-// buildValidDirectoryRecord has two successive saves of one document by a sync client and a mount, and a conflict copy.
+// buildValidDirectoryRecord has two successive saves of one document by two sync clients, and a conflict copy.
 func buildValidDirectoryRecord() directoryRecord {
 	return directoryRecord{
 		Owner: "o",
@@ -60,7 +60,6 @@ func buildValidDirectoryRecord() directoryRecord {
 			{change{Op: "update", Path: "f"}, 3, "m", "b"}, {change{Op: "create", Path: "copy"}, 4, "s", "c"},
 		},
 		Confirmations: []confirmation{{"m", 4, 3}},
-		CounterTimes:  []time.Duration{time.Second, 2 * time.Second},
 		Observations:  []counterObservation{{"m", 3 * time.Second, 1}, {"m", time.Minute, 2}},
 		FinalTrees:    map[string]map[string]string{"s": {"f": "b", "copy": "c"}},
 	}
@@ -120,10 +119,9 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		{"lost local save", "P4", func(r *record) { r.Directories.Revisions = r.Directories.Revisions[:3] }},
 		{"early confirmation", "I10", func(r *record) { r.Directories.Confirmations[0].Head = 2 }},
 		{"deleted document", "I10", func(r *record) { r.Directories.Revisions[2].Op = "delete" }},
-		{"absent document", "I10", func(r *record) { r.Directories.FailedReads = []failedRead{{Device: "m", IsAbsent: true}} }},
+		{"absent document", "I10", func(r *record) { r.Directories.FailedReads = []failedRead{{Device: "m"}} }},
 		{"failed local write", "local write", func(r *record) { r.Directories.Saves[1].Error = "EIO" }},
 		{"older revision in a directory", "P5", func(r *record) { r.Directories.Observations[1].Size = 0 }},
-		{"stale mount", "P7", func(r *record) { r.Directories.Observations[1].Size = 1 }},
 		{"different directory", "convergence", func(r *record) { r.Directories.FinalTrees["s"]["f"] = "a" }},
 		{"stale read", "linearizability", func(r *record) { r.Reads[0].Revision, r.Reads[0].Hash = 1, "first" }},
 		{"retry with another result", "idempotency", func(r *record) { r.Writes[1].Attempts[1].Status = 412 }},

@@ -31,8 +31,7 @@ var (
 	clusterSettings   = flag.String("settings", "metadata.log_size=256KiB metadata.log_retention=2MiB metadata.hash_interval=2s",
 		"KEY=VALUE pairs; the default makes replicas catch up from the log archive and from snapshots")
 	scenarioPattern  = flag.String("scenarios", "", "regular expression that selects fault scenarios by name")
-	syncCount        = flag.Int("syncs", 2, "number of tessera sync processes")
-	mountCount       = flag.Int("mounts", 1, "number of tessera mount processes; none run without FUSE")
+	syncCount        = flag.Int("syncs", 3, "number of tessera sync processes")
 	maxFaultDuration = flag.Duration("max-fault-duration", 2*time.Second, "upper bound of the duration of one fault")
 	writeInterval    = flag.Duration("write-interval", 100*time.Millisecond, "mean delay between the writes of one writer")
 	writerCount      = flag.Int("writers", 6, "number of writing devices")

@@ -15,7 +15,7 @@ import (
 // StartTime on the monotonic clock of the one client process.
 type record struct {
 	StartTime  time.Time
-	Interfaces map[string]string // By device: channel, sync or mount. Other devices use HTTP.
+	Interfaces map[string]string // By device: channel or sync. Other devices use HTTP.
 	Writes     []*writeRecord
 	Reads      []readRecord
 	Deliveries map[string][]delivery     `json:"-"` // By watching device, in order of arrival. Gigabytes as JSON.

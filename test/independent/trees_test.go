@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -40,24 +39,24 @@ func loadTreeModel(root string) (treeModel, error) {
 	})
 }
 
-// listDifferences describes each path other than ignoredPath at which m and actual differ.
-func (m treeModel) listDifferences(actual treeModel, ignoredPath string) (differences []string) {
+// listDifferences describes each path at which m and actual differ.
+func (m treeModel) listDifferences(actual treeModel) (differences []string) {
 	union := maps.Clone(m)
 	maps.Copy(union, actual)
 	for name := range union {
 		expectedData, isExpected := m[name]
-		if actualData, exists := actual[name]; name != ignoredPath && (isExpected != exists || expectedData != actualData) {
+		if actualData, exists := actual[name]; isExpected != exists || expectedData != actualData {
 			differences = append(differences, fmt.Sprintf("%s: expected %t with %d bytes, actual %t with %d", name, isExpected, len(expectedData), exists, len(actualData)))
 		}
 	}
 	return differences
 }
 
-// treeOperation is one change. If it is interrupted, writtenPath may have any content, and the rest is as before or after.
+// treeOperation is one change.
 type treeOperation struct {
-	description, writtenPath string
-	after                    treeModel
-	apply                    func(root string) error
+	description string
+	after       treeModel
+	apply       func(root string) error
 }
 
 func (m treeModel) chooseOperation(random *rand.Rand) treeOperation {
@@ -109,7 +108,7 @@ func (m treeModel) chooseEdit(random *rand.Rand, name string) treeOperation {
 	after := maps.Clone(m)
 	after[name] = string(data)
 	description := fmt.Sprintf("write %d bytes at %d of %s with size %d", len(patch), offset, name, size)
-	return treeOperation{description, name, after, func(root string) error {
+	return treeOperation{description, after, func(root string) error {
 		file, err := os.OpenFile(filepath.Join(root, name), os.O_WRONLY|os.O_CREATE, 0o644)
 		if err != nil {
 			return err
@@ -130,44 +129,19 @@ func syncDirectory(name string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// runGuarded calls operate, and requires that it fails only on a mount that is offline or was stopped meanwhile.
-func (c *directoryClient) runGuarded(t *testing.T, operate func() error) (isDone bool) {
-	generation := c.generation.Load()
-	err := operate()
-	if c.mountPoint == "" || generation%2 == 0 && generation == c.generation.Load() && !errors.Is(err, syscall.EIO) {
-		require.NoError(t, err)
-	}
-	return err == nil
-}
-
 // probeTree changes a tree of which member is the only writer, so its content is known at all times.
 // After the load, every client must show that content.
 func (d *directoryWorkload) probeTree(ctx context.Context, t *testing.T, member *directoryClient, random *rand.Rand) {
 	root, model, history := filepath.Join(member.treeRoot, member.id), treeModel{".": directoryMarker}, []string{}
-	loadActual := func() (actual treeModel) {
-		waitUntil(t, root+" was readable", func() bool {
-			return member.runGuarded(t, func() (err error) {
-				if actual, err = loadTreeModel(root); err == nil {
-					err = syncDirectory(root)
-				}
-				return err
-			})
-		})
-		return actual
-	}
 	describeHistory := func() string { return strings.Join(history[max(0, len(history)-40):], "\n") }
 	for ; ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(2**writeInterval) + 1))) {
 		operation := model.chooseOperation(random)
-		isDone := member.runGuarded(t, func() error { return errors.Join(operation.apply(root), syncDirectory(root)) })
-		history = append(history, fmt.Sprintf("%.2fs: %s: %t", d.getTime().Seconds(), operation.description, isDone))
-		if !isDone {
-			actual := loadActual()
-			if len(model.listDifferences(actual, operation.writtenPath)) > 0 {
-				require.Empty(t, operation.after.listDifferences(actual, operation.writtenPath), describeHistory())
-			}
-			model = actual
-		} else if model = operation.after; random.IntN(10) == 0 {
-			require.Empty(t, model.listDifferences(loadActual(), ""), describeHistory())
+		history = append(history, fmt.Sprintf("%.2fs: %s", d.getTime().Seconds(), operation.description))
+		require.NoError(t, errors.Join(operation.apply(root), syncDirectory(root)), describeHistory())
+		if model = operation.after; random.IntN(10) == 0 {
+			actual, err := loadTreeModel(root)
+			require.NoError(t, err)
+			require.Empty(t, model.listDifferences(actual), describeHistory())
 		}
 	}
 	err := member.waitUntilAcknowledged(member.treeRoot, recoveryTimeout)
@@ -180,7 +154,7 @@ func (d *directoryWorkload) probeTree(ctx context.Context, t *testing.T, member 
 		var differences []string
 		for deadline := time.Now().Add(requestTimeout); time.Now().Before(deadline); time.Sleep(retryInterval) {
 			actual, _ := loadTreeModel(filepath.Join(observer.treeRoot, member.id)) // An error leaves a difference.
-			if differences = model.listDifferences(actual, ""); len(differences) == 0 {
+			if differences = model.listDifferences(actual); len(differences) == 0 {
 				break
 			}
 		}

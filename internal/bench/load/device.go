@@ -25,7 +25,7 @@ type device struct {
 	client    *client.Client
 	cursor    atomic.Uint64
 	semaphore chan struct{}
-	// isDownloader makes the device download every new content, as sync does. The others download none, as an idle mount.
+	// isDownloader makes the device download every new content, as sync does. The others download none.
 	isDownloader bool
 	// hasWatchFailed is set when the watch has ended with a violation.
 	hasWatchFailed atomic.Bool

@@ -1,4 +1,4 @@
-// Package conflict is the conflict policy of sync and the mount: which version of a document survives, under
+// Package conflict is the conflict policy of sync: which version of a document survives, under
 // which name, and what users are told. It has no I/O. A document is a file, a symlink, a package, or a file with its companions.
 //
 //   - Different edits on both sides make the local one a conflict copy.

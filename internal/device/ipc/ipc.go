@@ -33,13 +33,6 @@ const (
 	GetStatus        Request = "get_status"
 	ConfirmDeletions Request = "confirm_deletions"
 	RestoreDeletions Request = "restore_deletions"
-	// The following are for mounts only. Flush commits the earlier changes without their delays.
-	Flush Request = "flush"
-	// GetProgress is GetStatus without a request to the server.
-	GetProgress Request = "get_progress"
-	// Pin and Unpin take a path relative to the mount point.
-	Pin   Request = "pin"
-	Unpin Request = "unpin"
 )
 
 // WithPath returns r with an argument.

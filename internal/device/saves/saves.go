@@ -1,4 +1,4 @@
-// Package saves decides, for sync and the mount, when an application's save is complete. It has no I/O.
+// Package saves decides when an application's save is complete. It has no I/O.
 // Package readbase decides on what the save is based.
 package saves
 

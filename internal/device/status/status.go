@@ -74,7 +74,4 @@ type Report struct {
 	ExcludedPaths []string `json:"excluded_paths,omitempty"`
 	// OnlyPaths, if there are any, are all that is synced.
 	OnlyPaths []string `json:"only_paths,omitempty"`
-
-	// Mount is set if Directory is a mount point. Its paths start with the name of a namespace.
-	Mount *Mount `json:"mount,omitempty"`
 }
