@@ -22,6 +22,9 @@ import (
 // maxUnreadBytes bounds the memory of one response.
 const maxUnreadBytes = 4 * wire.MaxFrameSize
 
+// subscriptionReserve is the credit that only subscriptions may spend, so that they never wait for an upload.
+const subscriptionReserve = 16 * devicewire.RequestOverhead
+
 var errChannelRetired = errors.New("the client has closed the channel")
 
 // channel is the device's end of a device channel; see package devicewire.
@@ -35,6 +38,8 @@ type channel struct {
 	// isRetired is set once the channel accepts no new stream, and goAway once the gateway has asked the device to move.
 	isRetired atomic.Bool
 	goAway    atomic.Pointer[devicewire.GoAway]
+	// isAvoided is set once requests must wait for another channel. Subscriptions stay until there is one.
+	isAvoided atomic.Bool
 	// isInterrupted is set from maxUnreportedSilence until the next frame.
 	isInterrupted atomic.Bool
 	// isOutageShared is set while every gateway lacks the backends that this one lacks.
@@ -44,8 +49,9 @@ type channel struct {
 	mutex   sync.Mutex
 	err     error // Set once the channel is closed.
 	streams map[uint32]*channelStream
-	// waiting holds the streams that lack credit, in order.
-	waiting  []*channelStream
+	// waiting and waitingWatches hold the streams that lack credit, in order.
+	waiting, waitingWatches []*channelStream
+
 	queue    devicewire.Queue
 	credit   int
 	deferred deferredRequests
@@ -111,18 +117,33 @@ func (c *channel) openStream(stream *channelStream) {
 		c.timer.Reset(c.getTimeUntilSuspicionLocked())
 	}
 	stream.message.StreamID, c.streams[c.lastStreamID] = c.lastStreamID, stream
-	c.waiting = append(c.waiting, stream)
+	stream.message.IsUrgent = stream.isWatch
+	waiting := c.getWaitingListLocked(stream)
+	*waiting = append(*waiting, stream)
 	c.spendCreditLocked()
 }
 
-func (c *channel) spendCreditLocked() {
-	count := 0
-	for ; count < len(c.waiting) && c.waiting[count].cost <= c.credit; count++ {
-		c.credit -= c.waiting[count].cost
-		c.queue.Push(&c.waiting[count].message)
+func (c *channel) getWaitingListLocked(stream *channelStream) *[]*channelStream {
+	if stream.isWatch {
+		return &c.waitingWatches
 	}
-	c.waiting = slices.Delete(c.waiting, 0, count)
+	return &c.waiting
+}
+
+func (c *channel) spendCreditLocked() {
+	c.waitingWatches = c.admitStreamsLocked(c.waitingWatches, 0)
+	c.waiting = c.admitStreamsLocked(c.waiting, subscriptionReserve)
 	c.startWriterLocked()
+}
+
+// admitStreamsLocked queues the messages of waiting while they leave reservedCredit, and returns the other streams.
+func (c *channel) admitStreamsLocked(waiting []*channelStream, reservedCredit int) []*channelStream {
+	count := 0
+	for ; count < len(waiting) && waiting[count].cost <= c.credit-reservedCredit; count++ {
+		c.credit -= waiting[count].cost
+		c.queue.Push(&waiting[count].message)
+	}
+	return slices.Delete(waiting, 0, count)
 }
 
 // cancelStream ends stream unless it has ended. Afterwards the channel no longer reads its body.
@@ -137,7 +158,8 @@ func (c *channel) cancelStream(stream *channelStream) {
 	} else if stream.message.IsQueued() {
 		c.credit += stream.cost
 	} else {
-		c.waiting = slices.DeleteFunc(c.waiting, func(other *channelStream) bool { return other == stream })
+		waiting := c.getWaitingListLocked(stream)
+		*waiting = slices.DeleteFunc(*waiting, func(other *channelStream) bool { return other == stream })
 	}
 	c.endStreamLocked(stream, context.Canceled)
 	if stream.message.Head != nil && len(c.streams) == c.subscriptionCount {
@@ -327,7 +349,7 @@ func (c *channel) closeLocked(cause error) {
 	if errors.Is(cause, io.EOF) {
 		cause = io.ErrUnexpectedEOF
 	}
-	c.err, c.waiting = cause, nil
+	c.err, c.waiting, c.waitingWatches = cause, nil, nil
 	c.isRetired.Store(true)
 	c.timer.Stop()
 	c.deferred.releaseWaiters(len(c.deferred.waiters))

@@ -62,13 +62,15 @@ type upgradeAttempt struct {
 }
 
 // connect returns the gateway in use and its channel, which is nil if the gateway lacks one.
+// A request, which passes isUrgent, waits until an avoided channel is replaced. A watch uses that channel meanwhile.
 func (c *Client) connect(ctx context.Context, isUrgent bool) (*gateway, *channel, error) {
 	for {
 		current := c.gateway.Load()
-		if active := current.getChannel(); active != nil || current.lacksChannel.Load() {
+		active := current.getChannel()
+		if active != nil && (!isUrgent || !active.isAvoided.Load()) || current.lacksChannel.Load() {
 			return current, active, nil
 		}
-		search := c.joinSearch(nil, isUrgent)
+		search := c.joinSearch(active, isUrgent)
 		select {
 		case <-search.done:
 		case <-ctx.Done():
@@ -133,7 +135,7 @@ func (s *channelSearch) run(ctx context.Context) {
 // isNeeded is false once the client has a channel that works.
 func (s *channelSearch) isNeeded() bool {
 	active := s.client.gateway.Load().getChannel()
-	return active == nil || active == s.replaced && (active.goAway.Load() != nil || active.isSilent())
+	return active == nil || active == s.replaced && (active.goAway.Load() != nil || active.isAvoided.Load() || active.isSilent())
 }
 
 // runAttempts fails once every attempt has failed.

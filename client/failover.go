@@ -42,7 +42,10 @@ func (c *Client) avoidGateway(failed *gateway, cause error) {
 	if c.gateway.Load() != failed || isResponding && !c.switchLimiter.Allow() {
 		return
 	}
-	if c.gateway.CompareAndSwap(failed, c.newSuccessor(failed)) {
+	if active != nil {
+		active.isAvoided.Store(true)
+		c.joinSearch(active, false)
+	} else if c.gateway.CompareAndSwap(failed, c.newSuccessor(failed)) {
 		failed.retireChannel()
 	}
 }
