@@ -107,12 +107,13 @@ func (d *draft) countRequiredDomains(role string) int {
 }
 
 // countPartitionsAtRisk counts the partitions that have not merged nodeID, and either are incomplete
-// or have no member whose copy is verified.
+// or have no member whose copy is verified, and those of nodeID that may lack a block.
 func (d *draft) countPartitionsAtRisk(nodeID string) int {
 	count := 0
 	for _, partition := range d.Table {
-		if slices.Contains(partition.ListUnreachable(d.getPlannedLiveness), nodeID) &&
-			(partition.IsIncomplete(d.getPlannedLiveness) || d.CountUp(partition.Complete) == 0) {
+		isUnmerged := slices.Contains(partition.ListUnreachable(d.getPlannedLiveness), nodeID)
+		if (isUnmerged && (partition.IsIncomplete(d.getPlannedLiveness) || d.CountUp(partition.Complete) == 0)) ||
+			(partition.IsHolder(nodeID) && d.Losses.Suspects[partition.ID] != 0) {
 			count++
 		}
 	}

@@ -59,9 +59,12 @@ func (n *nodeCaller) Inspect(ctx context.Context, nodeID string, request *fsckpb
 		delete(n.absences, nodeID)
 		return response, nil
 	}
-	if previous, isAbsent := n.absences[nodeID]; isAbsent {
+	switch previous, isAbsent := n.absences[nodeID]; {
+	case ctx.Err() != nil: // The end of one slice says nothing about the node, which other slices share.
+	case isAbsent && startTime.Before(previous.startTime): // Concurrent calls fail together.
+	case isAbsent:
 		n.absences[nodeID] = absence{previous.startTime, time.Now().Add(retryDelayFactor * min(time.Since(startTime), noderpc.CallTimeout)), err}
-	} else {
+	default:
 		n.absences[nodeID] = absence{startTime: time.Now(), err: err} // The first failure may be that of an old connection.
 	}
 	return nil, err

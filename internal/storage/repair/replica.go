@@ -70,6 +70,9 @@ type Config struct {
 	// GetCondemnation returns the test of whether the last GC mark condemned a block of a partition, or
 	// nil if it condemned none. It waits for any trashing that was admitted under an older map.
 	GetCondemnation func(placement.PartitionID) func(segment.Info) bool
+	// AnnounceDamage, if set, returns once a partition is suspect if this node has just lost a copy of it.
+	// Until then, the absence of that copy must not let a peer finish its reconciliation.
+	AnnounceDamage func(context.Context, placement.PartitionID) error
 	// WindowLength is about the number of blocks that a task lists at a time. Zero selects 32,768.
 	WindowLength int
 	// TrackHandOff tells GC that this node sends or adopts blocks of a partition until finish is called.
@@ -109,6 +112,9 @@ type Replica struct {
 // NewReplica returns the replica of config.NodeID.
 func NewReplica(config Config) *Replica {
 	config.WindowLength = cmp.Or(config.WindowLength, defaultWindowLength)
+	if config.AnnounceDamage == nil {
+		config.AnnounceDamage = func(context.Context, placement.PartitionID) error { return nil }
+	}
 	return &Replica{
 		config:          config,
 		copyWorkers:     semaphore.NewWeighted(int64(config.CopyWorkerCount)),

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,8 @@ func (r *Replica) Summarize(ctx context.Context, scope *repairpb.Scope) (*repair
 	if err != nil {
 		return nil, err
 	}
-	return r.summarizePartition(entry.ID, heldCopies)
+	summary, err := r.summarizePartition(entry.ID, heldCopies)
+	return summary, cmp.Or(err, r.config.AnnounceDamage(ctx, entry.ID))
 }
 
 // ListDifference returns one page of the retained blocks in buckets that differ from the caller's,
@@ -37,7 +39,7 @@ func (r *Replica) ListDifference(ctx context.Context, request *repairpb.Differen
 		return nil, err
 	}
 	page, nextBucket := listDifference(retained, request.Digests, int(request.FirstBucket), differencePageLength)
-	return &repairpb.DifferenceResponse{Refs: page.Pack(), NextBucket: uint32(nextBucket)}, nil
+	return &repairpb.DifferenceResponse{Refs: page.Pack(), NextBucket: uint32(nextBucket)}, r.config.AnnounceDamage(ctx, entry.ID)
 }
 
 // Fetch returns the requested blocks of which this node has a valid copy.
@@ -55,6 +57,11 @@ func (r *Replica) Fetch(ctx context.Context, request *repairpb.FetchRequest) (*r
 		// An unreadable block stays empty, and the caller tries its next source.
 		response.Blocks[index], err = r.readVerified(ref.Hash, r.config.Store.Read)
 		response.HasUnreadableBlocks = response.HasUnreadableBlocks || errors.Is(err, segment.ErrUnreadable)
+		if err != nil {
+			if err := r.config.AnnounceDamage(ctx, r.config.Store.FindPartition(ref.Hash)); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return response, r.config.Store.GetIndexError()
 }

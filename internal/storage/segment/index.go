@@ -98,6 +98,11 @@ func (s *Store) Lookup(hash block.Hash) (info Info, isFound bool) {
 	return info, isFound
 }
 
+// FindPartition returns the partition of hash.
+func (s *Store) FindPartition(hash block.Hash) placement.PartitionID {
+	return placement.FindPartition(hash, s.options.PartitionCount)
+}
+
 // GetRange returns the hashes of a partition.
 func (s *Store) GetRange(id placement.PartitionID) index.Range {
 	return index.GetPartitionRange(int(id), s.options.PartitionCount)

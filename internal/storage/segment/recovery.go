@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"strconv"
@@ -223,6 +224,7 @@ func (s *Store) rebuildSummary(scanned *segmentFile, fileSize int64) (summary, e
 	if err != nil {
 		return nil, err
 	}
+	s.mayLackSegments = s.mayLackSegments || hasDamagedRecords(reader, entries)
 	sectorCount := len(reader.isUnreadable)
 	if scanned.isPartiallyIndexed.Store(sectorCount > 0); sectorCount > 0 {
 		s.mayLackSegments = true
@@ -231,6 +233,20 @@ func (s *Store) rebuildSummary(scanned *segmentFile, fileSize int64) (summary, e
 		s.saveSummary(id, entries)
 	}
 	return entries, nil
+}
+
+// hasDamagedRecords reports whether file has anything but entries and padding. A torn write looks like a corrupt last record.
+func hasDamagedRecords(file io.ReaderAt, entries summary) bool {
+	var end int64
+	for stored := range entries.iterateRecords(0) {
+		if int64(stored.offset) != end {
+			return true
+		}
+		end = stored.getEnd()
+	}
+	tail := make([]byte, sectorSize)
+	byteCount, _ := file.ReadAt(tail, end) // The scan has read these bytes.
+	return slices.ContainsFunc(tail[:byteCount], func(value byte) bool { return value != 0 })
 }
 
 // saveSummary only logs a failure, whose cost is a scan of the segment or of the index.

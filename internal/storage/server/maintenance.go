@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/pacing"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
 	"github.com/tessera-drive/tessera/internal/storage/fsck"
 	"github.com/tessera-drive/tessera/internal/storage/gc"
@@ -36,7 +37,9 @@ func newMaintenance(runtime *node.Runtime, controlClient *control.Client) *maint
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tessera_repair_rate_limit_bytes_per_second", Help: "Current limit of background disk I/O.",
 	}, scheduler.Rate)
-	return &maintenance{runtime: runtime, control: controlClient, scheduler: scheduler, suspects: suspectReporter{control: controlClient}}
+	return &maintenance{runtime: runtime, control: controlClient, scheduler: scheduler, suspects: suspectReporter{
+		control: controlClient, unannouncedCounts: map[placement.PartitionID]int{},
+	}}
 }
 
 // reportDamage queues the repair of a quarantined block. The first reconciliation covers damage
@@ -50,11 +53,15 @@ func (m *maintenance) reportDamage(hash block.Hash) {
 
 // runTasks serves the maintenance RPCs and runs the background tasks until ctx ends.
 func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard *chain.Guard, chainService *chain.Service) {
+	sendReport(ctx, m.control.ReportSuspects, m.listInitialSuspects(store)) // No peer reconciles with this node before that.
 	sweeper := gc.NewSweeper(store, m.control.Map, time.Now)
 	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler, chainService.Fence.Raise)
 	service := repair.NewService(m.runtime, m.control, repair.Config{
 		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion,
 		GetCondemnation: sweeper.GetCondemnation, TrackHandOff: sweeper.TrackHandOff, TrackRepair: sweeper.TrackRepair,
+		AnnounceDamage: func(ctx context.Context, partition placement.PartitionID) error {
+			return m.suspects.announceDamage(ctx, store, partition)
+		},
 	})
 	probe := repair.NewDelayProbe(m.runtime, m.control.Map)
 	fsck.Inspector{Store: store, Replica: service.Replica}.Register(m.runtime.Server)
@@ -67,7 +74,7 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	tasks.Go(func() { reclaimer.Run(ctx) })
 	tasks.Go(func() { probe.Run(ctx, m.scheduler) })
 	tasks.Go(func() { scrubQueuedBlocks(ctx, &chainService.ScrubQueue, service.Replica) })
-	tasks.Go(func() { m.suspects.run(ctx, store, m.listInitialSuspects(store)) })
+	tasks.Go(func() { m.suspects.run(ctx, store) })
 	service.Run(ctx)
 	tasks.Wait()
 }

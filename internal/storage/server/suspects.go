@@ -32,7 +32,7 @@ func (s damageSet) listUnrepaired(store *segment.Store) (partitions []placement.
 		return !isFound
 	}
 	for partition, hashes := range s {
-		if len(hashes) == maxTrackedHashes || slices.ContainsFunc(hashes, isAbsent) {
+		if len(hashes) >= maxTrackedHashes || slices.ContainsFunc(hashes, isAbsent) {
 			partitions = append(partitions, partition)
 		}
 	}
@@ -46,6 +46,8 @@ type suspectReporter struct {
 	mutex sync.Mutex
 	// A set moves to the next field after each repairGracePeriod. reported serves a status that read the map before the report.
 	quarantined, waiting, reported damageSet
+	// unannouncedCounts counts the quarantines of each partition since announceDamage last reported it.
+	unannouncedCounts map[placement.PartitionID]int
 }
 
 func (r *suspectReporter) addDamage(hash block.Hash) {
@@ -55,6 +57,7 @@ func (r *suspectReporter) addDamage(hash block.Hash) {
 	if r.quarantined == nil {
 		r.quarantined = damageSet{}
 	}
+	r.unannouncedCounts[partition]++
 	if len(r.quarantined[partition]) < maxTrackedHashes {
 		r.quarantined[partition] = append(r.quarantined[partition], hash)
 	}
@@ -68,14 +71,35 @@ func (r *suspectReporter) hasRecentDamage(store *segment.Store) bool {
 	return slices.ContainsFunc(sets, func(set damageSet) bool { return len(set.listUnrepaired(store)) > 0 })
 }
 
-// run reports until ctx ends. It begins with a request to check initial.
-func (r *suspectReporter) run(ctx context.Context, store *segment.Store, initial []placement.PartitionID) {
-	sendReport := func(report func(context.Context, []placement.PartitionID) error, partitions []placement.PartitionID) {
-		if len(partitions) > 0 {
-			_ = retry.DoUntilSuccess(ctx, repairGracePeriod, func() error { return report(ctx, partitions) }) // Fails only when ctx ends.
-		}
+// announceDamage makes partition suspect without the grace period if store lacks a quarantined copy
+// and a holder is down. That holder may have the last one, so its removal must wait for the check.
+func (r *suspectReporter) announceDamage(ctx context.Context, store *segment.Store, partition placement.PartitionID) error {
+	r.mutex.Lock()
+	count := r.unannouncedCounts[partition]
+	recent := damageSet{partition: slices.Concat(r.quarantined[partition], r.waiting[partition])}
+	r.mutex.Unlock()
+	clusterMap := r.control.Map()
+	if holders := clusterMap.Table[partition].Holders(); count == 0 || clusterMap.CountUp(holders) == len(holders) || len(recent.listUnrepaired(store)) == 0 {
+		return nil
 	}
-	sendReport(r.control.ReportSuspects, initial)
+	err := r.control.ReportSuspects(ctx, []placement.PartitionID{partition})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil && r.unannouncedCounts[partition] == count {
+		delete(r.unannouncedCounts, partition)
+	}
+	return err
+}
+
+// sendReport returns once report has succeeded for partitions, or ctx has ended.
+func sendReport(ctx context.Context, report func(context.Context, []placement.PartitionID) error, partitions []placement.PartitionID) {
+	if len(partitions) > 0 {
+		_ = retry.DoUntilSuccess(ctx, repairGracePeriod, func() error { return report(ctx, partitions) })
+	}
+}
+
+// run reports until ctx ends.
+func (r *suspectReporter) run(ctx context.Context, store *segment.Store) {
 	for {
 		r.mutex.Lock()
 		r.quarantined, r.waiting, r.reported = nil, r.quarantined, r.waiting
@@ -83,7 +107,7 @@ func (r *suspectReporter) run(ctx context.Context, store *segment.Store, initial
 		if wait.Sleep(ctx, repairGracePeriod) != nil {
 			return
 		}
-		sendReport(r.control.ReportDamage, r.waiting.listUnrepaired(store))
+		sendReport(ctx, r.control.ReportDamage, r.waiting.listUnrepaired(store))
 	}
 }
 
