@@ -6,8 +6,8 @@
 
 **Cause.** Compaction skips it, because it may hold a last copy, and said nothing.
 
-**Fix.** Partial: a full `gc run` now lists the node as skipped, with the reason. A start that skips sectors asks for a check of its partitions.
+**Fix.** A start that skips sectors asks for a check of its partitions. Once no block lacks a copy, a full `gc run` rewrites the segment. Until then it lists the node as skipped.
 
-**Tests.** `TestFullReclaimFailsWhileAnUnreadableSegmentKeepsCollectedBlocks`.
+**Tests.** `TestFullReclaimFailsWhileAnUnreadableSegmentKeepsCollectedBlocks`, `TestSegmentWithABadSectorIsRewrittenOnceEveryBlockHasItsCopies`.
 
-**Left.** The content stays until the sectors can be read or the disk is replaced. Above 64 unreadable sectors in one segment without a summary, the node does not start, and is replaced like a dead one.
+**Left.** Above 64 unreadable sectors in one segment without a summary, the node does not start, and is replaced like a dead one.

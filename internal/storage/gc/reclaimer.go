@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tessera-drive/tessera/internal/base/pacing"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/gc/gcpb"
 	"github.com/tessera-drive/tessera/internal/storage/throttle"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -79,6 +82,13 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	}
 }
 
+// hasAllCopies also covers what this node lost at its start: it made its partitions suspect before they could reconcile.
+func hasAllCopies(clusterMap *clustermap.Map) bool {
+	return clusterMap.Losses.IsEmpty() && !slices.ContainsFunc(clusterMap.Table, func(partition *placement.Partition) bool {
+		return !partition.IsHealthy(clusterMap.GetLiveness)
+	})
+}
+
 func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, error) {
 	store := r.sweeper.store
 	// Restored metadata can reference trashed blocks, so suspension also preserves the trash.
@@ -94,6 +104,8 @@ func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, err
 		if minDeadFraction = backgroundDeadFraction; store.Stats().IsFull {
 			minDeadFraction = fullDeadFraction
 		}
+	} else if hasAllCopies(r.sweeper.getMap()) {
+		store.AbandonUnreadableSectors()
 	}
 	compactedBytes, err := store.Compact(ctx, minDeadFraction, admit)
 	if count := store.CountUnreadableSegments(); count > 0 && err == nil && !isQuick {

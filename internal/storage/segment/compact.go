@@ -62,6 +62,16 @@ func (s *Store) Compact(ctx context.Context, minDeadFraction float64, throttle f
 	return reclaimedBytes, atomicfile.SyncDirectoryOn(s.options.FS, s.options.Directory)
 }
 
+// AbandonUnreadableSectors lets Compact rewrite the segments of which Open skipped sectors. The
+// caller has proof that other nodes hold every referenced block of those sectors.
+func (s *Store) AbandonUnreadableSectors() {
+	for _, file := range s.files.list() {
+		if file.hasUnreadableSectors {
+			file.isPartiallyIndexed.Store(false)
+		}
+	}
+}
+
 // CountUnreadableSegments returns the number of segments that Compact skips because they could not be read completely.
 func (s *Store) CountUnreadableSegments() (count int) {
 	for _, file := range s.files.list() {

@@ -55,6 +55,8 @@ type segmentFile struct {
 	// isPartiallyIndexed is set if the file may hold the last copy of a block that the index lacks: a
 	// scan skipped unreadable sectors, or it is another segment. It gets no summary and is not compacted.
 	isPartiallyIndexed atomic.Bool
+	// hasUnreadableSectors is constant after Open.
+	hasUnreadableSectors bool
 	// hasFailedCompaction is set once a read error has kept Compact from deleting the file.
 	hasFailedCompaction atomic.Bool
 

@@ -227,7 +227,7 @@ func (s *Store) rebuildSummary(scanned *segmentFile, fileSize int64) (summary, e
 	s.mayLackSegments = s.mayLackSegments || hasDamagedRecords(reader, entries)
 	sectorCount := len(reader.isUnreadable)
 	if scanned.isPartiallyIndexed.Store(sectorCount > 0); sectorCount > 0 {
-		s.mayLackSegments = true
+		s.mayLackSegments, scanned.hasUnreadableSectors = true, true
 		s.options.Logger.Warn("skipped unreadable sectors of a segment", "segment", id, "sector_count", sectorCount)
 	} else {
 		s.saveSummary(id, entries)
