@@ -39,7 +39,7 @@ type Operation struct {
 	Path     string `json:"path,omitempty"`
 	// BaseRevision is the target's revision before this commit; 0 requires that
 	// it does not exist. For a directory it is any Seq that the author has seen:
-	// a move conflicts if the directory itself changed later, and a delete also
+	// a move conflicts if the directory itself changed later, and a delete or check also
 	// if anything beneath it did.
 	BaseRevision Seq `json:"base_revision"`
 

@@ -1612,6 +1612,7 @@ components:
         unoccupied `destination`. `copy` takes `source` as of `source_revision` (0 is current). `restore` gives
         the target its state at `source_revision`, and undeletes it if `base_revision` is 0. `resolve` clears
         `conflict_of`. `check` changes nothing, and conflicts unless the target exists with `base_revision`.
+        For a directory, it also conflicts if anything beneath it has changed since.
       enum: [put, symlink, mkdir, delete, move, copy, restore, resolve, check]
     Kind:
       type: string

@@ -12,4 +12,4 @@
 
 **Rejected or failed.** An fsync before the upload misses a file that equals the server's version.
 
-**Cost.** One fsync per hashed file and changed directory; not measured.
+**Cost.** One fsync per hashed file and changed directory. They run up to 32 at a time. On a machine with a busy disk, a save behind 250 new nested directories took 54 to 90 s with one at a time, 15 and 28 s with 32, and 23 to 27 s without them.

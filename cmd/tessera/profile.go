@@ -65,7 +65,7 @@ func (p profile) save() error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	p.FormatVersion = profileFormatVersion

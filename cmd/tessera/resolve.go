@@ -122,7 +122,8 @@ func planResolution(conflict api.Conflict, keptVersion string, seq api.Seq) []ap
 	conflictCopy, original := conflict.Copy, conflict.Original
 	switch {
 	case keptVersion == keepOriginal && hasTwoVersions(conflict):
-		check := api.Operation{Op: api.OpCheck, FileID: original.FileID, BaseRevision: original.Revision}
+		check := api.NewDeleteOperation(original, seq)
+		check.Op = api.OpCheck
 		return []api.Operation{check, api.NewDeleteOperation(conflictCopy, seq)}
 	case keptVersion == keepOriginal:
 		return []api.Operation{api.NewDeleteOperation(conflictCopy, seq)}

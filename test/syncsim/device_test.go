@@ -30,13 +30,14 @@ type snapshot map[string]string
 
 // device is a disk with a sync client, which may be stopped.
 type device struct {
-	world   *world
-	name    string
-	server  serverAPI
-	disk    memfs.FS // The user's access, which is not intercepted.
-	stateFS *vfs.MemFS
-	options engine.Options
-	rootID  api.FileID
+	world    *world
+	name     string
+	server   serverAPI
+	disk     memfs.FS // The user's access, which is not intercepted.
+	stateFS  *vfs.MemFS
+	options  engine.Options
+	rootID   api.FileID
+	siblings *engine.Siblings
 	// intercept, if set, is called before each disk operation and request of the client.
 	intercept func(operation, path string) error
 	isOffline bool
@@ -92,6 +93,7 @@ func (d *device) startClient() {
 		Options: d.options, Namespace: d.world.namespace, RootID: d.rootID, Database: d.database, Logger: logger, Now: d.world.getTime,
 		Server:     interceptedServer{d.server, d},
 		Accesses:   d.accesses,
+		Siblings:   d.siblings,
 		Filesystem: memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
 		StoreExclusions: func(excludedPaths []string) error {
 			err := d.interceptOperation("store exclusions", "")

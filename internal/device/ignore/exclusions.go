@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/names"
 )
 
 // WithExclusions returns a copy of r that has excludedPaths, relative to the root, as its exclusions.
@@ -61,6 +62,16 @@ func (r Rules) isExcluded(entryPath string) bool {
 	}
 	foldedPath := api.FoldName(entryPath)
 	return slices.ContainsFunc(r.excludedPaths, func(excluded string) bool { return isWithin(foldedPath, excluded) })
+}
+
+// isExcludedInOriginal reports whether entryPath is in the conflict copy of a package, and the original omits that member.
+func (r Rules) isExcludedInOriginal(entryPath string) bool {
+	for ancestor := path.Dir(entryPath); ancestor != path.Dir(ancestor); ancestor = path.Dir(ancestor) {
+		if originalPath := names.RemoveConflictLabels(ancestor); names.IsPackage(path.Base(ancestor)) && !r.isExcluded(originalPath) && r.isExcluded(originalPath+entryPath[len(ancestor):]) {
+			return true
+		}
+	}
+	return false
 }
 
 // MoveExclusions returns the exclusions that replace those at and beneath

@@ -65,7 +65,7 @@ func (r Rules) IsIgnored(path string, isDirectory bool) bool {
 	}
 	originalPath := names.RemoveConflictLabels(path)
 	isSelected := r.isSelected(path, isDirectory) || r.isSelected(originalPath, isDirectory)
-	if isExcluded := r.isExcluded(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
+	if isExcluded := r.isExcluded(path) || originalPath != path && r.isExcludedInOriginal(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
 		return isExcluded
 	}
 	formerPath := names.RemoveRecoveredLabels(originalPath) // A recovered package has the ignored files of the original.

@@ -12,6 +12,11 @@ import (
 
 // Open opens or creates the database in directory.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
+	return pebble.Open(directory, NewOptions(filesystem, logger))
+}
+
+// NewOptions returns the options of Open.
+func NewOptions(filesystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS: filesystem, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatVirtualSSTables,
 		CacheSize: 24 << 20, MemTableSize: 8 << 20, MaxOpenFiles: 128,
@@ -19,7 +24,7 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*pebble.DB,
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	return pebble.Open(directory, options)
+	return options
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

@@ -12,7 +12,7 @@ import (
 
 const stallRetryInterval = 250 * time.Millisecond
 
-// StallingFS retries writes while the volume is full or the directory is absent.
+// StallingFS retries writes while the volume is full or the directory is absent or unwritable.
 // Pebble treats a failed log write as fatal, so without it a full disk would end the process.
 type StallingFS struct {
 	vfs.FS
@@ -33,7 +33,8 @@ func (s *StallingFS) GetStallError() error {
 
 func (s *StallingFS) retryOperation(operation func() error) error {
 	isRetryable := func(err error) bool {
-		return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, fs.ErrNotExist)
+		return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, fs.ErrNotExist) ||
+			errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 	}
 	err := operation()
 	if isRetryable(err) {
@@ -60,9 +61,14 @@ func (s *StallingFS) Create(name string, category vfs.DiskWriteCategory) (file v
 	return s.wrapFile(file, err)
 }
 
-// ReuseForWrite implements vfs.FS.
+// ReuseForWrite implements vfs.FS, which allows it to remove oldName and create newName.
 func (s *StallingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return s.wrapFile(s.FS.ReuseForWrite(oldName, newName, category))
+	if file, err := s.FS.ReuseForWrite(oldName, newName, category); err == nil {
+		return s.wrapFile(file, nil)
+	}
+	file, err := s.Create(newName, category)
+	_ = s.Remove(oldName) // Pebble removes an obsolete log at its next start.
+	return file, err
 }
 
 // Unwrap implements vfs.FS.

@@ -76,6 +76,9 @@ func (i Info) Fingerprint() Fingerprint {
 	return Fingerprint{Identity: i.Identity, Stamp: stamp}
 }
 
+// GetWatchKey identifies a directory while its volume is mounted. Identity alone does not: a Btrfs snapshot has those of its source.
+func (i Info) GetWatchKey() uint64 { return i.Identity + i.Device }
+
 // IsExecutable reports whether the owner may execute the entry.
 func (i Info) IsExecutable() bool { return i.Permissions&0o100 != 0 }
 

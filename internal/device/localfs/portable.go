@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -47,9 +48,12 @@ func openPortableRoot(directory string) (*portableRoot, error) {
 		return nil, err
 	}
 	var traits Traits
-	lower, lowerErr := root.Lstat(names.StateDirectory)
-	upper, upperErr := root.Lstat(strings.ToUpper(names.StateDirectory))
-	traits.IsCaseInsensitive = lowerErr == nil && upperErr == nil && os.SameFile(lower, upper)
+	// libfuse gives each spelling its own inode number, so only a listing shows that there is one entry.
+	upperName := strings.ToUpper(names.StateDirectory)
+	if _, err := root.Lstat(upperName); err == nil {
+		entries, _ := fs.ReadDir(root.FS(), ".") // The scan reports the error.
+		traits.IsCaseInsensitive = !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == upperName })
+	}
 	traits.LacksExecutableBit = !probeExecutableBit(root)
 	return &portableRoot{root: root, traits: traits}, nil
 }
@@ -218,7 +222,7 @@ func (p *portableRoot) Rename(oldPath, newPath string) error {
 		return err
 	}
 	if occupant, err := p.Stat(newPath); err == nil {
-		if occupant.Identity == source.Identity && api.FoldName(oldPath) == api.FoldName(newPath) {
+		if (p.traits.IsCaseInsensitive || occupant.Identity == source.Identity) && api.FoldName(oldPath) == api.FoldName(newPath) {
 			return p.renameCase(oldPath, newPath, source)
 		}
 		return &fs.PathError{Op: "rename", Path: newPath, Err: fs.ErrExist}
@@ -246,13 +250,21 @@ func getTemporaryPath(entryPath string, source Info) string {
 	return JoinPath(path.Dir(entryPath), names.FormatTemporaryName(path.Base(entryPath), int(source.Identity&math.MaxInt32)))
 }
 
+// entryCacheTimeout exceeds the second for which the kernel caches that another spelling exists on a FUSE volume.
+const entryCacheTimeout = 1500 * time.Millisecond
+
 // renameCase uses an intermediate name, because rename(2) does nothing if both paths name one file, as on exFAT in Linux.
 func (p *portableRoot) renameCase(oldPath, newPath string, source Info) error {
 	temporaryPath := getTemporaryPath(newPath, source)
 	if err := p.Rename(oldPath, temporaryPath); err != nil {
 		return err
 	}
-	if err := p.Rename(temporaryPath, newPath); err != nil {
+	err := p.Rename(temporaryPath, newPath)
+	for deadline := time.Now().Add(entryCacheTimeout); errors.Is(err, fs.ErrExist) && time.Now().Before(deadline); {
+		time.Sleep(entryCacheTimeout / 20)
+		err = p.Rename(temporaryPath, newPath)
+	}
+	if err != nil {
 		return errors.Join(err, p.Rename(temporaryPath, oldPath))
 	}
 	return nil

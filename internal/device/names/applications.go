@@ -9,6 +9,9 @@ import (
 // StateDirectory is the directory, in the root of a synced directory, that holds the client's state.
 const StateDirectory = ".tessera"
 
+// BindingName is the file in StateDirectory that makes a directory a synced one.
+const BindingName = "binding.json"
+
 // IsSystemMetadata reports whether name is a file that a file manager or SQLite creates and can create again.
 func IsSystemMetadata(name string) bool {
 	return name == ".DS_Store" || isSharedMemoryIndex(name) ||

@@ -2,6 +2,7 @@ package names
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 )
@@ -11,6 +12,11 @@ const SharedMemorySuffix = "-shm"
 
 // sharedMemoryVersion starts that index, in the byte order of the machine.
 const sharedMemoryVersion = 3007000
+
+// IsDatabaseLog reports whether name may be the log or rollback journal of a database.
+func IsDatabaseLog(name string) bool {
+	return strings.HasSuffix(name, "-wal") || strings.HasSuffix(name, "-journal") || strings.HasSuffix(name, ".wal")
+}
 
 // DatabaseHeader is the start of a file.
 type DatabaseHeader [api.DatabaseHeaderSize]byte

@@ -68,5 +68,10 @@ func GetLockMatcher(name string) func(siblingName string) bool {
 	}
 }
 
+// IsDeviceLocalLock reports whether entryPath is a lock file that is not synced. Earlier releases synced some of them.
+func IsDeviceLocalLock(entryPath string) bool {
+	return isEditorLockFile(path.Base(entryPath)) || IsRepositoryLock(entryPath)
+}
+
 // MayBeLock is true for every name that ListLockNames or GetLockMatcher accepts.
 func MayBeLock(name string) bool { return isEditorLockFile(name) || len(ListLockedNames(name)) > 0 }

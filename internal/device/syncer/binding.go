@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,7 +20,7 @@ const formatVersion = 2
 
 // Entries of the state directory.
 const (
-	bindingName      = "binding.json"
+	bindingName      = names.BindingName
 	databaseName     = "state"
 	processLockName  = "sync.lock"
 	databaseLockName = "state.lock"
@@ -57,6 +58,9 @@ func ReadBinding(directory string) (binding Binding, err error) {
 	err = atomicfile.ReadVersionedJSON(getStatePath(directory, bindingName), formatVersion, &binding)
 	if errors.Is(err, fs.ErrNotExist) {
 		return binding, fmt.Errorf("%s is %w, or its volume is not mounted", directory, ErrNotSynced)
+	}
+	if _, isDamaged := errors.AsType[*json.SyntaxError](err); isDamaged {
+		return Binding{}, fmt.Errorf("%s is %w until sync is started again: %w", directory, ErrNotSynced, err)
 	}
 	return binding, err
 }

@@ -6,13 +6,15 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 )
 
 // createStateDirectory makes a read-only directory an import, whose state is temporary: the next
 // volume at that path may be another one, and its files must not be taken for changes to these.
 func (s *supervisor) createStateDirectory() (cleanUp func(), err error) {
 	s.directory.stateParent = s.directory.Path
-	err = os.MkdirAll(s.directory.getStatePath(""), 0o700)
+	err = atomicfile.CreateDirectory(s.directory.getStatePath(""), 0o700)
 	if !errors.Is(err, syscall.EROFS) && !errors.Is(err, fs.ErrPermission) {
 		return func() {}, err
 	}

@@ -22,7 +22,8 @@ const (
 	rescanInterval = 5 * time.Minute
 	pollInterval   = time.Second
 	// The time between periodic reports is at least this multiple of their duration.
-	reportIdleFactor = 200
+	reportIdleFactor    = 200
+	maxConcurrentFsyncs = 32
 )
 
 var errPollingRequested = errors.New("--poll is set")
@@ -43,11 +44,12 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 		return errRootMissing
 	}
 	var jobs sync.WaitGroup
-	config := engine.Config{Options: s.config.Options, Server: s.config.Client, Logger: s.logger, StartJob: jobs.Go, Siblings: s.siblings}
+	config := engine.Config{Options: s.config.Options, Server: s.config.Client, Logger: s.logger, StartJob: jobs.Go, Siblings: s.siblings, MaxConcurrentFsyncs: maxConcurrentFsyncs}
 	if !s.config.IsOnce && !s.config.IsPolling {
 		current.watcher = watcher.Start(s.directory.Path, inbox.RequestScan)
 		defer current.watcher.Close()
 		config.WatchDirectory = current.watcher.WatchDirectory
+		config.IsWatched = func() bool { return current.watcher.GetFailure() == nil }
 		if tracker, err := accesswatch.Start(s.directory.Path); err == nil {
 			config.Accesses = tracker
 			defer tracker.Close()

@@ -65,7 +65,7 @@ func newSupervisor(shared *process, directory Directory) *supervisor {
 }
 
 func (s *supervisor) runSessions(ctx context.Context) error {
-	if err := os.MkdirAll(s.directory.Path, 0o777); err != nil {
+	if err := atomicfile.CreateDirectory(s.directory.Path, 0o777); err != nil {
 		return err
 	}
 	cleanUp, err := s.createStateDirectory()
@@ -112,6 +112,12 @@ func (s *supervisor) claimDirectory() (*flock.Flock, error) {
 	stored, err := ReadBinding(s.directory.Path)
 	if errors.Is(err, atomicfile.ErrUnsupportedFormat) {
 		return nil, errors.Join(err, lock.Close())
+	}
+	// The state does not name its namespace, so it is valid only with its binding.
+	if errors.Is(err, ErrNotSynced) || err == nil && (stored.Namespace != binding.Namespace || stored.RootID != binding.RootID) {
+		if err := os.RemoveAll(s.directory.getStatePath(databaseName)); err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
 	}
 	if !reflect.DeepEqual(stored, binding) {
 		// The .gitignore keeps the state out of a repository at the root.

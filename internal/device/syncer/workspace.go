@@ -64,7 +64,11 @@ func (o workspaceOpener) openWorkspace(ctx context.Context) (_ *workspace, err e
 	config := o.config
 	config.Namespace, config.ExcludedPaths, config.Filesystem, config.Now = o.directory.Namespace, o.directory.ExcludedPaths, opened.filesystem, time.Now
 	config.RootID, config.OnlyPaths, config.IsUploadOnly = o.directory.RootID, o.directory.OnlyPaths, o.directory.isImport()
-	if config.Database, err = statedb.Open(o.stateFS, o.directory.getStatePath(databaseName), config.Logger); err == nil {
+	openDatabase := statedb.Open
+	if config.IsReadOnly {
+		openDatabase = statedb.OpenReadOnly
+	}
+	if config.Database, err = openDatabase(o.stateFS, o.directory.getStatePath(databaseName), config.Logger); err == nil {
 		opened.resources = append(opened.resources, config.Database)
 		opened.engine, err = engine.New(config, o.inbox)
 	}

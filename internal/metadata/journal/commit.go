@@ -141,7 +141,7 @@ func (t *transaction) checkPreconditions(step *operation, target *entry) *refusa
 		return nil
 	}
 	revision := t.getRequiredBase(step, target)
-	if target.isDirectory() && op == api.OpDelete {
+	if target.isDirectory() && (op == api.OpDelete || op == api.OpCheck) {
 		revision = max(revision, t.getLastChangeBeneath(target))
 	}
 	isCurrent := step.BaseRevision == revision

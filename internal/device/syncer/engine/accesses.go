@@ -24,7 +24,7 @@ type accessLog struct {
 	// onDescriptorEvent is called for readbase.Opened and readbase.Released.
 	onDescriptorEvent func(node *tree.Node, kind readbase.EventKind)
 
-	directories map[uint64]*tree.Node // By identity.
+	directories map[uint64]*tree.Node // By watch key.
 	// overwritten holds the files of each pinned document that were written here. Reading one of them says nothing about the base.
 	overwritten map[*tree.Node]map[*tree.Node]struct{}
 	// modified holds the files that a scan found changed, until the events that preceded the scan are applied.
@@ -69,7 +69,7 @@ func (l *accessLog) watchDirectory(path string, identity uint64) {
 }
 
 func (l *accessLog) trackNode(node *tree.Node) {
-	switch identity := node.Fingerprint.Identity; {
+	switch identity := node.GetWatchKey(); {
 	case l.source == nil:
 	case node.IsDirectory() && node.Local != nil:
 		l.directories[identity] = node
@@ -129,7 +129,7 @@ func (l *accessLog) setOverwritten(node *tree.Node, isOverwritten bool) {
 // findFile falls back to the remote tree for a file that is absent between the steps of a save.
 func (l *accessLog) findFile(event readbase.Event) *tree.Node {
 	location := tree.Location{Parent: l.directories[event.DirectoryIdentity], Name: event.Name}
-	if event.DirectoryIdentity == l.trees.Root().Fingerprint.Identity {
+	if event.DirectoryIdentity == l.trees.Root().GetWatchKey() {
 		location.Parent = l.trees.Root()
 	}
 	if location.Parent == nil {
@@ -242,7 +242,7 @@ func (l *accessLog) recordReplacement(node *tree.Node) {
 
 // applyEventsUntilRename applies the events that precede the engine's rename to location. They concern the previous entry.
 func (l *accessLog) applyEventsUntilRename(location tree.Location) {
-	rename := readbase.Event{Kind: readbase.Written, DirectoryIdentity: location.Parent.Fingerprint.Identity, Name: location.Name}
+	rename := readbase.Event{Kind: readbase.Written, DirectoryIdentity: location.Parent.GetWatchKey(), Name: location.Name}
 	l.unresolved = l.applyEvents(l.unresolved) // They are earlier, and may name a package that was just installed.
 	events := l.takeEvents()
 	splitIndex := slices.Index(events, rename) + 1 // After an earlier write, the rename would have been undone.

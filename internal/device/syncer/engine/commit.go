@@ -21,7 +21,7 @@ import (
 const (
 	preferredOperationCount = api.MaxOperationsPerCommit / 4
 	preferredRefCount       = api.MaxRefsPerCommit / 4
-	guardOperationCount     = 2
+	guardOperationCount     = 3
 )
 
 // commitBatch is the commit that a planning pass assembles.
@@ -102,7 +102,14 @@ type committer struct {
 	jobs  *jobScheduler
 
 	batch commitBatch
+	// probeTimeout is positive while commits are unavailable. It limits how long one keeps the engine from applying remote changes.
+	probeTimeout time.Duration
 }
+
+const initialProbeTimeout = 2 * time.Second
+
+// errCommitCanceled wraps a failure that cancelCommit has made final.
+var errCommitCanceled = errors.New("the commit is canceled")
 
 func (c *committer) getBaseRevision(node *tree.Node) api.Seq {
 	if node.IsDirectory() {
@@ -173,7 +180,7 @@ func (c *committer) sendPendingCommit(ctx context.Context) error {
 		return nil
 	}
 	result, err := c.sendCommit(ctx, commit)
-	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && isRefusalOfOperations(problem) {
+	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && (isRefusalOfOperations(problem) || errors.Is(err, errCommitCanceled)) {
 		c.handleRefusal(commit, problem)
 	} else if err != nil {
 		return err
@@ -195,12 +202,34 @@ func (c *committer) sendCommit(ctx context.Context, commit *statedb.PendingCommi
 	for _, attached := range request.Blocks {
 		c.transfers.UploadedBytes.Add(int64(attached.Size))
 	}
-	result, err := c.config.Server.Commit(ctx, c.config.Namespace, request)
+	result, err := c.attemptCommit(ctx, request)
 	switch code := api.GetCode(err); {
+	case code == api.CodeUnavailable: // The cancellation needs no storage node.
+		return c.cancelCommit(ctx, request, errors.Join(err, errCommitCanceled))
 	case len(request.Blocks) > 0 && (code == api.CodeStorageFull || code == api.CodeInvalidBlock || code == api.CodeTooLarge):
 		return c.sendCommit(ctx, commit)
 	case code == api.CodeMissingBlocks || code == api.CodeStorageFull:
 		return c.cancelCommit(ctx, request, err)
+	}
+	return result, err
+}
+
+func (c *committer) attemptCommit(ctx context.Context, request client.Commit) (api.CommitResult, error) {
+	attemptContext := ctx
+	if c.probeTimeout > 0 {
+		var cancel context.CancelFunc
+		attemptContext, cancel = context.WithTimeout(ctx, c.probeTimeout)
+		defer cancel()
+	}
+	result, err := c.config.Server.Commit(attemptContext, c.config.Namespace, request)
+	switch {
+	case api.GetCode(err) == api.CodeUnavailable:
+		c.probeTimeout = initialProbeTimeout
+	case err != nil && api.GetCode(err) == "" && attemptContext.Err() != nil && ctx.Err() == nil:
+		err = api.NewProblem(api.CodeUnavailable, "the commit had no reply within %s", c.probeTimeout)
+		c.probeTimeout *= 2 // The link may be slow.
+	case err == nil && slices.ContainsFunc(request.Operations, func(operation api.Operation) bool { return operation.Op == api.OpPut }):
+		c.probeTimeout = 0
 	}
 	return result, err
 }
@@ -254,8 +283,8 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 	node.SetFlag(tree.UnsentConflict|tree.OverwrittenByMove, false)
 	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
 	c.jobs.forgetNode(node)
-	c.trees.SetFileID(node, result.FileID)
 	c.trees.SetSynced(node, effect.Synced)
+	c.trees.SetFileID(node, result.FileID)
 }
 
 // handleRefusal delays the refused operation and queues the others, so that one bad entry does not stall the rest.

@@ -24,6 +24,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	e.aliases = &aliasTable{syncedDirectory: directory, copies: e.copies, filesystem: aliasedFilesystem}
 	e.saves = &saveChecker{
 		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, copies: e.copies, stagedChanges: map[*tree.Node]map[bool]stagedChange{},
+		unreadDeletions: map[string]unreadDeletion{},
 	}
 	e.disk = &diskWriter{syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
 	e.commits = &committer{syncedDirectory: directory, holds: e.holds, jobs: e.jobs}

@@ -39,26 +39,14 @@ type conflictResolver struct {
 // resolveEditConflict executes planner.CopyConflict, unless one version turns out to precede the other.
 // That happens when the base is lost or stale: after a crash, or a restore of the client or the server.
 func (r *conflictResolver) resolveEditConflict(ctx context.Context, node *tree.Node) error {
-	if node.Kind != localfs.KindFile {
-		return r.makeConflictCopy(ctx, node)
-	}
 	changes := planner.DescribeChanges(node)
 	if changes.IsLockFile = r.usage.isLockFile(node); conflict.Resolve(changes) == conflict.KeepSeparate {
 		return errLockContended
 	}
-	isAncestor := node.Synced == nil && r.config.Database.IsFormerVersion(node.GetPath(tree.Local), node.Remote.Content)
-	switch downloaded, err := r.restoration.findUnrecordedDownload(ctx, node); {
-	case err != nil:
+	if isFound, err := r.restoration.findLostBases(ctx, r.trees.ListSubtree(tree.Local, node)); isFound || err != nil {
 		return err
-	// A rollback has the content and mtime of an ancestor, but has replaced the local version after all that this device knew.
-	case downloaded != nil && (!isAncestor || downloaded.replacementTime > r.state.FormerCursorTime):
-		r.restoration.adoptVersion(node, node.Local.Content)
-	case isAncestor:
-		r.trees.SetSynced(node, node.Local.WithContent(node.Remote.Content))
-	default:
-		return r.makeConflictCopy(ctx, node)
 	}
-	return nil
+	return r.makeConflictCopy(ctx, node)
 }
 
 // makeConflictCopy moves the local version of a file or package aside, and puts the remote one at its path.

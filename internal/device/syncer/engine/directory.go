@@ -42,8 +42,9 @@ type syncedDirectory struct {
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
 	unsyncedDirectories map[*tree.Node]struct{}
 	// editedDirectories have entries that an application changed, and may not have fsynced.
-	editedDirectories map[*tree.Node]struct{}
-	saveError         error // Of saveScanProgress and addExclusion.
+	editedDirectories  map[*tree.Node]struct{}
+	isDirectorySyncDue bool
+	saveError          error // Of saveScanProgress and addExclusion.
 }
 
 // remoteState is what the engine knows about the server besides the remote tree.
@@ -77,11 +78,9 @@ func (d *syncedDirectory) saveState() error {
 		return err
 	}
 	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor
-	for _, directory := range listSortedNodes(d.unsyncedDirectories) {
-		var err error
-		if directory.Local != nil {
-			err = d.config.Filesystem.SyncDirectory(directory.GetPath(tree.Local))
-		}
+	directories := listSortedNodes(d.unsyncedDirectories)
+	for index, err := range d.syncDirectories(directories) {
+		directory := directories[index]
 		switch {
 		case localfs.IsAbsent(err) && d.state.Commit == nil:
 			// The directory has just moved. Nothing is saved until a scan has found it.

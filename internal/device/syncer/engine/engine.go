@@ -80,8 +80,12 @@ type Config struct {
 	Now func() time.Time
 	// StartJob runs job later or concurrently. The owner waits for all jobs before it closes Database.
 	StartJob func(job func())
+	// MaxConcurrentFsyncs bounds the goroutines that a step or job starts for fsyncs, and waits for. With 0 the engine is deterministic.
+	MaxConcurrentFsyncs int
 	// WatchDirectory, if set, is called before a directory is listed.
 	WatchDirectory func(path string, identity uint64)
+	// IsWatched, if set, reports whether the owner requests a scan of each change.
+	IsWatched func() bool
 	// Accesses, if set, reports what applications read. Without it, a save is based on the revision on disk.
 	Accesses accesswatch.Tracker
 	// IsUploadOnly omits the remote entries that have no local one.
@@ -157,7 +161,10 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 	}
 	e.aliases.restoreAliases()
 	e.accesses.restoreBases()
-	e.local.recoverDisplacedEntries()
+	if !config.IsReadOnly {
+		e.local.recoverDisplacedEntries()
+		e.disk.removeDownloadedLocks()
+	}
 	e.RequestScan(".", true)
 	return e, nil
 }
@@ -176,7 +183,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.executor.renamedFiles.trackNode(node)
 	e.accesses.trackNode(node)
 	setMembership(e.mountPoints, node, node.Local != nil && node.HasFlag(tree.MountPoint))
-	e.config.Siblings.trackNode(e.config.Namespace, node)
+	e.config.Siblings.trackNode(e.config.Namespace, node, e.config.Now)
 }
 
 func setMembership(set map[*tree.Node]struct{}, node *tree.Node, isMember bool) {

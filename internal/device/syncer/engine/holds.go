@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -209,7 +210,7 @@ func (g *changeGuard) checkDeletable(root *tree.Node) error {
 		if target := g.findBlockedMoveTarget(node); target != nil {
 			return fmt.Errorf("%q was moved to %q, which is blocked, so the server keeps it", node.GetPath(tree.Remote), target.GetPath(tree.Local))
 		}
-		if omittedPath := g.scanner.FindOmittedPath(node); omittedPath != "" {
+		if omittedPath := cmp.Or(g.scanner.FindOmittedPath(node), g.config.Siblings.takeOmittedPath(g.config.Namespace, node)); omittedPath != "" {
 			return newMoveError(node, omittedPath)
 		}
 		if unreadablePath := g.scanner.FindUnreadableDirectory(g.state.PresenceTime); unreadablePath != "" {

@@ -257,7 +257,7 @@ func (s *jobScheduler) launchJob(ctx context.Context, selected lane, launched *j
 		switch launched.kind {
 		case hashJob:
 			s.transfers.HashFiles(ctx, launched.files, s.config.Now(), s.config.SettleDelay)
-			syncHashedFiles(s.config.Filesystem, launched.files)
+			s.syncHashedFiles(launched.files)
 		case verifyJob:
 			s.verifyFiles(ctx, launched.files)
 		case compareJob:

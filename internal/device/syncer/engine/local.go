@@ -113,7 +113,7 @@ func (w *diskWriter) setInstalledEntry(node *tree.Node, version *tree.Entry, fin
 	if node.Fingerprint.Identity != fingerprint.Identity { // A package keeps the inodes of its unchanged files.
 		node.Verification = tree.Verified
 	}
-	node.Fingerprint = fingerprint
+	node.Fingerprint, node.Device = fingerprint, version.Parent.Device
 	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove|tree.PresumedUnwritten, false)
 	w.trees.SetEntries(node, version, version, node.Remote)
 	if fingerprint.Stamp == 0 { // A directory, which needs a watch, or a file that has already changed.
@@ -134,7 +134,7 @@ func (w *diskWriter) makeLocalDirectory(node *tree.Node) error {
 		return w.convertCreationError(path, err)
 	}
 	w.recordInstalledVersion(node, node.Remote, info.Fingerprint())
-	w.accesses.watchDirectory(path, info.Identity) // A read may precede the scan.
+	w.accesses.watchDirectory(path, info.GetWatchKey()) // A read may precede the scan.
 	return nil
 }
 
@@ -174,7 +174,9 @@ func (w *diskWriter) moveLocal(node *tree.Node, destination tree.Location) error
 	if err := w.usage.checkUnused(node); err != nil {
 		return err // The application would save to the old path.
 	}
-	w.removeExcludedDescendants(node)
+	if err := w.removeExcludedDescendants(node); err != nil {
+		return err
+	}
 	if err := w.renameEntry(node, destination); errors.Is(err, syscall.EXDEV) {
 		w.accesses.recordReadPaths(node, node.GetPath(tree.Local))
 		return w.splitSubtree(node, true)
@@ -236,6 +238,20 @@ func (w *diskWriter) removeFile(node *tree.Node) error {
 	return area.RemoveEntry(node.GetPath(tree.Local), staging.Snapshot{".": info})
 }
 
+// removeDownloadedLocks precedes the first scan, which ignores them. They would then pass for the locks of applications on this device.
+func (w *diskWriter) removeDownloadedLocks() {
+	for node := range w.trees.All() {
+		if node.Local == nil || node.Local != node.Synced || node.IsDirectory() || node.HasFlag(tree.AuthoredHere) {
+			continue
+		}
+		if lockPath := node.GetPath(tree.Local); names.IsDeviceLocalLock(lockPath) && w.jobs.verifyWithoutJob(node) {
+			if err := w.deleteLocal(node); err != nil && !errors.Is(err, localfs.ErrChanged) {
+				w.addNotice(lockPath, fmt.Sprintf("is another device's lock file; delete it: %v", err))
+			}
+		}
+	}
+}
+
 // removeDirectory removes a directory that holds nothing but system metadata.
 func (w *diskWriter) removeDirectory(node *tree.Node) error {
 	if err := w.verifyDirectory(node); err != nil {
@@ -259,10 +275,14 @@ func (w *diskWriter) removeDirectory(node *tree.Node) error {
 
 // removeExcludedDescendants precedes the move of a directory, after which they would look like files that the user
 // has excluded and keeps. One that cannot be removed at once is kept in that way.
-func (w *diskWriter) removeExcludedDescendants(directory *tree.Node) {
+func (w *diskWriter) removeExcludedDescendants(directory *tree.Node) error {
 	for _, node := range slices.Backward(w.trees.ListSubtree(tree.Local, directory)[1:]) {
+		if w.jobs.running[node] != "" && w.isExcluded(node) {
+			return errPostponed
+		}
 		if node.Local == node.Synced && w.isExcluded(node) && len(w.trees.ListChildren(tree.Local, node)) == 0 && w.jobs.running[node] == "" && w.jobs.verifyWithoutJob(node) {
 			_ = w.deleteLocal(node)
 		}
 	}
+	return nil
 }

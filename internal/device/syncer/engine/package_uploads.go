@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -208,6 +209,9 @@ func (u *uploader) uploadPackage(ctx context.Context, root *tree.Node, members [
 	if slices.ContainsFunc(members, u.isChangeRecent) {
 		return errPostponed // The application may be about to write the next file of the same save.
 	}
+	if err := u.checkScanned(root); err != nil {
+		return err
+	}
 	if err := u.saves.checkSave(ctx, root, members); err != nil {
 		return err
 	}
@@ -231,8 +235,37 @@ func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []
 	// An operation on the primary file of a group is its own guard.
 	needsGuard := root.IsDirectory() || root.Local != nil && root.Remote != nil && u.commits.batch.actions[root] == planner.None
 	if needsGuard && len(u.commits.batch.commit.Operations) > operationCount {
+		u.copyExcludedMembers(root)
 		u.addPackageGuard(root)
 	}
+}
+
+// copyExcludedMembers makes the new conflict copy root whole on the server, with the files of the original that this device leaves out.
+func (u *uploader) copyExcludedMembers(root *tree.Node) {
+	original := u.trees.FindByFileID(root.ConflictOf)
+	if root.Remote != nil || !root.IsDirectory() || original == nil || original.Remote == nil || u.isExcluded(original) {
+		return
+	}
+	parentID, copyPath := getRemoteAddress(root.Local.Location)
+	for _, member := range u.trees.ListSubtree(tree.Remote, original)[1:] {
+		relativePath := getRelativePath(tree.Remote, original, member)
+		hasRoom := len(u.commits.batch.commit.Operations) < api.MaxOperationsPerCommit-guardOperationCount
+		if !member.IsDirectory() && u.isExcluded(member) && hasRoom && u.isPathFree(root, relativePath) {
+			operation := api.Operation{Op: api.OpCopy, ParentID: parentID, Path: copyPath + "/" + relativePath, SourceFileID: member.FileID, SourceRevision: member.Revision}
+			u.commits.batch.appendOperation(operation, u.trees.Root(), nil)
+		}
+	}
+}
+
+// isPathFree reports whether a file can be created at relativePath beneath the local directory parent.
+func (u *uploader) isPathFree(parent *tree.Node, relativePath string) bool {
+	name, remainder, hasRemainder := strings.Cut(relativePath, "/")
+	for occupant := range u.trees.FindOccupants(tree.Local, tree.Location{Parent: parent, Name: name}) {
+		if !hasRemainder || !occupant.IsDirectory() || !u.isPathFree(occupant, remainder) {
+			return false
+		}
+	}
+	return true
 }
 
 // isChangeRecent reports whether the local file of node changed within RemovalDelay, and schedules a pass for when that ends.
@@ -254,6 +287,9 @@ func (u *uploader) addPackageGuard(root *tree.Node) {
 	if root.Remote == nil {
 		u.commits.batch.appendOperation(u.commits.newMoveOperation(root, root.Local.Location), u.trees.Root(), nil)
 		return
+	}
+	if root.IsDirectory() { // Other clients change a member without advancing the revision of root.
+		u.commits.batch.appendOperation(api.Operation{Op: api.OpCheck, FileID: root.FileID, BaseRevision: u.commits.getBaseRevision(root)}, u.trees.Root(), nil)
 	}
 	temporaryName := u.findTemporaryLocation(root.Remote.Location).Name
 	for _, operation := range conflict.NewGuard(root.FileID, u.commits.getBaseRevision(root), root.Remote.Parent.FileID, root.Remote.Name, temporaryName) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -78,6 +79,55 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 	return err
 }
 
+// deletePackage removes a package in one step, unless it has ignored entries, which stay.
+func (d *packageDownloader) deletePackage(ctx context.Context, root *tree.Node, members []*tree.Node) error {
+	if err := d.usage.checkUnused(root); err != nil {
+		return err
+	}
+	current, err := d.getStagingArea(root.Local.Parent).TakeSnapshot(root.GetPath(tree.Local))
+	if err = cmp.Or(err, d.checkScanned(root)); err != nil {
+		return err
+	}
+	differs := func(member *tree.Node) bool {
+		return member.HasFlag(tree.MountPoint) || current[getRelativePath(tree.Local, root, member)].Fingerprint() != member.Fingerprint
+	}
+	if len(current) != len(members) || slices.ContainsFunc(members, differs) {
+		d.advanceMembers(ctx, members)
+		return nil
+	}
+	if err := d.getStagingArea(root.Local.Parent).RemoveEntry(root.GetPath(tree.Local), current); err != nil {
+		return err
+	}
+	d.accesses.recordDeparture(root)
+	d.unsyncedDirectories[root.Local.Parent] = struct{}{}
+	for _, member := range slices.Backward(members) {
+		d.trees.SetEntries(member, nil, nil, nil)
+	}
+	return nil
+}
+
+// checkScanned returns localfs.ErrChanged if the subtree root has a change that no scan has found yet, as with polling.
+func (d *syncedDirectory) checkScanned(root *tree.Node) error {
+	for _, directory := range d.trees.ListSubtree(tree.Local, root) {
+		if !directory.IsDirectory() || d.scanner.GetListingError(directory) != nil {
+			continue
+		}
+		directoryPath := directory.GetPath(tree.Local)
+		entries, err := d.config.Filesystem.ReadDirectory(directoryPath)
+		if localfs.IsAbsent(err) {
+			return localfs.ErrChanged
+		}
+		for _, entry := range entries {
+			child := d.trees.FindChild(tree.Local, tree.Location{Parent: directory, Name: entry.Name})
+			isKnown := child != nil && child.Fingerprint == entry.Fingerprint() || d.scanner.HasOmittedEntry(directory, entry.Name)
+			if !isKnown && d.scanner.IsSyncable(directoryPath+"/"+entry.Name, entry) {
+				return localfs.ErrChanged
+			}
+		}
+	}
+	return nil
+}
+
 func getRelativePath(side tree.Side, root, member *tree.Node) string {
 	if member == root {
 		return "."
@@ -116,7 +166,13 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 		return err
 	}
 	installed, entries := d.listPackageEntries(root, version)
-	if entries, err = d.appendUnsyncedEntries(entries, targetPath, current); err != nil {
+	untracked := maps.Clone(current)
+	for _, member := range d.trees.ListSubtree(tree.Local, root) {
+		if member.Remote == nil { // A move may have taken this deleted entry to an excluded path.
+			delete(untracked, getRelativePath(tree.Local, root, member))
+		}
+	}
+	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked); err != nil {
 		return err
 	}
 	fingerprints, err := d.copies.getReplacementArea(root).InstallPackage(entries, targetPath, current)

@@ -142,11 +142,15 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		if err := x.rules.checkUploadable(ctx, append([]*tree.Node{action.Node}, action.Members...)...); err != nil {
 			return err
 		}
+		if err := x.conflicts.copies.relinkConflict(action.Node); err != nil {
+			return err
+		}
 		if x.restoration.isRestoredEntry(action.Node) {
 			return x.conflicts.renameRestoredEntry(ctx, action.Node)
 		}
 	}
 	if action.Kind == planner.Upload || action.Kind == planner.MoveRemote {
+		x.saves.linkRecreatedDocument(action.Node)
 		if err := x.saves.linkSaveAtReadPath(action.Node); err != nil {
 			return err
 		}
@@ -156,6 +160,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	}
 	switch node := action.Node; action.Kind {
 	case planner.SetBase:
+		if isFound, err := x.restoration.findLostAttributes(ctx, node); isFound || err != nil {
+			return err
+		}
 		x.saves.setSyncedEntry(node, action.Base)
 	case planner.DropCacheChange:
 		return x.saves.dropCacheChange(ctx, node, action.Base)
@@ -192,9 +199,14 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		return x.conflicts.renameCollision(node, action.Other)
 	case planner.DownloadPackage:
 		return x.downloads.downloadPackage(ctx, node, action.Members)
+	case planner.DeletePackage:
+		return x.downloads.deletePackage(ctx, node, action.Members)
 	case planner.DownloadGroup:
 		return x.downloads.downloadGroup(ctx, action.Members)
 	case planner.CopyGroup:
+		if isFound, err := x.restoration.findLostBases(ctx, action.Members); isFound || err != nil {
+			return err
+		}
 		return x.conflicts.makeGroupCopy(ctx, action.Members)
 	case planner.UploadPackage:
 		return x.uploads.uploadPackage(ctx, node, action.Members)
@@ -205,6 +217,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	case planner.VacateRemote:
 		return x.commits.batchMove(action.Kind, node, x.findTemporaryLocation(node.Remote.Location))
 	case planner.DeleteRemote:
+		if x.saves.restoreReplacedDocument(node) {
+			return nil
+		}
 		return x.commits.batchDeletion(node)
 	default:
 		panic(fmt.Sprintf("planner returned action %q for node %d", action.Kind, node.ID))
@@ -217,7 +232,9 @@ func (x *executor) rebindNode(source, target *tree.Node) {
 	if target.Local != nil {
 		x.transferLocal(target, x.trees.AddNode(target.Kind))
 	}
-	if source.Remote == nil && source.Synced != nil && target.Synced == nil {
+	if !target.IsDirectory() && target.IsMoved(tree.Remote) && source.Local.Location != target.Synced.Location {
+		x.trees.SetSynced(target, nil) // source has only the name that another device gave target, and does not descend from it.
+	} else if source.Remote == nil && source.Synced != nil && target.Synced == nil {
 		// The server replaced source with target, so the synced content remains the base.
 		x.trees.SetSynced(target, source.Synced.WithLocation(source.Local.Location))
 	}

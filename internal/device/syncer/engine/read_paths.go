@@ -57,8 +57,11 @@ func (l *accessLog) findMovedDocument(node *tree.Node) *tree.Node {
 func (c *saveChecker) linkSaveAtReadPath(node *tree.Node) error {
 	switch document := c.accesses.findMovedDocument(node); {
 	case document == nil || node.ConflictOf != 0:
-	case document.Remote != nil:
-		c.copies.linkConflict(node, document)
+	case document.Remote != nil || document.ConflictOf != 0:
+		if c.copies.linkConflict(node, document); document.Remote == nil { // It is itself an uncommitted conflict.
+			node.ConflictOf = document.ConflictOf
+			node.SetFlag(tree.UnsentConflict, true)
+		}
 		c.copies.reportConflictCopy(node, node.Local.Location, conflict.FormerPathNotice)
 		c.trees.MarkChanged(node)
 	case node.ReadPath == nil && c.queue.delays[document].isTransient(): // Only one of two such documents waits.

@@ -110,7 +110,9 @@ func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.Jour
 func (f *journalFollower) listRemoteTree(ctx context.Context) error {
 	for node := range f.trees.All() {
 		if node.FileID != 0 || node.ConflictOf != 0 {
+			isCopy := node.ConflictOf != 0 && node.Local != nil
 			node.ConflictOf, node.Flags = 0, node.Flags&tree.MountPoint
+			node.SetFlag(tree.UnsentConflict, isCopy) // See relinkConflict.
 			f.trees.SetFileID(node, 0)
 			f.trees.SetEntries(node, node.Local, nil, nil)
 		}
@@ -250,12 +252,17 @@ func convertContent(file api.FileInfo, previous *tree.Entry) tree.Content {
 
 // recordNewContent stores the hints that a change of a remote file's data provides.
 func (f *journalFollower) recordNewContent(node *tree.Node, content tree.Content, file api.FileInfo) error {
-	if node.Kind != localfs.KindFile || node.Remote != nil && node.Remote.HasSameData(content) {
+	if node.IsDirectory() || node.Remote != nil && node.Remote.HasSameData(content) {
 		return nil
 	}
 	if node.Remote != nil {
 		f.reportSupersession(node, file)
 		if err := f.config.Database.RecordSupersededVersion(node.FileID, node.Remote.Content); err != nil {
+			return err
+		}
+	}
+	if node.HasFlag(tree.AuthoredHere) {
+		if err := f.config.Database.RecordCommitTime(node.FileID, localfs.ConvertTime(file.Time)); err != nil {
 			return err
 		}
 	}
@@ -272,7 +279,7 @@ func (f *journalFollower) reportSupersession(node *tree.Node, replacement api.Fi
 		return
 	}
 	node.SetFlag(tree.AuthoredHere, false)
-	if replacement.Time.Sub(time.Unix(0, node.Remote.ModifiedTime)) < supersessionWindow {
+	if replacement.Time.Sub(time.Unix(0, cmp.Or(f.config.Database.FindCommitTime(node.FileID), node.Remote.ModifiedTime))) < supersessionWindow {
 		f.addNotice(replacement.Path, fmt.Sprintf("%s saved a newer revision; tessera log has yours, which it superseded", replacement.User))
 	}
 }

@@ -213,7 +213,8 @@ func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node)
 			}
 			for _, revision := range history.Files {
 				isAtLocation := revision.ParentID == node.Local.Parent.FileID && api.FoldName(path.Base(revision.Path)) == api.FoldName(node.Local.Name)
-				isEligible := revision.Revision <= node.Revision && !revision.ContentID.IsZero() && (node.Synced != nil || isAtLocation)
+				hasContent := !revision.ContentID.IsZero() || revision.Target != "" && node.Synced == nil && r.state.FormerCursorTime != 0
+				isEligible := revision.Revision <= node.Revision && hasContent && (node.Synced != nil || isAtLocation)
 				if isEligible && !yield(pastVersion{convertContent(revision, nil), replacementTime}, nil) || node.Synced == nil && revision.Device == r.remote.identity.Device {
 					return
 				}

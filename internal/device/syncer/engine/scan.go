@@ -80,7 +80,6 @@ func (o *localObserver) scanChanges() error {
 		o.holds.confirmLocalChanges()
 	}
 	o.hasScanned, o.holds.isConfirmationPending = true, false
-	o.config.Siblings.recordScan(o.config.Namespace)
 	return nil
 }
 
@@ -128,6 +127,11 @@ func (o *localObserver) updateLocalTree() error {
 	o.usage.pollWriters()
 	defer o.accesses.applyEventsAfterScan()
 	defer o.usage.forgetClosedEditors()
+	queries := o.config.Siblings.listQueries(o.config.Namespace, o.config.Now())
+	if len(queries) > 0 && (o.config.IsWatched == nil || !o.config.IsWatched()) {
+		o.RequestScan(".", true)
+	}
+	defer o.config.Siblings.answerQueries(o.config.Namespace, queries, o.scanner.FindOmittedPaths)
 	return o.scanChanges()
 }
 

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -16,11 +19,23 @@ type Siblings struct {
 }
 
 type sibling struct {
-	hasScanned, isStopped bool
-	// identities belong to the uncommitted local entries. Hard links share one, so they are counted.
-	identities     map[*tree.Node]uint64
+	isStopped bool
+	// identities are all that each uncommitted local entry has had. Hard links share one, so they are counted.
+	identities     map[*tree.Node][]uint64
 	identityCounts map[uint64]int
+	deletions      map[*tree.Node]*siblingQuery
 }
+
+// siblingQuery asks the other engines to look for a locally deleted entry.
+type siblingQuery struct {
+	identity uint64
+	time     time.Time
+	// answers has each engine that has scanned since time, with the path at which it omits the entry, or "".
+	answers map[api.NamespaceID]string
+}
+
+// notificationDelay is the time within which a watcher requests the scan of a change.
+const notificationDelay = 500 * time.Millisecond
 
 // NewSiblings returns the shared state for the engines of namespaces.
 func NewSiblings(namespaces []api.NamespaceID) *Siblings {
@@ -41,30 +56,64 @@ func (s *Siblings) withSibling(namespace api.NamespaceID, action func(*sibling))
 
 func (s *Siblings) startEngine(namespace api.NamespaceID) {
 	s.withSibling(namespace, func(own *sibling) {
-		*own = sibling{identities: map[*tree.Node]uint64{}, identityCounts: map[uint64]int{}}
+		*own = sibling{identities: map[*tree.Node][]uint64{}, identityCounts: map[uint64]int{}, deletions: map[*tree.Node]*siblingQuery{}}
 	})
 }
 
 // StopEngine records that the engine of namespace commits nothing more until it is created again.
 func (s *Siblings) StopEngine(namespace api.NamespaceID) {
-	s.withSibling(namespace, func(own *sibling) { own.hasScanned, own.isStopped = true, true })
+	s.withSibling(namespace, func(own *sibling) { own.isStopped, own.deletions = true, nil })
 }
 
-func (s *Siblings) recordScan(namespace api.NamespaceID) {
-	s.withSibling(namespace, func(own *sibling) { own.hasScanned = true })
-}
-
-func (s *Siblings) trackNode(namespace api.NamespaceID, node *tree.Node) {
+// listQueries returns the unanswered queries that a scan at now covers.
+func (s *Siblings) listQueries(namespace api.NamespaceID, now time.Time) (queries []*siblingQuery) {
 	s.withSibling(namespace, func(own *sibling) {
-		if identity, isTracked := own.identities[node]; isTracked {
-			delete(own.identities, node)
-			if own.identityCounts[identity]--; own.identityCounts[identity] == 0 {
-				delete(own.identityCounts, identity)
+		for _, other := range s.engines {
+			for _, query := range other.deletions {
+				if _, isAnswered := query.answers[namespace]; other != own && !isAnswered && now.Sub(query.time) >= notificationDelay {
+					queries = append(queries, query)
+				}
 			}
 		}
-		if node.Local != nil && node.Local.DiffersFrom(node.Synced) {
-			own.identities[node] = node.Fingerprint.Identity
-			own.identityCounts[node.Fingerprint.Identity]++
+	})
+	return queries
+}
+
+// answerQueries follows that scan.
+func (s *Siblings) answerQueries(namespace api.NamespaceID, queries []*siblingQuery, findOmittedPaths func(identities []uint64) map[uint64]string) {
+	if len(queries) == 0 {
+		return
+	}
+	identities := make([]uint64, len(queries))
+	for index, query := range queries {
+		identities[index] = query.identity
+	}
+	omittedPaths := findOmittedPaths(identities)
+	s.withSibling(namespace, func(*sibling) {
+		for _, query := range queries {
+			query.answers[namespace] = omittedPaths[query.identity]
+		}
+	})
+}
+
+func (s *Siblings) trackNode(namespace api.NamespaceID, node *tree.Node, now func() time.Time) {
+	s.withSibling(namespace, func(own *sibling) {
+		identity := node.Fingerprint.Identity
+		if !node.IsDeletedLocally() {
+			delete(own.deletions, node)
+		} else if own.deletions[node] == nil && !own.isStopped {
+			own.deletions[node] = &siblingQuery{identity, now(), map[api.NamespaceID]string{}}
+		}
+		if node.Local == nil || !node.Local.DiffersFrom(node.Synced) {
+			for _, former := range own.identities[node] {
+				if own.identityCounts[former]--; own.identityCounts[former] == 0 {
+					delete(own.identityCounts, former)
+				}
+			}
+			delete(own.identities, node)
+		} else if !slices.Contains(own.identities[node], identity) {
+			own.identities[node] = append(own.identities[node], identity)
+			own.identityCounts[identity]++
 		}
 	})
 }
@@ -72,11 +121,28 @@ func (s *Siblings) trackNode(namespace api.NamespaceID, node *tree.Node) {
 // checkDeletion reports whether another engine may hold the entry of node uncommitted, and whether that engine is stopped.
 func (s *Siblings) checkDeletion(namespace api.NamespaceID, node *tree.Node) (isHeld, isHolderStopped bool) {
 	s.withSibling(namespace, func(own *sibling) {
-		for _, other := range s.engines {
-			if other != own && (!other.hasScanned || other.identityCounts[node.Fingerprint.Identity] > 0) {
+		query := own.deletions[node]
+		for otherNamespace, other := range s.engines {
+			if other == own || query == nil {
+				continue
+			}
+			if _, isAnswered := query.answers[otherNamespace]; !isAnswered && !other.isStopped || other.identityCounts[query.identity] > 0 {
 				isHeld, isHolderStopped = true, isHolderStopped || other.isStopped
 			}
 		}
 	})
 	return isHeld, isHolderStopped
+}
+
+// takeOmittedPath returns the path at which another engine has found the entry of node and does not sync it, or "". That engine is then asked again.
+func (s *Siblings) takeOmittedPath(namespace api.NamespaceID, node *tree.Node) (omittedPath string) {
+	s.withSibling(namespace, func(own *sibling) {
+		if query := own.deletions[node]; query != nil {
+			maps.DeleteFunc(query.answers, func(_ api.NamespaceID, answer string) bool {
+				omittedPath = max(omittedPath, answer)
+				return answer != ""
+			})
+		}
+	})
+	return omittedPath
 }

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -37,6 +38,8 @@ type saveChecker struct {
 	permissions *permissionKeeper
 	copies      *copyRegistry
 
+	unreadDeletions  map[string]unreadDeletion // By local path.
+	lastDeletionTime time.Time
 	// stagedChanges holds the refusals of dropCacheChange, by whether the change is local.
 	stagedChanges map[*tree.Node]map[bool]stagedChange
 }
@@ -59,18 +62,33 @@ func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, member
 			return c.discardBase(member)
 		}
 	}
-	hasNewData := slices.ContainsFunc(members, func(member *tree.Node) bool { return member.Synced == nil || isRewritten(member) })
-	isUnreadPackage := document.IsDirectory() && document.Base.IsPinned() // A new file in it says nothing about the others.
-	if len(c.accesses.overwritten[document]) > 0 || hasNewData && !isUnreadPackage {
-		c.accesses.setBase(document, readbase.Current)
+	if document.IsDirectory() {
+		c.advanceBase(document, members)
+		return nil
+	}
+	for index, member := range members { // Each file of a group has its own base.
+		c.advanceBase(member, members[index:index+1])
 	}
 	return nil
 }
 
+func (c *saveChecker) advanceBase(document *tree.Node, members []*tree.Node) {
+	hasNewData := slices.ContainsFunc(members, func(member *tree.Node) bool { return member.Synced == nil || isRewritten(member) })
+	isUnreadPackage := document.IsDirectory() && document.Base.IsPinned() // A new file in it says nothing about the others.
+	// A writer that has so far written only what was there may go on with stale bytes.
+	isUnfinished := !hasNewData && slices.ContainsFunc(members, func(member *tree.Node) bool { return member.HasFlag(tree.HashedWhileOpen) })
+	if len(c.accesses.overwritten[document]) > 0 && !isUnfinished || hasNewData && !isUnreadPackage {
+		c.accesses.setBase(document, readbase.Current)
+	}
+}
+
 func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.Node) (bool, error) {
 	// A log is rewritten without being read.
-	if !isRewritten(member) || companions.GetPrimaryName(member.Local.Name) != member.Local.Name {
+	if !isRewritten(member) || names.IsDatabaseLog(member.Local.Name) {
 		return false, nil
+	}
+	if !document.IsDirectory() {
+		document = member
 	}
 	if (c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)) && !member.Local.HasSameData(member.Remote.Content) {
 		return true, nil
@@ -123,6 +141,9 @@ func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
 	}
 	if synced != nil && node.IsMoved(tree.Remote) && synced.Location == node.Remote.Location && node.Local != nil && isBeneath(node.Synced.Parent, c.trees.Root()) {
 		c.accesses.recordReadPaths(node, node.Synced.GetPath(tree.Local)) // A crash may have left a planner.MoveLocal unrecorded.
+	}
+	if synced != nil && node.IsMoved(tree.Local) && synced.Location == node.Local.Location && node.Remote != nil && synced.Location != node.Remote.Location && !names.IsTemporaryName(synced.Name) {
+		c.addNotice(node.GetPath(tree.Local), fmt.Sprintf("was moved here, and goes to %q because of another device's move", node.GetPath(tree.Remote)))
 	}
 	if synced != nil {
 		c.permissions.recordModeChange(node, synced.IsExecutable)

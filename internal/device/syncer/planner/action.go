@@ -50,6 +50,8 @@ const (
 	RenameCollision Kind = "rename collision"
 	// DownloadPackage applies the remote changes of Members to the package Node at once.
 	DownloadPackage Kind = "download package"
+	// DeletePackage removes the package Node, whose entries are Members, while none of them is in use.
+	DeletePackage Kind = "delete package"
 	// DownloadGroup applies the remote changes of Members, a result of FindGroup, while none of them is in use.
 	DownloadGroup Kind = "download group"
 	// CopyGroup turns the local files of Members, a result of FindGroup, into a conflict copy.

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -78,7 +79,7 @@ func (p *Planner) decideRemoteLocation(node *tree.Node, kind Kind) Action {
 			return Action{Kind: awaitNode, Node: node, Other: sibling}
 		}
 	}
-	if kind == MoveRemote && !node.IsDirectory() && p.conditions.IsRemovalHeld(node) {
+	if kind == MoveRemote && (!node.IsDirectory() || names.IsPackage(node.Remote.Name)) && p.conditions.IsRemovalHeld(node) {
 		return Action{Kind: Wait, Node: node} // A new version may yet take the old name, and with it the history.
 	}
 	return Action{Kind: kind, Node: node}

@@ -81,6 +81,8 @@ func (p *Planner) decidePackage(root *tree.Node) Action {
 			}
 		}
 	case isConcurrent || changes.crossesBoundary:
+	case changes.isRemote && root.Remote == nil:
+		action.Kind = DeletePackage
 	case changes.isLocal && root.Local != nil:
 		action.Kind = UploadPackage
 	case changes.isRemote && root.Remote != nil && !p.conditions.IsExcluded(root):

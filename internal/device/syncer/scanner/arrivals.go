@@ -123,6 +123,9 @@ func (s *Scanner) findNode(entry arrival, isByIdentity bool) *tree.Node {
 func (s *Scanner) attachNode(node *tree.Node, entry arrival) {
 	s.OnProgress(s.result)
 	if !node.IsDirectory() {
+		if node.IsMoved(tree.Remote) && node.Fingerprint.Identity != entry.info.Identity {
+			s.trees.SetSynced(node, nil) // entry has only the name that another device gave node, and does not descend from it.
+		}
 		s.updateNode(node, entry)
 		return
 	}
@@ -132,7 +135,7 @@ func (s *Scanner) attachNode(node *tree.Node, entry arrival) {
 
 func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 	s.carryExclusions(entry)
-	node.Fingerprint = entry.info.Fingerprint()
+	node.Fingerprint, node.Device = entry.info.Fingerprint(), entry.info.Device
 	node.SetFlag(tree.MountPoint, entry.parent.hasMountPoint(entry.info))
 	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation()})
 	s.scanDirectory(directory{node, localfs.JoinPath(entry.parent.path, entry.info.Name), entry.info.Device}, &Changes{isRecursive: true})

@@ -84,7 +84,7 @@ func (s *Scanner) FindOmittedPath(node *tree.Node) string {
 		isSearched = err == nil && info.Identity == identity && s.isOmitted(foundPath, info)
 	}
 	if !isSearched || s.hasStaleUnreadablePath() {
-		s.searchOmittedEntries(identity)
+		s.FindOmittedPaths([]uint64{identity})
 	}
 	return s.omittedPaths[identity]
 }
@@ -94,9 +94,10 @@ func (s *Scanner) isOmitted(entryPath string, info localfs.Info) bool {
 	return !s.IsSyncable(entryPath, info) || path.Dir(entryPath) != "." && s.isOmitted(path.Dir(entryPath), localfs.Info{Name: path.Base(path.Dir(entryPath)), Kind: localfs.KindDirectory})
 }
 
-func (s *Scanner) searchOmittedEntries(requiredIdentity uint64) {
-	s.omittedPaths, s.unreadablePaths = map[uint64]string{requiredIdentity: ""}, s.listUnlistedDirectories()
-	for identity := range s.vanished {
+// FindOmittedPaths searches the entries that scans omit for identities, and for the vanished nodes. The result is valid until the next scan.
+func (s *Scanner) FindOmittedPaths(identities []uint64) map[uint64]string {
+	s.omittedPaths, s.unreadablePaths = map[uint64]string{}, s.listUnlistedDirectories()
+	for _, identity := range slices.AppendSeq(slices.Clip(identities), maps.Keys(s.vanished)) {
 		s.omittedPaths[identity] = ""
 	}
 	for _, entryPath := range slices.Sorted(maps.Keys(maps.Collect(s.listOmittedEntries()))) {
@@ -104,6 +105,7 @@ func (s *Scanner) searchOmittedEntries(requiredIdentity uint64) {
 			s.searchSubtree(entryPath, info)
 		}
 	}
+	return s.omittedPaths
 }
 
 func (s *Scanner) searchSubtree(entryPath string, info localfs.Info) {

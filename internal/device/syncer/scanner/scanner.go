@@ -172,6 +172,10 @@ func (d directory) hasMountPoint(info localfs.Info) bool {
 }
 
 func (s *Scanner) scanDirectory(current directory, changes *Changes) {
+	if current.node.Device != current.device {
+		current.node.Device = current.device
+		s.trees.MarkChanged(current.node)
+	}
 	if s.GetListingError(current.node) != nil {
 		changes = &Changes{isRecursive: true} // Changes beneath it were not seen either.
 	}
@@ -203,7 +207,7 @@ func (s *Scanner) readDirectory(current directory, changes *Changes) (entries []
 	// Only a listing reveals the spelling of a name on a case-insensitive volume.
 	if changes.isRecursive || s.filesystem.Traits().IsCaseInsensitive {
 		if s.OnDirectory != nil {
-			s.OnDirectory(current.path, current.node.Fingerprint.Identity)
+			s.OnDirectory(current.path, current.node.GetWatchKey())
 		}
 		delete(s.problems, current.node)
 		entries, err = s.filesystem.ReadDirectory(current.path)
@@ -293,6 +297,11 @@ func (s *Scanner) validateEntry(path string, info localfs.Info) error {
 	}
 	if info.Kind != localfs.KindDirectory && info.IsMountRoot {
 		return errMountedFile
+	}
+	if info.Kind == localfs.KindDirectory {
+		if _, err := s.filesystem.Stat(path + "/" + names.StateDirectory + "/" + names.BindingName); err == nil {
+			return fmt.Errorf("is another synced directory; move it out, or delete its %s and restart sync", names.StateDirectory)
+		}
 	}
 	if s.filesystem.Traits().HasWindowsNames {
 		if err := names.ValidateWindowsName(info.Name); err != nil {

@@ -34,7 +34,7 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 	staged, err := a.assemblePackage(entries, assemblyPath, targetPath, current)
 	for relativePath, info := range staged {
 		if info.Kind == localfs.KindDirectory && a.WatchDirectory != nil {
-			a.WatchDirectory(path.Join(assemblyPath, relativePath), info.Identity)
+			a.WatchDirectory(path.Join(assemblyPath, relativePath), info.GetWatchKey())
 		}
 	}
 	if err == nil && current == nil {

@@ -2,11 +2,13 @@
 //
 //	"m"                   Metadata as JSON
 //	"c"                   PendingCommit as JSON
+//	"s"                   number of durable saves, with its CRC-32
 //	"n" node ID           node record
 //	"l" node ID           packed block list of the local file
 //	"i" node ID           packed block list of a small remote file
 //	"b" hash prefix       node ID and offset of a block on this device
 //	"v" file ID           superseded versions
+//	"t" file ID           time of this device's last revision
 //	"f" hash of a path    versions in a former history
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
@@ -14,7 +16,7 @@
 // An entry is a tag; parent node ID, size, mtime and executable bit (uvarints);
 // the content ID; then name and symlink target, each with a uvarint length.
 //
-// The first three kinds of keys are written together in atomic batches. The rest are
+// The first four kinds of keys are written together in atomic batches. The rest are
 // hints: readers verify them, and losing one costs a transfer or a conflict copy.
 package statedb
 
@@ -26,6 +28,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/bits"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,11 +48,13 @@ import (
 const (
 	metadataPrefix      = 'm'
 	commitPrefix        = 'c'
+	saveCountPrefix     = 's'
 	nodePrefix          = 'n'
 	localListPrefix     = 'l'
 	remoteListPrefix    = 'i'
 	blockPrefix         = 'b'
 	versionPrefix       = 'v'
+	commitTimePrefix    = 't'
 	formerVersionPrefix = 'f'
 )
 
@@ -138,6 +144,9 @@ type State struct {
 // Database is an open state database. Load and Save belong to one goroutine; any may call the other methods.
 type Database struct {
 	store         *pebble.DB
+	filesystem    vfs.FS
+	counterPath   string
+	saveCount     uint64
 	savedMetadata string
 	savedCommit   *PendingCommit
 	// hasUnsyncedSave is set while the last batch of Save has had no fsync.
@@ -146,9 +155,36 @@ type Database struct {
 
 // Open opens or creates the database in directory.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Database, error) {
-	store, err := localdb.Open(filesystem, directory, logger)
+	return openStore(directory, localdb.NewOptions(filesystem, logger))
+}
+
+// OpenReadOnly writes nothing, so it works on a full volume. An absent database is empty.
+func OpenReadOnly(filesystem vfs.FS, directory string, logger *slog.Logger) (*Database, error) {
+	options := localdb.NewOptions(filesystem, logger)
+	options.ReadOnly = true
+	return openStore(directory, options)
+}
+
+func openStore(directory string, options *pebble.Options) (*Database, error) {
+	if description, err := pebble.Peek(directory, options.FS); errors.Is(err, fs.ErrNotExist) || err == nil && !description.Exists {
+		// Pebble would replay the last log into an empty database.
+		if fileNames, _ := options.FS.List(directory); slices.ContainsFunc(fileNames, func(name string) bool { return strings.HasSuffix(name, ".log") }) {
+			return nil, fmt.Errorf("%w: %s has a log and no current manifest", ErrCorrupt, directory)
+		}
+		if options.ReadOnly {
+			directory, options.FS, options.ReadOnly = "", vfs.NewMem(), false
+		}
+	}
+	filesystem := options.FS
+	store, err := pebble.Open(directory, options)
+	if err == nil && !options.ReadOnly {
+		// Damage that Load does not reach would make compactions fail, and in the end stall all writes.
+		if err = store.CheckLevels(nil); err != nil {
+			_ = store.Close()
+		}
+	}
 	if err == nil {
-		return &Database{store: store}, nil
+		return &Database{store: store, filesystem: filesystem, counterPath: filesystem.PathJoin(directory, counterName)}, nil
 	}
 	// Pebble does not mark every inconsistency, such as a table of the wrong size, as corruption.
 	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) {
@@ -197,7 +233,7 @@ func (d *Database) readJSON(prefix byte, output any) error {
 // Load reads the state.
 func (d *Database) Load() (*State, error) {
 	state := &State{Trees: tree.New(), Metadata: Metadata{NodeIDLimit: defaultNodeIDLimit}}
-	if err := errors.Join(d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state)); err != nil {
+	if err := errors.Join(d.checkSaveCount(), d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state)); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()
@@ -260,14 +296,19 @@ func (d *Database) Save(state *State, isDurable bool) error {
 		}
 	}
 	d.savedMetadata, d.savedCommit = string(metadata), state.Commit
-	if isDurable && d.hasUnsyncedSave && batch.Empty() {
-		_ = batch.LogData(nil, nil) // Pebble skips the fsync of an empty batch.
-	}
-	if batch.Empty() {
+	if batch.Empty() && (!isDurable || !d.hasUnsyncedSave) {
 		return nil
 	}
-	d.hasUnsyncedSave = !isDurable
-	return batch.Commit(&pebble.WriteOptions{Sync: isDurable})
+	if d.hasUnsyncedSave = !isDurable; !isDurable {
+		return batch.Commit(pebble.NoSync)
+	}
+	d.saveCount++
+	_ = batch.Set([]byte{saveCountPrefix}, encodeSaveCount(d.saveCount), nil)
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	d.writeSaveCount()
+	return nil
 }
 
 func writeCommit(batch *pebble.Batch, commit *PendingCommit) error {

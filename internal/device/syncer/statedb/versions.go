@@ -18,6 +18,9 @@ const (
 )
 
 func appendVersion(versions []byte, content tree.Content) []byte {
+	if content.Target != "" {
+		content.ID = block.Sum([]byte(content.Target))
+	}
 	versions = binary.BigEndian.AppendUint64(append(versions, content.ID[:8]...), uint64(content.ModifiedTime))
 	return versions[max(0, len(versions)-maxVersionCount*versionBytes):]
 }
@@ -35,6 +38,22 @@ func encodeFormerVersionKey(path string) []byte {
 func (d *Database) RecordSupersededVersion(fileID api.FileID, content tree.Content) error {
 	versions, _ := d.readValue(encodeVersionKey(fileID))
 	return d.store.Set(encodeVersionKey(fileID), appendVersion(versions, content), pebble.NoSync)
+}
+
+func encodeCommitTimeKey(fileID api.FileID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{commitTimePrefix}, uint64(fileID))
+}
+
+// RecordCommitTime stores when this device committed the data of a file, in Unix nanoseconds.
+func (d *Database) RecordCommitTime(fileID api.FileID, commitTime int64) error {
+	return d.store.Set(encodeCommitTimeKey(fileID), binary.AppendVarint(nil, commitTime), pebble.NoSync)
+}
+
+// FindCommitTime returns that time, or 0.
+func (d *Database) FindCommitTime(fileID api.FileID) int64 {
+	encoded, _ := d.readValue(encodeCommitTimeKey(fileID))
+	commitTime, _ := binary.Varint(encoded)
+	return commitTime
 }
 
 // ArchiveVersions files the versions of each local file under its path, because

@@ -128,6 +128,8 @@ type Node struct {
 	Revision    api.Seq // Revision of Remote.
 	ConflictOf  api.FileID
 	Fingerprint localfs.Fingerprint // Of Local, or of the last local entry if Local is nil.
+	// Device is that of a local directory. It is not stored.
+	Device uint64
 	// Base is the content on which a local save of this file or package is based.
 	Base readbase.Base
 	// ReadPath is the path at which this file or package was last read or written, if another device has moved it since.
@@ -157,6 +159,11 @@ func (n *Node) SetFlag(flag Flags, isSet bool) {
 
 // IsDirectory reports whether the node is a directory.
 func (n *Node) IsDirectory() bool { return n.Kind == localfs.KindDirectory }
+
+// GetWatchKey returns localfs.Info.GetWatchKey of a local directory.
+func (n *Node) GetWatchKey() uint64 {
+	return localfs.Info{Identity: n.Fingerprint.Identity, Device: n.Device}.GetWatchKey()
+}
 
 // IsInSync reports whether the three entries are equal.
 func (n *Node) IsInSync() bool { return n.Local == n.Synced && n.Synced == n.Remote }

@@ -170,7 +170,7 @@ func (t *Tree) SetEntries(node *Node, local, synced, remote *Entry) {
 func (t *Tree) TransferLocal(source, target *Node, location Location) {
 	target.Fingerprint, source.Fingerprint = source.Fingerprint, localfs.Fingerprint{}
 	target.SetFlag(MountPoint, source.HasFlag(MountPoint))
-	target.Verification = source.Verification
+	target.Verification, target.Device = source.Verification, source.Device
 	t.SetLocal(target, source.Local.WithLocation(location))
 	for _, child := range t.ListChildren(Local, source) {
 		t.SetLocal(child, child.Local.WithLocation(Location{target, child.Local.Name}))

@@ -1,0 +1,56 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// An application may save by deleting a document and putting another entry at its path.
+// If that document had an unread revision, the save is as stale as one in place.
+
+// maxRecreationDelay is how long after a deletion a new entry at its path may belong to the same save.
+const maxRecreationDelay = 10 * time.Minute
+
+// unreadDeletion is the committed deletion of a document that had an unread revision.
+type unreadDeletion struct {
+	fileID api.FileID
+	time   time.Time
+}
+
+func hasUnreadRevision(document *tree.Node) bool {
+	return document.Synced != nil && document.Base.IsStale(document.Synced.ID)
+}
+
+// restoreReplacedDocument precedes the deletion of document. It reports whether it has canceled that, so that the two entries conflict.
+func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
+	if !hasUnreadRevision(document) || document.Remote.Parent.Local == nil {
+		return false
+	}
+	if successor := c.trees.FindChild(tree.Local, document.Remote.Location); successor != nil && successor.Kind == document.Kind {
+		c.forgetLocalDeletions(c.trees.ListSubtree(tree.Remote, document))
+		return true
+	}
+	now := c.config.Now()
+	if now.Sub(c.lastDeletionTime) > maxRecreationDelay {
+		clear(c.unreadDeletions)
+	}
+	c.lastDeletionTime = now
+	c.unreadDeletions[document.Remote.GetPath(tree.Local)] = unreadDeletion{document.FileID, now}
+	return false
+}
+
+// linkRecreatedDocument precedes the commit of node. If the deletion was committed first, node is listed as its conflict.
+func (c *saveChecker) linkRecreatedDocument(node *tree.Node) {
+	if len(c.unreadDeletions) == 0 || node.Local == nil || node.ConflictOf != 0 || node.Synced != nil && !node.IsMoved(tree.Local) {
+		return
+	}
+	deletion := c.unreadDeletions[node.GetPath(tree.Local)]
+	if delete(c.unreadDeletions, node.GetPath(tree.Local)); deletion.fileID != node.FileID && c.config.Now().Sub(deletion.time) <= maxRecreationDelay {
+		node.ConflictOf = deletion.fileID
+		node.SetFlag(tree.UnsentConflict, true)
+		c.copies.reportConflictCopy(node, node.Local.Location, "was created in place of a revision that nothing here had read")
+		c.trees.MarkChanged(node)
+	}
+}

@@ -1,0 +1,13 @@
+# J36: the client's directories were created without an fsync
+
+**Found by.** A review of the code.
+
+**Symptom.** Not reproduced. A power loss could remove the state or the profile.
+
+**Cause.** `os.MkdirAll`.
+
+**Fix.** They use `atomicfile.CreateDirectory`.
+
+**Test.** None of its own; `TestCreatedDirectorySurvivesPowerLoss` covers that function.
+
+**Cost.** None known.
