@@ -145,7 +145,8 @@ func (f certificateFixture) testRemovedNode(t *testing.T) {
 	for _, pool := range pools {
 		for _, nodeID := range []string{"storage-0", "metadata-0", "gateway-0"} {
 			testcluster.WaitUntil(t, nodeID+" refuses the removed node", func() bool {
-				return rpc.GetCode(pool.Call(t.Context(), f.FindNode(nodeID).Address, methodDescribe, nil, nil)) == rpc.FailedPrecondition
+				err := pool.Call(t.Context(), f.FindNode(nodeID).Address, methodDescribe, nil, nil)
+				return rpc.GetCode(err) == rpc.Unavailable && strings.Contains(err.Error(), "was removed")
 			})
 		}
 	}

@@ -74,7 +74,8 @@ func (a *PeerAuthorizer) resolveRole(peer *x509.Certificate) (Role, error) {
 		registration = (*find)(nodeID)
 	}
 	if registration.IsRemoved {
-		return "", rpc.Errorf(rpc.FailedPrecondition, "node %q was removed from the cluster; use a new node ID", nodeID)
+		// A gateway passes the code on, and its devices must repeat their requests at another one.
+		return "", rpc.Errorf(rpc.Unavailable, "node %q was removed from the cluster; use a new node ID", nodeID)
 	}
 	// Version 1 certificates name no role. A join token could obtain one for the ID of a metadata node.
 	if role == "" && registration.Role != RoleMetadata {

@@ -18,9 +18,9 @@ func TestCachedRemovalRefusesEveryMethodExceptTheHeartbeat(t *testing.T) {
 		for method := range rpc.Method(1000) {
 			err := authorizer.authorizeMethod(peer, method)
 			if method == MethodHeartbeat {
-				require.NoError(t, err, "an imported node would exit")
+				require.NoError(t, err, "only the leader knows whether the node was imported")
 			} else {
-				require.Equal(t, rpc.FailedPrecondition, rpc.GetCode(err), "method %d", method)
+				require.Equal(t, rpc.Unavailable, rpc.GetCode(err), "method %d", method)
 			}
 		}
 	}
