@@ -6,6 +6,6 @@
 
 **Fix.** The refusal has the code Unavailable. The node still exits, because the control leader refuses its heartbeat ([W2](W2-imported-node-exits.md)).
 
-**Test.** `TestCachedRemovalRefusesEveryMethodExceptTheHeartbeat` requires that code, and fails without the fix. `TestCertificates` required the old code; it now requires the new one and the message.
+**Test.** `TestCachedRemovalAllowsOnlyLeaderDiscoveryAndHeartbeats` requires that code, and fails without the fix. `TestCertificates` required the old code; it now requires the new one and the message.
 
 **Cost.** None known.

@@ -16,6 +16,9 @@ const roleOperator Role = "operator"
 // MethodHeartbeat registers a node with the leader of the control group. A node exits if the call fails with code FailedPrecondition.
 const MethodHeartbeat rpc.Method = 200
 
+// methodListLeaders is the method of package route with which a node finds that leader.
+const methodListLeaders rpc.Method = 600
+
 // methodRange is an inclusive range of RPC methods.
 type methodRange struct{ first, last rpc.Method }
 
@@ -25,7 +28,6 @@ var (
 		{203, 203}, // control: update the map; the handler accepts only reports from a storage node
 		{206, 206}, // control: read the local map
 		{290, 290}, // control: read the clock
-		{600, 600}, // route: list leaders
 		{701, 709}, // node: describe
 	}
 	// methodsByRole lists what nodes without the authority's key may call. The empty role
@@ -91,8 +93,8 @@ func (a *PeerAuthorizer) authorizeMethod(peer *x509.Certificate, method rpc.Meth
 		}
 		return rpc.Errorf(rpc.PermissionDenied, "a join token may not call method %d", method)
 	}
-	if method == MethodHeartbeat {
-		// The cached map may precede an import of the node, so only the handler, which reads the map linearizably, may refuse it.
+	if method == MethodHeartbeat || method == methodListLeaders {
+		// The cached map may precede an import of the node, so only the leader, which reads the map linearizably, may refuse it.
 		return nil
 	}
 	role, err := a.resolveRole(peer)
