@@ -74,9 +74,12 @@ var companionScenarios = map[string]scenario{
 			saveFile(name, "no database")
 			require.NotZero(t, findRevision(name+"-wal"), name)
 			saveFile(name+"-journal", "log")
+			saveFile(name, signature+"first database")
+			require.NotZero(t, findRevision(name+"-wal")*findRevision(name+"-journal"), name)
 			saveFile(name, signature+"2")
 			require.Zero(t, findRevision(name+"-wal")+findRevision(name+"-journal"), name)
 			saveFile(name+"-wal", "log")
+			saveFile(name, signature+"2") // The base of this revision covers the log.
 			_, err := ana.Commit(t.Context(), ana.namespace, client.Commit{Operations: []api.Operation{{Op: api.OpDelete, Path: name, BaseRevision: findRevision(name)}}})
 			require.NoError(t, err)
 			saveFile(name, signature+"3")

@@ -41,15 +41,20 @@ func (s *save) proposeCommit(ctx context.Context) (api.CommitResult, error) {
 			s.commit.IsDatabaseByContentID = map[block.Hash]bool{}
 		}
 		for _, content := range preview.Unclassified {
-			if s.commit.IsDatabaseByContentID[content.ID], err = s.service.detectDatabase(ctx, s.request, content); err != nil {
+			// A previous version whose block is lost must stay replaceable. Its siblings are then kept.
+			header, err := s.service.readHeader(ctx, s.request, content)
+			if err != nil && api.GetCode(err) != api.CodeBlockLost {
 				return api.CommitResult{}, err
+			}
+			if s.commit.IsDatabaseByContentID[content.ID] = api.HasDatabaseSignature(header); api.HasDuckDBSignature(header) {
+				s.commit.DuckDBContentIDs = append(s.commit.DuckDBContentIDs, content.ID)
 			}
 		}
 	}
 }
 
-// detectDatabase reports whether content, which is pinned or committed, starts with the signature of a database.
-func (s *Service) detectDatabase(ctx context.Context, request Request, content shard.Content) (bool, error) {
+// readHeader returns the first api.DatabaseHeaderSize bytes of content, which is pinned or committed.
+func (s *Service) readHeader(ctx context.Context, request Request, content shard.Content) ([]byte, error) {
 	var header []byte
 	err := s.SendRange(ctx, request, content, 0, api.DatabaseHeaderSize, Sink{
 		CheckAccess: func(context.Context) error { return nil },
@@ -58,5 +63,5 @@ func (s *Service) detectDatabase(ctx context.Context, request Request, content s
 			return nil
 		},
 	})
-	return api.HasDatabaseSignature(header), err
+	return header, err
 }

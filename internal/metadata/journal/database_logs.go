@@ -21,20 +21,11 @@ func (t *transaction) deleteStaleLogs(commit *journalpb.Commit) *refusal {
 		if file == nil || file.Kind != kindFile || file.Size < api.DatabaseHeaderSize {
 			continue
 		}
-		logs := t.findStaleLogs(step, file)
-		if len(logs) == 0 || containsHash(commit.Databases.OtherContentIds, file.ContentId) {
-			continue
-		}
-		if !containsHash(commit.Databases.ContentIds, file.ContentId) {
-			t.unclassifiedContents = append(t.unclassifiedContents, t.getContent(file.node))
-			continue
-		}
-		for _, log := range logs {
-			if reason := t.checkLocks(log); reason != nil {
+		for _, suffix := range api.DatabaseLogSuffixes {
+			if reason := t.deleteStaleLog(commit.Databases, step, file, suffix); reason != nil {
 				reason.OperationIndex = new(uint32(index))
 				return reason
 			}
-			t.deleteEntry(log, api.ChangeDelete)
 		}
 	}
 	if len(t.unclassifiedContents) > 0 {
@@ -52,20 +43,40 @@ func containsHash(hashes, expected []byte) bool {
 	return false
 }
 
-// findStaleLogs returns the siblings of file that have the name of its log and belong to other content.
-func (t *transaction) findStaleLogs(step *operation, file *entry) (logs []*entry) {
-	for _, suffix := range api.DatabaseLogSuffixes {
-		log := t.findChild(file.parent, file.Name+suffix)
-		if log == nil || log.Kind != kindFile || log.Revision == t.getNextSeq() {
-			continue
-		}
-		// Without a previous database, the log of a new one was uploaded first.
-		previous := t.findPreviousDatabase(file, log)
-		if previous != nil && !bytes.Equal(previous.ContentId, file.ContentId) && !t.hasSourceLog(step, file, log, suffix) {
-			logs = append(logs, log)
-		}
+// deleteStaleLog deletes the sibling of file with suffix if it is the log of the version that file replaces. The base of
+// that version covers only a log that is not newer, so any other log conflicts until an operation states its own base.
+func (t *transaction) deleteStaleLog(databases *journalpb.Databases, step *operation, file *entry, suffix string) *refusal {
+	log := t.findChild(file.parent, file.Name+suffix)
+	if log == nil || log.Kind != kindFile || log.Revision == t.getNextSeq() {
+		return nil
 	}
-	return logs
+	// Without a previous database, the log of a new one was uploaded first.
+	previous := t.findPreviousDatabase(file, log)
+	if previous == nil || bytes.Equal(previous.ContentId, file.ContentId) || t.hasSourceLog(step, file, log, suffix) ||
+		!t.usesLogSuffix(databases, file.node, suffix) || !t.usesLogSuffix(databases, previous, suffix) {
+		return nil
+	}
+	if log.Revision > previous.Revision {
+		return newConflict(log.Revision, "the log %q has revision %d, which is newer than revision %d of its database; merge its transactions, and delete it before the save",
+			log.getPath(), log.Revision, previous.Revision)
+	}
+	reason := t.checkLocks(log)
+	if reason == nil {
+		t.deleteEntry(log, api.ChangeDelete)
+	}
+	return reason
+}
+
+// usesLogSuffix reports whether revision is a database whose log has suffix. If that is unknown, it extends t.unclassifiedContents.
+func (t *transaction) usesLogSuffix(databases *journalpb.Databases, revision *node, suffix string) bool {
+	switch {
+	case revision.Size < api.DatabaseHeaderSize || containsHash(databases.OtherContentIds, revision.ContentId):
+		return false
+	case !containsHash(databases.ContentIds, revision.ContentId):
+		t.unclassifiedContents = append(t.unclassifiedContents, t.getContent(revision))
+		return false
+	}
+	return containsHash(databases.DuckdbContentIds, revision.ContentId) == (suffix == api.DuckDBLogSuffix)
 }
 
 // findPreviousDatabase returns the last revision that had the name of file before this commit, or nil if log is newer than its removal.

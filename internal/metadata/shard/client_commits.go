@@ -38,6 +38,8 @@ type Commit struct {
 	KeepLogs bool
 	// IsDatabaseByContentID classifies Preview.Unclassified. Until it does, the commit gives ErrStalePins.
 	IsDatabaseByContentID map[block.Hash]bool
+	// DuckDBContentIDs lists the databases that are not SQLite's.
+	DuckDBContentIDs []block.Hash
 }
 
 // Validate returns the *api.Problem with which a shard would refuse the form of the operations, or nil.
@@ -194,7 +196,7 @@ func (c *Commit) convertDatabases() *journalpb.Databases {
 	if c.KeepLogs {
 		return nil
 	}
-	databases := &journalpb.Databases{}
+	databases := &journalpb.Databases{DuckdbContentIds: journalpb.PackHashes(c.DuckDBContentIDs)}
 	for contentID, isDatabase := range c.IsDatabaseByContentID {
 		if isDatabase {
 			databases.ContentIds = append(databases.ContentIds, contentID[:]...)

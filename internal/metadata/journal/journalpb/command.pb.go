@@ -535,11 +535,12 @@ func (x *Commit) GetDatabases() *Databases {
 
 // Databases holds the concatenated IDs of the contents whose header a gateway has read.
 type Databases struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ContentIds      []byte                 `protobuf:"bytes,1,opt,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
-	OtherContentIds []byte                 `protobuf:"bytes,2,opt,name=other_content_ids,json=otherContentIds,proto3" json:"other_content_ids,omitempty"` // Not databases.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ContentIds       []byte                 `protobuf:"bytes,1,opt,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
+	OtherContentIds  []byte                 `protobuf:"bytes,2,opt,name=other_content_ids,json=otherContentIds,proto3" json:"other_content_ids,omitempty"`    // Not databases.
+	DuckdbContentIds []byte                 `protobuf:"bytes,3,opt,name=duckdb_content_ids,json=duckdbContentIds,proto3" json:"duckdb_content_ids,omitempty"` // A subset of content_ids. The others are SQLite databases.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Databases) Reset() {
@@ -582,6 +583,13 @@ func (x *Databases) GetContentIds() []byte {
 func (x *Databases) GetOtherContentIds() []byte {
 	if x != nil {
 		return x.OtherContentIds
+	}
+	return nil
+}
+
+func (x *Databases) GetDuckdbContentIds() []byte {
+	if x != nil {
+		return x.DuckdbContentIds
 	}
 	return nil
 }
@@ -1672,11 +1680,12 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"operations\x18\x01 \x03(\v2\x1d.tessera.journal.v1.OperationR\n" +
 	"operations\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\x12;\n" +
-	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"X\n" +
+	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"\x86\x01\n" +
 	"\tDatabases\x12\x1f\n" +
 	"\vcontent_ids\x18\x01 \x01(\fR\n" +
 	"contentIds\x12*\n" +
-	"\x11other_content_ids\x18\x02 \x01(\fR\x0fotherContentIds\"\xe1\x03\n" +
+	"\x11other_content_ids\x18\x02 \x01(\fR\x0fotherContentIds\x12,\n" +
+	"\x12duckdb_content_ids\x18\x03 \x01(\fR\x10duckdbContentIds\"\xe1\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +

@@ -573,6 +573,13 @@ func (m *Databases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DuckdbContentIds) > 0 {
+		i -= len(m.DuckdbContentIds)
+		copy(dAtA[i:], m.DuckdbContentIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DuckdbContentIds)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.OtherContentIds) > 0 {
 		i -= len(m.OtherContentIds)
 		copy(dAtA[i:], m.OtherContentIds)
@@ -1833,6 +1840,10 @@ func (m *Databases) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.OtherContentIds)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DuckdbContentIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3515,6 +3526,40 @@ func (m *Databases) UnmarshalVT(dAtA []byte) error {
 			m.OtherContentIds = append(m.OtherContentIds[:0], dAtA[iNdEx:postIndex]...)
 			if m.OtherContentIds == nil {
 				m.OtherContentIds = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuckdbContentIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DuckdbContentIds = append(m.DuckdbContentIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.DuckdbContentIds == nil {
+				m.DuckdbContentIds = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -7367,6 +7412,37 @@ func (m *Databases) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OtherContentIds = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuckdbContentIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DuckdbContentIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
