@@ -1,7 +1,9 @@
 package files
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 
 	"github.com/tessera-drive/tessera/api"
@@ -33,16 +35,18 @@ func (s *Service) PutFile(ctx context.Context, request Request, operation api.Op
 // commitBody previews a long upload, which may be refused or may be a retry, before it writes blocks.
 func (s *Service) commitBody(ctx context.Context, request Request, operation api.Operation, body Body) (api.CommitResult, error) {
 	chunking := settings.GetChunking(s.runtime.Settings)
+	request.Scope.Chunking = chunking
 	if body.Length >= 0 && body.Length <= min(uploadBatchBytes, int64(chunking.BlockSize/2)*block.PageLength) {
 		return s.commitSmallBody(ctx, request, operation, body, chunking)
 	}
+	commit := shard.Commit{IdempotencyKey: request.Scope.IdempotencyKey, Operations: []api.Operation{operation}}
+	_, err := s.shards.PreviewCommit(ctx, request.Scope, commit)
+	chunking = getRecordedChunking(err, chunking)
 	bufferSize := getUploadBufferSize(chunking)
 	if err := s.ReserveBuffer(ctx, request.User, bufferSize); err != nil {
 		return api.CommitResult{}, err
 	}
 	defer s.buffers.Release(request.User, bufferSize)
-	commit := shard.Commit{IdempotencyKey: request.Scope.IdempotencyKey, Operations: []api.Operation{operation}}
-	_, err := s.shards.PreviewCommit(ctx, request.Scope, commit)
 	switch code := api.GetCode(err); {
 	case code == api.CodeIdempotencyKeyReused: // The preview has no content, so this may be the same request.
 		return s.replayPut(ctx, request, commit, body, chunking)
@@ -51,7 +55,19 @@ func (s *Service) commitBody(ctx context.Context, request Request, operation api
 		return api.CommitResult{}, err
 	}
 	// With a key, any other refusal must come from the commit, which records it.
-	return s.uploadFile(ctx, request, operation, body, chunking)
+	result, err := s.uploadFile(ctx, request, operation, body, chunking)
+	if getRecordedChunking(err, chunking) != chunking {
+		err = api.NewProblem(api.CodeUnavailable, "another attempt with this idempotency key was applied during the upload; retry it")
+	}
+	return result, err
+}
+
+// getRecordedChunking returns the rule of the earlier request if err reports a reused idempotency key, and otherwise current.
+func getRecordedChunking(err error, current block.Chunking) block.Chunking {
+	if reused, isReused := errors.AsType[*shard.KeyReusedError](err); isReused {
+		return reused.RecordedChunking
+	}
+	return current
 }
 
 // replayPut hashes the body without storing it, and returns what the shard has recorded under the key.
@@ -96,9 +112,14 @@ func (s *Service) commitSmallBody(ctx context.Context, request Request, operatio
 	if err != nil {
 		return api.CommitResult{}, err
 	}
+	replay := shard.Commit{IdempotencyKey: request.Scope.IdempotencyKey, Operations: []api.Operation{operation}}
 	attached, refs := hashBlocks(parts)
 	for _, ref := range refs {
 		operation.Blocks = append(operation.Blocks, api.BlockClaim{Ref: ref})
 	}
-	return s.Commit(ctx, request, api.CommitRequest{Operations: []api.Operation{operation}}, attached)
+	result, err := s.Commit(ctx, request, api.CommitRequest{Operations: []api.Operation{operation}}, attached)
+	if recorded := getRecordedChunking(err, chunking); recorded != chunking {
+		return s.replayPut(ctx, request, replay, Body{Reader: bytes.NewReader(data), Length: body.Length}, recorded)
+	}
+	return result, err
 }

@@ -53,10 +53,10 @@ func (t *transaction) deleteStaleLog(databases *journalpb.Databases, step *opera
 	// Without a previous database, the log of a new one was uploaded first.
 	previous := t.findPreviousDatabase(file, log)
 	if previous == nil || bytes.Equal(previous.ContentId, file.ContentId) || t.hasSourceLog(step, file, log, suffix) ||
-		!t.usesLogSuffix(databases, file.node, suffix) || !t.usesLogSuffix(databases, previous, suffix) {
+		!t.usesLogSuffix(databases, file.node, suffix) || databases.ClassifiesPreviousVersions && !t.usesLogSuffix(databases, previous, suffix) {
 		return nil
 	}
-	if log.Revision > previous.Revision {
+	if databases.ClassifiesPreviousVersions && log.Revision > previous.Revision {
 		return newConflict(log.Revision, "the log %q has revision %d, which is newer than revision %d of its database; merge its transactions, and delete it before the save",
 			log.getPath(), log.Revision, previous.Revision)
 	}

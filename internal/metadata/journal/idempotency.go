@@ -40,7 +40,9 @@ func (t *transaction) findRecordedResult() *journalpb.Result {
 	case record == nil:
 		return nil
 	case !bytes.Equal(record.RequestDigest, t.command.RequestDigest):
-		return &journalpb.Result{Refusal: newRefusal(api.CodeIdempotencyKeyReused, "the idempotency key was used for a different request")}
+		reason := newRefusal(api.CodeIdempotencyKeyReused, "the idempotency key was used for a different request")
+		reason.RecordedChunking = record.Chunking
+		return &journalpb.Result{Refusal: reason}
 	case record.Result.Refusal != nil:
 		record.Result.Refusal.Detail = "this request was refused when it was first sent with this idempotency key"
 	}
@@ -62,7 +64,7 @@ func (t *transaction) recordResult() {
 		defer func(detail string) { reason.Detail = detail }(reason.Detail)
 		reason.Detail = ""
 	}
-	record := &journalpb.IdempotencyRecord{RequestDigest: t.command.RequestDigest, Result: t.result}
+	record := &journalpb.IdempotencyRecord{RequestDigest: t.command.RequestDigest, Result: t.result, Chunking: t.command.Chunking}
 	t.buffer.setRecord(t.newIdempotencyKey(t.shard.Age/agesPerGeneration), record)
 }
 

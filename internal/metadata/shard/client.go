@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
@@ -72,7 +73,20 @@ type Scope struct {
 	IdempotencyKey string
 	// HistoryID is the history to which the caller's seqs belong. Empty selects that of the cluster map.
 	HistoryID string
+	// Chunking is set if the gateway splits the content of a commit itself; see KeyReusedError.
+	Chunking block.Chunking
 }
+
+// KeyReusedError is an api.CodeIdempotencyKeyReused problem whose recorded commit had a Scope.Chunking.
+// The same bytes have the same request digest only under that rule.
+type KeyReusedError struct {
+	Problem          *api.Problem
+	RecordedChunking block.Chunking
+}
+
+func (e *KeyReusedError) Error() string { return e.Problem.Error() }
+
+func (e *KeyReusedError) Unwrap() error { return e.Problem }
 
 // ReplacePageTokenSeq returns the token that continues the listing of a directory as of seq.
 func ReplacePageTokenSeq(token string, seq api.Seq) string {
@@ -203,6 +217,12 @@ func convertRefusal(refusal *journalpb.Refusal) error {
 		return fmt.Errorf("%w: %s", ErrStalePins, refusal.Detail)
 	case api.Code(refusal.Code) == journal.CodeOtherHistory:
 		return fmt.Errorf("%w: %s", errOtherHistory, refusal.Detail)
+	case refusal.RecordedChunking != nil:
+		chunking := block.Chunking{Chunker: block.Fixed, BlockSize: int(refusal.RecordedChunking.BlockSize)}
+		if refusal.RecordedChunking.IsContentDefined {
+			chunking.Chunker = block.ContentDefined
+		}
+		return &KeyReusedError{Problem: refusal.ToAPI(), RecordedChunking: chunking}
 	default:
 		return refusal.ToAPI()
 	}

@@ -189,6 +189,9 @@ func (c *Commit) newCommand(scope Scope) (*journalpb.Command, error) {
 	command := scope.newCommand(c.IdempotencyKey)
 	command.RequestDigest = computeRequestDigest(encodedOperations)
 	command.Action = &journalpb.Command_Commit{Commit: compact}
+	if scope.Chunking.BlockSize != 0 && c.IdempotencyKey != "" {
+		command.Chunking = &journalpb.Chunking{BlockSize: uint32(scope.Chunking.BlockSize), IsContentDefined: scope.Chunking.Chunker == block.ContentDefined}
+	}
 	return command, nil
 }
 
@@ -196,7 +199,7 @@ func (c *Commit) convertDatabases() *journalpb.Databases {
 	if c.KeepLogs {
 		return nil
 	}
-	databases := &journalpb.Databases{DuckdbContentIds: journalpb.PackHashes(c.DuckDBContentIDs)}
+	databases := &journalpb.Databases{DuckdbContentIds: journalpb.PackHashes(c.DuckDBContentIDs), ClassifiesPreviousVersions: true}
 	for contentID, isDatabase := range c.IsDatabaseByContentID {
 		if isDatabase {
 			databases.ContentIds = append(databases.ContentIds, contentID[:]...)

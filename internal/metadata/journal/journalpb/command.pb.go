@@ -117,7 +117,9 @@ type Command struct {
 	//	*Command_RecordLostBlocks
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// If set, the command is refused unless the shard's state belongs to this history.
-	HistoryId     string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// Set if a gateway derived the request's block list. It is recorded, so that a retry can derive the same one.
+	Chunking      *Chunking `protobuf:"bytes,19,opt,name=chunking,proto3" json:"chunking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *Command) GetHistoryId() string {
 	return ""
 }
 
+func (x *Command) GetChunking() *Chunking {
+	if x != nil {
+		return x.Chunking
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -400,6 +409,59 @@ func (*Command_DeleteAuditRecords) isCommand_Action() {}
 
 func (*Command_RecordLostBlocks) isCommand_Action() {}
 
+// Chunking is the compact form of block.Chunking.
+type Chunking struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	BlockSize        uint32                 `protobuf:"varint,1,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
+	IsContentDefined bool                   `protobuf:"varint,2,opt,name=is_content_defined,json=isContentDefined,proto3" json:"is_content_defined,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Chunking) Reset() {
+	*x = Chunking{}
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chunking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chunking) ProtoMessage() {}
+
+func (x *Chunking) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chunking.ProtoReflect.Descriptor instead.
+func (*Chunking) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Chunking) GetBlockSize() uint32 {
+	if x != nil {
+		return x.BlockSize
+	}
+	return 0
+}
+
+func (x *Chunking) GetIsContentDefined() bool {
+	if x != nil {
+		return x.IsContentDefined
+	}
+	return false
+}
+
 // Pins describes the evidence that a gateway obtained for the blocks of a command.
 type Pins struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +478,7 @@ type Pins struct {
 
 func (x *Pins) Reset() {
 	*x = Pins{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +490,7 @@ func (x *Pins) String() string {
 func (*Pins) ProtoMessage() {}
 
 func (x *Pins) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +503,7 @@ func (x *Pins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pins.ProtoReflect.Descriptor instead.
 func (*Pins) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pins) GetEpoch() uint64 {
@@ -484,7 +546,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +558,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +571,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Commit) GetOperations() []*Operation {
@@ -539,13 +601,15 @@ type Databases struct {
 	ContentIds       []byte                 `protobuf:"bytes,1,opt,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
 	OtherContentIds  []byte                 `protobuf:"bytes,2,opt,name=other_content_ids,json=otherContentIds,proto3" json:"other_content_ids,omitempty"`    // Not databases.
 	DuckdbContentIds []byte                 `protobuf:"bytes,3,opt,name=duckdb_content_ids,json=duckdbContentIds,proto3" json:"duckdb_content_ids,omitempty"` // A subset of content_ids. The others are SQLite databases.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Always set. A logged command without it classified only the new contents, and replays by that rule.
+	ClassifiesPreviousVersions bool `protobuf:"varint,4,opt,name=classifies_previous_versions,json=classifiesPreviousVersions,proto3" json:"classifies_previous_versions,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *Databases) Reset() {
 	*x = Databases{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +621,7 @@ func (x *Databases) String() string {
 func (*Databases) ProtoMessage() {}
 
 func (x *Databases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +634,7 @@ func (x *Databases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Databases.ProtoReflect.Descriptor instead.
 func (*Databases) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Databases) GetContentIds() []byte {
@@ -592,6 +656,13 @@ func (x *Databases) GetDuckdbContentIds() []byte {
 		return x.DuckdbContentIds
 	}
 	return nil
+}
+
+func (x *Databases) GetClassifiesPreviousVersions() bool {
+	if x != nil {
+		return x.ClassifiesPreviousVersions
+	}
+	return false
 }
 
 // Operation is the compact form of api.Operation.
@@ -617,7 +688,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +700,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +713,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Operation) GetOp() string {
@@ -753,7 +824,7 @@ type StagePage struct {
 
 func (x *StagePage) Reset() {
 	*x = StagePage{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +836,7 @@ func (x *StagePage) String() string {
 func (*StagePage) ProtoMessage() {}
 
 func (x *StagePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +849,7 @@ func (x *StagePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagePage.ProtoReflect.Descriptor instead.
 func (*StagePage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StagePage) GetBlocks() []byte {
@@ -804,7 +875,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +887,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +900,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateNamespace) GetName() string {
@@ -851,7 +922,7 @@ type SetMember struct {
 
 func (x *SetMember) Reset() {
 	*x = SetMember{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +934,7 @@ func (x *SetMember) String() string {
 func (*SetMember) ProtoMessage() {}
 
 func (x *SetMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[8]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +947,7 @@ func (x *SetMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMember.ProtoReflect.Descriptor instead.
 func (*SetMember) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetMember) GetUser() string {
@@ -918,7 +989,7 @@ type AcquireLock struct {
 
 func (x *AcquireLock) Reset() {
 	*x = AcquireLock{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1001,7 @@ func (x *AcquireLock) String() string {
 func (*AcquireLock) ProtoMessage() {}
 
 func (x *AcquireLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[9]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1014,7 @@ func (x *AcquireLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLock.ProtoReflect.Descriptor instead.
 func (*AcquireLock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcquireLock) GetPath() string {
@@ -972,7 +1043,7 @@ type ReleaseLock struct {
 
 func (x *ReleaseLock) Reset() {
 	*x = ReleaseLock{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1055,7 @@ func (x *ReleaseLock) String() string {
 func (*ReleaseLock) ProtoMessage() {}
 
 func (x *ReleaseLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[10]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1068,7 @@ func (x *ReleaseLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLock.ProtoReflect.Descriptor instead.
 func (*ReleaseLock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReleaseLock) GetPath() string {
@@ -1031,7 +1102,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1114,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1127,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Purge) GetPath() string {
@@ -1082,7 +1153,7 @@ type RaiseFence struct {
 
 func (x *RaiseFence) Reset() {
 	*x = RaiseFence{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1165,7 @@ func (x *RaiseFence) String() string {
 func (*RaiseFence) ProtoMessage() {}
 
 func (x *RaiseFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1178,7 @@ func (x *RaiseFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFence.ProtoReflect.Descriptor instead.
 func (*RaiseFence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaiseFence) GetEpoch() uint64 {
@@ -1126,7 +1197,7 @@ type ExpirePages struct {
 
 func (x *ExpirePages) Reset() {
 	*x = ExpirePages{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1209,7 @@ func (x *ExpirePages) String() string {
 func (*ExpirePages) ProtoMessage() {}
 
 func (x *ExpirePages) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1222,7 @@ func (x *ExpirePages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpirePages.ProtoReflect.Descriptor instead.
 func (*ExpirePages) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpirePages) GetBeforeUnixNano() int64 {
@@ -1172,7 +1243,7 @@ type RecordLostBlocks struct {
 
 func (x *RecordLostBlocks) Reset() {
 	*x = RecordLostBlocks{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1255,7 @@ func (x *RecordLostBlocks) String() string {
 func (*RecordLostBlocks) ProtoMessage() {}
 
 func (x *RecordLostBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1268,7 @@ func (x *RecordLostBlocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLostBlocks.ProtoReflect.Descriptor instead.
 func (*RecordLostBlocks) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecordLostBlocks) GetLost() []byte {
@@ -1224,7 +1295,7 @@ type AdvanceAge struct {
 
 func (x *AdvanceAge) Reset() {
 	*x = AdvanceAge{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1307,7 @@ func (x *AdvanceAge) String() string {
 func (*AdvanceAge) ProtoMessage() {}
 
 func (x *AdvanceAge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1320,7 @@ func (x *AdvanceAge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceAge.ProtoReflect.Descriptor instead.
 func (*AdvanceAge) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdvanceAge) GetExpectedAge() uint64 {
@@ -1270,7 +1341,7 @@ type DeleteAuditRecords struct {
 
 func (x *DeleteAuditRecords) Reset() {
 	*x = DeleteAuditRecords{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1353,7 @@ func (x *DeleteAuditRecords) String() string {
 func (*DeleteAuditRecords) ProtoMessage() {}
 
 func (x *DeleteAuditRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1366,7 @@ func (x *DeleteAuditRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAuditRecords.ProtoReflect.Descriptor instead.
 func (*DeleteAuditRecords) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteAuditRecords) GetIds() [][]byte {
@@ -1319,7 +1390,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1402,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1415,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditRecord) GetId() []byte {
@@ -1393,7 +1464,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1476,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1489,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -1479,22 +1550,23 @@ func (x *Result) GetPath() string {
 
 // Refusal is the compact form of api.Problem.
 type Refusal struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Code            string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Detail          string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	CurrentRevision *uint64                `protobuf:"varint,3,opt,name=current_revision,json=currentRevision,proto3,oneof" json:"current_revision,omitempty"`
-	OperationIndex  *uint32                `protobuf:"varint,4,opt,name=operation_index,json=operationIndex,proto3,oneof" json:"operation_index,omitempty"`
-	MissingBlocks   []byte                 `protobuf:"bytes,5,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // Concatenated hashes.
-	MissingPages    []byte                 `protobuf:"bytes,6,opt,name=missing_pages,json=missingPages,proto3" json:"missing_pages,omitempty"`
-	Lock            *Lock                  `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
-	FileIds         []uint64               `protobuf:"varint,8,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Code             string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Detail           string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	CurrentRevision  *uint64                `protobuf:"varint,3,opt,name=current_revision,json=currentRevision,proto3,oneof" json:"current_revision,omitempty"`
+	OperationIndex   *uint32                `protobuf:"varint,4,opt,name=operation_index,json=operationIndex,proto3,oneof" json:"operation_index,omitempty"`
+	MissingBlocks    []byte                 `protobuf:"bytes,5,opt,name=missing_blocks,json=missingBlocks,proto3" json:"missing_blocks,omitempty"` // Concatenated hashes.
+	MissingPages     []byte                 `protobuf:"bytes,6,opt,name=missing_pages,json=missingPages,proto3" json:"missing_pages,omitempty"`
+	Lock             *Lock                  `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
+	FileIds          []uint64               `protobuf:"varint,8,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	RecordedChunking *Chunking              `protobuf:"bytes,9,opt,name=recorded_chunking,json=recordedChunking,proto3" json:"recorded_chunking,omitempty"` // For a reused idempotency key.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1578,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1591,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refusal) GetCode() string {
@@ -1578,18 +1650,26 @@ func (x *Refusal) GetFileIds() []uint64 {
 	return nil
 }
 
+func (x *Refusal) GetRecordedChunking() *Chunking {
+	if x != nil {
+		return x.RecordedChunking
+	}
+	return nil
+}
+
 // IdempotencyRecord is the stored outcome of a command.
 type IdempotencyRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestDigest []byte                 `protobuf:"bytes,1,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Chunking      *Chunking              `protobuf:"bytes,3,opt,name=chunking,proto3" json:"chunking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1681,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_journal_journalpb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1694,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IdempotencyRecord) GetRequestDigest() []byte {
@@ -1631,6 +1711,13 @@ func (x *IdempotencyRecord) GetResult() *Result {
 	return nil
 }
 
+func (x *IdempotencyRecord) GetChunking() *Chunking {
+	if x != nil {
+		return x.Chunking
+	}
+	return nil
+}
+
 var File_internal_metadata_journal_journalpb_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
@@ -1640,7 +1727,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xcf\b\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\x89\t\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -1667,8 +1754,13 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x14delete_audit_records\x18\x12 \x01(\v2&.tessera.journal.v1.DeleteAuditRecordsH\x00R\x12deleteAuditRecords\x12T\n" +
 	"\x12record_lost_blocks\x18\x1e \x01(\v2$.tessera.journal.v1.RecordLostBlocksH\x00R\x10recordLostBlocks\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x10 \x01(\tR\thistoryIdB\b\n" +
-	"\x06action\"\x89\x01\n" +
+	"history_id\x18\x10 \x01(\tR\thistoryId\x128\n" +
+	"\bchunking\x18\x13 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunkingB\b\n" +
+	"\x06action\"W\n" +
+	"\bChunking\x12\x1d\n" +
+	"\n" +
+	"block_size\x18\x01 \x01(\rR\tblockSize\x12,\n" +
+	"\x12is_content_defined\x18\x02 \x01(\bR\x10isContentDefined\"\x89\x01\n" +
 	"\x04Pins\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eclaimed_blocks\x18\x02 \x01(\fR\rclaimedBlocks\x12\x1f\n" +
@@ -1680,12 +1772,13 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"operations\x18\x01 \x03(\v2\x1d.tessera.journal.v1.OperationR\n" +
 	"operations\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\x12;\n" +
-	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"\x86\x01\n" +
+	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"\xc8\x01\n" +
 	"\tDatabases\x12\x1f\n" +
 	"\vcontent_ids\x18\x01 \x01(\fR\n" +
 	"contentIds\x12*\n" +
 	"\x11other_content_ids\x18\x02 \x01(\fR\x0fotherContentIds\x12,\n" +
-	"\x12duckdb_content_ids\x18\x03 \x01(\fR\x10duckdbContentIds\"\xe1\x03\n" +
+	"\x12duckdb_content_ids\x18\x03 \x01(\fR\x10duckdbContentIds\x12@\n" +
+	"\x1cclassifies_previous_versions\x18\x04 \x01(\bR\x1aclassifiesPreviousVersions\"\xe1\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -1753,7 +1846,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x04lock\x18\x05 \x01(\v2\x18.tessera.journal.v1.LockR\x04lock\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x12\x12\n" +
 	"\x04role\x18\a \x01(\tR\x04role\x12\x12\n" +
-	"\x04path\x18\b \x01(\tR\x04path\"\xd1\x02\n" +
+	"\x04path\x18\b \x01(\tR\x04path\"\x9c\x03\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12.\n" +
@@ -1762,12 +1855,14 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x0emissing_blocks\x18\x05 \x01(\fR\rmissingBlocks\x12#\n" +
 	"\rmissing_pages\x18\x06 \x01(\fR\fmissingPages\x12,\n" +
 	"\x04lock\x18\a \x01(\v2\x18.tessera.journal.v1.LockR\x04lock\x12\x19\n" +
-	"\bfile_ids\x18\b \x03(\x04R\afileIdsB\x13\n" +
+	"\bfile_ids\x18\b \x03(\x04R\afileIds\x12I\n" +
+	"\x11recorded_chunking\x18\t \x01(\v2\x1c.tessera.journal.v1.ChunkingR\x10recordedChunkingB\x13\n" +
 	"\x11_current_revisionB\x12\n" +
-	"\x10_operation_index\"n\n" +
+	"\x10_operation_index\"\xa8\x01\n" +
 	"\x11IdempotencyRecord\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x122\n" +
-	"\x06result\x18\x02 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06resultBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
+	"\x06result\x18\x02 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\x128\n" +
+	"\bchunking\x18\x03 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunkingBFZDgithub.com/tessera-drive/tessera/internal/metadata/journal/journalpbb\x06proto3"
 
 var (
 	file_internal_metadata_journal_journalpb_command_proto_rawDescOnce sync.Once
@@ -1781,64 +1876,68 @@ func file_internal_metadata_journal_journalpb_command_proto_rawDescGZIP() []byte
 	return file_internal_metadata_journal_journalpb_command_proto_rawDescData
 }
 
-var file_internal_metadata_journal_journalpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_metadata_journal_journalpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*Batch)(nil),              // 0: tessera.journal.v1.Batch
 	(*Command)(nil),            // 1: tessera.journal.v1.Command
-	(*Pins)(nil),               // 2: tessera.journal.v1.Pins
-	(*Commit)(nil),             // 3: tessera.journal.v1.Commit
-	(*Databases)(nil),          // 4: tessera.journal.v1.Databases
-	(*Operation)(nil),          // 5: tessera.journal.v1.Operation
-	(*StagePage)(nil),          // 6: tessera.journal.v1.StagePage
-	(*CreateNamespace)(nil),    // 7: tessera.journal.v1.CreateNamespace
-	(*SetMember)(nil),          // 8: tessera.journal.v1.SetMember
-	(*AcquireLock)(nil),        // 9: tessera.journal.v1.AcquireLock
-	(*ReleaseLock)(nil),        // 10: tessera.journal.v1.ReleaseLock
-	(*Purge)(nil),              // 11: tessera.journal.v1.Purge
-	(*RaiseFence)(nil),         // 12: tessera.journal.v1.RaiseFence
-	(*ExpirePages)(nil),        // 13: tessera.journal.v1.ExpirePages
-	(*RecordLostBlocks)(nil),   // 14: tessera.journal.v1.RecordLostBlocks
-	(*AdvanceAge)(nil),         // 15: tessera.journal.v1.AdvanceAge
-	(*DeleteAuditRecords)(nil), // 16: tessera.journal.v1.DeleteAuditRecords
-	(*AuditRecord)(nil),        // 17: tessera.journal.v1.AuditRecord
-	(*Result)(nil),             // 18: tessera.journal.v1.Result
-	(*Refusal)(nil),            // 19: tessera.journal.v1.Refusal
-	(*IdempotencyRecord)(nil),  // 20: tessera.journal.v1.IdempotencyRecord
-	(*History)(nil),            // 21: tessera.journal.v1.History
-	(*Attributes)(nil),         // 22: tessera.journal.v1.Attributes
-	(*Lock)(nil),               // 23: tessera.journal.v1.Lock
+	(*Chunking)(nil),           // 2: tessera.journal.v1.Chunking
+	(*Pins)(nil),               // 3: tessera.journal.v1.Pins
+	(*Commit)(nil),             // 4: tessera.journal.v1.Commit
+	(*Databases)(nil),          // 5: tessera.journal.v1.Databases
+	(*Operation)(nil),          // 6: tessera.journal.v1.Operation
+	(*StagePage)(nil),          // 7: tessera.journal.v1.StagePage
+	(*CreateNamespace)(nil),    // 8: tessera.journal.v1.CreateNamespace
+	(*SetMember)(nil),          // 9: tessera.journal.v1.SetMember
+	(*AcquireLock)(nil),        // 10: tessera.journal.v1.AcquireLock
+	(*ReleaseLock)(nil),        // 11: tessera.journal.v1.ReleaseLock
+	(*Purge)(nil),              // 12: tessera.journal.v1.Purge
+	(*RaiseFence)(nil),         // 13: tessera.journal.v1.RaiseFence
+	(*ExpirePages)(nil),        // 14: tessera.journal.v1.ExpirePages
+	(*RecordLostBlocks)(nil),   // 15: tessera.journal.v1.RecordLostBlocks
+	(*AdvanceAge)(nil),         // 16: tessera.journal.v1.AdvanceAge
+	(*DeleteAuditRecords)(nil), // 17: tessera.journal.v1.DeleteAuditRecords
+	(*AuditRecord)(nil),        // 18: tessera.journal.v1.AuditRecord
+	(*Result)(nil),             // 19: tessera.journal.v1.Result
+	(*Refusal)(nil),            // 20: tessera.journal.v1.Refusal
+	(*IdempotencyRecord)(nil),  // 21: tessera.journal.v1.IdempotencyRecord
+	(*History)(nil),            // 22: tessera.journal.v1.History
+	(*Attributes)(nil),         // 23: tessera.journal.v1.Attributes
+	(*Lock)(nil),               // 24: tessera.journal.v1.Lock
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
-	3,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
-	6,  // 1: tessera.journal.v1.Command.stage_page:type_name -> tessera.journal.v1.StagePage
-	7,  // 2: tessera.journal.v1.Command.create_namespace:type_name -> tessera.journal.v1.CreateNamespace
-	8,  // 3: tessera.journal.v1.Command.set_member:type_name -> tessera.journal.v1.SetMember
-	9,  // 4: tessera.journal.v1.Command.acquire_lock:type_name -> tessera.journal.v1.AcquireLock
-	10, // 5: tessera.journal.v1.Command.release_lock:type_name -> tessera.journal.v1.ReleaseLock
-	11, // 6: tessera.journal.v1.Command.purge:type_name -> tessera.journal.v1.Purge
-	12, // 7: tessera.journal.v1.Command.raise_fence:type_name -> tessera.journal.v1.RaiseFence
-	13, // 8: tessera.journal.v1.Command.expire_pages:type_name -> tessera.journal.v1.ExpirePages
-	15, // 9: tessera.journal.v1.Command.advance_age:type_name -> tessera.journal.v1.AdvanceAge
-	21, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
-	16, // 11: tessera.journal.v1.Command.delete_audit_records:type_name -> tessera.journal.v1.DeleteAuditRecords
-	14, // 12: tessera.journal.v1.Command.record_lost_blocks:type_name -> tessera.journal.v1.RecordLostBlocks
-	5,  // 13: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	2,  // 14: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	4,  // 15: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
-	22, // 16: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	2,  // 17: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	23, // 18: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
-	1,  // 19: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
-	18, // 20: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
-	19, // 21: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	23, // 22: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	23, // 23: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	18, // 24: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
+	7,  // 1: tessera.journal.v1.Command.stage_page:type_name -> tessera.journal.v1.StagePage
+	8,  // 2: tessera.journal.v1.Command.create_namespace:type_name -> tessera.journal.v1.CreateNamespace
+	9,  // 3: tessera.journal.v1.Command.set_member:type_name -> tessera.journal.v1.SetMember
+	10, // 4: tessera.journal.v1.Command.acquire_lock:type_name -> tessera.journal.v1.AcquireLock
+	11, // 5: tessera.journal.v1.Command.release_lock:type_name -> tessera.journal.v1.ReleaseLock
+	12, // 6: tessera.journal.v1.Command.purge:type_name -> tessera.journal.v1.Purge
+	13, // 7: tessera.journal.v1.Command.raise_fence:type_name -> tessera.journal.v1.RaiseFence
+	14, // 8: tessera.journal.v1.Command.expire_pages:type_name -> tessera.journal.v1.ExpirePages
+	16, // 9: tessera.journal.v1.Command.advance_age:type_name -> tessera.journal.v1.AdvanceAge
+	22, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
+	17, // 11: tessera.journal.v1.Command.delete_audit_records:type_name -> tessera.journal.v1.DeleteAuditRecords
+	15, // 12: tessera.journal.v1.Command.record_lost_blocks:type_name -> tessera.journal.v1.RecordLostBlocks
+	2,  // 13: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
+	6,  // 14: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	3,  // 15: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	5,  // 16: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
+	23, // 17: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	3,  // 18: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	24, // 19: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
+	1,  // 20: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
+	19, // 21: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
+	20, // 22: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	24, // 23: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	24, // 24: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 25: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	19, // 26: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 27: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }
@@ -1862,15 +1961,15 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_DeleteAuditRecords)(nil),
 		(*Command_RecordLostBlocks)(nil),
 	}
-	file_internal_metadata_journal_journalpb_command_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_metadata_journal_journalpb_command_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_metadata_journal_journalpb_command_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_metadata_journal_journalpb_command_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_journal_journalpb_command_proto_rawDesc), len(file_internal_metadata_journal_journalpb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

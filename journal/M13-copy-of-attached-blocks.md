@@ -1,0 +1,12 @@
+# M13: a commit that put a file and copied it was refused
+
+**Found by.** An independent test of the block path.
+
+**Symptom.** 57 of 60 such commits got `missing_blocks`.
+
+**Cause.** The source's pins started before the attached blocks were written.
+
+**Fix.** Made earlier, as a side effect: `runAttempt` pins once more if a source's blocks are missing, and the write has finished by then. In the original
+reproduction 0 of 20 commits are refused.
+
+**Tests.** `test/repro/M13-copy-of-attached-blocks-is-refused`.
