@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -27,27 +25,6 @@ var ErrInvalidShareLink = api.NewProblem(api.CodeNotFound, "the link is unknown,
 const followerReadDelay = 500 * time.Millisecond
 
 var dailyShareLinkLimit = dailyLimit{"share links", 10_000}
-
-// CreateShareLink creates a link to file and returns it with its token, which is not stored.
-// The caller has checked actor's role. See CreateDevice for retrySecret.
-func (c *Client) CreateShareLink(
-	ctx context.Context, actor Identity, namespace api.NamespaceID, file api.FileState, lifetime time.Duration, retrySecret string,
-) (*ShareLink, string, error) {
-	secret, salt := c.deriveSecret(retrySecret, "share link", namespace.String(), file.FileID.String(), lifetime.String()), rand.Text()
-	deriveToken := func(salt string) string { return namespace.String() + "-" + c.applySalt(secret, salt) }
-	tokenHash := sha256.Sum256([]byte(deriveToken(salt)))
-	link := &ShareLink{
-		Namespace: uint64(namespace), Id: formatHashID(tokenHash), TokenHash: tokenHash[:], User: actor.User,
-		FileId: uint64(file.FileID), Path: file.Path, LifetimeMs: lifetime.Milliseconds(),
-	}
-	receipt, err := c.executeCommand(ctx, &controlpb.Command{
-		RequestId: c.deriveSecret(retrySecret, "create link", namespace.String()), RequestDigest: computeSecretID(deriveToken("")), Salt: salt,
-		CreateShareLink: link, AuditEvent: actor.NewEvent("link.create", namespace.String()+":"+file.Path, fmt.Sprintf("id=%s lifetime=%s", link.Id, lifetime)),
-	})
-	token := deriveToken(receipt.Salt)
-	link.Id, link.TokenHash, link.CreatedUnixMs = computeSecretID(token), nil, receipt.UnixMs
-	return link, token, err
-}
 
 // RevokeShareLinksOfUser deletes the links that user has created in namespace. The caller has checked actor's role.
 func (c *Client) RevokeShareLinksOfUser(ctx context.Context, actor Identity, namespace api.NamespaceID, user string) error {
@@ -144,6 +121,9 @@ func (s queryService) listShareLinks(ctx context.Context, query *ShareLink) (*co
 
 // createShareLink also deletes the links of the namespace that can never work again.
 func (w *accountWriter) createShareLink(link *ShareLink, creatorID string) error {
+	if !w.isVersion1 && link.FileId == 0 {
+		return rpc.Errorf(rpc.NotFound, "the link has no file_id")
+	}
 	linkCount := 0
 	for _, existing := range scanShareLinks(w.batch, &ShareLink{Namespace: link.Namespace}) {
 		if isShareLinkExpired(existing, link.CreatedUnixMs) || records.Read[User](w.batch, prefixUser+existing.User).GetEnabledAt() > existing.AccountVersion {

@@ -36,6 +36,24 @@ func TestRetryReturnsItsResultAfterTheStateChanged(t *testing.T) {
 			}
 		}
 	})
+	runCase("link and its file", func(t *testing.T, owner *device, prefix string) {
+		createLink := func(path, key string) reply {
+			return owner.send("POST", prefix+"/links", object{"path": path}, "Idempotency-Key", key)
+		}
+		owner.createFile(prefix, "cut", "first")
+		expected := createLink("cut", "first").requireJSON(201)
+		owner.commit(prefix, object{"op": "move", "path": "cut", "destination": "final", "base_revision": 1}).requireStatus(200)
+		require.Equal(t, expected, createLink("cut", "first").requireJSON(201))
+		createLink("cut", "second").requireProblem(404, "not_found")
+		createLink("final", "first").requireProblem(422, "idempotency_key_reused")
+
+		owner.createFile(prefix, "cut", "second")
+		require.NotEqual(t, expected["file_id"], createLink("cut", "second").requireJSON(201)["file_id"])
+		for _, maxLifetime := range []string{"1h", "0s"} {
+			owner.send("PATCH", "/v1/cluster/settings", object{"sharing.max_link_lifetime": maxLifetime}).requireStatus(200)
+			require.Equal(t, expected, createLink("cut", "first").requireJSON(201))
+		}
+	})
 	runCase("purge and its setting", func(t *testing.T, owner *device, prefix string) {
 		purgeFile := func(path, key string) reply {
 			return owner.send("POST", prefix+"/purge", object{"path": path, "confirm": true}, "Idempotency-Key", key)

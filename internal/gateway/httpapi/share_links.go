@@ -26,6 +26,22 @@ func (h linkEndpoints) createShareLink(ctx context.Context, call *call) error {
 	if err := call.readJSON(&request); err != nil {
 		return err
 	}
+	resolved := accounts.ShareLinkRequest{Namespace: call.scope.Namespace, Sent: request, RetrySecret: call.getRetrySecret()}
+	resolved.Refusal = h.resolveLinkRequest(ctx, call, &resolved)
+	if resolved.Refusal != nil && convertError(ctx, resolved.Refusal).Status >= http.StatusTooManyRequests {
+		return resolved.Refusal
+	}
+	link, token, err := h.accounts.CreateShareLink(ctx, call.identity, resolved)
+	if err != nil {
+		return err
+	}
+	created := convertShareLink(link)
+	created.Token = token
+	return call.writeJSON(http.StatusCreated, created)
+}
+
+// resolveLinkRequest sets request.File and request.Lifetime.
+func (h linkEndpoints) resolveLinkRequest(ctx context.Context, call *call, request *accounts.ShareLinkRequest) error {
 	if err := h.files.RequireEditor(ctx, call.scope); err != nil {
 		return err
 	}
@@ -33,24 +49,19 @@ func (h linkEndpoints) createShareLink(ctx context.Context, call *call) error {
 	if maxLifetime == 0 {
 		return api.NewProblem(api.CodeForbidden, "share links are disabled: %s is 0", MaxLinkLifetime.Key)
 	}
-	lifetime, err := parseLifetime(request.LifetimeSeconds, maxLifetime)
+	lifetime, err := parseLifetime(request.Sent.LifetimeSeconds, maxLifetime)
 	if err != nil {
 		return err
 	}
-	file, err := h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: request.FileID, Path: request.Path})
+	file, err := h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: request.Sent.FileID, Path: request.Sent.Path})
 	if err != nil {
 		return err
 	}
 	if file.Kind == api.KindSymlink {
 		return api.NewProblem(api.CodeInvalidRequest, "%q is a symlink, expected a file or directory", file.Path)
 	}
-	link, token, err := h.accounts.CreateShareLink(ctx, call.identity, call.scope.Namespace, file.FileState, lifetime, call.getRetrySecret())
-	if err != nil {
-		return err
-	}
-	created := convertShareLink(link)
-	created.Token = token
-	return call.writeJSON(http.StatusCreated, created)
+	request.File, request.Lifetime = file.FileState, lifetime
+	return nil
 }
 
 func (h linkEndpoints) listShareLinks(ctx context.Context, call *call) error {
