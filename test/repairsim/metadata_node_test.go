@@ -33,9 +33,11 @@ func (m *metadataNode) Map() *clustermap.Map { return m.clusterMap }
 
 func (m *metadataNode) Refresh(context.Context) (*clustermap.Map, error) { return m.clusterMap, nil }
 
-func (m *metadataNode) AdvanceGCEpoch(context.Context) (uint64, error) {
+func (m *metadataNode) AdvanceGCEpoch(_ context.Context, baseEpoch uint64) (uint64, error) {
 	m.updateMap(func(next *clustermap.Map) {
-		next.GCEpoch, next.GCEpochTime, next.PinExpiryCount = next.GCEpoch+1, m.getTime(), 0
+		if next.GCEpoch == baseEpoch {
+			next.GCEpoch, next.GCEpochTime, next.PinExpiryCount = next.GCEpoch+1, m.getTime(), 0
+		}
 	})
 	return m.clusterMap.GCEpoch, nil
 }

@@ -135,7 +135,7 @@ func encodePartition(partition *placement.Partition, changedAt uint64) *controlp
 	return &controlpb.Partition{
 		ChangedAt: changedAt, Id: uint32(partition.ID), Version: partition.Version, StampEpoch: partition.StampEpoch,
 		Members: partition.Members, Standbys: partition.Standbys, FormerMembers: partition.FormerMembers,
-		Unmerged: partition.Unmerged, Reconciled: partition.Reconciled, Complete: partition.Complete, Lost: partition.Lost,
+		Unmerged: partition.Unmerged, Reconciled: partition.Reconciled, Complete: partition.Complete, Lost: partition.Lost, Relabeled: partition.Relabeled,
 		MoveSource: partition.Move.Source, MoveTarget: partition.Move.Target, IsMoveCopied: partition.Move.IsCopied, Replaced: partition.Replaced,
 	}
 }
@@ -158,7 +158,7 @@ func (m *Map) decodePartition(record *controlpb.Partition) *placement.Partition 
 	return &placement.Partition{
 		ID: placement.PartitionID(record.Id), Version: record.Version, StampEpoch: record.StampEpoch, Move: move,
 		Members: resolveIDs(record.Members), Standbys: resolveIDs(record.Standbys),
-		FormerMembers: resolveIDs(record.FormerMembers), Unmerged: resolveIDs(record.Unmerged),
+		FormerMembers: resolveIDs(record.FormerMembers), Unmerged: resolveIDs(record.Unmerged), Relabeled: resolveIDs(record.Relabeled),
 		Reconciled: resolveIDs(record.Reconciled), Complete: resolveIDs(record.Complete), Lost: resolveIDs(record.Lost),
 		Replaced: resolveIDs(record.Replaced),
 	}

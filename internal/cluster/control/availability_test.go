@@ -124,6 +124,7 @@ func TestAnotherDiskOrAnOlderGenerationIsALoss(t *testing.T) {
 			}
 			restart(&controlpb.DiskState{Id: 1, StartGeneration: 1, Generation: 0})
 			require.Empty(t, h.getMap().Table[0].Lost)
+			h.finishChecks()
 			version := h.getMap().Table[0].Version
 			disk.Store(&controlpb.DiskState{Id: 1, StartGeneration: 1, Generation: 1})
 			time.Sleep(2 * time.Second)
@@ -148,6 +149,7 @@ func TestPartitionIsIncompleteUntilItIsVerified(t *testing.T) {
 			storage.AddStatsSource(func(stats *NodeStats) { stats.Disk = &controlpb.DiskState{Id: 1 + diskID.Load()} })
 		}
 		time.Sleep(2 * time.Second)
+		h.finishChecks()
 		diskID.Add(1)
 		time.Sleep(2 * time.Second)
 		h.reconcilePartitions()

@@ -22,11 +22,12 @@ func (c *Client) updateMap(ctx context.Context, update *controlpb.MapUpdate, eve
 	return c.router.Call(ctx, GroupID, methodUpdateMap, update, nil)
 }
 
-// AdvanceGCEpoch increments the GC epoch and returns it. It fails with code FailedPrecondition
-// while GC is suspended. A retry after a leader change may skip an epoch.
-func (c *Client) AdvanceGCEpoch(ctx context.Context) (uint64, error) {
+// AdvanceGCEpoch increments the GC epoch if it is still baseEpoch, so that concurrent and repeated
+// calls begin one epoch, and returns the current one. It fails with code FailedPrecondition
+// while GC is suspended.
+func (c *Client) AdvanceGCEpoch(ctx context.Context, baseEpoch uint64) (uint64, error) {
 	update := &controlpb.MapUpdate_AdvanceGcEpoch{AdvanceGcEpoch: &controlpb.Empty{}}
-	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update}); err != nil {
+	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update, BaseGcEpoch: baseEpoch}); err != nil {
 		return 0, err
 	}
 	current, err := c.Refresh(ctx)

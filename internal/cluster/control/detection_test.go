@@ -124,7 +124,7 @@ func TestRefreshUsesAFollowerWhileTheLeaderIsUnreachable(t *testing.T) {
 	runCluster(t, 5, 5, func(t *testing.T, h *harness) {
 		h.network.SetBlocked("storage-0", metadataIDs[0], true)
 		h.network.SetBlocked(metadataIDs[0], "storage-0", true)
-		expected, err := h.gateway.AdvanceGCEpoch(t.Context())
+		expected, err := h.gateway.AdvanceGCEpoch(t.Context(), h.gateway.Map().GCEpoch)
 		require.NoError(t, err)
 		refreshed, err := h.storage[0].Refresh(t.Context())
 		require.NoError(t, err)

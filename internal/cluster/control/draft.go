@@ -46,6 +46,11 @@ func (d *draft) putNode(node clustermap.Node) {
 		return
 	}
 	d.Nodes[node.ID] = &node
+	if previous != nil && previous.Domain != node.Domain {
+		for index, partition := range d.Table {
+			d.Table[index] = partition.WithRelabeled(node.ID)
+		}
+	}
 	// A node that was down or full has missed writes, so its partitions must be reconciled again.
 	if previous != nil && node.IsUp() && (previous.Incarnation != node.Incarnation || !previous.IsUp() || (previous.IsFull && !node.IsFull)) {
 		d.rejoined[node.ID] = true
@@ -96,7 +101,7 @@ func (d *draft) applyUpdate(request *controlpb.MapUpdate) error {
 	case *controlpb.MapUpdate_NewHistoryId:
 		d.startNewHistory(update.NewHistoryId)
 	case *controlpb.MapUpdate_AdvanceGcEpoch:
-		return d.advanceGCEpoch()
+		return d.advanceGCEpoch(request.BaseGcEpoch)
 	case *controlpb.MapUpdate_ExpirePins:
 		d.GCEpoch, d.GCEpochTime, d.PinExpiryCount = d.GCEpoch+1, d.now, d.PinExpiryCount+1
 	case *controlpb.MapUpdate_Settings:
@@ -159,12 +164,14 @@ func (d *draft) startNewHistory(historyID string) {
 	d.changedRoles[clustermap.RoleStorage] = true
 }
 
-func (d *draft) advanceGCEpoch() error {
+func (d *draft) advanceGCEpoch(baseEpoch uint64) error {
 	if d.GCSuspended {
 		return rpc.Errorf(rpc.FailedPrecondition,
 			"garbage collection is suspended; resume it with `tessera cluster set %s=false`", clustermap.GCSuspended.Key)
 	}
-	d.GCEpoch, d.GCEpochTime, d.PinExpiryCount = d.GCEpoch+1, d.now, 0
+	if d.GCEpoch == baseEpoch {
+		d.GCEpoch, d.GCEpochTime, d.PinExpiryCount = d.GCEpoch+1, d.now, 0
+	}
 	return nil
 }
 

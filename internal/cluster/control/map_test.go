@@ -16,7 +16,7 @@ import (
 
 func TestRestartStampsPartitionsAndIgnoresOldProcess(t *testing.T) {
 	runCluster(t, 6, 5, func(t *testing.T, h *harness) {
-		epoch, err := h.gateway.AdvanceGCEpoch(t.Context())
+		epoch, err := h.gateway.AdvanceGCEpoch(t.Context(), h.gateway.Map().GCEpoch)
 		require.NoError(t, err)
 		require.EqualValues(t, 2, epoch)
 		old := h.storage[0]
@@ -149,10 +149,10 @@ func TestNewHistorySuspendsGCAndExceedsLostVersions(t *testing.T) {
 		_, err = h.gateway.Accounts.Authenticate(t.Context(), administratorToken)
 		require.NoError(t, err)
 
-		_, err = h.gateway.AdvanceGCEpoch(t.Context())
+		_, err = h.gateway.AdvanceGCEpoch(t.Context(), h.gateway.Map().GCEpoch)
 		requireCode(t, rpc.FailedPrecondition, err)
 		require.NoError(t, h.gateway.UpdateSettings(t.Context(), map[string]string{clustermap.GCSuspended.Key: "false"}))
-		_, err = h.gateway.AdvanceGCEpoch(t.Context())
+		_, err = h.gateway.AdvanceGCEpoch(t.Context(), h.gateway.Map().GCEpoch)
 		require.NoError(t, err)
 	})
 }

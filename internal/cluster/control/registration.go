@@ -61,8 +61,26 @@ func (d *draft) registerNode(heartbeat *controlpb.Heartbeat) error {
 	if previous != nil && hasLostDisk(previous, heartbeat) {
 		d.lostDisks[node.ID], d.changedRoles[node.Role] = true, true
 	}
+	if previous != nil && node.Role == clustermap.RoleStorage && previous.DiskID == 0 && node.DiskID != 0 {
+		d.distrustUnrecordedDisk(node.ID)
+	}
 	d.putNode(node)
 	return nil
+}
+
+// distrustUnrecordedDisk applies to a node's first start after version 1. That version recorded neither
+// disk IDs, so this disk may be another one, nor the removed node from which a member has yet to be repaired.
+func (d *draft) distrustUnrecordedDisk(nodeID string) {
+	var suspects []uint32
+	for index, partition := range d.Table {
+		if partition.IsCurrent(nodeID) {
+			suspects = append(suspects, uint32(index))
+		}
+		if partition.IsMember(nodeID) && !partition.IsComplete(nodeID) {
+			d.Table[index] = partition.WithDamage(nodeID, d.Version, d.GCEpoch)
+		}
+	}
+	d.addSuspects(suspects)
 }
 
 // checkRegistration returns an error if node cannot follow previous, which is nil for a new node.

@@ -19,9 +19,16 @@ func (p *Partition) ListUnreachable(liveness Liveness) []string {
 }
 
 // countAbsentDomains returns the number of copies that one block can have on unreachable and lost disks.
-// Every acknowledged block has copies in MemberCount domains among the members, standbys, Unmerged and Lost.
+// Every acknowledged block has copies in MemberCount domains among the members, standbys, Unmerged and Lost,
+// by the labels of its time. So a relabeled node counts as a domain of its own.
 func (p *Partition) countAbsentDomains(liveness Liveness) int {
-	return countDistinctDomains(append(p.ListUnreachable(liveness), p.Lost...), liveness)
+	absent, relabeledCount := append(p.ListUnreachable(liveness), p.Lost...), 0
+	for _, nodeID := range p.Relabeled {
+		if slices.Contains(absent, nodeID) {
+			absent, relabeledCount = slices.DeleteFunc(absent, func(other string) bool { return other == nodeID }), relabeledCount+1
+		}
+	}
+	return relabeledCount + countDistinctDomains(absent, liveness)
 }
 
 func countDistinctDomains(nodeIDs []string, liveness Liveness) int {
@@ -92,10 +99,23 @@ func (p *Partition) WithDamage(nodeID string, version, gcEpoch uint64) *Partitio
 	return &next
 }
 
+// WithRelabeled returns p after the domain of nodeID was corrected.
+func (p *Partition) WithRelabeled(nodeID string) *Partition {
+	if !p.isWriter(nodeID) && !slices.Contains(p.Lost, nodeID) {
+		return p
+	}
+	next := *p
+	next.Relabeled = appendIfAbsent(p.Relabeled, nodeID)
+	return &next
+}
+
 // clearIfMerged forgets the earlier disks once the members have merged a copy of every block.
 func (p *Partition) clearIfMerged(liveness Liveness) {
 	if p.IsReconciled() && !p.IsIncomplete(liveness) {
 		p.Unmerged, p.Lost, p.Replaced = nil, nil, nil
+		if countDistinctDomains(p.Members, liveness) == MemberCount {
+			p.Relabeled = nil
+		}
 	}
 }
 

@@ -52,7 +52,10 @@ type Partition struct {
 	Unmerged []string
 	// Lost lists the nodes that lost a disk, or copies on it, in that period while they were members, standbys or unmerged.
 	Lost []string
-	// Replaced is nil or parallel to Members. It names the member that repair first replaced at each index in that period.
+	// Relabeled lists the holders whose domain was corrected since members in distinct domains last
+	// reconciled. Each may share its domain with another copy of a block.
+	Relabeled []string
+	// Replaced is nil or parallel to Members. It names the member that repair first replaced at each index in the period of Unmerged.
 	Replaced []string
 	// Reconciled is the subset of Members that reported reconciliation at Version.
 	Reconciled []string

@@ -54,7 +54,7 @@ type JobArguments struct {
 type Control interface {
 	Map() *clustermap.Map
 	Refresh(ctx context.Context) (*clustermap.Map, error)
-	AdvanceGCEpoch(ctx context.Context) (uint64, error)
+	AdvanceGCEpoch(ctx context.Context, baseEpoch uint64) (uint64, error)
 }
 
 // Collector runs cycles. Its clock, goroutines and network are those of its fields and of the jobs.Run.
@@ -212,7 +212,7 @@ func (c Collector) selectEpoch(ctx context.Context, environment jobs.Environment
 	if gracePeriod > maxGraceWait && c.getEpochAge(clusterMap) < gracePeriod {
 		return clusterMap.HistoryID, clusterMap.GCEpoch - clusterMap.PinExpiryCount - 1, nil
 	}
-	if epoch, err = c.Control.AdvanceGCEpoch(ctx); err != nil {
+	if epoch, err = c.Control.AdvanceGCEpoch(ctx, clusterMap.GCEpoch); err != nil {
 		return "", 0, fmt.Errorf("advance the GC epoch: %w", err)
 	}
 	if gracePeriod > maxGraceWait {

@@ -628,6 +628,7 @@ type Partition struct {
 	MoveTarget     string                 `protobuf:"bytes,41,opt,name=move_target,json=moveTarget,proto3" json:"move_target,omitempty"`
 	IsMoveCopied   bool                   `protobuf:"varint,42,opt,name=is_move_copied,json=isMoveCopied,proto3" json:"is_move_copied,omitempty"`
 	Replaced       []string               `protobuf:"bytes,43,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	Relabeled      []string               `protobuf:"bytes,44,rep,name=relabeled,proto3" json:"relabeled,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -770,6 +771,13 @@ func (x *Partition) GetIsMoveCopied() bool {
 func (x *Partition) GetReplaced() []string {
 	if x != nil {
 		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Partition) GetRelabeled() []string {
+	if x != nil {
+		return x.Relabeled
 	}
 	return nil
 }
@@ -3123,6 +3131,8 @@ type MapUpdate struct {
 	//	*MapUpdate_ExpirePins
 	//	*MapUpdate_GroupEpoch
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
+	// Accompanies advance_gc_epoch, which has no effect at another epoch.
+	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
 	// Accompanies new_history_id.
 	ObservedCounters *HistoryCounters `protobuf:"bytes,61,opt,name=observed_counters,json=observedCounters,proto3" json:"observed_counters,omitempty"`
 	// Appended in the Raft entry of the update, unless the update is refused.
@@ -3274,6 +3284,13 @@ func (x *MapUpdate) GetGroupEpoch() *GroupEpoch {
 		}
 	}
 	return nil
+}
+
+func (x *MapUpdate) GetBaseGcEpoch() uint64 {
+	if x != nil {
+		return x.BaseGcEpoch
+	}
+	return 0
 }
 
 func (x *MapUpdate) GetObservedCounters() *HistoryCounters {
@@ -4153,7 +4170,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05fault\x18\x11 \x01(\tR\x05fault\x12\x10\n" +
 	"\x03url\x18\x1e \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18( \x01(\x04R\tdiskBytes\"\xeb\x03\n" +
+	"disk_bytes\x18( \x01(\x04R\tdiskBytes\"\x89\x04\n" +
 	"\tPartition\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -4177,7 +4194,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\vmove_target\x18) \x01(\tR\n" +
 	"moveTarget\x12$\n" +
 	"\x0eis_move_copied\x18* \x01(\bR\fisMoveCopied\x12\x1a\n" +
-	"\breplaced\x18+ \x03(\tR\breplaced\"\xe4\x01\n" +
+	"\breplaced\x18+ \x03(\tR\breplaced\x12\x1c\n" +
+	"\trelabeled\x18, \x03(\tR\trelabeled\"\xe4\x01\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
@@ -4400,7 +4418,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xd2\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xf6\x06\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -4416,7 +4434,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\vexpire_pins\x18\f \x01(\v2\x16.tessera.control.EmptyH\x00R\n" +
 	"expirePins\x12>\n" +
 	"\vgroup_epoch\x18< \x01(\v2\x1b.tessera.control.GroupEpochH\x00R\n" +
-	"groupEpoch\x12M\n" +
+	"groupEpoch\x12\"\n" +
+	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
 	"\x06update\"W\n" +

@@ -623,6 +623,17 @@ func (m *Partition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Relabeled) > 0 {
+		for iNdEx := len(m.Relabeled) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Relabeled[iNdEx])
+			copy(dAtA[i:], m.Relabeled[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Relabeled[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Replaced) > 0 {
 		for iNdEx := len(m.Replaced) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Replaced[iNdEx])
@@ -2942,6 +2953,11 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xea
 	}
+	if m.BaseGcEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseGcEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.AuditEvents) > 0 {
 		for iNdEx := len(m.AuditEvents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AuditEvents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4238,6 +4254,12 @@ func (m *Partition) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Relabeled) > 0 {
+		for _, s := range m.Relabeled {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5098,6 +5120,9 @@ func (m *MapUpdate) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BaseGcEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseGcEpoch))
 	}
 	if m.ObservedCounters != nil {
 		l = m.ObservedCounters.SizeVT()
@@ -7566,6 +7591,38 @@ func (m *Partition) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Replaced = append(m.Replaced, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relabeled", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Relabeled = append(m.Relabeled, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -13551,6 +13608,25 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				m.Update = &MapUpdate_ExpirePins{ExpirePins: v}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseGcEpoch", wireType)
+			}
+			m.BaseGcEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseGcEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
@@ -17803,6 +17879,42 @@ func (m *Partition) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Replaced = append(m.Replaced, stringValue)
+			iNdEx = postIndex
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relabeled", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Relabeled = append(m.Relabeled, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -23919,6 +24031,25 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Update = &MapUpdate_ExpirePins{ExpirePins: v}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseGcEpoch", wireType)
+			}
+			m.BaseGcEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseGcEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
