@@ -13,6 +13,7 @@ import (
 type accessSource struct {
 	disk              memfs.FS
 	watchedIdentities sync.Map
+	unreadPath        string
 
 	mutex  sync.Mutex
 	events []readbase.Event
@@ -22,10 +23,10 @@ func (s *accessSource) WatchDirectory(_ string, identity uint64) {
 	s.watchedIdentities.Store(identity, true)
 }
 
-func (*accessSource) IsComplete() bool     { return true }
-func (*accessSource) WasRead(string) bool  { return false }
-func (*accessSource) IsUnread(string) bool { return false }
-func (*accessSource) Close()               {}
+func (*accessSource) IsComplete() bool                { return true }
+func (*accessSource) WasRead(string) bool             { return false }
+func (s *accessSource) IsUnread(filePath string) bool { return filePath == s.unreadPath }
+func (*accessSource) Close()                          {}
 
 func (*accessSource) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
 	return filesystem

@@ -43,6 +43,8 @@ type device struct {
 	isOffline bool
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
+	// unreadPath is a file whose atime shows the next client that nothing has read it.
+	unreadPath string
 	// lastCommit is the latest commit request, whether or not it reached the server.
 	lastCommit client.Commit
 
@@ -82,7 +84,7 @@ func (d *device) startClient() {
 	d.database, err = statedb.Open(d.stateFS, "", logger)
 	require.NoError(d.world.t, err)
 	inbox := engine.NewInbox()
-	d.accesses = &accessSource{disk: d.disk}
+	d.accesses = &accessSource{disk: d.disk, unreadPath: d.unreadPath}
 	d.disk.OnChange = func(entryPath string, isRecursive bool) {
 		if !strings.HasPrefix(entryPath, names.StateDirectory) {
 			inbox.RequestScan(entryPath, isRecursive)

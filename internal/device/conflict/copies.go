@@ -9,11 +9,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/names"
 )
 
-// FindCopyName returns the first conflict name for name that is not taken, and under which the copy would have no companion.
+// FindCopyName returns the first conflict name for name that is not taken, and under which the copy would join no group.
 func FindCopyName(name string, identity api.Identity, date time.Time, isTaken func(name string) bool) string {
 	for attempt := 1; ; attempt++ {
 		candidate := names.FormatConflictName(name, GetAuthor(identity), date, attempt)
-		if candidate != name && !isTaken(candidate) && !slices.ContainsFunc(companions.ListCompanionNames(candidate), isTaken) {
+		if candidate != name && !isTaken(candidate) && !isTaken(companions.GetPrimaryName(candidate)) && !slices.ContainsFunc(companions.ListCompanionNames(candidate), isTaken) {
 			return candidate
 		}
 	}

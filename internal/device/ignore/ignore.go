@@ -28,6 +28,7 @@ type Rules struct {
 	// Problem describes the first line of the pattern file that may not mean what its author intended, or is nil.
 	Problem       error
 	patterns      []pattern
+	former        *Rules   // See WithFormerPatterns.
 	excludedPaths []string // Case-folded.
 	onlyPaths     []string // Case-folded.
 }
@@ -55,6 +56,14 @@ func ParseRules(patternFile []byte, excludedPaths []string) Rules {
 	return rules
 }
 
+// WithFormerPatterns returns a copy of r that also ignores what the patterns of former do. former may be nil.
+func (r Rules) WithFormerPatterns(former *Rules) Rules {
+	if r.former = nil; former != nil {
+		r.former = &Rules{patterns: former.patterns}
+	}
+	return r
+}
+
 // IsIgnored reports whether path or one of its ancestors is ignored. No pattern matches the pattern
 // file, and a conflict copy is matched and selected under the name of its original.
 func (r Rules) IsIgnored(path string, isDirectory bool) bool {
@@ -63,9 +72,12 @@ func (r Rules) IsIgnored(path string, isDirectory bool) bool {
 			return true
 		}
 	}
+	if r.former != nil && r.former.IsIgnored(path, isDirectory) {
+		return true
+	}
 	originalPath := names.RemoveConflictLabels(path)
 	isSelected := r.isSelected(path, isDirectory) || r.isSelected(originalPath, isDirectory)
-	if isExcluded := r.isExcluded(path) || originalPath != path && r.isExcludedInOriginal(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
+	if isExcluded := r.isExcluded(path) || r.isExcluded(names.RemoveRecoveredLabels(path)) || originalPath != path && r.isExcludedInOriginal(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
 		return isExcluded
 	}
 	formerPath := names.RemoveRecoveredLabels(originalPath) // A recovered package has the ignored files of the original.

@@ -134,6 +134,7 @@ func (l *linuxRoot) openRegularFile(filePath string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	file.KeepAccessTime() // The atime tells a restarted client whether an application has read the file.
 	return file, nil
 }
 
@@ -224,7 +225,10 @@ func (l *linuxRoot) IsOpen(filePath string, usage Usage) bool {
 		leaseType = unix.F_RDLCK
 	}
 	_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, leaseType)
-	return errors.Is(err, unix.EAGAIN) && !isNetworkVolume(descriptor)
+	if err == nil || errors.Is(err, unix.EAGAIN) && !isNetworkVolume(descriptor) {
+		return err != nil
+	}
+	return openDescriptors.isOpenElsewhere(descriptor, usage)
 }
 
 // isNetworkVolume reports whether descriptor is on NFS or SMB, which refuse leases without a delegation.

@@ -24,9 +24,6 @@ func IsDeviceLocal(name string) bool {
 		strings.HasPrefix(name, appleDoublePrefix) || strings.HasPrefix(name, ".") && unlinkedOpenFile.MatchString(name)
 }
 
-// appleDoublePrefix starts the name of a file with a resource fork, which nothing can create again.
-const appleDoublePrefix = "._"
-
 // unlinkedOpenFile matches the names under which libfuse and NFS keep a deleted file until it is closed.
 var unlinkedOpenFile = regexp.MustCompile(`^\.(fuse_hidden|nfs)[0-9a-f]{16,}$`)
 

@@ -3,6 +3,7 @@ package names
 import (
 	"fmt"
 	"regexp"
+	"strings"
 )
 
 var recoveredLabel = regexp.MustCompile(` \(recovered [0-9]+\)`)
@@ -14,5 +15,8 @@ func FormatRecoveredName(name string, attempt int) string {
 
 // RemoveRecoveredLabels reverses FormatRecoveredName for each component of entryPath.
 func RemoveRecoveredLabels(entryPath string) string {
+	if !strings.Contains(entryPath, " (recovered ") {
+		return entryPath
+	}
 	return recoveredLabel.ReplaceAllString(entryPath, "")
 }

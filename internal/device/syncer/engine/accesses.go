@@ -240,6 +240,18 @@ func (l *accessLog) recordReplacement(node *tree.Node) {
 	}
 }
 
+// recordUnreadDownload is recordReplacement for an installation that a crash left unrecorded, before
+// it becomes the synced entry. It does nothing, and returns false, if the file may have been read since.
+func (l *accessLog) recordUnreadDownload(node *tree.Node) bool {
+	if node.Kind != localfs.KindFile || !l.isUnread(node) {
+		return false
+	}
+	if document := findDocument(node); document.Synced != nil {
+		l.setBase(document, document.Base.ApplyReplacement(document.Synced.ID))
+	}
+	return true
+}
+
 // applyEventsUntilRename applies the events that precede the engine's rename to location. They concern the previous entry.
 func (l *accessLog) applyEventsUntilRename(location tree.Location) {
 	rename := readbase.Event{Kind: readbase.Written, DirectoryIdentity: location.Parent.GetWatchKey(), Name: location.Name}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/tessera-drive/tessera/block"
@@ -12,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -240,6 +242,23 @@ func (r *conflictResolver) hasRemoteChangeBeneath(node *tree.Node) bool {
 	})
 }
 
+// finishGroupRename precedes the first scan. It lets the companions follow a primary file that was renamed just before a crash.
+func (r *conflictResolver) finishGroupRename() {
+	pending, filesystem := r.state.GroupRename, r.config.Filesystem
+	if r.state.GroupRename = nil; pending == nil {
+		return
+	}
+	_, oldErr := filesystem.Stat(pending.OldPath)
+	if _, newErr := filesystem.Stat(pending.NewPath); newErr != nil || !localfs.IsAbsent(oldErr) {
+		return
+	}
+	for _, name := range companions.ListCompanionNames(path.Base(pending.OldPath)) {
+		directory := path.Dir(pending.OldPath)
+		// Most do not exist. The planner handles one that stays.
+		_ = filesystem.Rename(path.Join(directory, name), path.Join(directory, companions.RenameCompanion(name, path.Base(pending.NewPath))))
+	}
+}
+
 // makeGroupCopy executes planner.CopyGroup. The copies have names under which they are again a group.
 // The primary file moves first. After a crash it counts as renamed, so the group still conflicts and is reunited.
 func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.Node) error {
@@ -253,14 +272,16 @@ func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.No
 	primary := members[0]
 	onDisk := slices.DeleteFunc(slices.Clone(members), func(member *tree.Node) bool { return member.Local == nil })
 	current := tree.Location{Parent: onDisk[0].Local.Parent, Name: companions.GetPrimaryName(onDisk[0].Local.Name)}
+	copyLocation := current // After a crash, the primary file may have its conflict name already.
+	if primary.Local == nil || r.isOccupied(tree.Remote, current) || !names.IsConflictName(current.Name, r.copies.getAuthor()) {
+		copyLocation = r.copies.findConflictLocation(current)
+	}
+	r.state.GroupRename = &statedb.GroupRename{OldPath: current.GetPath(tree.Local), NewPath: copyLocation.GetPath(tree.Local)}
+	defer func() { r.state.GroupRename = nil }()
 	// After a crash, the saved state is what recognizes the renamed primary file.
 	r.unsyncedDirectories[current.Parent] = struct{}{}
 	if err := r.saveState(); err != nil {
 		return err
-	}
-	copyLocation := current // After a crash, the primary file may have its conflict name already.
-	if primary.Local == nil || r.isOccupied(tree.Remote, current) || !names.IsConflictName(current.Name, r.copies.getAuthor()) {
-		copyLocation = r.copies.findConflictLocation(current)
 	}
 	// A companion beside another primary file is valid with that one, whatever the server knows it as.
 	onDisk = slices.DeleteFunc(onDisk, func(member *tree.Node) bool {

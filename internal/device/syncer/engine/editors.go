@@ -22,9 +22,17 @@ func (u *usageMonitor) recordStaleLock(location tree.Location) {
 	if names.GetLockMatcher(location.Name) == nil && !slices.ContainsFunc(names.ListLockNames(location.Name), isScanned) {
 		return
 	}
-	if lock, isLocked := u.findLockFile(location); isLocked {
+	if lock, isLocked := u.findLockFile(location); isLocked && !u.isLockOfSibling(lock.Name, location) {
 		u.setStaleEditor(location, statedb.StaleEditor{LockIdentity: lock.Identity})
 	}
+}
+
+// isLockOfSibling reports whether another document explains lockName. Word and InDesign use only a part of the document's name.
+func (u *usageMonitor) isLockOfSibling(lockName string, location tree.Location) bool {
+	return slices.ContainsFunc(u.trees.ListChildren(tree.Local, location.Parent), func(sibling *tree.Node) bool {
+		isLockName := names.GetLockMatcher(sibling.Local.Name)
+		return sibling.Local.Name != location.Name && (slices.Contains(names.ListLockNames(sibling.Local.Name), lockName) || isLockName != nil && isLockName(lockName))
+	})
 }
 
 // recordDisplacedEditor runs when the entry at location has become the conflict copy at copyLocation.

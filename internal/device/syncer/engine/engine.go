@@ -163,6 +163,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 	e.accesses.restoreBases()
 	if !config.IsReadOnly {
 		e.local.recoverDisplacedEntries()
+		e.conflicts.finishGroupRename()
 		e.disk.removeDownloadedLocks()
 	}
 	e.RequestScan(".", true)
@@ -223,6 +224,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 			return 0, err
 		}
 	}
+	e.selection.dropReplacedExclusions() // After a crash they would hide what is about to be downloaded.
 	e.executor.planActions(ctx)
 	e.holds.reportMassChange()
 	if err := e.permissions.updateLockedPermissions(); err != nil {

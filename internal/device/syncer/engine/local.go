@@ -265,12 +265,45 @@ func (w *diskWriter) removeDirectory(node *tree.Node) error {
 		}
 	}
 	for _, entry := range entries {
-		if entry.Kind != localfs.KindFile || !names.IsSystemMetadata(entry.Name) {
+		if entry.Kind != localfs.KindFile || !names.IsSystemMetadata(entry.Name) && !w.hasOnlyAttributes(path+"/"+entry.Name) {
+			w.vacateForSuccessor(node)
 			return fmt.Errorf("deleted or excluded on the server, but kept because it holds the unsynced entry %q", entry.Name)
 		}
 		err = errors.Join(err, filesystem.RemoveFile(path+"/"+entry.Name))
 	}
 	return w.convertCreationError(path, errors.Join(err, filesystem.RemoveDirectory(path)))
+}
+
+func (w *diskWriter) hasOnlyAttributes(filePath string) bool {
+	if !names.IsAppleDouble(filePath) {
+		return false
+	}
+	file, err := w.config.Filesystem.Open(filePath)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	header := make([]byte, names.AppleDoubleHeaderSize)
+	count, _ := file.ReadAt(header, 0) // A short header proves nothing.
+	return names.LacksResourceFork(header[:count])
+}
+
+// vacateForSuccessor renames the deleted directory around leftover, which unsynced entries keep on disk,
+// if the server has given its name to a file or a moved directory. A new directory takes it over instead.
+func (w *diskWriter) vacateForSuccessor(leftover *tree.Node) {
+	for leftover.Local.Parent.Remote == nil {
+		leftover = leftover.Local.Parent
+	}
+	isPending := func(node *tree.Node) bool {
+		return !node.IsDirectory() || node.Remote != nil || node.Local != node.Synced
+	}
+	for successor := range w.trees.FindOccupants(tree.Remote, leftover.Local.Location) {
+		if (!successor.IsDirectory() || successor.Local != nil) && !w.isExcluded(successor) && !slices.ContainsFunc(w.trees.ListSubtree(tree.Local, leftover), isPending) {
+			formatName := func(attempt int) string { return names.FormatRecoveredName(leftover.Local.Name, attempt) }
+			_ = w.moveLocal(leftover, w.findFreeLocation(leftover.Local.Parent, formatName)) // The retry of the removal repeats it.
+			return
+		}
+	}
 }
 
 // removeExcludedDescendants precedes the move of a directory, after which they would look like files that the user

@@ -55,14 +55,14 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 		r.setOfflineError(err)
 		return
 	}
-	r.state.IsRestoreCheckPending, r.state.AreAllFilesReplaced, r.queue.hasProgress = false, false, true
+	r.state.IsRestoreCheckPending, r.queue.hasProgress = false, true
 	if isRestored {
 		r.undoRestore(reverted)
 	}
-	r.watchedEdits = nil
+	r.watchedEdits, r.state.AreAllFilesReplaced = nil, false
 }
 
-// undoRestore does nothing if all that differs is newer than the previous run, as after a copy of the directory to another disk.
+// undoRestore does nothing unless an entry is older than its base or missing. A copy to another disk also gives new inodes.
 func (r *restoreDetector) undoRestore(reverted map[*tree.Node]tree.Content) {
 	var edited, added []*tree.Node
 	hasOriginalTimes := true
@@ -83,8 +83,15 @@ func (r *restoreDetector) undoRestore(reverted map[*tree.Node]tree.Content) {
 			}
 		}
 	}
-	if len(reverted)+len(added)+len(r.holds.removals.startTimes) == 0 && !slices.ContainsFunc(edited, r.hasOldEntry) {
+	older := slices.DeleteFunc(slices.Clone(edited), func(node *tree.Node) bool {
+		return node.Local.HasSameData(node.Synced.Content) || node.Local.ModifiedTime >= node.Synced.ModifiedTime && (node.Kind == localfs.KindFile || !r.hasOldEntry(node))
+	})
+	olderCount := len(reverted) + len(older)
+	if olderCount+len(r.holds.removals.startTimes) == 0 {
 		return
+	}
+	if olderCount == 0 || olderCount == 1 && !r.state.AreAllFilesReplaced { // That says nothing about the other entries.
+		edited, added = older, nil
 	}
 	for _, node := range listSortedNodes(reverted) {
 		r.adoptVersion(node, reverted[node])
@@ -256,6 +263,7 @@ func (r *restoreDetector) adoptSupersededDownloads(ctx context.Context) error {
 		if version, err := r.findUnrecordedDownload(ctx, node); err != nil {
 			return err
 		} else if version != nil {
+			r.accesses.recordUnreadDownload(node)
 			r.adoptVersion(node, version.Content)
 		}
 	}

@@ -27,6 +27,8 @@ type ruleLoader struct {
 	// fingerprint is that of the loaded file, or zero if there was none. removalTime is when it was last found removed.
 	fingerprint localfs.Fingerprint
 	removalTime time.Time
+	// former still applies until the save that replaces it is complete.
+	former *ignore.Rules
 	// otherVersions caches the rules of the server's version and of conflict copies, by content ID.
 	otherVersions map[block.Hash]ignore.Rules
 	// readError is the result of readOtherVersion until retryTime, so that one failure serves all waiting entries.
@@ -44,13 +46,17 @@ func (l *ruleLoader) statIgnoreFile() (localfs.Fingerprint, error) {
 
 func (l *ruleLoader) hasUnloadedRules() bool {
 	fingerprint, err := l.statIgnoreFile()
-	return err == nil && fingerprint != l.fingerprint
+	return err == nil && l.needsLoading(fingerprint)
+}
+
+func (l *ruleLoader) needsLoading(fingerprint localfs.Fingerprint) bool {
+	return fingerprint != l.fingerprint || l.former != nil && l.checkLoadedRules() == nil
 }
 
 // loadRules reads the ignore file if it has changed, or with isForced.
 func (l *ruleLoader) loadRules(isForced bool) (hasChanged bool, err error) {
 	fingerprint, err := l.statIgnoreFile()
-	if err != nil || !isForced && fingerprint == l.fingerprint {
+	if err != nil || !isForced && !l.needsLoading(fingerprint) {
 		return false, err
 	}
 	var patterns []byte
@@ -61,8 +67,14 @@ func (l *ruleLoader) loadRules(isForced bool) (hasChanged bool, err error) {
 	} else if fingerprint != l.fingerprint {
 		l.removalTime = l.config.Now()
 	}
+	isFirst := l.otherVersions == nil
 	l.fingerprint, l.otherVersions = fingerprint, map[block.Hash]ignore.Rules{}
+	l.former = cmp.Or(l.former, new(l.scanner.Rules))
 	l.scanner.Rules = parsePatterns(patterns).WithExclusions(l.config.ExcludedPaths).WithOnlyPaths(l.config.OnlyPaths)
+	if isFirst || l.checkLoadedRules() == nil {
+		l.former = nil
+	}
+	l.scanner.Rules = l.scanner.Rules.WithFormerPatterns(l.former)
 	return true, nil
 }
 

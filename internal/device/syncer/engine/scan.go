@@ -34,7 +34,6 @@ func (o *localObserver) isRescanDue(interval time.Duration) bool {
 
 func (o *localObserver) scanChanges() error {
 	o.holds.census = nil
-	o.selection.dropReplacedExclusions()
 	o.usage.pollLinkedFiles()
 	changes := o.takeChanges()
 	hasNewRules, err := o.rules.loadRules(!o.hasScanned || o.pauseError != nil) // A pause must end with a full scan.

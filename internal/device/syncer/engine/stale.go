@@ -135,7 +135,8 @@ func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
 		if c.state.IsRestoreCheckPending && node.Synced != nil { // A crash may have left its installation unrecorded.
 			c.usage.recordStaleLock(node.Local.Location)
 		}
-		if document := findDocument(node); document.Base.IsPinned() {
+		isPinned := c.state.IsRestoreCheckPending && node.Local.Equal(node.Remote) && c.accesses.recordUnreadDownload(node)
+		if document := findDocument(node); document.Base.IsPinned() && !isPinned {
 			c.accesses.setBase(document, readbase.Current)
 		}
 	}

@@ -78,6 +78,8 @@ type Metadata struct {
 	NodeIDLimit tree.NodeID `json:"node_id_limit,omitempty"`
 	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
 	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
+	// GroupRename is set while the files of a group are renamed one by one.
+	GroupRename *GroupRename `json:"group_rename,omitempty"`
 	// StaleEditors is indexed by the local path of a document.
 	StaleEditors map[string]StaleEditor `json:"stale_editors,omitempty"`
 	// IsRestoreCheckPending means that the local changes were found at start-up and may come from a backup.
@@ -102,6 +104,12 @@ type Metadata struct {
 	PendingModes map[api.FileID]bool `json:"pending_modes,omitempty"`
 	// RemovedPermissions holds the write permissions that each locked file gets back after its lock.
 	RemovedPermissions map[tree.NodeID]fs.FileMode `json:"removed_permissions,omitempty"`
+}
+
+// GroupRename has the local paths of a primary file.
+type GroupRename struct {
+	OldPath string `json:"old_path"`
+	NewPath string `json:"new_path"`
 }
 
 // StaleEditor is an application that had a document open when another revision took its path.

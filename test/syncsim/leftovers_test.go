@@ -1,0 +1,38 @@
+package syncsim
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSuccessorOfADirectoryWithIgnoredFilesArrives(t *testing.T) {
+	files := snapshot{"export/day/cut": "r1", "next/cut": "r2", "file": "r2"}
+	runVariants(t, files, map[string]string{"directory": "next", "file": "file"}, func(t *testing.T, w *world, ana, ben *device, successor string) {
+		ben.writeFile("export/day/._cut", "fork")
+		ana.moveEntry(successor, "export")
+		w.runFor(30 * time.Second)
+		require.Equal(t, ana.takeSnapshot("."), w.readServer())
+		require.Subset(t, ben.takeSnapshot("."), w.readServer())
+		require.Equal(t, "fork", ben.readFile("export (recovered 1)/day/._cut"))
+	})
+}
+
+func TestOnlyAnAppleDoubleFileWithResourcesKeepsItsDirectory(t *testing.T) {
+	formatHeader := func(forkSize uint32) string {
+		header := append([]byte("\x00\x05\x16\x07\x00\x02\x00\x00Mac OS X        "), 0, 2)
+		for _, field := range []uint32{9, 50, 3760, 2, 3810, forkSize} {
+			header = binary.BigEndian.AppendUint32(header, field)
+		}
+		return string(header)
+	}
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"stills/a": "r1", "fonts/a": "r1"})
+	ben.writeFiles(snapshot{"stills/._a": formatHeader(286), "fonts/._a": formatHeader(9000)})
+	ana.removeEntry("stills")
+	ana.removeEntry("fonts")
+	w.runFor(10 * time.Second)
+	require.Equal(t, snapshot{"fonts": directoryMarker, "fonts/._a": formatHeader(9000)}, ben.takeSnapshot("."))
+}
