@@ -186,6 +186,8 @@ type ForceRecoverRequest struct {
 	AcceptDataLoss bool `json:"accept_data_loss"`
 	// Force changes the history ID even if every group has a leader.
 	Force bool `json:"force,omitempty"`
+	// AssumeStopped confirms that the absent metadata nodes are stopped, where the network does not show it.
+	AssumeStopped bool `json:"assume_stopped,omitempty"`
 }
 
 // ForceRecoverResult holds the current history ID and the groups that were recovered.

@@ -1904,6 +1904,9 @@ components:
         force:
           description: Changes the history ID even if every group has a leader.
           type: boolean
+        assume_stopped:
+          description: Confirms that the absent metadata nodes are stopped, where the network does not show it.
+          type: boolean
     ForceRecoverResult:
       description: Holds the current history ID and the groups that were recovered.
       type: object

@@ -21,6 +21,7 @@ func init() {
 
 Commits that only the absent metadata nodes hold are lost, so first try to start the
 nodes that "cluster status" waits for. Make sure that the absent nodes are stopped.
+The command refuses while one of them is running, or may be serving behind a partition.
 The history ID changes, which makes devices resubmit what the cluster lacks, and
 garbage collection is suspended until gc.suspended is set to false.`,
 		Args: cobra.NoArgs,
@@ -33,7 +34,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 					return sdk.ForceRecover(ctx, options)
 				},
 				func(pool *rpc.Pool) (api.ForceRecoverResult, error) {
-					return control.ForceRecover(command.Context(), pool, access.seeds, options.Force)
+					return control.ForceRecover(command.Context(), pool, access.seeds, options)
 				})
 			if err != nil {
 				return err
@@ -47,6 +48,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 	}
 	command.Flags().BoolVar(&options.AcceptDataLoss, "yes", false, "confirm that commits may be lost")
 	command.Flags().BoolVar(&options.Force, "force", false, "change the history ID even if every group has a leader")
+	command.Flags().BoolVar(&options.AssumeStopped, "assume-stopped", false, "confirm that the absent metadata nodes are stopped, where the network does not show it")
 	access.addFlags(command)
 	clusterCommand.AddCommand(command)
 }

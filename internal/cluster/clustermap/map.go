@@ -57,6 +57,10 @@ type Map struct {
 	HistoryID string
 	// RecoveryEpoch identifies the last forced recovery of the control group that HistoryID accounts for.
 	RecoveryEpoch uint64
+	// GroupEpochs holds, by group ID, the highest recovery epoch in which a shard has had a leader. It may be empty.
+	GroupEpochs []uint64
+	// Lineage is the group.Lineage of the cluster's replicas.
+	Lineage uint64
 	// GCEpoch starts at 1.
 	GCEpoch uint64
 	// GCEpochTime is the leader's wall time when GCEpoch was assigned.

@@ -95,6 +95,7 @@ func NewClient(runtime *node.Runtime) *Client {
 // group refuses the node permanently, as after `tessera node remove`.
 func (c *Client) Run(ctx context.Context) error {
 	rpc.HandleUnary(c.runtime.Server, methodRelayProbe, c.relayProbe)
+	rpc.HandleUnary(c.runtime.Server, methodReadWitnessReport, c.buildWitnessReport)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return c.sendHeartbeats(ctx) })
 	tasks.Go(func() error { return c.compareClocks(ctx) })

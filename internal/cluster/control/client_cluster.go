@@ -65,9 +65,10 @@ func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, even
 
 // StartNewHistory changes the history ID, suspends GC and returns the new ID. It returns once every
 // gateway that is up has the new ID, so that none serves a truncated journal under the old one.
-func (c *Client) StartNewHistory(ctx context.Context) (string, error) {
+// The history starts above observed, which may be nil.
+func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.HistoryCounters) (string, error) {
 	update := &controlpb.MapUpdate_NewHistoryId{NewHistoryId: generateID()}
-	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update}); err != nil {
+	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update, ObservedCounters: observed}); err != nil {
 		return "", err
 	}
 	first, err := c.Refresh(ctx)

@@ -19,7 +19,14 @@ const MethodRemoveDestroyed rpc.Method = 604
 func RemoveDestroyedNode(ctx context.Context, pool *rpc.Pool, addresses []string, nodeID string, force bool, event *accounts.AuditEvent) error {
 	removal := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force, IsDestroyed: true}}
 	update := &controlpb.MapUpdate{Update: removal, AuditEvents: []*accounts.AuditEvent{event}}
-	return callRecoveryCoordinator(ctx, pool, addresses, MethodRemoveDestroyed, update, nil)
+	address, reachedAddressesByNode, err := findRecoveryCoordinator(ctx, pool, addresses)
+	if err != nil {
+		return err
+	}
+	if reachedAddressesByNode[nodeID] != "" { // The coordinator may be cut off from the node.
+		return rpc.Errorf(rpc.FailedPrecondition, "node %q is running; stop it, or remove it without --destroyed", nodeID)
+	}
+	return pool.Call(ctx, address, MethodRemoveDestroyed, update, nil)
 }
 
 // CommitRemoval commits the request of MethodRemoveDestroyed.

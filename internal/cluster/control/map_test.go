@@ -139,7 +139,7 @@ func TestSettingsAreValidatedAtomicallyAndDistributed(t *testing.T) {
 func TestNewHistorySuspendsGCAndExceedsLostVersions(t *testing.T) {
 	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
 		before := h.getMap()
-		historyID, err := h.storage[0].StartNewHistory(t.Context())
+		historyID, err := h.storage[0].StartNewHistory(t.Context(), nil)
 		require.NoError(t, err)
 		after := h.gateway.Map()
 		require.Equal(t, historyID, after.HistoryID)

@@ -53,6 +53,11 @@ func (d *draft) registerNode(heartbeat *controlpb.Heartbeat) error {
 	if err := d.checkRegistration(previous, node); err != nil {
 		return err
 	}
+	if previous == nil && (heartbeat.Stats.GetHadSegments() || heartbeat.Stats.GetBlockCount() > 0) {
+		if err := d.admitUnknownDisk(node.ID); err != nil {
+			return err
+		}
+	}
 	if previous != nil && previous.Domain != node.Domain && previous.Host == node.Host && node.Role != clustermap.RoleGateway {
 		if err := d.relabelHost(node); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/transport/route"
 )
@@ -39,9 +40,11 @@ func ReadStoredMap(stored kv.Reader) (*clustermap.Map, error) {
 // metadata, a new history ID, which it returns, and garbage collection suspended.
 func InitializeFromBackup(ctx context.Context, router *route.Router, backedUp, metadata *clustermap.Map, backupID string) (historyID string, err error) {
 	first := newDraft(backedUp, time.Now())
-	maps.DeleteFunc(first.Nodes, func(_ string, node *clustermap.Node) bool { return node.Role != clustermap.RoleStorage })
+	maps.DeleteFunc(first.Nodes, func(_ string, node *clustermap.Node) bool {
+		return node.Role != clustermap.RoleStorage && node.State != placement.Removed
+	})
 	maps.Copy(first.Nodes, metadata.Nodes)
-	first.Groups, first.RecoveryEpoch = metadata.Groups, 0
+	first.Groups, first.Lineage, first.RecoveryEpoch, first.GroupEpochs = metadata.Groups, metadata.Lineage, 0, nil
 	first.startNewHistory(generateID())
 	first.planAssignments()
 	return first.HistoryID, executeInFragments(&controlpb.Command{

@@ -28,6 +28,7 @@ func (s *Survey) DescribeCluster() api.Cluster {
 	s.addDiskCheckAlarms(&alarms)
 	cluster.Healthy = cluster.Healthy && len(alarms) == 0
 	s.addGroupAlarms(&alarms, cluster.Groups)
+	s.addHostAlarms(&alarms)
 	s.addMissingVoterAlarms(&alarms, cluster.Groups)
 	s.addStorageAlarms(&alarms, cluster.Partitions)
 	s.addCapacityAlarms(&alarms)
@@ -91,7 +92,7 @@ func (s *Survey) describeGroup(groupID uint32) api.Group {
 		}
 		slices.Sort(group.CurrentVoters)
 		present = group.CurrentVoters
-		group.Healthy = slices.Equal(present, group.Voters) && len(leader.Members) == len(group.Voters)
+		group.Healthy = slices.Equal(present, group.Voters) && len(leader.Members) == len(group.Voters) && leader.RecoveryEpoch >= s.Map.GetGroupEpoch(groupID)
 	} else {
 		for _, other := range s.Hosts {
 			present = append(present, other.NodeId)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/group"
@@ -25,6 +24,8 @@ type Survey struct {
 	IsStale bool
 	// Hosts holds the metadata nodes that answered.
 	Hosts []*controlpb.HostStatus
+	// AbsentAddresses are those at which no metadata node answered. Only RunRecoverySurvey sets them.
+	AbsentAddresses []string
 	// reports is empty if IsStale is true.
 	reports map[string]*controlpb.NodeReport
 	// See controlpb.NodeReports.
@@ -150,27 +151,4 @@ func (s *Survey) FindLeader(groupID uint32) (leaderHost *controlpb.HostStatus, l
 		}
 	}
 	return leaderHost, leader
-}
-
-// callRecoveryCoordinator calls the reachable metadata node with the lowest ID.
-// Concurrent requests thus pick the same node, which runs them one at a time.
-func callRecoveryCoordinator(ctx context.Context, pool *rpc.Pool, addresses []string, method rpc.Method, request rpc.Marshaler, response rpc.Unmarshaler) error {
-	hosts := discoverHosts(ctx, &hostReader{pool: pool}, nil, addresses)
-	if len(hosts) == 0 {
-		return rpc.Errorf(rpc.FailedPrecondition, "none of the metadata nodes at %v answers", addresses)
-	}
-	return pool.Call(ctx, hosts[0].Address, method, request, response)
-}
-
-// ForceRecover asks a reachable metadata node to rebuild every group that has no leader from the
-// replicas that survive. force changes the history ID even if there is no such group.
-func ForceRecover(ctx context.Context, pool *rpc.Pool, addresses []string, force bool) (api.ForceRecoverResult, error) {
-	var result controlpb.ForceRecoverResult
-	err := callRecoveryCoordinator(ctx, pool, addresses, MethodForceRecover, &controlpb.ForceRecoverRequest{Force: force}, &result)
-	return api.ForceRecoverResult{HistoryID: result.HistoryId, Groups: append([]uint32{}, result.Groups...)}, err
-}
-
-// ForceRecover is the function ForceRecover for the client's cluster.
-func (c *Client) ForceRecover(ctx context.Context, force bool) (api.ForceRecoverResult, error) {
-	return ForceRecover(ctx, c.pool, c.ListGroupAddresses(GroupID), force)
 }

@@ -126,7 +126,16 @@ func registerHandlers(runtime *Runtime, authority *pki.Credentials) {
 }
 
 // Describe returns the identity and location of the node at address, waiting for it to start.
-func Describe(ctx context.Context, pool *rpc.Pool, address string) (*nodepb.Description, error) {
+func Describe(ctx context.Context, pool *rpc.Pool, address string) (description *nodepb.Description, err error) {
+	err = retry.Do(ctx, retryDelay, rpc.IsUnavailable, func() (err error) {
+		description, err = RequestDescription(ctx, pool, address)
+		return err
+	})
+	return description, err
+}
+
+// RequestDescription is Describe without retries.
+func RequestDescription(ctx context.Context, pool *rpc.Pool, address string) (*nodepb.Description, error) {
 	description := new(nodepb.Description)
-	return description, retry.Do(ctx, retryDelay, rpc.IsUnavailable, func() error { return pool.Call(ctx, address, methodDescribe, nil, description) })
+	return description, pool.Call(ctx, address, methodDescribe, nil, description)
 }

@@ -35,6 +35,8 @@ func (m *Machine) History() *journalpb.History { return m.history }
 // setHistory ignores a delayed command.
 func (m *Machine) setHistory(state kv.Writer, history *journalpb.History) {
 	if m.history == nil || cmp.Or(cmp.Compare(history.RecoveryEpoch, m.history.RecoveryEpoch), cmp.Compare(history.MapVersion, m.history.MapVersion)) > 0 {
+		// Discarded commands may have raised the fence, and assigned file IDs that share links and devices still hold.
+		m.shard.Fence, m.shard.FileIdFloor = max(m.shard.Fence, history.Fence), max(m.shard.FileIdFloor, history.FileIdFloor)
 		// history.Id aliases the whole Raft entry.
 		m.history = &journalpb.History{Id: strings.Clone(history.Id), RecoveryEpoch: history.RecoveryEpoch, MapVersion: history.MapVersion}
 		state.Set(newKey(prefixHistory), encodeRecord(m.history))

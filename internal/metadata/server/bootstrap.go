@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +19,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/metadata/server/metadatapb"
+	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/route"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -66,26 +69,27 @@ func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
 	if err != nil {
 		return fmt.Errorf("invalid cluster specification: %w", err)
 	}
-	router, err := createEmptyGroups(ctx, pool, spec.Nodes, first)
+	isResumable := func(lineage multiraft.Lineage) bool { return lineage.GetGeneration() == 0 }
+	router, err := createEmptyGroups(ctx, pool, spec.Nodes, &first, group.NewBootstrapLineage(rand.Uint32()), isResumable)
 	if err != nil {
 		return err
 	}
 	return control.Initialize(ctx, router, first, spec.AdministratorToken)
 }
 
-// createEmptyGroups creates the groups of first on nodes that have no map, and returns a router to them.
-func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, first clustermap.Map) (*route.Router, error) {
-	err := callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
-		var host controlpb.HostStatus
-		if err := pool.Call(ctx, address, control.MethodGetHostStatus, &controlpb.Empty{}, &host); err != nil || host.MapVersion == 0 {
-			return err
-		}
-		return ErrAlreadyBootstrapped
-	})
+// createEmptyGroups creates the groups of first on nodes, sets first.Lineage as chooseLineage decides, and returns a router to the groups.
+func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, first *clustermap.Map,
+	fresh multiraft.Lineage, isResumable func(multiraft.Lineage) bool) (*route.Router, error) {
+	hosts, err := readOpenHosts(ctx, pool, nodes)
 	if err != nil {
 		return nil, err
 	}
-	request := &metadatapb.CreateGroupsRequest{}
+	lineage, err := chooseLineage(hosts, fresh, isResumable)
+	if err != nil {
+		return nil, err
+	}
+	first.Lineage = uint64(lineage)
+	request := &metadatapb.CreateGroupsRequest{Lineage: first.Lineage}
 	for _, group := range first.Groups {
 		encoded := &metadatapb.Placement{PreferredLeader: group.PreferredLeader}
 		for _, nodeID := range group.Voters {
@@ -93,11 +97,17 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 		}
 		request.Groups = append(request.Groups, encoded)
 	}
-	err = callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
-		return pool.Call(ctx, address, methodCreateGroups, request, nil)
-	})
-	if err != nil {
-		return nil, err
+	controlRequest := &metadatapb.CreateGroupsRequest{Lineage: first.Lineage, Groups: request.Groups[:control.GroupID+1]}
+	for _, step := range []*metadatapb.CreateGroupsRequest{controlRequest, request} {
+		err = callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
+			if step == controlRequest && !slices.ContainsFunc(step.Groups[control.GroupID].Nodes, func(peer *metadatapb.Peer) bool { return peer.Address == address }) {
+				return nil // The node would take the lineage before any replica of the control group exists.
+			}
+			return pool.Call(ctx, address, methodCreateGroups, step, nil)
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	return route.New(pool, func(group uint32) (addresses []string) {
 		for _, peer := range request.Groups[group].Nodes {
@@ -177,5 +187,5 @@ func (s *server) createGroups(ctx context.Context, request *metadatapb.CreateGro
 		}
 		placements[multiraft.GroupID(groupID)] = decoded
 	}
-	return &controlpb.Empty{}, multiraft.ToRPCError(s.host.Bootstrap(ctx, placements))
+	return &controlpb.Empty{}, multiraft.ToRPCError(s.host.Bootstrap(ctx, multiraft.Lineage(request.Lineage), placements))
 }

@@ -27,8 +27,9 @@ func (r controlReplica) View(read func(kv.Reader) error) error {
 	return multiraft.ToRPCError(r.Group.View(read))
 }
 
-// updatePlacements passes the changed groups of the map to the Raft host.
+// updatePlacements passes the lineage and the changed groups of the map to the Raft host.
 func (s *server) updatePlacements(previous, current *clustermap.Map) {
+	s.host.FollowLineage(multiraft.Lineage(current.Lineage))
 	for groupID := range current.Groups {
 		before, after := getPlacement(previous, groupID), getPlacement(current, groupID)
 		if before.PreferredLeader != after.PreferredLeader || !slices.Equal(before.Nodes, after.Nodes) {
@@ -59,11 +60,15 @@ func (s *server) listLeaders() *routepb.LeaderList {
 }
 
 func (s *server) getHostStatus(context.Context, *controlpb.Empty) (*controlpb.HostStatus, error) {
-	host := &controlpb.HostStatus{NodeId: s.runtime.NodeID, Address: s.runtime.Address, MapVersion: s.controlService.LocalMap().Version}
+	storage := s.host.GetStorageStatus()
+	host := &controlpb.HostStatus{
+		NodeId: s.runtime.NodeID, Address: s.runtime.Address, MapVersion: s.controlService.LocalMap().Version,
+		StorageError: storage.Failure, IsOpening: !storage.IsOpen, Lineage: s.host.GetLineage(), DisplacedDirectories: s.host.ListDisplacedDirectories(),
+	}
 	for _, status := range s.host.ListStatuses() {
 		replica := &controlpb.ReplicaStatus{
 			Group: uint32(status.Group), Role: string(status.Role), Term: status.Term, AppliedIndex: status.AppliedIndex,
-			WaitingFor: status.WaitingFor, DestroyableNode: status.DestroyableNode, Alarm: status.Alarm,
+			WaitingFor: status.WaitingFor, DestroyableNode: status.DestroyableNode, Alarm: status.Alarm, RecoveryEpoch: status.RecoveryEpoch,
 			IsVoting: status.Role == multiraft.RoleLeader || status.Role == multiraft.RoleFollower,
 		}
 		for _, member := range status.Members {

@@ -3,13 +3,16 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
@@ -25,34 +28,74 @@ const (
 	forceRecoveryTimeout   = 2 * time.Minute
 )
 
-// historySource implements shard.HistorySource.
-type historySource struct{ client *control.Client }
-
-func (h historySource) GetCachedHistoryID() string { return h.client.Map().HistoryID }
-
-func (h historySource) ReadHistoryID(ctx context.Context) (historyID string, mapVersion uint64, err error) {
-	current, err := h.client.Refresh(ctx)
-	if err != nil {
-		return "", 0, err
-	}
-	return current.HistoryID, current.Version, nil
+// forcedRecovery is one run of the command.
+type forcedRecovery struct {
+	*server
+	// addresses are those that the caller was given.
+	addresses []string
+	// runningAddressesByNode holds every metadata node that has answered the caller, this node or a witness.
+	runningAddressesByNode map[string]string
 }
 
-// forceRecover rebuilds the groups that have no leader. The history ID changes after the control
-// group is back and before any shard is, so no device reads a truncated journal under the old ID.
+func (s *forcedRecovery) addRunningNodes(addressesByNode map[string]string) {
+	for nodeID, address := range addressesByNode {
+		s.runningAddressesByNode[nodeID] = strings.Clone(address) // The pool retains it beyond the RPC buffer.
+	}
+}
+
+func (s *forcedRecovery) runSurvey(ctx context.Context) *control.Survey {
+	survey := s.controlClient.RunRecoverySurvey(ctx, slices.AppendSeq(slices.Clone(s.addresses), maps.Values(s.runningAddressesByNode)))
+	for _, host := range survey.Hosts {
+		s.runningAddressesByNode[host.NodeId] = host.Address
+	}
+	return survey
+}
+
 func (s *server) forceRecover(ctx context.Context, request *controlpb.ForceRecoverRequest) (*controlpb.ForceRecoverResult, error) {
 	s.recoveryMutex.Lock()
 	defer s.recoveryMutex.Unlock()
+	recovery := &forcedRecovery{server: s, runningAddressesByNode: make(map[string]string)}
+	for _, address := range request.Addresses {
+		recovery.addresses = append(recovery.addresses, strings.Clone(address))
+	}
+	recovery.addRunningNodes(request.ReachedAddressesByNode)
+	return recovery.recoverGroups(ctx, request)
+}
+
+// recoverGroups rebuilds the groups that have no leader. The history ID changes after the control
+// group is back and before any shard is, so no device reads a truncated journal under the old ID.
+func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.ForceRecoverRequest) (*controlpb.ForceRecoverResult, error) {
 	survey, groupIDs, err := s.findStoppedGroups(ctx)
 	if err != nil {
 		return nil, err
 	}
+	witnesses := s.controlClient.ReadWitnessReports(ctx, survey)
+	s.addRunningNodes(witnesses.ReachedAddressesByNode)
+	if len(groupIDs) > 0 && !request.AssumeStopped {
+		if err := checkAbsentNodes(ctx, survey, witnesses); err != nil {
+			return nil, err
+		}
+	}
+	if len(groupIDs) > 0 {
+		survey = s.runSurvey(ctx) // It follows the probes, so it includes a node that resumed during them.
+		groupIDs = slices.DeleteFunc(groupIDs, func(groupID uint32) bool { return !isStopped(survey, groupID) })
+	}
 	result := &controlpb.ForceRecoverResult{HistoryId: survey.Map.HistoryID, Groups: groupIDs}
 	if len(groupIDs) == 0 && !request.Force {
-		return result, s.waitUntilServing(ctx, listGroupIDs(survey)...) // an earlier recovery may be incomplete
+		if err := s.waitUntilServing(ctx, listGroupIDs(survey)...); err != nil { // an earlier recovery may be incomplete
+			return nil, err
+		}
+		if !hasRevertedHistory(s.runSurvey(ctx), witnesses.Counters) {
+			return result, nil
+		}
+	}
+	if len(groupIDs) > 0 {
+		if err := checkSurvivors(survey, s.runtime.NodeID, s.runningAddressesByNode); err != nil {
+			return nil, err
+		}
 	}
 	for _, groupID := range groupIDs {
-		if len(listSurvivors(survey, groupID)) == 0 {
+		if !hasSurvivor(survey, groupID) {
 			return nil, rpc.Errorf(rpc.FailedPrecondition, "no reachable node has a replica of group %d; start one or restore a backup", groupID)
 		}
 	}
@@ -60,21 +103,23 @@ func (s *server) forceRecover(ctx context.Context, request *controlpb.ForceRecov
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forceRecoveryTimeout)
 	defer cancel()
 	s.runtime.Logger.Warn("forcing the recovery of groups", "groups", groupIDs)
+	// The time orders recoveries that have no survivor or witness in common.
+	minimumEpoch := max(witnesses.Counters.RecoveryEpoch+1, uint64(max(time.Now().Unix(), 0)))
 	if slices.Contains(groupIDs, control.GroupID) {
-		if err := s.recoverGroup(ctx, survey, control.GroupID); err != nil {
+		if err := s.recoverGroup(ctx, survey, control.GroupID, minimumEpoch); err != nil {
 			return nil, err
 		}
 	}
 	if err := s.waitUntilServing(ctx, control.GroupID); err != nil {
 		return nil, err
 	}
-	if result.HistoryId, err = s.controlClient.StartNewHistory(ctx); err != nil {
+	if result.HistoryId, err = s.controlClient.StartNewHistory(ctx, witnesses.Counters); err != nil {
 		return nil, fmt.Errorf("change the history ID: %w", err)
 	}
 	var recoveries errgroup.Group
 	for _, groupID := range groupIDs {
 		if groupID != control.GroupID {
-			recoveries.Go(func() error { return s.recoverGroup(ctx, survey, groupID) })
+			recoveries.Go(func() error { return s.recoverGroup(ctx, survey, groupID, minimumEpoch) })
 		}
 	}
 	if err := recoveries.Wait(); err != nil {
@@ -100,17 +145,25 @@ func hasAnswered(survey *control.Survey, nodeID string) bool {
 	return slices.ContainsFunc(survey.Hosts, func(host *controlpb.HostStatus) bool { return host.NodeId == nodeID })
 }
 
-// isStopped reports that a group has no leader, or one that waits for an absent survivor of an earlier forced recovery.
+// hasRevertedHistory reports that the control leader is in an earlier history than observed, so the other nodes ignore its map.
+// The replicas that a forced recovery left out elect such a leader if all its survivors lose their disks.
+func hasRevertedHistory(survey *control.Survey, observed *controlpb.HistoryCounters) bool {
+	host, _ := survey.FindLeader(control.GroupID)
+	return host.GetMapVersion() > 0 && host.MapVersion>>clustermap.HistoryNumberShift < observed.MapVersion>>clustermap.HistoryNumberShift
+}
+
+// isStopped reports that a group has no leader, or one that an earlier forced recovery left out, or one that waits for an absent survivor of it.
 func isStopped(survey *control.Survey, groupID uint32) bool {
 	_, leader := survey.FindLeader(groupID)
-	return leader == nil || slices.ContainsFunc(leader.WaitingFor, func(nodeID string) bool { return !hasAnswered(survey, nodeID) })
+	return leader == nil || leader.RecoveryEpoch < survey.Map.GetGroupEpoch(groupID) ||
+		slices.ContainsFunc(leader.WaitingFor, func(nodeID string) bool { return !hasAnswered(survey, nodeID) })
 }
 
 // waitUntilServing returns nil once each of the groups has accepted proposals.
-func (s *server) waitUntilServing(ctx context.Context, groupIDs ...uint32) error {
+func (s *forcedRecovery) waitUntilServing(ctx context.Context, groupIDs ...uint32) error {
 	deadline, progressTime := time.Now().Add(forceRecoveryTimeout/2), time.Now()
 	for {
-		survey := s.controlClient.RunDirectSurvey(ctx)
+		survey := s.runSurvey(ctx)
 		groupIDs = slices.DeleteFunc(groupIDs, func(groupID uint32) bool {
 			_, leader := survey.FindLeader(groupID)
 			return leader != nil && len(leader.WaitingFor) == 0
@@ -143,10 +196,10 @@ func hasReachableQuorum(survey *control.Survey, groupID uint32) bool {
 
 // findStoppedGroups returns the groups that are stopped at the end of electionGracePeriod and had no quorum during it.
 // A leader keeps its role for a moment after it loses its quorum, so the role alone counts only in the second half.
-func (s *server) findStoppedGroups(ctx context.Context) (*control.Survey, []uint32, error) {
+func (s *forcedRecovery) findStoppedGroups(ctx context.Context) (*control.Survey, []uint32, error) {
 	deadline, hadQuorum := time.Now().Add(electionGracePeriod), make(map[uint32]bool)
 	for {
-		survey := s.controlClient.RunDirectSurvey(ctx)
+		survey := s.runSurvey(ctx)
 		if ctx.Err() != nil {
 			return nil, nil, ctx.Err()
 		}
@@ -169,19 +222,20 @@ func (s *server) findStoppedGroups(ctx context.Context) (*control.Survey, []uint
 	}
 }
 
-func listSurvivors(survey *control.Survey, groupID uint32) []multiraft.Peer {
-	var survivors []multiraft.Peer
-	for _, host := range survey.Hosts {
+func hasSurvivor(survey *control.Survey, groupID uint32) bool {
+	return slices.ContainsFunc(survey.Hosts, func(host *controlpb.HostStatus) bool {
 		role := multiraft.Role(control.FindReplica(host, groupID).GetRole())
-		if role != "" && role != multiraft.RoleAbsent && role != multiraft.RoleJoining {
-			survivors = append(survivors, multiraft.Peer{NodeID: host.NodeId, Address: host.Address})
-		}
-	}
-	return survivors
+		return role != "" && role != multiraft.RoleAbsent && role != multiraft.RoleJoining
+	})
 }
 
-func (s *server) recoverGroup(ctx context.Context, survey *control.Survey, groupID uint32) error {
-	if _, err := s.host.ForceRecover(ctx, multiraft.GroupID(groupID), listSurvivors(survey, groupID)); err != nil {
+// recoverGroup inspects every host again, so it fails if the storage of one has closed since the survey.
+func (s *forcedRecovery) recoverGroup(ctx context.Context, survey *control.Survey, groupID uint32, minimumEpoch uint64) error {
+	var peers []multiraft.Peer
+	for _, host := range survey.Hosts {
+		peers = append(peers, multiraft.Peer{NodeID: host.NodeId, Address: host.Address})
+	}
+	if _, err := s.host.ForceRecover(ctx, multiraft.GroupID(groupID), peers, survey.Map.GetGroupEpoch(groupID), minimumEpoch); err != nil {
 		return fmt.Errorf("recover group %d: %w", groupID, err)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -52,7 +54,9 @@ func Restore(ctx context.Context, pool *rpc.Pool, clusterID string, nodes []Boot
 	if err := checkNodesAreStopped(ctx, pool, backedUp); err != nil {
 		return RestoreResult{}, err
 	}
-	router, err := createEmptyGroups(ctx, pool, nodes, planned)
+	backupLineage := multiraft.Lineage(backedUp.Lineage)
+	isResumable := func(lineage multiraft.Lineage) bool { return lineage.Supersedes(backupLineage) }
+	router, err := createEmptyGroups(ctx, pool, nodes, &planned, backupLineage.NewSuccessor(time.Now(), rand.Uint32()), isResumable)
 	if err != nil {
 		return RestoreResult{}, fmt.Errorf("a restore requires running metadata nodes with empty data directories: %w", err)
 	}

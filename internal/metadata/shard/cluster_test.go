@@ -58,7 +58,7 @@ func runInCluster(t *testing.T, test func(t *testing.T, cluster *testCluster)) {
 			hosts = append(hosts, cluster.startNode(address))
 		}
 		for _, host := range hosts {
-			require.NoError(t, host.Bootstrap(t.Context(), map[multiraft.GroupID]multiraft.Placement{testGroup: placement}))
+			require.NoError(t, host.Bootstrap(t.Context(), 0, map[multiraft.GroupID]multiraft.Placement{testGroup: placement}))
 		}
 		_, err := cluster.newClient("setup").CreateNamespace(t.Context(), owner, "project")
 		require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -29,8 +30,9 @@ var errOtherHistory = errors.New("the cached cluster map and the shard disagree 
 type HistorySource interface {
 	// GetCachedHistoryID does not block. It returns "" until the map is known.
 	GetCachedHistoryID() string
-	// ReadHistoryID is linearizable.
-	ReadHistoryID(ctx context.Context) (historyID string, mapVersion uint64, err error)
+	// ReadHistory returns the record for a shard in recoveryEpoch, from a linearizable read.
+	// It fails if a restore or a forced recovery has replaced the local replica.
+	ReadHistory(ctx context.Context, groupID multiraft.GroupID, recoveryEpoch uint64) (*journalpb.History, error)
 }
 
 func (r *replica) checkHistory(group *multiraft.Group, historyID string) *journalpb.Refusal {
@@ -44,25 +46,20 @@ func (s *Service) recordHistories(ctx context.Context, getEndpoint func(group ui
 		s.mutex.RLock()
 		replicas := maps.Clone(s.replicas)
 		s.mutex.RUnlock()
-		recoveryEpochs := map[*endpoint]uint64{}
+		var updates sync.WaitGroup
 		for id, replica := range replicas {
 			target, err := getEndpoint(uint32(id))
-			if err == nil && target.group.Status().Role == multiraft.RoleLeader && replica.checkHistory(target.group, s.histories.GetCachedHistoryID()) != nil {
-				recoveryEpochs[target] = target.group.Status().RecoveryEpoch
+			if err != nil || target.group.Status().Role != multiraft.RoleLeader || replica.checkHistory(target.group, s.histories.GetCachedHistoryID()) == nil {
+				continue
 			}
+			updates.Go(func() {
+				// The ID changes before a shard is recovered, so a read that follows that of the epoch returns the new ID.
+				if history, err := s.histories.ReadHistory(ctx, id, target.group.Status().RecoveryEpoch); err == nil {
+					target.proposeWithoutResult(&journalpb.Command{Action: &journalpb.Command_SetHistory{SetHistory: history}})
+				}
+			})
 		}
-		if len(recoveryEpochs) == 0 {
-			continue
-		}
-		// The ID changes before a shard is recovered, so a read that follows that of the epoch returns the new ID.
-		historyID, mapVersion, err := s.histories.ReadHistoryID(ctx)
-		if err != nil {
-			continue
-		}
-		for target, recoveryEpoch := range recoveryEpochs {
-			history := &journalpb.History{Id: historyID, RecoveryEpoch: recoveryEpoch, MapVersion: mapVersion}
-			target.proposeWithoutResult(&journalpb.Command{Action: &journalpb.Command_SetHistory{SetHistory: history}})
-		}
+		updates.Wait()
 	}
 }
 

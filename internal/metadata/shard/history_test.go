@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 )
 
 // historySource is a control group whose map version N has the history ID "history-N".
@@ -24,11 +26,11 @@ func (h *historySource) GetCachedHistoryID() string {
 	return fmt.Sprint("history-", h.mapVersion.Load())
 }
 
-func (h *historySource) ReadHistoryID(context.Context) (string, uint64, error) {
+func (h *historySource) ReadHistory(_ context.Context, _ multiraft.GroupID, recoveryEpoch uint64) (*journalpb.History, error) {
 	if h.isUnavailable.Load() {
-		return "", 0, errors.New("the control group has no quorum")
+		return nil, errors.New("the control group has no quorum")
 	}
-	return h.GetCachedHistoryID(), h.mapVersion.Load(), nil
+	return &journalpb.History{Id: h.GetCachedHistoryID(), RecoveryEpoch: recoveryEpoch, MapVersion: h.mapVersion.Load()}, nil
 }
 
 func TestShardRefusesClientWhoseMapHasAnotherHistory(t *testing.T) {

@@ -186,6 +186,9 @@ func (s *Service) advanceAgesPeriodically(ctx context.Context, getEndpoint func(
 			return
 		case <-time.After(journal.AgeInterval):
 		}
+		if s.histories.GetCachedHistoryID() == "" {
+			continue // An interrupted restore needs its shards empty.
+		}
 		for id, age := range observedAges {
 			target, err := getEndpoint(uint32(id))
 			if err != nil || target.group.Status().Role != multiraft.RoleLeader {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessera-drive/tessera/internal/raft/archive"
+	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/replicapb"
 )
 
@@ -176,7 +177,8 @@ func (r *replica) fetchSnapshot(source *remote) {
 		}
 		r.markDirty()
 		r.processReady()
-		if r.isReplacingState || applied.Membership.FindMember(r.id) == nil || r.hasState() && applied.Index <= r.log.commit {
+		isMember := applied.Membership.FindMember(r.id) != nil && r.node.AdoptLineage(group.Lineage(applied.Membership.Lineage))
+		if r.isReplacingState || !isMember || r.hasState() && applied.Index <= r.log.commit {
 			r.node.Effects.DiscardSnapshot(applied.Keyspace)
 			return
 		}

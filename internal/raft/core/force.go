@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/replicapb"
@@ -26,8 +27,11 @@ func PlanForcedRecovery(id group.ID, survivors []group.Peer, reports []*replicap
 		}
 		survivor, epoch, last := survivors[index], report.CommittedMembership.GetEpoch(), entryID{report.LastTerm, report.LastIndex}
 		request.Epoch = max(request.Epoch, epoch+1)
+		if last.index == 0 {
+			continue
+		}
 		request.Survivors = append(request.Survivors, &replicapb.Member{NodeId: survivor.NodeID, Address: survivor.Address})
-		if last.index != 0 && (epoch > chosenEpoch || epoch == chosenEpoch && last.isAfter(chosenLast)) {
+		if epoch > chosenEpoch || epoch == chosenEpoch && last.isAfter(chosenLast) {
 			chosen, chosenEpoch, chosenLast, request.ReplicaId = survivor, epoch, last, report.ReplicaId
 		}
 	}
@@ -40,7 +44,7 @@ func PlanForcedRecovery(id group.ID, survivors []group.Peer, reports []*replicap
 // ForceRecover commits the local replica's whole log and makes it the only voter
 // of a new epoch, under a new replica ID. Other replicas leave the group when
 // they see that epoch, and rejoin as learners. Entries that only unreachable
-// replicas hold are lost.
+// replicas hold are left out; see isAheadOfForcedRecovery.
 func (n *Node) ForceRecover(request *replicapb.ForceRecoverRequest, done func(error)) {
 	local := n.getReplica(group.ID(request.Group))
 	if !local.hasState() || local.id != request.ReplicaId || local.isReplacingState || request.Epoch <= local.membership.Epoch {
@@ -50,17 +54,22 @@ func (n *Node) ForceRecover(request *replicapb.ForceRecoverRequest, done func(er
 	local.stopRaft()
 	local.recovery = nil
 	self := &replicapb.Member{ReplicaId: n.generateID(), NodeId: n.Self.NodeID, Address: n.Self.Address, IsVoter: true}
-	membership := &replicapb.Membership{Epoch: request.Epoch, Version: 1, Members: []*replicapb.Member{self}, Survivors: request.Survivors}
+	last := local.log.getLastID()
+	membership := &replicapb.Membership{
+		Epoch: request.Epoch, Version: 1, Members: []*replicapb.Member{self}, Survivors: request.Survivors,
+		Lineage: local.membership.Lineage, SourceEpoch: local.membership.Epoch, SourceTerm: last.term, SourceIndex: last.index,
+	}
 	clearRejoinedSurvivors(membership)
 
-	task := state.Task{ForcedMembership: membership, ObservedTerm: local.log.term}
+	// Routers follow the leader with the highest term, which must not be one that this recovery leaves out.
+	term := max(local.log.term, min(request.Epoch, math.MaxUint32))
+	task := state.Task{ForcedMembership: membership, ObservedTerm: term}
 	for _, entry := range local.log.getEntriesAfter(local.tasks.lastIndex) {
 		task.Entries = append(task.Entries, state.CommittedEntry{Entry: entry})
 	}
-	last := local.log.getLastID()
 	local.getLogger().Warn("forcing recovery", "epoch", request.Epoch, "last_index", last.index)
 	applied := &replicapb.AppliedState{
-		ReplicaId: self.ReplicaId, Index: last.index, Term: last.term, ObservedTerm: local.log.term, Membership: membership,
+		ReplicaId: self.ReplicaId, Index: last.index, Term: last.term, ObservedTerm: term, Membership: membership,
 	}
 	local.queueTransition(task, applied, func() {
 		local.startRaft()

@@ -48,7 +48,7 @@ func (n *Node) sendOutboxes() {
 }
 
 func (n *Node) sendBatch(to group.Peer, batch *replicapb.Batch) {
-	batch.FromNodeId, batch.FromAddress, batch.ToNodeId = n.Self.NodeID, n.Self.Address, to.NodeID
+	batch.FromNodeId, batch.FromAddress, batch.ToNodeId, batch.Lineage = n.Self.NodeID, n.Self.Address, to.NodeID, n.lineage
 	n.Effects.Send(to, batch)
 }
 
@@ -74,6 +74,9 @@ func (r *replica) sendMessage(to *remote, message *replicapb.Message) {
 func (n *Node) Receive(batch *replicapb.Batch) {
 	if batch.ToNodeId != n.Self.NodeID && !batch.IsPing {
 		return // a reused address: answering would report the addressee's replicas as lost
+	}
+	if !n.admitLineage(batch) {
+		return
 	}
 	source := n.getOutbox(group.Peer{NodeID: batch.FromNodeId, Address: batch.FromAddress})
 	n.exchangeAddresses(batch)
@@ -117,6 +120,8 @@ func (r *replica) receiveMessage(source *outbox, message *replicapb.Message) {
 		r.handleLogRequest(sender, message.LogRequest)
 	case message.LogPage != nil:
 		r.handleLogPage(sender, message.LogPage)
+	case r.recovery != nil && !r.recovery.knowsReplica(sender.id):
+		r.sendRecoveryProbe(sender) // every voter that this replica knows may have been replaced
 	case r.hasStaleIncarnation(message):
 		r.handleProbe(sender, message.To, new(replicapb.Probe)) // the report carries the newer incarnation
 	case r.raft != nil:

@@ -65,6 +65,8 @@ type Options struct {
 	PageBytes uint64
 	// IsApplySaturated reports that applying a group's entries leaves little idle time.
 	IsApplySaturated func(id group.ID) bool
+	// CopyStorage, if set, durably copies the log and the state of all groups. done runs like a callback of Effects.
+	CopyStorage func(done func())
 	// SkipRestartRecovery is the deliberate defect that trusts the local disk.
 	SkipRestartRecovery bool
 	// IgnoreIncarnations is the deliberate defect that lets two processes act under one replica ID.
@@ -75,6 +77,10 @@ type Options struct {
 type Node struct {
 	Options
 	tick int
+	// lineage is nil until the node has data, an invitation or a cluster map. The value never changes.
+	lineage *uint64
+	// copyWaiters is not empty while a copy of the storage is in progress.
+	copyWaiters []func()
 
 	replicasByGroup map[group.ID]*replica
 	replicas        []*replica // in creation order, for determinism
@@ -104,6 +110,7 @@ func NewNode(options Options, states map[group.ID]*replicapb.AppliedState, recor
 	logs := replayRecords(records)
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		local := node.getReplica(id)
+		node.AdoptLineage(group.Lineage(states[id].Membership.GetLineage()))
 		local.log = logs[id]
 		local.adoptState(states[id])
 		if local.id != 0 {
@@ -161,9 +168,12 @@ func (n *Node) SetPlacement(id group.ID, placement group.Placement) {
 // Bootstrap creates the initial replica of a group unless this node already
 // knows the group or is not in placement, and calls done when that is durable.
 // The replica starts in recovery, so a repeated bootstrap of an emptied node is
-// as safe as an old disk.
+// as safe as an old disk. The group gets the lineage of the node, or 0 if that has none.
 func (n *Node) Bootstrap(id group.ID, placement group.Placement, done func()) {
-	applied := &replicapb.AppliedState{Index: 1, Term: 1, ObservedTerm: 1, Membership: &replicapb.Membership{Version: 1}}
+	n.AdoptLineage(0)
+	// Routers follow the leader with the highest term, which must not be one of a superseded lineage.
+	term := 1 + group.Lineage(*n.lineage).GetGeneration()
+	applied := &replicapb.AppliedState{Index: 1, Term: 1, ObservedTerm: term, Membership: &replicapb.Membership{Version: 1, Lineage: *n.lineage}}
 	compareNodeIDs := func(a, b group.Peer) int { return cmp.Compare(a.NodeID, b.NodeID) }
 	for index, peer := range slices.SortedFunc(slices.Values(placement.Nodes), compareNodeIDs) {
 		member := &replicapb.Member{ReplicaId: uint64(index + 1), NodeId: peer.NodeID, Address: peer.Address, IsVoter: true}

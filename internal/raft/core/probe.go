@@ -135,6 +135,19 @@ func (r *replica) isRemovedBy(committed *replicapb.Membership) bool {
 func (r *replica) leaveGroup(membership *replicapb.Membership, term uint64) {
 	r.getLogger().Info("leaving group", "epoch", membership.Epoch, "membership_version", membership.Version)
 	r.stopRaft()
+	if !r.isAheadOfForcedRecovery(membership) {
+		r.deleteReplica(membership, term)
+		return
+	}
+	r.recovery, r.isReplacingState = nil, true
+	r.runWhenCopied(func() {
+		r.isReplacingState = false
+		r.markDirty()
+		r.deleteReplica(membership, term)
+	})
+}
+
+func (r *replica) deleteReplica(membership *replicapb.Membership, term uint64) {
 	r.id, r.recovery, r.tombstoneTerm = 0, nil, term
 	r.setMembership(membership)
 	// While a forced recovery has few copies, this one stays on disk until a

@@ -56,9 +56,16 @@ func (r *replica) startRecoveryRound() {
 // sendRecoveryProbes also asks the voters that have answered, because their membership may have changed since.
 func (r *replica) sendRecoveryProbes() {
 	for _, voter := range r.recovery.listOtherVoters(r.id) {
-		probe := &replicapb.Probe{Nonce: r.recovery.nonce, MinimumTerm: r.recovery.fenceTerm}
-		r.sendMessage(r.getRemote(voter), &replicapb.Message{Probe: probe})
+		r.sendRecoveryProbe(r.getRemote(voter))
 	}
+}
+
+func (r *replica) sendRecoveryProbe(to *remote) {
+	r.sendMessage(to, &replicapb.Message{Probe: &replicapb.Probe{Nonce: r.recovery.nonce, MinimumTerm: r.recovery.fenceTerm}})
+}
+
+func (c *recovery) knowsReplica(replicaID uint64) bool {
+	return slices.ContainsFunc(c.memberships, func(membership *replicapb.Membership) bool { return membership.FindMember(replicaID) != nil })
 }
 
 func (r *replica) retryRecovery() {

@@ -36,6 +36,9 @@ type replica struct {
 	// tombstoneTerm is reported with membership while the replica has no state.
 	tombstoneTerm uint64
 	remotes       map[uint64]*remote
+	// The last copy of the storage holds copiedLog up to copiedLastID.
+	copiedLog    *replicaLog
+	copiedLastID entryID
 
 	isJoining          bool
 	isReplacingState   bool

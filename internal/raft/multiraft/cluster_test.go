@@ -86,7 +86,7 @@ func startCluster(t testing.TB, nodeCount, voterCount int) *testCluster {
 		placements[id] = multiraft.Placement{Nodes: listPeers(cluster.nodes[:voterCount])}
 	}
 	for _, member := range cluster.nodes {
-		require.NoError(t, member.host.Bootstrap(t.Context(), placements))
+		require.NoError(t, member.host.Bootstrap(t.Context(), 0, placements))
 	}
 	cluster.waitUntilConverged()
 	return cluster

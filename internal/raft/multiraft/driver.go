@@ -75,6 +75,7 @@ func (h *Host) runDriver(hostContext context.Context) error {
 	io := newEffects(current, log)
 	current.protocol = core.NewNode(h.buildCoreOptions(io), states, records)
 	runtime.Logger.Info("metadata storage opened", "duration", time.Since(startTime), "group_count", len(states), "log_record_count", len(records))
+	current.checkLineage()
 	h.attachDriver(current)
 	current.runEventLoop()
 	var alarm string
@@ -102,6 +103,7 @@ func (h *Host) buildCoreOptions(io *effects) core.Options {
 		GetHashIntervalTicks: func() int {
 			return int((HashInterval.Get(h.runtime.Settings) + core.TickInterval - 1) / core.TickInterval)
 		},
+		CopyStorage:         io.copyStorage,
 		IsApplySaturated:    io.isApplySaturated,
 		SkipRestartRecovery: fault.IsDefectEnabled(fault.SkipRestartRecovery),
 	}
@@ -118,6 +120,7 @@ func (h *Host) attachDriver(current *driver) {
 }
 
 func (h *Host) detachDriver(alarm string) {
+	h.storageStatus.Store(new(StorageStatus))
 	h.driver.Store(nil)
 	for _, status := range h.ListStatuses() {
 		h.Group(status.Group).publishStatus(Status{Group: status.Group, Role: RoleAbsent, Alarm: alarm})
@@ -130,6 +133,8 @@ func (d *driver) runEventLoop() {
 	for _, status := range d.host.ListStatuses() {
 		d.host.Group(status.Group).publishStatus(Status{Group: status.Group, Role: RoleAbsent}) // clears the alarm
 	}
+	d.protocol.Flush() // publishes the status of every replica
+	d.host.storageStatus.Store(&StorageStatus{IsOpen: true})
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
 	var spare []func()
@@ -143,6 +148,7 @@ func (d *driver) runEventLoop() {
 		case <-ticker.C:
 			spare = d.runQueuedEvents(spare, false)
 			d.protocol.Tick()
+			d.checkLineage()
 			d.host.publishPeers(d.protocol)
 		case <-d.ctx.Done():
 			d.runQueuedEvents(spare, true)

@@ -18,6 +18,7 @@ import (
 type effects struct {
 	*driver
 	log           *wal.Log
+	logMutex      sync.Mutex // Excludes writes while the log is copied.
 	logJobs       chan func()
 	groupWorkers  map[GroupID]*groupWorker
 	snapshotSlots *semaphore.Weighted
@@ -37,6 +38,7 @@ func newEffects(current *driver, log *wal.Log) *effects {
 	}
 	io.logJobs = io.startWorker()
 	io.workers.Go(func() { current.snapshotSender.expireViews(current.ctx) })
+	io.workers.Go(current.watchDisplacedDirectories)
 	return io
 }
 
@@ -76,6 +78,8 @@ func (e *effects) Send(to Peer, batch *replicapb.Batch) {
 func (e *effects) WriteLog(records []*replicapb.LogRecord, isCheckpoint bool, done func()) {
 	e.logJobs <- func() {
 		startTime := time.Now()
+		e.logMutex.Lock()
+		defer e.logMutex.Unlock()
 		e.complete(e.log.Write(records, isCheckpoint), done)
 		e.host.metrics.logWriteSeconds.Observe(time.Since(startTime).Seconds())
 	}

@@ -66,10 +66,15 @@ type Host struct {
 	metrics      *metrics
 	requestMeter *pacing.Meter
 	// driver is nil while the storage is closed.
-	driver       atomic.Pointer[driver]
-	peers        atomic.Pointer[peerSummary]
-	timedEffects atomic.Pointer[timedEffects]
-	slowNodes    slowNodes
+	driver        atomic.Pointer[driver]
+	peers         atomic.Pointer[peerSummary]
+	timedEffects  atomic.Pointer[timedEffects]
+	slowNodes     slowNodes
+	storageStatus atomic.Pointer[StorageStatus]
+	// lineage is that of the replicas, and clusterLineage that of the cluster map.
+	lineage              atomic.Pointer[uint64]
+	clusterLineage       atomic.Pointer[Lineage]
+	displacedDirectories atomic.Pointer[[]string]
 	// started is closed after the first attempt to open the storage.
 	started     chan struct{}
 	markStarted func()
@@ -81,6 +86,16 @@ type Host struct {
 	placements map[GroupID]Placement
 }
 
+// StorageStatus tells whether the statuses of a Host show what its disk holds.
+type StorageStatus struct {
+	IsOpen bool
+	// Failure is the error that closed the storage, or empty.
+	Failure string
+}
+
+// GetStorageStatus returns the current StorageStatus.
+func (h *Host) GetStorageStatus() StorageStatus { return *h.storageStatus.Load() }
+
 // NewHost registers the replication handlers and metrics. Run starts the replicas.
 func NewHost(runtime *node.Runtime, factory StateMachineFactory) (*Host, error) {
 	host := &Host{
@@ -90,6 +105,8 @@ func NewHost(runtime *node.Runtime, factory StateMachineFactory) (*Host, error) 
 	}
 	host.markStarted = sync.OnceFunc(func() { close(host.started) })
 	host.peers.Store(new(peerSummary))
+	host.storageStatus.Store(new(StorageStatus))
+	host.displacedDirectories.Store(new([]string))
 	var err error
 	if host.metrics, err = registerMetrics(runtime.Metrics, host); err != nil {
 		return nil, fmt.Errorf("register Raft metrics: %w", err)
@@ -114,6 +131,12 @@ func (h *Host) Run(ctx context.Context) error {
 		if errors.Is(err, ErrUnsupportedFormat) {
 			return err
 		}
+		if errors.Is(err, errSuperseded) {
+			if err = h.moveStorageAside(); err == nil {
+				continue
+			}
+		}
+		h.storageStatus.Store(&StorageStatus{Failure: err.Error()})
 		if time.Since(startTime) > time.Minute {
 			delay = minReopenDelay
 		}
@@ -161,8 +184,8 @@ func (h *Host) ListStatuses() []Status {
 }
 
 // Bootstrap durably creates the groups that list this node and that it does not
-// know yet. Every initial node must receive the same placements.
-func (h *Host) Bootstrap(ctx context.Context, placements map[GroupID]Placement) error {
+// know yet. Every initial node must receive the same lineage and placements.
+func (h *Host) Bootstrap(ctx context.Context, lineage Lineage, placements map[GroupID]Placement) error {
 	select {
 	case <-h.started:
 	case <-ctx.Done():
@@ -172,6 +195,11 @@ func (h *Host) Bootstrap(ctx context.Context, placements map[GroupID]Placement) 
 	for id, placement := range placements {
 		calls.Go(func() error {
 			return h.callCore(ctx, id, func(protocol *core.Node, done func(error)) {
+				if !protocol.AdoptLineage(lineage) {
+					done(rpc.Errorf(rpc.FailedPrecondition, "node %s holds the data of another bootstrap or restore", h.runtime.NodeID))
+					return
+				}
+				h.lineage.Store(protocol.GetLineage())
 				protocol.Bootstrap(id, placement, func() { done(nil) })
 			})
 		})

@@ -206,7 +206,7 @@ func TestForceRecoverRestartsGroupsWithoutQuorum(t *testing.T) {
 	cluster.commitKeys(10)
 	cluster.requireKeys(0, 1)
 	survivors := listPeers(cluster.nodes[:2])
-	isRecovered, err := cluster.nodes[0].host.ForceRecover(t.Context(), 0, survivors)
+	isRecovered, err := cluster.nodes[0].host.ForceRecover(t.Context(), 0, survivors, 0, 0)
 	require.NoError(t, err)
 	require.False(t, isRecovered, "a group with a leader must not change")
 
@@ -217,7 +217,7 @@ func TestForceRecoverRestartsGroupsWithoutQuorum(t *testing.T) {
 		for _, survivor := range cluster.nodes[:2] {
 			cluster.waitUntil("the group waits for three voters", func() bool { return len(survivor.host.Group(id).Status().WaitingFor) == 3 })
 		}
-		isRecovered, err := cluster.nodes[0].host.ForceRecover(t.Context(), id, survivors)
+		isRecovered, err := cluster.nodes[0].host.ForceRecover(t.Context(), id, survivors, 0, 0)
 		require.NoError(t, err)
 		require.True(t, isRecovered)
 	}

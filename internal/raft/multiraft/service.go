@@ -3,7 +3,6 @@ package multiraft
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tessera-drive/tessera/internal/raft/core"
 	"github.com/tessera-drive/tessera/internal/raft/replicapb"
@@ -70,12 +69,13 @@ func (h *Host) DeclareDestroyed(ctx context.Context, address, nodeID string) err
 
 // ForceRecover restarts a group that has no leader from the most up-to-date
 // replica on survivors, all of which must answer. It reports false, and changes
-// nothing, if one of them knows a leader that accepts proposals.
+// nothing, if one of them knows a leader that accepts proposals in currentEpoch or later.
 //
 // Commits held only by other nodes are lost, so the caller must change the
 // history ID, and those nodes must really be down. The group accepts proposals
 // again once three survivors, or all of them if there are fewer, are voters.
-func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer) (isRecovered bool, err error) {
+// Its recovery epoch is then at least minimumEpoch.
+func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer, currentEpoch, minimumEpoch uint64) (isRecovered bool, err error) {
 	reports := make([]*replicapb.Report, len(survivors))
 	for index, survivor := range survivors {
 		reports[index] = new(replicapb.Report)
@@ -83,9 +83,9 @@ func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer) (
 		if err != nil {
 			return false, fmt.Errorf("inspect group %d on %s: %w", id, survivor.NodeID, err)
 		}
+		reports[index].HasLeader = reports[index].HasLeader && reports[index].CommittedMembership.GetEpoch() >= currentEpoch
 	}
-	// The time orders recoveries whose survivors knew nothing of each other.
-	chosen, request, err := core.PlanForcedRecovery(id, survivors, reports, uint64(max(time.Now().Unix(), 0)))
+	chosen, request, err := core.PlanForcedRecovery(id, survivors, reports, minimumEpoch)
 	if request == nil {
 		return false, err
 	}

@@ -5,6 +5,7 @@ import "github.com/tessera-drive/tessera/internal/raft/group"
 // Types shared with the inner layers; package group documents them.
 type (
 	GroupID             = group.ID
+	Lineage             = group.Lineage
 	Peer                = group.Peer
 	Placement           = group.Placement
 	StateMachine        = group.StateMachine

@@ -103,7 +103,11 @@ type Membership struct {
 	// The term of the proposing leader. With version, it identifies the log entry.
 	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// See group.Lineage. It never changes.
-	Lineage       uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The epoch and the last entry of the replica from which a forced recovery started this epoch.
+	SourceEpoch   uint64 `protobuf:"varint,7,opt,name=source_epoch,json=sourceEpoch,proto3" json:"source_epoch,omitempty"`
+	SourceTerm    uint64 `protobuf:"varint,8,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	SourceIndex   uint64 `protobuf:"varint,9,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +180,27 @@ func (x *Membership) GetTerm() uint64 {
 func (x *Membership) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Membership) GetSourceEpoch() uint64 {
+	if x != nil {
+		return x.SourceEpoch
+	}
+	return 0
+}
+
+func (x *Membership) GetSourceTerm() uint64 {
+	if x != nil {
+		return x.SourceTerm
+	}
+	return 0
+}
+
+func (x *Membership) GetSourceIndex() uint64 {
+	if x != nil {
+		return x.SourceIndex
 	}
 	return 0
 }
@@ -1673,7 +1698,7 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_voter\x18\x04 \x01(\bR\aisVoter\"\xd8\x01\n" +
+	"\bis_voter\x18\x04 \x01(\bR\aisVoter\"\xbf\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1681,7 +1706,11 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x19.tessera.multiraft.MemberR\amembers\x127\n" +
 	"\tsurvivors\x18\x04 \x03(\v2\x19.tessera.multiraft.MemberR\tsurvivors\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
-	"\alineage\x18\x06 \x01(\x06R\alineage\"w\n" +
+	"\alineage\x18\x06 \x01(\x06R\alineage\x12!\n" +
+	"\fsource_epoch\x18\a \x01(\x04R\vsourceEpoch\x12\x1f\n" +
+	"\vsource_term\x18\b \x01(\x04R\n" +
+	"sourceTerm\x12!\n" +
+	"\fsource_index\x18\t \x01(\x04R\vsourceIndex\"w\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x120\n" +

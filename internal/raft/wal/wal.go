@@ -43,6 +43,9 @@ const (
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
+// ListFileNames returns the names of the files of a log.
+func ListFileNames() []string { return []string{"raft-0.log", "raft-1.log"} }
+
 // Log is an open write-ahead log. It is not safe for concurrent use.
 type Log struct {
 	files      [2]vfs.File
@@ -67,8 +70,8 @@ func Open(filesystem vfs.FS, directory string) (*Log, []*replicapb.LogRecord, er
 
 func (l *Log) load(filesystem vfs.FS, directory string) ([]*replicapb.LogRecord, error) {
 	var newestRecords []*replicapb.LogRecord
-	for index := range l.files {
-		path := filesystem.PathJoin(directory, fmt.Sprintf("raft-%d.log", index))
+	for index, name := range ListFileNames() {
+		path := filesystem.PathJoin(directory, name)
 		file, err := filesystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,32 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+)
+
+// fileIDBitsPerHistory gives each history a range of file IDs of its own, in every namespace.
+const fileIDBitsPerHistory = 32
+
+// historySource implements shard.HistorySource.
+type historySource struct{ *server }
+
+func (h historySource) GetCachedHistoryID() string { return h.controlClient.Map().HistoryID }
+
+func (h historySource) ReadHistory(ctx context.Context, groupID multiraft.GroupID, recoveryEpoch uint64) (*journalpb.History, error) {
+	current, err := h.controlClient.ClaimGroup(ctx, uint32(groupID), recoveryEpoch)
+	if err != nil {
+		return nil, err
+	}
+	if lineage := h.host.GetLineage(); lineage == nil || *lineage != current.Lineage {
+		return nil, fmt.Errorf("this node's replicas do not have the cluster's lineage %v", multiraft.Lineage(current.Lineage))
+	}
+	history := &journalpb.History{Id: current.HistoryID, RecoveryEpoch: recoveryEpoch, MapVersion: current.Version}
+	if number := current.GetHistoryNumber(); number > 0 {
+		history.Fence, history.FileIdFloor = current.GCEpoch, number<<fileIDBitsPerHistory
+	}
+	return history, nil
+}

@@ -1,0 +1,122 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const addressProbeTimeout = 2 * time.Second
+
+// addressState is what a TCP connection shows about an address at which no node answers.
+type addressState int
+
+const (
+	// addressVacant refuses or closes the connection, so the node is not running there.
+	addressVacant addressState = iota
+	// addressHung accepts the connection and never reads it, as for a paused process.
+	addressHung
+	// addressUnreachable is on a machine that is off, or behind a network partition.
+	addressUnreachable
+)
+
+func probeAddress(ctx context.Context, address string) addressState {
+	connection, err := (&net.Dialer{Timeout: addressProbeTimeout}).DialContext(ctx, "tcp", address)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return addressVacant
+	} else if err != nil {
+		return addressUnreachable
+	}
+	defer connection.Close()
+	// A running server closes a connection that ends before its handshake.
+	if err = errors.Join(connection.(*net.TCPConn).CloseWrite(), connection.SetDeadline(time.Now().Add(addressProbeTimeout))); err == nil {
+		_, err = io.Copy(io.Discard, connection)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return addressHung
+	}
+	return addressVacant
+}
+
+func probeAddresses(ctx context.Context, addresses []string) map[addressState][]string {
+	states := make([]addressState, len(addresses))
+	var probes sync.WaitGroup
+	for index, address := range addresses {
+		probes.Go(func() { states[index] = probeAddress(ctx, address) })
+	}
+	probes.Wait()
+	addressesByState := make(map[addressState][]string)
+	for index, state := range states {
+		addressesByState[state] = append(addressesByState[state], addresses[index])
+	}
+	return addressesByState
+}
+
+// checkSurvivors fails unless survey shows the replicas of every metadata node in runningAddressesByNode, in one lineage.
+// A replica that a recovery overlooks loses the commits that its source lacks.
+func checkSurvivors(survey *control.Survey, coordinatorID string, runningAddressesByNode map[string]string) error {
+	missingIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(runningAddressesByNode)), func(nodeID string) bool { return hasAnswered(survey, nodeID) })
+	if len(missingIDs) > 0 {
+		return rpc.Errorf(rpc.FailedPrecondition, "nodes %v were running during this command, but do not answer %s; "+
+			"nothing was changed. Repair the network or stop %[2]s, and run the command again", missingIDs, coordinatorID)
+	}
+	var previous *controlpb.HostStatus
+	for _, host := range survey.Hosts {
+		switch {
+		case host.StorageError != "" || host.IsOpening:
+			return rpc.Errorf(rpc.FailedPrecondition, "node %s is running, but cannot show its replicas (%s); "+
+				"nothing was changed. Run the command again once it can, or stop it to give up the commits that only it holds", host.NodeId, describeClosedStorage(host))
+		case host.Lineage == nil:
+		case previous != nil && *previous.Lineage != *host.Lineage:
+			older, newer := previous, host
+			if multiraft.Lineage(*older.Lineage).Supersedes(multiraft.Lineage(*newer.Lineage)) {
+				older, newer = newer, older
+			}
+			return rpc.Errorf(rpc.FailedPrecondition, "node %s holds the data of an earlier bootstrap or restore than node %s; "+
+				"nothing was changed. Stop the nodes whose data is obsolete, and run the command again", older.NodeId, newer.NodeId)
+		default:
+			previous = host
+		}
+	}
+	return nil
+}
+
+func describeClosedStorage(host *controlpb.HostStatus) string {
+	if host.StorageError == "" {
+		return "its storage is not open yet"
+	}
+	return host.StorageError
+}
+
+// checkAbsentNodes fails if the metadata nodes that no witness reaches may be running, and so may still acknowledge commits.
+// They need a gateway for that, so machines that are off need no confirmation while every gateway is accounted for.
+func checkAbsentNodes(ctx context.Context, survey *control.Survey, witnesses control.WitnessReports) error {
+	const advice = "nothing was changed. Run the command again once they answer, or with --assume-stopped if they will never run again with their data"
+	absent := probeAddresses(ctx, survey.AbsentAddresses)
+	if len(absent[addressHung]) > 0 {
+		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v accept connections, but do not answer; %s", absent[addressHung], advice)
+	}
+	if len(absent[addressUnreachable]) == 0 {
+		return nil
+	}
+	var gatewayAddresses []string
+	for _, gateway := range witnesses.AbsentGateways {
+		gatewayAddresses = append(gatewayAddresses, gateway.Address)
+	}
+	if !witnesses.KnowsGateways || len(probeAddresses(ctx, gatewayAddresses)[addressVacant]) < len(gatewayAddresses) {
+		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v and a gateway may be running behind a network partition; %s", absent[addressUnreachable], advice)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+)
+
+func TestAbsentNodesMustBeUnableToAcknowledgeCommits(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	// Nothing accepts at hung, nothing listens on the connection's own port, and a dial of unreachable fails without a refusal.
+	hung, vacant, unreachable := listener.Addr().String(), connection.LocalAddr().String(), "127.0.0.1:65536"
+	for name, testCase := range map[string]struct {
+		absentNode, absentGateway, expectedError string
+		hasNoMap                                 bool
+	}{
+		"stopped node":                          {absentNode: vacant, absentGateway: unreachable, hasNoMap: true},
+		"paused node":                           {absentNode: hung, expectedError: "do not answer"},
+		"unreachable node, answering gateways":  {absentNode: unreachable},
+		"unreachable node, stopped gateway":     {absentNode: unreachable, absentGateway: vacant},
+		"unreachable node, unreachable gateway": {absentNode: unreachable, absentGateway: unreachable, expectedError: "network partition"},
+		"unreachable node, unknown gateways":    {absentNode: unreachable, hasNoMap: true, expectedError: "network partition"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnesses := control.WitnessReports{KnowsGateways: !testCase.hasNoMap}
+			if testCase.absentGateway != "" {
+				witnesses.AbsentGateways = []*clustermap.Node{{Address: testCase.absentGateway}}
+			}
+			err := checkAbsentNodes(t.Context(), &control.Survey{AbsentAddresses: []string{testCase.absentNode}}, witnesses)
+			if testCase.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, testCase.expectedError)
+			}
+		})
+	}
+}
