@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -37,16 +38,51 @@ func HandleRequests(runtime *node.Runtime, host *multiraft.Host) {
 		Name: "tessera_backup_exported_bytes_total", Help: "Uncompressed metadata that this node has read for backups.",
 	})
 	rpc.HandleStream(runtime.Server, methodExport, func(ctx context.Context, request *backuppb.ExportRequest, send func(rpc.Bytes) error) error {
-		return multiraft.ToRPCError(host.Group(multiraft.GroupID(request.Group)).ReadLong(ctx, func(state kv.Reader) error {
-			return writeGroup(streamWriter(send), request.Group, state, func(byteCount int) error {
-				exportedBytes.Add(float64(byteCount))
-				return limiter.Wait(ctx, byteCount, func() int64 { return maxRate.Get(runtime.Settings) })
+		group := host.Group(multiraft.GroupID(request.Group))
+		ctx, cancel := group.WithStorageLifetime(ctx)
+		defer cancel()
+		err := sendOutput(ctx, send, func(output io.Writer) error {
+			return group.ReadLong(ctx, func(state kv.Reader) error {
+				return writeGroup(output, request.Group, state, func(byteCount int) error {
+					exportedBytes.Add(float64(byteCount))
+					return limiter.Wait(ctx, byteCount, func() int64 { return maxRate.Get(runtime.Settings) })
+				})
 			})
-		}))
+		})
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		return multiraft.ToRPCError(err)
 	})
 	rpc.HandleUnary(runtime.Server, methodImport, func(ctx context.Context, request *backuppb.ImportRequest) (rpc.Bytes, error) {
 		return nil, proposeImport(ctx, host.Group(multiraft.GroupID(request.Chunk.GetGroup())), request)
 	})
+}
+
+// sendOutput sends what write writes. A write fails when ctx ends, even while send waits for a peer that does not read.
+func sendOutput(ctx context.Context, send func(rpc.Bytes) error, write func(io.Writer) error) error {
+	items := make(chan rpc.Bytes)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		defer close(items)
+		return write(streamWriter(func(item rpc.Bytes) error {
+			select {
+			case items <- item:
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}))
+	})
+	tasks.Go(func() error {
+		for item := range items {
+			if err := send(item); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return tasks.Wait()
 }
 
 // streamWriter sends each write as one item of a stream.

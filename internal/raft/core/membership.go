@@ -45,6 +45,11 @@ func (r *replica) isCurrent(member *replicapb.Member) bool {
 	return r.isResponsive(member) && r.node.tick-r.getRemote(member).caughtUpTick < 2*responseTimeoutTicks
 }
 
+// knowsMembership reports, on the leader, that member has applied the last change. Until then it would count the previous voters in an election.
+func (r *replica) knowsMembership(member *replicapb.Member) bool {
+	return member.ReplicaId == r.id || r.getRemote(member).appliedIndex >= r.membershipIndex
+}
+
 func (r *replica) hasReplicaOn(nodeID string) bool {
 	return slices.ContainsFunc(r.membership.Members, func(member *replicapb.Member) bool {
 		return member.NodeId == nodeID && !r.getRemote(member).isLost
@@ -55,7 +60,9 @@ func (r *replica) isConverged() bool {
 	nodes := r.listDesiredNodes()
 	return len(nodes) == len(r.membership.Members) &&
 		!slices.ContainsFunc(nodes, func(peer group.Peer) bool { return !r.hasReplicaOn(peer.NodeID) }) &&
-		!slices.ContainsFunc(r.membership.Members, func(member *replicapb.Member) bool { return !member.IsVoter || !r.isCurrent(member) })
+		!slices.ContainsFunc(r.membership.Members, func(member *replicapb.Member) bool {
+			return !member.IsVoter || !r.isCurrent(member) || !r.knowsMembership(member)
+		})
 }
 
 // recordProgress samples replication. A member is caught up when it reaches a

@@ -33,6 +33,8 @@ type replica struct {
 	lastBatch   *logBatch
 	applied     entryID
 	membership  *replicapb.Membership // as of applied; the last one known when absent
+	// membershipIndex is an applied index at which the group had membership.
+	membershipIndex uint64
 	// tombstoneTerm is reported with membership while the replica has no state.
 	tombstoneTerm uint64
 	remotes       map[uint64]*remote
@@ -111,7 +113,7 @@ func (r *replica) getRemote(member *replicapb.Member) *remote {
 }
 
 func (r *replica) setMembership(membership *replicapb.Membership) {
-	r.membership, r.isStatusStale = membership, true
+	r.membership, r.membershipIndex, r.isStatusStale = membership, r.applied.index, true
 	for _, member := range membership.GetMembers() {
 		r.getRemote(member)
 	}
@@ -321,7 +323,7 @@ func (r *replica) getStatus() group.Status {
 	status.Members = make([]group.Member, len(r.membership.Members))
 	for index, member := range r.membership.Members {
 		status.Members[index] = group.Member{
-			Peer: r.getRemote(member).outbox.Peer, IsVoter: member.IsVoter, IsCurrent: r.isLeader() && r.isCurrent(member),
+			Peer: r.getRemote(member).outbox.Peer, IsVoter: member.IsVoter, IsCurrent: r.isLeader() && r.isCurrent(member) && r.knowsMembership(member),
 		}
 		if r.isLeader() {
 			status.Lags = append(status.Lags, r.measureLag(member))

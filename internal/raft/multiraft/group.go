@@ -167,6 +167,23 @@ func (g *Group) ReadLong(ctx context.Context, read func(kv.Reader) error) error 
 	return g.readLinearizably(ctx, (*state.Store).OpenLongView, read)
 }
 
+// WithStorageLifetime returns a context that also ends when the storage stops, with a *NotLeaderError as its cause.
+// The storage reopens only after every view is closed, so a read that waits for anything else must use it.
+func (g *Group) WithStorageLifetime(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := func() { cancel(&NotLeaderError{Group: g.id}) }
+	current := g.host.driver.Load()
+	if current == nil {
+		stop()
+		return ctx, stop
+	}
+	unregister := context.AfterFunc(current.ctx, stop)
+	return ctx, func() {
+		unregister()
+		stop()
+	}
+}
+
 func (g *Group) readLinearizably(ctx context.Context, openView openViewFunc, read func(kv.Reader) error) error {
 	current := g.host.driver.Load()
 	if err := g.ReadIndex(ctx); err != nil {

@@ -106,11 +106,6 @@ func TestTwoNodesRejoinWithFaultyDisks(t *testing.T) {
 			cluster.commitKeys(5)
 			cluster.requireKeys(0, 1)
 			cluster.waitUntilConverged()
-			// While only the leader knows that a promotion is committed, the others need three of four voters.
-			cluster.waitUntil("the rejoined replicas have applied their promotions", func() bool {
-				statuses := append(cluster.nodes[0].host.ListStatuses(), cluster.nodes[1].host.ListStatuses()...)
-				return !slices.ContainsFunc(statuses, func(status multiraft.Status) bool { return status.Role == multiraft.RoleLearner })
-			})
 
 			cluster.crashNode(3)
 			cluster.crashNode(4)

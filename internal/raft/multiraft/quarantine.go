@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,9 @@ const (
 	// storage, which takes at least 7 s. btrfs and ZFS report a checksum mismatch as such an error.
 	maxReadFailureCount = 6
 )
+
+// readOperations are the values of fs.PathError.Op for reads of data, an inode or a directory.
+var readOperations = []string{"read", "open", "stat", "lstat", "readdirent"}
 
 // damageQuarantine moves damaged storage aside, so that the node rejoins as with an empty or older disk.
 type damageQuarantine struct {
@@ -57,8 +61,10 @@ func (q *damageQuarantine) handleFailure(failure error) error {
 func (q *damageQuarantine) findUnreadablePath(failure error) string {
 	pathError, isPathError := errors.AsType[*fs.PathError](failure)
 	switch {
-	case !isPathError || pathError.Op != "read" || !errors.Is(pathError, syscall.EIO):
+	case !isPathError || !slices.Contains(readOperations, pathError.Op) || !errors.Is(pathError, syscall.EIO):
 		return ""
+	case q.filesystem.PathJoin(pathError.Path, StateDirectory) == q.getStatePath():
+		return "" // the data directory itself
 	case q.filesystem.PathDir(pathError.Path) == q.getStatePath():
 		return q.getStatePath()
 	}
