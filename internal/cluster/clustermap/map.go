@@ -55,6 +55,8 @@ type Map struct {
 	Version uint64
 	// HistoryID changes when committed metadata may have been lost.
 	HistoryID string
+	// HistoryUnixMs is when a restore or forced recovery assigned HistoryID, or 0.
+	HistoryUnixMs int64
 	// RecoveryEpoch identifies the last forced recovery of the control group that HistoryID accounts for.
 	RecoveryEpoch uint64
 	// GroupEpochs holds, by group ID, the highest recovery epoch in which a shard has had a leader. It may be empty.

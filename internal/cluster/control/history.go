@@ -32,7 +32,7 @@ func (d *draft) startHistoryAbove(historyID string, observed *controlpb.HistoryC
 		return
 	}
 	clockNumber := uint64(min(max(d.now.Unix()-historyNumberOrigin.Unix(), 0), maxClockHistoryNumber))
-	d.HistoryID = historyID
+	d.HistoryID, d.HistoryUnixMs = historyID, d.now.UnixMilli()
 	d.Version = max(max(d.Version, observed.GetMapVersion())+newHistoryVersionGap, clockNumber<<clustermap.HistoryNumberShift)
 	d.GCEpoch = max(d.GCEpoch, observed.GetGcEpoch()) + newHistoryEpochGap
 	d.suspectAllPartitions()

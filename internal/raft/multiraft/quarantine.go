@@ -65,7 +65,7 @@ func (q *damageQuarantine) findUnreadablePath(failure error) string {
 		return ""
 	case q.filesystem.PathJoin(pathError.Path, StateDirectory) == q.getStatePath():
 		return "" // the data directory itself
-	case q.filesystem.PathDir(pathError.Path) == q.getStatePath():
+	case q.filesystem.PathDir(pathError.Path) == q.getStatePath() && q.filesystem.PathBase(pathError.Path) != ArchiveDirectory:
 		return q.getStatePath()
 	}
 	return pathError.Path
