@@ -11,7 +11,7 @@ import (
 
 // newEntry returns an unstored entry with a new file ID.
 func (t *transaction) newEntry(kind string) *entry {
-	t.head.LastFileId++
+	t.head.LastFileId = max(t.head.LastFileId, t.shard.FileIdFloor) + 1
 	return &entry{node: &node{FileId: t.head.LastFileId, Kind: kind}}
 }
 
