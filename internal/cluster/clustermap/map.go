@@ -33,7 +33,7 @@ type Node struct {
 	Address string
 	// URL is the base URL at which devices reach a gateway.
 	URL string
-	// Incarnation is a random number that changes each time the process starts.
+	// Incarnation is a random number that changes each time the process starts. A restore sets it to 0.
 	Incarnation uint64
 	// DiskID and DiskGeneration are those of controlpb.DiskState. DiskID is 0 if unknown.
 	DiskID, DiskGeneration uint64
@@ -210,7 +210,11 @@ const minMassFailureNodes = 3
 func (m *Map) HasMassFailure() bool {
 	downCounts, hasNodeUp := make(map[string]int), make(map[string]bool)
 	nodeCount, downCount, downInWholeDomains := 0, 0, 0
+	ignoresUnregistered := m.hasRestartedAfterRestore()
 	for _, node := range m.Nodes {
+		if ignoresUnregistered && node.Incarnation == 0 {
+			continue // It may have been removed after the backup.
+		}
 		if node.Role == RoleStorage && node.IsUp() {
 			nodeCount++
 			hasNodeUp[node.Domain] = true

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"strings"
 	"time"
 
@@ -65,10 +66,11 @@ func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, even
 
 // StartNewHistory changes the history ID, suspends GC and returns the new ID. It returns once every
 // gateway that is up has the new ID, so that none serves a truncated journal under the old one.
-// The history starts above observed, which may be nil.
-func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.HistoryCounters) (string, error) {
+// The history starts above observed, which may be nil. Its audit event names groupIDs as recovered.
+func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.HistoryCounters, groupIDs ...uint32) (string, error) {
 	update := &controlpb.MapUpdate_NewHistoryId{NewHistoryId: generateID()}
-	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update, ObservedCounters: observed}); err != nil {
+	event := &accounts.AuditEvent{Action: "cluster.new_history", Target: update.NewHistoryId, Detail: fmt.Sprintf("recovered groups %v", groupIDs)}
+	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update, ObservedCounters: observed}, event); err != nil {
 		return "", err
 	}
 	first, err := c.Refresh(ctx)

@@ -43,6 +43,10 @@ func InitializeFromBackup(ctx context.Context, router *route.Router, backedUp, m
 	maps.DeleteFunc(first.Nodes, func(_ string, node *clustermap.Node) bool {
 		return node.Role != clustermap.RoleStorage && node.State != placement.Removed
 	})
+	for nodeID := range first.Nodes {
+		node := *first.Nodes[nodeID]
+		node.Incarnation, first.Nodes[nodeID] = 0, &node
+	}
 	maps.Copy(first.Nodes, metadata.Nodes)
 	first.Groups, first.Lineage, first.RecoveryEpoch, first.GroupEpochs = metadata.Groups, metadata.Lineage, 0, nil
 	first.startNewHistory(generateID())

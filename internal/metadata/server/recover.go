@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
@@ -105,7 +104,9 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	s.runtime.Logger.Warn("forcing the recovery of groups", "groups", groupIDs)
 	// The time orders recoveries that have no survivor or witness in common.
 	minimumEpoch := max(witnesses.Counters.RecoveryEpoch+1, uint64(max(time.Now().Unix(), 0)))
+	var revocations []*controlpb.Command
 	if slices.Contains(groupIDs, control.GroupID) {
+		revocations = s.controlClient.Accounts.ReadRecentRevocations(ctx, survey.Map)
 		if err := s.recoverGroup(ctx, survey, control.GroupID, minimumEpoch); err != nil {
 			return nil, err
 		}
@@ -113,7 +114,10 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	if err := s.waitUntilServing(ctx, control.GroupID); err != nil {
 		return nil, err
 	}
-	if result.HistoryId, err = s.controlClient.StartNewHistory(ctx, witnesses.Counters); err != nil {
+	if err := s.controlClient.Accounts.RepeatRevocations(ctx, revocations); err != nil {
+		return nil, fmt.Errorf("repeat the recent revocations: %w", err)
+	}
+	if result.HistoryId, err = s.controlClient.StartNewHistory(ctx, witnesses.Counters, groupIDs...); err != nil {
 		return nil, fmt.Errorf("change the history ID: %w", err)
 	}
 	var recoveries errgroup.Group
@@ -123,12 +127,6 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 		}
 	}
 	if err := recoveries.Wait(); err != nil {
-		return nil, err
-	}
-	err = s.controlClient.Accounts.AppendAudit(ctx, &accounts.AuditEvent{
-		Action: "cluster.new_history", Target: result.HistoryId, Detail: fmt.Sprintf("recovered groups %v", groupIDs),
-	})
-	if err != nil {
 		return nil, err
 	}
 	return result, s.waitUntilServing(ctx, listGroupIDs(survey)...)

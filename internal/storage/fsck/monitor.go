@@ -118,6 +118,12 @@ func (m *Monitor) RunRound(ctx context.Context) error {
 		if err := m.Shards.FinishPurges(ctx, shardIndex); err != nil {
 			return fmt.Errorf("finish the purges of shard %d: %w", shardIndex, err)
 		}
+		// Nor are those of its unfinished uploads, which the suspended GC does not expire.
+		if clusterMap.HistoryUnixMs != 0 {
+			if err := m.Shards.ExpirePages(ctx, shardIndex, time.UnixMilli(clusterMap.HistoryUnixMs)); err != nil {
+				return fmt.Errorf("expire the staged pages of earlier histories in shard %d: %w", shardIndex, err)
+			}
+		}
 	}
 	findings, err := m.findDamage(ctx, isDue)
 	if err != nil {

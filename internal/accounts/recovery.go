@@ -1,0 +1,90 @@
+package accounts
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	recentRevocationsTimeout = 2 * time.Second
+	maxParallelRevocations   = 64
+)
+
+// ReadRecentRevocations returns commands that repeat every loss of access among the recent account changes of the
+// running nodes in clusterMap. Those nodes forget the changes in a new history, so a forced recovery reads them first.
+func (c *Client) ReadRecentRevocations(ctx context.Context, clusterMap *clustermap.Map) (commands []*controlpb.Command) {
+	ctx, cancel := context.WithTimeout(ctx, recentRevocationsTimeout)
+	defer cancel()
+	users, revokedDevices := map[string]*User{}, map[string]*Device{}
+	var mutex sync.Mutex
+	var reads sync.WaitGroup
+	for _, peer := range listAccountPeers(clusterMap) {
+		reads.Go(func() {
+			changes := c.readAllRecentChanges(ctx, peer.Address)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, change := range changes {
+				if user := change.User; user.GetChangedAt() > users[user.GetName()].GetChangedAt() {
+					users[user.Name] = user
+				}
+				if change.Device.GetIsRevoked() {
+					revokedDevices[change.Device.Id] = change.Device
+				}
+			}
+		})
+	}
+	reads.Wait()
+	for _, device := range revokedDevices {
+		commands = append(commands, &controlpb.Command{
+			RevokeDevice: &Device{Id: device.Id, User: device.User},
+			AuditEvent:   &AuditEvent{Action: "device.revoke", Target: device.User + "/" + device.Id, Detail: "repeated after a forced recovery"},
+		})
+	}
+	for _, user := range users {
+		update := &controlpb.UserUpdate{Name: user.Name}
+		if user.IsDisabled {
+			update.IsDisabled = new(true)
+		}
+		if !user.IsAdministrator {
+			update.IsAdministrator = new(false)
+		}
+		if user.IsDisabled || !user.IsAdministrator {
+			commands = append(commands, &controlpb.Command{UpdateUser: update})
+		}
+	}
+	return commands
+}
+
+// readAllRecentChanges returns nil if the node at address does not answer.
+func (c *Client) readAllRecentChanges(ctx context.Context, address string) []*controlpb.AccountChange {
+	var history, changes controlpb.Changes
+	if c.pool.Call(ctx, address, MethodReadRecentAccounts, &controlpb.Position{}, &history) != nil ||
+		c.pool.Call(ctx, address, MethodReadRecentAccounts, &controlpb.Position{HistoryId: history.HistoryId, AllowsAccountGap: true}, &changes) != nil {
+		return nil
+	}
+	return changes.AccountDelta.GetChanges()
+}
+
+// RepeatRevocations commits the result of ReadRecentRevocations. It skips the users and devices
+// that the control group lacks, and a change that would lock out the last administrator.
+func (c *Client) RepeatRevocations(ctx context.Context, commands []*controlpb.Command) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxParallelRevocations)
+	for _, command := range commands {
+		calls.Go(func() error {
+			_, err := c.executeCommand(ctx, command)
+			if code := rpc.GetCode(err); code == rpc.NotFound || code == rpc.FailedPrecondition {
+				return nil
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}
