@@ -93,14 +93,14 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 			return nil, err
 		}
 	}
-	for _, groupID := range groupIDs {
-		if !hasSurvivor(survey, groupID) {
-			return nil, rpc.Errorf(rpc.FailedPrecondition, "no reachable node has a replica of group %d; start one or restore a backup", groupID)
-		}
-	}
 	// A caller that disconnects must not stop the recovery between its steps.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forceRecoveryTimeout)
 	defer cancel()
+	for _, groupID := range groupIDs {
+		if err := s.checkGroupHasSurvivor(ctx, survey, groupID); err != nil {
+			return nil, err
+		}
+	}
 	s.runtime.Logger.Warn("forcing the recovery of groups", "groups", groupIDs)
 	// The time orders recoveries that have no survivor or witness in common.
 	minimumEpoch := max(witnesses.Counters.RecoveryEpoch+1, uint64(max(time.Now().Unix(), 0)))
@@ -220,11 +220,14 @@ func (s *forcedRecovery) findStoppedGroups(ctx context.Context) (*control.Survey
 	}
 }
 
-func hasSurvivor(survey *control.Survey, groupID uint32) bool {
-	return slices.ContainsFunc(survey.Hosts, func(host *controlpb.HostStatus) bool {
-		role := multiraft.Role(control.FindReplica(host, groupID).GetRole())
-		return role != "" && role != multiraft.RoleAbsent && role != multiraft.RoleJoining
-	})
+func (s *forcedRecovery) checkGroupHasSurvivor(ctx context.Context, survey *control.Survey, groupID uint32) error {
+	for _, host := range survey.Hosts {
+		report, err := s.host.ReadReport(ctx, multiraft.GroupID(groupID), multiraft.Peer{NodeID: host.NodeId, Address: host.Address})
+		if err != nil || report.LastIndex > 0 {
+			return err
+		}
+	}
+	return rpc.Errorf(rpc.FailedPrecondition, "no reachable node has a replica of group %d; start one or restore a backup", groupID)
 }
 
 // recoverGroup inspects every host again, so it fails if the storage of one has closed since the survey.

@@ -27,6 +27,9 @@ func PlanForcedRecovery(id group.ID, survivors []group.Peer, reports []*replicap
 		}
 		survivor, epoch, last := survivors[index], report.CommittedMembership.GetEpoch(), entryID{report.LastTerm, report.LastIndex}
 		request.Epoch = max(request.Epoch, epoch+1)
+		for _, pending := range report.PendingMemberships {
+			request.Epoch = max(request.Epoch, pending.Epoch+1)
+		}
 		if last.index == 0 {
 			continue
 		}
@@ -47,6 +50,9 @@ func PlanForcedRecovery(id group.ID, survivors []group.Peer, reports []*replicap
 // replicas hold are left out; see isAheadOfForcedRecovery.
 func (n *Node) ForceRecover(request *replicapb.ForceRecoverRequest, done func(error)) {
 	local := n.getReplica(group.ID(request.Group))
+	if local.retainedMembership != nil && local.log.replicaID == request.ReplicaId && !local.isReplacingState && request.Epoch > local.membership.Epoch {
+		local.id, local.isJoining, local.membership = local.log.replicaID, false, local.retainedMembership
+	}
 	if !local.hasState() || local.id != request.ReplicaId || local.isReplacingState || request.Epoch <= local.membership.Epoch {
 		done(fmt.Errorf("the replica of group %d on %s changed during the forced recovery; run it again", request.Group, n.Self.NodeID))
 		return

@@ -11,8 +11,19 @@ import (
 	"github.com/tessera-drive/tessera/internal/raft/replicapb"
 )
 
-// GetReport describes the local replica of a group, if any.
-func (n *Node) GetReport(id group.ID) *replicapb.Report { return n.getReplica(id).buildReport() }
+// GetReport describes the local replica of a group, if any. That includes one that has left
+// for an unfinished forced recovery, because the source of that recovery may be lost.
+func (n *Node) GetReport(id group.ID) *replicapb.Report {
+	local := n.getReplica(id)
+	if local.retainedMembership == nil {
+		return local.buildReport()
+	}
+	last := local.log.getLastID()
+	return &replicapb.Report{
+		ReplicaId: local.log.replicaID, LastTerm: last.term, LastIndex: last.index,
+		CommittedMembership: local.retainedMembership, PendingMemberships: []*replicapb.Membership{local.membership},
+	}
+}
 
 func (r *replica) buildReport() *replicapb.Report {
 	r.processReady()
@@ -148,6 +159,9 @@ func (r *replica) leaveGroup(membership *replicapb.Membership, term uint64) {
 }
 
 func (r *replica) deleteReplica(membership *replicapb.Membership, term uint64) {
+	if len(membership.Survivors) > 0 && membership.Epoch != r.membership.Epoch {
+		r.retainedMembership = r.membership
+	}
 	r.id, r.recovery, r.tombstoneTerm = 0, nil, term
 	r.setMembership(membership)
 	// While a forced recovery has few copies, this one stays on disk until a

@@ -35,6 +35,8 @@ type replica struct {
 	membership  *replicapb.Membership // as of applied; the last one known when absent
 	// membershipIndex is an applied index at which the group had membership.
 	membershipIndex uint64
+	// retainedMembership belongs to log and the stored state, if the replica has left the group but kept them. Otherwise it is nil.
+	retainedMembership *replicapb.Membership
 	// tombstoneTerm is reported with membership while the replica has no state.
 	tombstoneTerm uint64
 	remotes       map[uint64]*remote
@@ -130,7 +132,7 @@ func (r *replica) markDirty() {
 // a log that does not contain its last entry cannot hold a later committed one.
 func (r *replica) adoptState(applied *replicapb.AppliedState) {
 	r.id, r.applied, r.isJoining = applied.ReplicaId, entryID{applied.Term, applied.Index}, false
-	r.tasks.lastIndex = applied.Index
+	r.tasks.lastIndex, r.retainedMembership = applied.Index, nil
 	r.setMembership(applied.Membership)
 	r.hashCheck = hashCheck{startTick: r.node.tick, alarm: r.hashCheck.alarm}
 	if r.id == 0 {

@@ -67,6 +67,15 @@ func (h *Host) DeclareDestroyed(ctx context.Context, address, nodeID string) err
 	return h.messagePool.Call(ctx, address, methodDeclareDestroyed, &replicapb.DeclareDestroyedRequest{NodeId: nodeID}, nil)
 }
 
+// ReadReport returns what peer holds of a group.
+func (h *Host) ReadReport(ctx context.Context, id GroupID, peer Peer) (*replicapb.Report, error) {
+	report := new(replicapb.Report)
+	if err := h.messagePool.Call(ctx, peer.Address, methodGetReport, &replicapb.GroupRequest{Group: uint32(id)}, report); err != nil {
+		return nil, fmt.Errorf("inspect group %d on %s: %w", id, peer.NodeID, err)
+	}
+	return report, nil
+}
+
 // ForceRecover restarts a group that has no leader from the most up-to-date
 // replica on survivors, all of which must answer. It reports false, and changes
 // nothing, if one of them knows a leader that accepts proposals in currentEpoch or later.
@@ -78,10 +87,8 @@ func (h *Host) DeclareDestroyed(ctx context.Context, address, nodeID string) err
 func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer, currentEpoch, minimumEpoch uint64) (isRecovered bool, err error) {
 	reports := make([]*replicapb.Report, len(survivors))
 	for index, survivor := range survivors {
-		reports[index] = new(replicapb.Report)
-		err := h.messagePool.Call(ctx, survivor.Address, methodGetReport, &replicapb.GroupRequest{Group: uint32(id)}, reports[index])
-		if err != nil {
-			return false, fmt.Errorf("inspect group %d on %s: %w", id, survivor.NodeID, err)
+		if reports[index], err = h.ReadReport(ctx, id, survivor); err != nil {
+			return false, err
 		}
 		reports[index].HasLeader = reports[index].HasLeader && reports[index].CommittedMembership.GetEpoch() >= currentEpoch
 	}
