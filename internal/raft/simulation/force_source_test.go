@@ -24,7 +24,7 @@ func TestForcedRecoveryCanBeRepeatedAfterItsSourceDies(t *testing.T) {
 		})
 		s.forceRecovery(0)
 		s.runUntil("E has left the old epoch", func() bool { return s.getStatus(nodeE).Role == group.RoleJoining })
-		s.crashNode(s.nodes[nodeD], true)
+		s.replaceDisk(s.nodes[nodeD], newDisk())
 		s.setFilter(nil)
 		s.runFor(settleTime)
 		s.forceRecovery(0)
