@@ -12,13 +12,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// A new history skips these many map versions and GC epochs, because nodes may have seen values
-// from log entries that were lost.
-const (
-	newHistoryVersionGap = 1 << 32
-	newHistoryEpochGap   = 1 << 16
-)
-
 // draft is the next version of the map while the leader edits it. It has no I/O or clock.
 // Nodes and partitions are replaced, never modified, so a changed pointer marks a changed record.
 type draft struct {
@@ -99,7 +92,9 @@ func (d *draft) applyUpdate(request *controlpb.MapUpdate) error {
 	case *controlpb.MapUpdate_Losses:
 		d.applyLossReport(update.Losses)
 	case *controlpb.MapUpdate_NewHistoryId:
-		d.startNewHistory(update.NewHistoryId)
+		d.startHistoryAbove(update.NewHistoryId, request.ObservedCounters)
+	case *controlpb.MapUpdate_GroupEpoch:
+		return d.raiseGroupEpoch(update.GroupEpoch)
 	case *controlpb.MapUpdate_AdvanceGcEpoch:
 		return d.advanceGCEpoch(request.BaseGcEpoch)
 	case *controlpb.MapUpdate_ExpirePins:
@@ -147,21 +142,6 @@ func (d *draft) applyReports(batch *controlpb.ReportBatch) {
 func (d *draft) getPlannedLiveness(nodeID string) (domain string, isLive bool) {
 	domain, isLive = d.GetLiveness(nodeID)
 	return domain, isLive && !d.rejoined[nodeID] && !d.lostDisks[nodeID]
-}
-
-func (d *draft) startNewHistory(historyID string) {
-	if historyID == d.HistoryID {
-		return
-	}
-	d.HistoryID = historyID
-	d.Version += newHistoryVersionGap
-	d.GCEpoch += newHistoryEpochGap
-	d.suspectAllPartitions()
-	d.Settings[clustermap.GCSuspended.Key], d.GCSuspended = "true", true
-	for nodeID := range d.Nodes {
-		d.rejoined[nodeID] = true
-	}
-	d.changedRoles[clustermap.RoleStorage] = true
 }
 
 func (d *draft) advanceGCEpoch(baseEpoch uint64) error {

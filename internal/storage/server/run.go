@@ -37,6 +37,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	watchdog := diskhealth.NewWatchdog(runtime, controlClient)
 	status := newMonitor(runtime.Metrics)
 	controlClient.AddStatsSource(status.fillNodeStats)
+	reportExistingSegments(runtime, controlClient)
 
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return controlClient.Run(taskContext) })

@@ -40,6 +40,7 @@ type Cluster struct {
 	PinExpiryCount       uint64     `protobuf:"varint,41,opt,name=pin_expiry_count,json=pinExpiryCount,proto3" json:"pin_expiry_count,omitempty"`
 	Lineage              uint64     `protobuf:"fixed64,60,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	GroupEpochs          []uint64   `protobuf:"varint,61,rep,packed,name=group_epochs,json=groupEpochs,proto3" json:"group_epochs,omitempty"`
+	HistoryUnixMs        int64      `protobuf:"varint,62,opt,name=history_unix_ms,json=historyUnixMs,proto3" json:"history_unix_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -177,6 +178,13 @@ func (x *Cluster) GetGroupEpochs() []uint64 {
 		return x.GroupEpochs
 	}
 	return nil
+}
+
+func (x *Cluster) GetHistoryUnixMs() int64 {
+	if x != nil {
+		return x.HistoryUnixMs
+	}
+	return 0
 }
 
 // control.Losses documents the fields. The two lists have equal lengths.
@@ -2423,7 +2431,9 @@ type NodeStats struct {
 	CompleteBytes          uint64 `protobuf:"varint,41,opt,name=complete_bytes,json=completeBytes,proto3" json:"complete_bytes,omitempty"`
 	CompletePartitionCount uint64 `protobuf:"varint,42,opt,name=complete_partition_count,json=completePartitionCount,proto3" json:"complete_partition_count,omitempty"`
 	// The node is reading its disk without an error, and serves no block yet.
-	IsOpening     bool `protobuf:"varint,43,opt,name=is_opening,json=isOpening,proto3" json:"is_opening,omitempty"`
+	IsOpening bool `protobuf:"varint,43,opt,name=is_opening,json=isOpening,proto3" json:"is_opening,omitempty"`
+	// The disk held segment files when the process started.
+	HadSegments   bool `protobuf:"varint,70,opt,name=had_segments,json=hadSegments,proto3" json:"had_segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2580,6 +2590,13 @@ func (x *NodeStats) GetCompletePartitionCount() uint64 {
 func (x *NodeStats) GetIsOpening() bool {
 	if x != nil {
 		return x.IsOpening
+	}
+	return false
+}
+
+func (x *NodeStats) GetHadSegments() bool {
+	if x != nil {
+		return x.HadSegments
 	}
 	return false
 }
@@ -3774,6 +3791,7 @@ type ReplicaStatus struct {
 	// The role is follower or leader.
 	IsVoting        bool   `protobuf:"varint,9,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	DestroyableNode string `protobuf:"bytes,20,opt,name=destroyable_node,json=destroyableNode,proto3" json:"destroyable_node,omitempty"`
+	RecoveryEpoch   uint64 `protobuf:"varint,60,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3878,6 +3896,13 @@ func (x *ReplicaStatus) GetDestroyableNode() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
 // HostStatus is a metadata node's local state. Reading it needs no quorum.
 type HostStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3888,8 +3913,9 @@ type HostStatus struct {
 	MapVersion uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The node's seeds and the metadata nodes that it knows.
 	PeerAddresses []string `protobuf:"bytes,5,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
-	// Set while the node's storage is closed. replicas then does not show what the disk holds.
+	// With either of these the node's storage is closed, and replicas does not show what the disk holds.
 	StorageError string `protobuf:"bytes,60,opt,name=storage_error,json=storageError,proto3" json:"storage_error,omitempty"`
+	IsOpening    bool   `protobuf:"varint,63,opt,name=is_opening,json=isOpening,proto3" json:"is_opening,omitempty"`
 	// Absent while the node has neither data nor a map.
 	Lineage *uint64 `protobuf:"fixed64,61,opt,name=lineage,proto3,oneof" json:"lineage,omitempty"`
 	// The directories that keep replicas of discarded histories.
@@ -3968,6 +3994,13 @@ func (x *HostStatus) GetStorageError() string {
 		return x.StorageError
 	}
 	return ""
+}
+
+func (x *HostStatus) GetIsOpening() bool {
+	if x != nil {
+		return x.IsOpening
+	}
+	return false
 }
 
 func (x *HostStatus) GetLineage() uint64 {
@@ -4109,7 +4142,7 @@ var File_internal_cluster_control_controlpb_control_proto protoreflect.FileDescr
 
 const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xef\x04\n" +
+	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\x97\x05\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -4128,7 +4161,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x16partitions_per_copyset\x18( \x01(\rR\x14partitionsPerCopyset\x12(\n" +
 	"\x10pin_expiry_count\x18) \x01(\x04R\x0epinExpiryCount\x12\x18\n" +
 	"\alineage\x18< \x01(\x06R\alineage\x12!\n" +
-	"\fgroup_epochs\x18= \x03(\x04R\vgroupEpochs\"\xb4\x01\n" +
+	"\fgroup_epochs\x18= \x03(\x04R\vgroupEpochs\x12&\n" +
+	"\x0fhistory_unix_ms\x18> \x01(\x03R\rhistoryUnixMs\"\xb4\x01\n" +
 	"\x06Losses\x126\n" +
 	"\asummary\x18\x01 \x01(\v2\x1c.tessera.control.LossSummaryR\asummary\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -4350,7 +4384,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\x120\n" +
 	"\x14compressed_map_delta\x18\x04 \x01(\fR\x12compressedMapDelta\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\tR\x06nodeId\"\x9c\x06\n" +
+	" \x01(\tR\x06nodeId\"\xbf\x06\n" +
 	"\tNodeStats\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12%\n" +
@@ -4375,7 +4409,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0ecomplete_bytes\x18) \x01(\x04R\rcompleteBytes\x128\n" +
 	"\x18complete_partition_count\x18* \x01(\x04R\x16completePartitionCount\x12\x1d\n" +
 	"\n" +
-	"is_opening\x18+ \x01(\bR\tisOpening\x1a<\n" +
+	"is_opening\x18+ \x01(\bR\tisOpening\x12!\n" +
+	"\fhad_segments\x18F \x01(\bR\vhadSegments\x1a<\n" +
 	"\x0eSlowNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
@@ -4469,7 +4504,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +
 	"\tAuditPage\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tessera.control.AuditEventR\x06events\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xb2\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xd9\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -4481,7 +4516,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"waitingFor\x12\x14\n" +
 	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x1b\n" +
 	"\tis_voting\x18\t \x01(\bR\bisVoting\x12)\n" +
-	"\x10destroyable_node\x18\x14 \x01(\tR\x0fdestroyableNode\"\xc8\x02\n" +
+	"\x10destroyable_node\x18\x14 \x01(\tR\x0fdestroyableNode\x12%\n" +
+	"\x0erecovery_epoch\x18< \x01(\x04R\rrecoveryEpoch\"\xe7\x02\n" +
 	"\n" +
 	"HostStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -4491,6 +4527,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"mapVersion\x12%\n" +
 	"\x0epeer_addresses\x18\x05 \x03(\tR\rpeerAddresses\x12#\n" +
 	"\rstorage_error\x18< \x01(\tR\fstorageError\x12\x1d\n" +
+	"\n" +
+	"is_opening\x18? \x01(\bR\tisOpening\x12\x1d\n" +
 	"\alineage\x18= \x01(\x06H\x00R\alineage\x88\x01\x01\x123\n" +
 	"\x15displaced_directories\x18> \x03(\tR\x14displacedDirectoriesB\n" +
 	"\n" +
