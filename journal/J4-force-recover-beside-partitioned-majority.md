@@ -10,7 +10,8 @@ The manual recorded this limit, and an independent test of server losses reprodu
 2. A majority needs a gateway to acknowledge a save. If an absent node and a gateway both neither answer nor refuse a connection, the command refuses.
    Machines that are off look the same, so `--assume-stopped` overrides this check.
 3. A recovered shard records its epoch in the map before it takes the new history ID. Replicas of an earlier epoch can then never take that ID, so a gateway that has it commits nothing to them.
-4. A replica whose log is ahead of the recovery's source first copies the node's log and database to `displaced-TIME/`, and an alarm names that directory.
+4. A replica that the recovery left out first copies the node's log and database to `displaced-TIME/`, and an alarm names that directory.
+   The first attempt copied only for a replica that was ahead of the source. The others had then deleted themselves, and the test could not start a cluster from the copy.
 
 A majority that is cut off from every other node is not detected, and acknowledges nothing. What it committed earlier is left out, as if it were stopped, and kept by step 4.
 

@@ -1,11 +1,19 @@
 package core
 
-import "github.com/tessera-drive/tessera/internal/raft/replicapb"
+import (
+	"slices"
 
-// isAheadOfForcedRecovery reports whether membership follows a forced recovery whose source may have lacked entries of this replica.
-func (r *replica) isAheadOfForcedRecovery(membership *replicapb.Membership) bool {
-	return r.hasState() && membership.Epoch != r.membership.Epoch &&
-		(membership.SourceEpoch != r.membership.Epoch || r.log.getLastID().isAfter(entryID{membership.SourceTerm, membership.SourceIndex}))
+	"github.com/tessera-drive/tessera/internal/raft/replicapb"
+)
+
+// isDisplacedBy reports whether membership follows a forced recovery that did not inspect this replica, or whose source lacked
+// some of its entries. The first case includes a replica that is behind, because a copy is usable only with all its groups.
+func (r *replica) isDisplacedBy(membership *replicapb.Membership) bool {
+	if !r.hasState() || membership.Epoch == r.membership.Epoch {
+		return false
+	}
+	isSurvivor := slices.ContainsFunc(membership.Survivors, func(survivor *replicapb.Member) bool { return survivor.NodeId == r.node.Self.NodeID })
+	return !isSurvivor || membership.SourceEpoch != r.membership.Epoch || r.log.getLastID().isAfter(entryID{membership.SourceTerm, membership.SourceIndex})
 }
 
 // runWhenCopied calls done once a copy of the storage holds the whole log of the replica, which must not change meanwhile.

@@ -47,7 +47,7 @@ func PlanForcedRecovery(id group.ID, survivors []group.Peer, reports []*replicap
 // ForceRecover commits the local replica's whole log and makes it the only voter
 // of a new epoch, under a new replica ID. Other replicas leave the group when
 // they see that epoch, and rejoin as learners. Entries that only unreachable
-// replicas hold are left out; see isAheadOfForcedRecovery.
+// replicas hold are left out; see isDisplacedBy.
 func (n *Node) ForceRecover(request *replicapb.ForceRecoverRequest, done func(error)) {
 	local := n.getReplica(group.ID(request.Group))
 	if local.retainedMembership != nil && local.log.replicaID == request.ReplicaId && !local.isReplacingState && request.Epoch > local.membership.Epoch {

@@ -146,7 +146,7 @@ func (r *replica) isRemovedBy(committed *replicapb.Membership) bool {
 func (r *replica) leaveGroup(membership *replicapb.Membership, term uint64) {
 	r.getLogger().Info("leaving group", "epoch", membership.Epoch, "membership_version", membership.Version)
 	r.stopRaft()
-	if !r.isAheadOfForcedRecovery(membership) {
+	if !r.isDisplacedBy(membership) {
 		r.deleteReplica(membership, term)
 		return
 	}
