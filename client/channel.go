@@ -33,7 +33,7 @@ type channel struct {
 	gateway *gateway
 	conn    *websocket.Conn
 	output  *batchWriter
-	// received is the last frame, and requested the first request after it.
+	// received is the last arrival of bytes, and requested the first request after it.
 	received, requested activityClock
 	// isRetired is set once the channel accepts no new stream, and goAway once the gateway has asked the device to move.
 	isRetired atomic.Bool
@@ -89,6 +89,7 @@ func startChannel(target *gateway, conn *websocket.Conn, output *batchWriter, is
 		c.deferred.yieldEndTime = time.Now().Add(devicewire.MaxYield)
 	}
 	c.received.record()
+	output.socket.ObserveReads(c.received.record)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.timer = time.AfterFunc(idleTimeout, c.checkSilence)

@@ -63,6 +63,7 @@ func (e *exchange) roundTrip(ctx context.Context, handleResponse func(*http.Resp
 	if err == nil {
 		defer response.Body.Close()
 		e.recordProgress()
+		defer e.socket.Load().ObserveReads(e.recordProgress)()
 		e.gateway.recordResponse(response)
 		response.Body = progressReader{response.Body, e}
 		if err = handleResponse(response); err == nil || api.GetCode(err) != "" {

@@ -60,6 +60,8 @@ type Watcher struct {
 	// signal wakes Run after any event.
 	signal chan struct{}
 	frames []wire.EntryFrame // Owned by Run.
+	// mayLackQuorum is set if the last stream over HTTP met an unavailable shard. Run owns it.
+	mayLackQuorum bool
 
 	mutex         sync.Mutex
 	subscriptions map[api.NamespaceID]*subscription
@@ -244,21 +246,13 @@ func (w *Watcher) deliverData(remainder, data []byte, getCursor func(api.Namespa
 	if w.frames = frames; err != nil {
 		return nil, err
 	}
-	for _, frame := range frames {
-		cursor := getCursor(frame.Namespace)
-		if cursor == nil || frame.Seq != cursor.Seq+1 {
-			return nil, permanentError{fmt.Errorf("%w: received %s:%d after cursor %v", ErrOutOfOrder, frame.Namespace, frame.Seq, cursor)}
+	for start, end := 0, 1; start < len(frames); end++ {
+		if namespace := frames[start].Namespace; end == len(frames) || frames[end].Namespace != namespace {
+			if err := w.deliverFrames(frames[start:end], getCursor(namespace)); err != nil {
+				return nil, permanentError{err}
+			}
+			start = end
 		}
-		cursor.Seq = frame.Seq
-	}
-	if len(frames) > 0 && w.handler.OnFrames != nil {
-		err = w.handler.OnFrames(frames)
-	}
-	if err == nil && w.handler.OnEntries != nil {
-		err = deliverEntries(frames, w.handler.OnEntries)
-	}
-	if err != nil {
-		return nil, permanentError{err}
 	}
 	if consumed == 0 && len(remainder) > 0 {
 		return data, nil
@@ -266,20 +260,27 @@ func (w *Watcher) deliverData(remainder, data []byte, getCursor func(api.Namespa
 	return append([]byte(nil), data[consumed:]...), nil
 }
 
-func deliverEntries(frames []wire.EntryFrame, onEntries func(api.WatchEvent) error) error {
-	var entries []api.JournalEntry
+// deliverFrames passes consecutive frames of one namespace to the handler. It advances cursor only if the handler receives them.
+func (w *Watcher) deliverFrames(frames []wire.EntryFrame, cursor *api.Cursor) (err error) {
+	event := api.WatchEvent{Namespace: frames[0].Namespace}
 	for index, frame := range frames {
-		entry, err := wire.DecodeEntry(frame.Encoded)
-		if err != nil {
-			return err
+		if cursor == nil || frame.Seq != cursor.Seq+api.Seq(index)+1 {
+			return fmt.Errorf("%w: received %s:%d at offset %d after cursor %v", ErrOutOfOrder, frame.Namespace, frame.Seq, index+1, cursor)
 		}
-		entries = append(entries, entry)
-		if index+1 == len(frames) || frames[index+1].Namespace != frame.Namespace {
-			if err := onEntries(api.WatchEvent{Namespace: frame.Namespace, Entries: entries}); err != nil {
+		if w.handler.OnEntries != nil {
+			entry, err := wire.DecodeEntry(frame.Encoded)
+			if err != nil {
 				return err
 			}
-			entries = nil
+			event.Entries = append(event.Entries, entry)
 		}
 	}
-	return nil
+	cursor.Seq += api.Seq(len(frames))
+	if w.handler.OnFrames != nil {
+		err = w.handler.OnFrames(frames)
+	}
+	if w.handler.OnEntries != nil {
+		err = cmp.Or(err, w.handler.OnEntries(event))
+	}
+	return err
 }

@@ -29,6 +29,10 @@ func (w *Watcher) watchOverHTTP(ctx context.Context, target *gateway, failureCou
 	if len(subscriptions) == 0 {
 		return nil
 	}
+	var isOmitted map[api.NamespaceID]bool
+	if len(subscriptions) > 1 && (failureCount > 1 || w.mayLackQuorum) {
+		subscriptions, isOmitted = w.omitUnavailable(ctx, subscriptions)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var observer sync.WaitGroup
 	defer observer.Wait()
@@ -42,10 +46,21 @@ func (w *Watcher) watchOverHTTP(ctx context.Context, target *gateway, failureCou
 		}
 		cancel(errSubscriptionsChanged)
 	})
+	if len(isOmitted) > 0 {
+		w.reportConnection(api.NewProblem(api.CodeUnavailable, "the shards of %d watched namespaces have no quorum", len(isOmitted)))
+		observer.Go(func() {
+			w.waitForRecovery(ctx, isOmitted)
+			cancel(errSubscriptionsChanged)
+		})
+	}
 	timeout := streamSilenceTimeout << min(failureCount/2, 2) // Longer timeouts adapt to a slow link.
 	err := w.requestStream(ctx, target, timeout, subscriptions, func(response *http.Response, timer *time.Timer) error {
+		if len(isOmitted) == 0 {
+			w.reportConnection(nil)
+		}
 		return w.readHTTPStream(response, timer, timeout, subscriptions)
 	})
+	w.mayLackQuorum = len(isOmitted) > 0 || api.GetCode(err) == api.CodeUnavailable
 	_, isPermanent := errors.AsType[permanentError](err)
 	if !isPermanent && api.GetCode(err) != "" && !isRetryable(err) {
 		err = w.findRefusedCursors(ctx, target, timeout, subscriptions, err)
@@ -84,7 +99,6 @@ func (w *Watcher) readHTTPStream(response *http.Response, timer *time.Timer, tim
 		current.adoptHistoryID(response.Header.Get(api.HeaderHistoryID))
 		cursors[current.cursor.Namespace] = &current.cursor
 	}
-	w.reportConnection(nil)
 	var remainder []byte
 	for buffer := make([]byte, streamBufferSize); ; {
 		timer.Reset(timeout)

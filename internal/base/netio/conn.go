@@ -4,6 +4,7 @@ package netio
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 )
@@ -17,10 +18,28 @@ type Conn struct {
 
 	writeMutex  sync.Mutex
 	writeBuffer []byte // Non-nil between Cork and Uncork.
+
+	onRead atomic.Pointer[func()]
 }
 
 // NewConn wraps conn.
 func NewConn(conn net.Conn) *Conn { return &Conn{Conn: conn} }
+
+// ObserveReads makes Read call onRead whenever bytes arrive, until stop is called or another observer is set.
+// A reader above TLS sees nothing until a whole record has arrived, which takes seconds on a slow link.
+func (c *Conn) ObserveReads(onRead func()) (stop func()) {
+	c.onRead.Store(&onRead)
+	return func() { c.onRead.CompareAndSwap(&onRead, nil) }
+}
+
+// Read implements io.Reader.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if onRead := c.onRead.Load(); onRead != nil && count > 0 {
+		(*onRead)()
+	}
+	return count, err
+}
 
 // Cork makes Write accumulate data until Uncork.
 func (c *Conn) Cork() {
