@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,11 @@ import (
 
 // maxGroupAttemptCount bounds the downloads of a group that fail after they have begun. Each can take minutes.
 const maxGroupAttemptCount = 5
+
+const joinedFileName = "groups.joined"
+
+// checkpointFilePattern matches the files of a checkpoint other than its plan.
+var checkpointFilePattern = regexp.MustCompile(`^([0-9a-f]+-\d+\.group|\.tessera-\w+\.tmp|` + regexp.QuoteMeta(joinedFileName) + `)$`)
 
 // Source is the part of *client.Client that a Download uses.
 type Source interface {
@@ -81,7 +88,12 @@ func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
 	if err := saveGroup(ctx, 0); err != nil {
 		return Summary{}, err
 	}
-	if err := atomicfile.Write(d.Path, 0o600, func(file *os.File) error { return d.joinGroups(file, plan) }); err != nil {
+	// A crash during the join leaves its temporary file in the checkpoint, which the next Run deletes.
+	joinedPath := filepath.Join(d.GetCheckpointDirectory(), joinedFileName)
+	if err := atomicfile.Write(joinedPath, 0o600, func(file *os.File) error { return d.joinGroups(file, plan) }); err != nil {
+		return Summary{}, err
+	}
+	if err := errors.Join(os.Rename(joinedPath, d.Path), atomicfile.SyncDirectory(filepath.Dir(d.Path))); err != nil {
 		return Summary{}, err
 	}
 	summary := summarizeHeader(makeHeader(plan))
@@ -97,9 +109,15 @@ func (d *Download) loadPlan(ctx context.Context, isResumed bool) (api.BackupPlan
 	var stored checkpoint
 	switch err := atomicfile.ReadVersionedJSON(d.getPlanPath(), formatVersion, &stored); {
 	case errors.Is(err, fs.ErrNotExist):
-		// Only a directory with a plan is this command's to delete.
-		if entries, _ := os.ReadDir(d.GetCheckpointDirectory()); len(entries) > 0 {
+		// A crash may have preceded the plan, or interrupted the deletion of the directory.
+		entries, _ := os.ReadDir(d.GetCheckpointDirectory())
+		if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !checkpointFilePattern.MatchString(entry.Name()) }) {
 			return current, fmt.Errorf("%s holds other files; move it away", d.GetCheckpointDirectory())
+		}
+		for _, entry := range entries {
+			if err := os.Remove(filepath.Join(d.GetCheckpointDirectory(), entry.Name())); err != nil {
+				return current, err
+			}
 		}
 	case err != nil:
 		return current, fmt.Errorf("%w; delete %s to begin a new backup", err, d.GetCheckpointDirectory())

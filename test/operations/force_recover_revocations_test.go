@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +16,14 @@ func TestForcedRecoveryKeepsTheRevocationsThatAGatewayHasSeen(t *testing.T) {
 	f := startFixture(t, localcluster.Options{MetadataNodeCount: 3})
 	stolen, disabled, valid := f.CreateDevice("alice", "laptop"), f.CreateDevice("bob", "laptop"), f.CreateDevice("alice", "desktop")
 	voters := f.ListNodes(node.RoleMetadata)
-	// A restart copies every commit to the node, and a clean stop stores its map.
-	require.NoError(t, voters[0].Stop())
+	testcluster.WaitUntil(t, "the survivor has stored the gateway's address", func() bool {
+		return strings.Contains(voters[0].ReadLogTail(1000), "stored the gateway addresses")
+	})
+	// A restart copies every commit to the node.
+	require.NoError(t, voters[0].Kill())
 	f.StartNodes(voters[0])
 	f.WaitUntilHealthy()
-	require.NoError(t, voters[0].Stop())
+	require.NoError(t, voters[0].Kill())
 	f.runCommand("device", "revoke", stolen.ID, "--user", "alice")
 	f.runCommand("user", "disable", "bob")
 	require.NoError(t, localcluster.ForEachNode(voters[1:], (*localcluster.Node).Kill))

@@ -84,6 +84,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		s.controlService.Run(taskContext, controlReplica{s.host.Group(control.GroupID)})
 		return nil
 	})
+	tasks.Go(func() error { return s.flushAfterGatewayChanges(taskContext) })
 	tasks.Go(func() error { return s.runAfterRegistration(taskContext) })
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err

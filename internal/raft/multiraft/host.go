@@ -220,6 +220,12 @@ func (h *Host) SetPlacement(id GroupID, placement Placement) {
 	}
 }
 
+// FlushState makes the applied state of all groups durable, and reports whether it has. A failure stops the replicas.
+func (h *Host) FlushState() bool {
+	current := h.driver.Load()
+	return current != nil && current.store.Flush() == nil
+}
+
 // callCore runs start on the event loop and waits until it calls done.
 func (h *Host) callCore(ctx context.Context, id GroupID, start func(protocol *core.Node, done func(error))) error {
 	outcome := make(chan error, 1)
