@@ -8,5 +8,6 @@ Found by an independent test of the operator's tools. Two recoveries started fro
 the seconds since 2026, for the case that no witness is left. Letting nodes accept a lower version was rejected: partition versions, pins and waiters all rely on the order.
 
 If the first recovery's only survivor returns empty, the old replicas elect leaders by themselves. Status now reports that, and `force-recover` treats those groups as stopped.
+A reply of such a control leader no longer counts as a confirmation of a gateway's accounts (`TestLeaderOfAnEarlierHistoryConfirmsNoCache`).
 
 **Test.** `TestSavesResumeAfterASecondForcedRecoveryFromOtherReplicas`. **Cost.** After a recovery `map_version` exceeds 2^53, so a JSON parser that uses doubles rounds it.

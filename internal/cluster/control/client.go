@@ -186,9 +186,8 @@ func (c *Client) readChanges(ctx context.Context, address string, method rpc.Met
 		if err := c.pool.Call(ctx, address, method, c.getPosition(), changesReply{&changes}); err != nil {
 			return err
 		}
-		c.applyChanges(&changes)
-		if !changes.AccountDelta.GetHasMore() {
-			return nil
+		if err := c.applyChanges(&changes); err != nil || !changes.AccountDelta.GetHasMore() {
+			return err
 		}
 	}
 }
@@ -203,8 +202,9 @@ func (c *Client) getPosition() *controlpb.Position {
 
 // applyChanges updates the caches. Replies may arrive out of order: one that is not newer than
 // the caches is ignored. Map versions increase across a change of the history ID too.
-func (c *Client) applyChanges(changes *controlpb.Changes) {
-	defer c.contactTime.Store(new(time.Now()))
+// A reply from an earlier history is an error, because it confirms nothing.
+func (c *Client) applyChanges(changes *controlpb.Changes) error {
+	arrivalTime := time.Now()
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
 	previous := c.Map()
@@ -212,11 +212,13 @@ func (c *Client) applyChanges(changes *controlpb.Changes) {
 	if changes.MapDelta.GetVersion() > previous.Version {
 		current = previous.WithDelta(changes.MapDelta)
 	}
-	if changes.HistoryId == current.HistoryID {
-		c.Accounts.ApplyDelta(current.HistoryID, changes.AccountDelta)
+	if changes.HistoryId != current.HistoryID {
+		return rpc.Errorf(rpc.Unavailable, "the reply has history ID %q, and this node has the later %q", changes.HistoryId, current.HistoryID)
 	}
+	defer c.contactTime.Store(&arrivalTime)
+	c.Accounts.ApplyDelta(current.HistoryID, changes.AccountDelta)
 	if current == previous {
-		return
+		return nil
 	}
 	if !maps.Equal(previous.Settings, current.Settings) {
 		if err := c.runtime.Settings.Replace(current.Settings); err != nil {
@@ -227,6 +229,7 @@ func (c *Client) applyChanges(changes *controlpb.Changes) {
 		callback(previous, current)
 	}
 	c.current.Store(current)
+	return nil
 }
 
 // ListGroupAddresses returns the addresses that may host a replica of group, likeliest leader first.

@@ -147,8 +147,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
 	if err := c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodHeartbeat, heartbeat, changesReply{&changes}); err != nil {
 		return err
 	}
-	c.applyChanges(&changes)
-	return nil
+	return c.applyChanges(&changes)
 }
 
 // readFromAnyReplica updates the caches of a node that reaches a follower but not the leader, and
