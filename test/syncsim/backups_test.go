@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,23 @@ func TestRestoredBackupChangesNoEntryOnTheServer(t *testing.T) {
 	})
 	require.Equal(t, expected, w.requireConvergence())
 	require.Len(t, w.readHistory("kept"), 1)
+}
+
+func TestRestoredBackupUndeletesNoPackageMemberOrTable(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	backupTime, files := w.now.Add(-time.Hour), snapshot{"notes": "r1", "talk.key/index": "index", "talk.key/slide": "slide", "customers.dbf": "table"}
+	ana, _ := w.startWithFiles(files)
+	ana.writeFile("notes", "r2")
+	ana.removeEntry("talk.key/slide")
+	ana.removeEntry("customers.dbf")
+	expected := w.requireConvergence()
+	ana.stopClient()
+	ana.restoreFiles(files, backupTime)
+	ana.startClient()
+	actual := w.requireConvergence()
+	requireContent(t, actual, "slide")
+	maps.DeleteFunc(actual, func(filePath, _ string) bool { return strings.Contains(filePath, "(conflict") })
+	require.Equal(t, expected, actual)
 }
 
 func TestWorkAfterACopyToAnotherDiskIsNoConflict(t *testing.T) {

@@ -110,6 +110,21 @@ func TestBufferOfAClosedFileConflictsWithARevisionThatTookItsPath(t *testing.T) 
 	})
 }
 
+func TestStaleEditorFollowsTheRenameOfItsDirectory(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"draft/script.odt": "base"})
+	w.editOffline(func() {
+		ana.editFile("draft/script.odt", "ana")
+		ben.writeFiles(snapshot{"draft/" + scriptLockName: "ben", "draft/script.odt": "ben 1"})
+	}, ben)
+	w.runUntilSynced()
+	ben.moveEntry("draft", "final")
+	w.runUntilSynced()
+	ben.editFile("final/script.odt", "ben 2")
+	w.runUntilSynced()
+	require.Equal(t, "ana", w.readServer()["final/script.odt"])
+}
+
 func TestLockFilesOfAffinityAndInCopyKeepADocument(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
 	ana, ben := w.startWithFiles(snapshot{"poster.afdesign": "r1", "story.icml": "r1"})

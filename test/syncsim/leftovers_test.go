@@ -20,6 +20,18 @@ func TestSuccessorOfADirectoryWithIgnoredFilesArrives(t *testing.T) {
 	})
 }
 
+func TestDirectoryThatAnIgnoredFileKeepsIsNoChangeOfItsPackage(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(deckFiles)
+	ben.writeFile("deck.key/media/._clip", "fork")
+	ana.removeEntry("deck.key/media")
+	w.runFor(10 * time.Second)
+	ben.editFile("deck.key/index", "r2")
+	w.runFor(time.Minute)
+	require.Equal(t, "r2", ana.readFile("deck.key/index"))
+	require.Empty(t, w.listConflicts())
+}
+
 func TestOnlyAnAppleDoubleFileWithResourcesKeepsItsDirectory(t *testing.T) {
 	formatHeader := func(forkSize uint32) string {
 		header := append([]byte("\x00\x05\x16\x07\x00\x02\x00\x00Mac OS X        "), 0, 2)

@@ -126,6 +126,7 @@ func (r *conflictResolver) transferToCopy(node, conflictCopy *tree.Node, locatio
 	r.queue.delayNode(conflictCopy, delayBrief, "new conflict copy", r.config.Now())
 	for _, member := range slices.Backward(r.trees.ListSubtree(tree.Local, node)) {
 		member.Fingerprint = localfs.Fingerprint{}
+		delete(r.state.RestoredEntries, member.ID)
 		member.SetFlag(tree.HashedWhileOpen, false)
 		r.trees.SetEntries(member, nil, nil, member.Remote)
 	}
@@ -198,6 +199,8 @@ func (r *conflictResolver) giveConflictName(node *tree.Node, cause string) error
 func (r *conflictResolver) renameRestoredEntry(ctx context.Context, node *tree.Node) (err error) {
 	if members := planner.FindGroup(r.trees, node); members != nil {
 		err = r.makeGroupCopy(ctx, members)
+	} else if node.Remote != nil { // A package with such a member.
+		err = r.makeConflictCopy(ctx, node)
 	} else {
 		err = r.giveConflictName(node, "came from a backup, and is no longer on the server")
 	}

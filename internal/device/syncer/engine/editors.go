@@ -2,6 +2,7 @@ package engine
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -48,6 +49,7 @@ func (u *usageMonitor) setStaleEditor(location tree.Location, editor statedb.Sta
 	if u.state.StaleEditors == nil {
 		u.state.StaleEditors = map[string]statedb.StaleEditor{}
 	}
+	editor.ParentID = location.Parent.ID
 	u.state.StaleEditors[location.GetPath(tree.Local)] = editor
 }
 
@@ -67,6 +69,7 @@ func (u *usageMonitor) isStaleLockHeld(location tree.Location) bool {
 
 // forgetClosedEditors follows each scan. It keeps an editor that may have saved just before it closed, until that save is a conflict copy.
 func (u *usageMonitor) forgetClosedEditors() {
+	u.followMovedEditors()
 	for _, documentPath := range slices.Sorted(maps.Keys(u.state.StaleEditors)) {
 		copyPath := u.state.StaleEditors[documentPath].CopyPath
 		if copyPath != "" && u.config.Filesystem.IsOpen(copyPath, localfs.OpenForReading) {
@@ -75,6 +78,20 @@ func (u *usageMonitor) forgetClosedEditors() {
 		if location, isFound := u.findLocalLocation(documentPath); !isFound || !u.isStaleLockHeld(location) && !u.mayHaveSave(location) {
 			delete(u.state.StaleEditors, documentPath)
 		}
+	}
+}
+
+// followMovedEditors adds the new path of each document whose directory has moved.
+func (u *usageMonitor) followMovedEditors() {
+	for documentPath, editor := range maps.Clone(u.state.StaleEditors) {
+		parent := u.trees.FindByID(editor.ParentID)
+		if parent == nil || !isBeneath(parent, u.trees.Root()) || parent.GetPath(tree.Local) == path.Dir(documentPath) {
+			continue
+		}
+		if editor.CopyPath != "" {
+			editor.CopyPath = path.Join(parent.GetPath(tree.Local), path.Base(editor.CopyPath))
+		}
+		u.setStaleEditor(tree.Location{Parent: parent, Name: path.Base(documentPath)}, editor)
 	}
 }
 

@@ -164,6 +164,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 	if !config.IsReadOnly {
 		e.local.recoverDisplacedEntries()
 		e.conflicts.finishGroupRename()
+		e.disk.removeTemporaryLinks()
 		e.disk.removeDownloadedLocks()
 	}
 	e.RequestScan(".", true)

@@ -199,6 +199,28 @@ func (w *diskWriter) moveLocal(node *tree.Node, destination tree.Location) error
 	return nil
 }
 
+// removeTemporaryLinks precedes the first scan. Where a rename is a link and an unlink, a crash may have left its temporary name.
+func (w *diskWriter) removeTemporaryLinks() {
+	movedFiles := map[*tree.Node][]*tree.Node{} // By local parent.
+	for node := range w.trees.All() {
+		if !node.IsDirectory() && node.Local != nil && node.IsMoved(tree.Remote) && isBeneath(node.Remote.Parent, w.trees.Root()) {
+			movedFiles[node.Local.Parent] = append(movedFiles[node.Local.Parent], node)
+		}
+	}
+	for _, parent := range listSortedNodes(movedFiles) {
+		entries, _ := w.config.Filesystem.ReadDirectory(parent.GetPath(tree.Local)) // The scan reports the error.
+		for _, entry := range entries {
+			isDestination := func(node *tree.Node) bool {
+				info, err := w.config.Filesystem.Stat(node.Remote.GetPath(tree.Local))
+				return err == nil && info.Name != entry.Name && info.MatchesAfterRename(entry)
+			}
+			if location := (tree.Location{Parent: parent, Name: entry.Name}); names.IsTemporaryName(entry.Name) && w.isFree(location) && slices.ContainsFunc(movedFiles[parent], isDestination) {
+				_ = w.config.Filesystem.RemoveFile(location.GetPath(tree.Local)) // Otherwise it syncs as a duplicate.
+			}
+		}
+	}
+}
+
 // splitSubtree turns a move into a download, and into the deletion (with isRemoteMove) or upload of the local entries.
 // It saves the state, because after a crash that deletion would otherwise look like a user's.
 func (w *diskWriter) splitSubtree(root *tree.Node, isRemoteMove bool) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
@@ -31,8 +32,9 @@ func (c conditions) IsBusy(node *tree.Node) bool {
 func (c conditions) GetBatchedAction(node *tree.Node) planner.Kind {
 	return c.commits.batch.actions[node]
 }
-func (c conditions) IsRemovalHeld(node *tree.Node) bool { return c.holds.isRemovalHeld(node) }
-func (c conditions) IsExcluded(node *tree.Node) bool    { return c.isExcluded(node) }
+func (c conditions) HasFailedRemoval(node *tree.Node) bool { return c.isBlocked(node) }
+func (c conditions) IsRemovalHeld(node *tree.Node) bool    { return c.holds.isRemovalHeld(node) }
+func (c conditions) IsExcluded(node *tree.Node) bool       { return c.isExcluded(node) }
 
 // executor takes nodes from the queue, and hands the planner's actions to the other components.
 type executor struct {
@@ -145,7 +147,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		if err := x.conflicts.copies.relinkConflict(action.Node); err != nil {
 			return err
 		}
-		if x.restoration.isRestoredEntry(action.Node) {
+		if x.restoration.isRestoredEntry(action.Node) || slices.ContainsFunc(action.Members, x.restoration.isRestoredEntry) {
 			return x.conflicts.renameRestoredEntry(ctx, action.Node)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
@@ -57,13 +56,13 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 	}
 	r.state.IsRestoreCheckPending, r.queue.hasProgress = false, true
 	if isRestored {
-		r.undoRestore(reverted)
+		r.undoRestore(ctx, reverted)
 	}
 	r.watchedEdits, r.state.AreAllFilesReplaced = nil, false
 }
 
 // undoRestore does nothing unless an entry is older than its base or missing. A copy to another disk also gives new inodes.
-func (r *restoreDetector) undoRestore(reverted map[*tree.Node]tree.Content) {
+func (r *restoreDetector) undoRestore(ctx context.Context, reverted map[*tree.Node]tree.Content) {
 	var edited, added []*tree.Node
 	hasOriginalTimes := true
 	for node := range reverted {
@@ -77,8 +76,8 @@ func (r *restoreDetector) undoRestore(reverted map[*tree.Node]tree.Content) {
 			if node.Local.Content != node.Synced.Content && fingerprint != node.Fingerprint && r.predatesTracking(node) {
 				edited = append(edited, node)
 			}
-		case node.Synced == nil && node.Remote == nil && !isWatched && node.Local.Parent.Remote != nil && findDocument(node) == node:
-			if companions.GetPrimaryName(node.Local.Name) == node.Local.Name && r.predatesTracking(node) && (!hasOriginalTimes || r.hasOldEntry(node)) {
+		case node.Synced == nil && node.Remote == nil && !isWatched && node.Local.Parent.Remote != nil:
+			if r.predatesTracking(node) && (!hasOriginalTimes || r.hasOldEntry(node)) {
 				added = append(added, node)
 			}
 		}
@@ -91,7 +90,7 @@ func (r *restoreDetector) undoRestore(reverted map[*tree.Node]tree.Content) {
 		return
 	}
 	if olderCount == 0 || olderCount == 1 && !r.state.AreAllFilesReplaced { // That says nothing about the other entries.
-		edited, added = older, nil
+		edited, added = older, slices.DeleteFunc(added, func(node *tree.Node) bool { return !r.wasOnServer(ctx, node) })
 	}
 	for _, node := range listSortedNodes(reverted) {
 		r.adoptVersion(node, reverted[node])
@@ -112,6 +111,13 @@ func (r *restoreDetector) undoRestore(reverted map[*tree.Node]tree.Content) {
 	r.addNotice(".", fmt.Sprintf("looks restored from a backup, so %d older and %d missing files are downloaded again, and other differences become conflict copies; "+
 		"to commit such changes, start sync with --confirm", len(reverted), r.holds.deletions.CountPending()))
 	r.holds.restoreDeletions()
+}
+
+// wasOnServer reports whether the server may have deleted an entry at the path of the new entry node.
+func (r *restoreDetector) wasOnServer(ctx context.Context, node *tree.Node) bool {
+	remotePath := path.Join(r.state.RootPath, node.Local.GetPath(tree.Remote))
+	_, err := r.config.Server.ListPage(ctx, r.config.Namespace, client.History, client.Query{Path: remotePath, Limit: 1})
+	return api.GetCode(err) != api.CodeNotFound
 }
 
 // hasOldEntry reports whether the subtree root has an mtime from before watchEndTime, so that no application has created it since.

@@ -21,6 +21,8 @@ type Volume struct {
 	VolumeTraits localfs.Traits
 	// CapacityBytes limits the file data, if it is positive.
 	CapacityBytes int64
+	// HasWeakIdentities applies to new entries.
+	HasWeakIdentities bool
 	// HasWholeSeconds truncates the timestamps of changes.
 	HasWholeSeconds bool
 	// OnChange, if set, is called like a change notification.
@@ -64,7 +66,7 @@ type FS struct {
 
 func (v *Volume) newInode(kind localfs.Kind) *inode {
 	v.lastIdentity++
-	node := &inode{info: localfs.Info{Kind: kind, Permissions: 0o644, Identity: v.lastIdentity}, entries: map[string]entry{}}
+	node := &inode{info: localfs.Info{Kind: kind, Permissions: 0o644, Identity: v.lastIdentity, HasWeakIdentity: v.HasWeakIdentities}, entries: map[string]entry{}}
 	node.info.ModifiedTime = v.touchInode(node)
 	return node
 }

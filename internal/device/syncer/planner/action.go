@@ -104,6 +104,8 @@ type Conditions interface {
 	GetBatchedAction(node *tree.Node) Kind
 	// IsExcluded reports whether the remote entry of node must not be on this device.
 	IsExcluded(node *tree.Node) bool
+	// HasFailedRemoval reports whether the last attempt to remove the local directory node found an unsynced entry.
+	HasFailedRemoval(node *tree.Node) bool
 	// IsRemovalHeld reports whether it is too early to believe that node has left its synced location.
 	IsRemovalHeld(node *tree.Node) bool
 	// HasStagedChange reports whether a DropCacheChange has refused changed, the local or remote entry of node.

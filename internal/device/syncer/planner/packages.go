@@ -96,6 +96,11 @@ func (p *Planner) isMemberUnsettled(member *tree.Node) bool {
 	return p.conditions.IsBusy(member) || hasLeft && p.conditions.IsRemovalHeld(member) || isPreparation(p.decideNode(member).Kind)
 }
 
+// isKeptDirectory reports whether the remote deletion of node is applied as far as it can be. It is then no pending change of its package.
+func (p *Planner) isKeptDirectory(node *tree.Node) bool {
+	return p.isLeftoverDirectory(node) && slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), p.conditions.HasFailedRemoval)
+}
+
 // packageChanges describes how a package differs between the trees.
 type packageChanges struct {
 	// members are the nodes that are not in sync, the package directory included.
@@ -109,7 +114,7 @@ func (p *Planner) findPackageChanges(root *tree.Node) (changes packageChanges) {
 	subtrees := slices.Concat(p.trees.ListSubtree(tree.Local, root), p.trees.ListSubtree(tree.Remote, root))
 	sideCounts := map[*tree.Node]int{}
 	for _, node := range subtrees {
-		if sideCounts[node]++; sideCounts[node] == 1 && !node.IsInSync() && (node.Local != nil || !p.conditions.IsExcluded(node)) {
+		if sideCounts[node]++; sideCounts[node] == 1 && !node.IsInSync() && (node.Local != nil || !p.conditions.IsExcluded(node)) && (root.Remote == nil || !p.isKeptDirectory(node)) {
 			changes.members = append(changes.members, node)
 		}
 	}

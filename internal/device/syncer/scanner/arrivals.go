@@ -134,7 +134,7 @@ func (s *Scanner) attachNode(node *tree.Node, entry arrival) {
 }
 
 func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
-	s.carryExclusions(entry)
+	s.carryExclusions(node, entry)
 	node.Fingerprint, node.Device = entry.info.Fingerprint(), entry.info.Device
 	node.SetFlag(tree.MountPoint, entry.parent.hasMountPoint(entry.info))
 	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation()})

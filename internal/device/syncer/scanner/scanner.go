@@ -62,6 +62,8 @@ type Scanner struct {
 	arrivals           []arrival
 	missingDirectories []*tree.Node
 	replacedFiles      []*tree.Node
+	// committedExclusions is excludedDescendants for the directories that the server has.
+	committedExclusions map[uint64][]string
 }
 
 // Result summarizes a scan.
@@ -254,7 +256,7 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 			return
 		}
 	}
-	if child != nil && isSyncable && isRenumberedDirectory(parent, child, info) {
+	if child != nil && isSyncable && s.isRenumberedDirectory(parent, child, info) {
 		child.Fingerprint, changes = info.Fingerprint(), &Changes{isRecursive: true}
 		s.trees.MarkChanged(child)
 	}

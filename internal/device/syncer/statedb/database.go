@@ -114,6 +114,8 @@ type GroupRename struct {
 
 // StaleEditor is an application that had a document open when another revision took its path.
 type StaleEditor struct {
+	// ParentID is the directory of the document, which the application may follow through a rename.
+	ParentID tree.NodeID `json:"parent_id,omitempty"`
 	// LockIdentity is that of its lock file, or 0.
 	LockIdentity uint64 `json:"lock_identity,omitempty"`
 	// CopyPath is the conflict copy of which it has a descriptor, or "".

@@ -1,0 +1,13 @@
+# S89: an edit that keeps size and mtime, plus a rename, passes for damage
+
+**Found by.** An independent test of the fixes.
+
+**Symptom.** While sync was stopped, a tag editor did both, and the file became a conflict copy.
+
+**Cause.** The fix of S67 lets a move explain a new ctime.
+
+**Fix.** None. The metadata equals that of a renamed file with bit rot, which must not be committed.
+
+**Test.** `TestBytesThatChangedWithoutAWriteAreNeitherDestroyedNorAnEdit` has that case.
+
+**Cost.** One needless conflict copy; nothing is lost.
