@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -51,6 +52,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	}
 
 	directory.isBusy, directory.advanceMembers = conditions{e.executor}.IsBusy, e.executor.advanceMembers
+	directory.isBatched = func(node *tree.Node) bool { return e.commits.batch.actions[node] != planner.None }
 	e.accesses.onUnpin, e.accesses.onDescriptorEvent = e.copies.releaseOwnCopy, e.usage.handleDescriptorEvent
 	e.scanner.OnDirectory, e.scanner.OnProgress = e.local.watchDirectory, e.local.saveScanProgress
 }

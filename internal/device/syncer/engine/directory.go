@@ -31,8 +31,9 @@ type syncedDirectory struct {
 	accesses  *accessLog
 	remote    remoteState
 
-	// isBusy and advanceMembers are those of the executor, which depends on their callers.
+	// isBusy, isBatched and advanceMembers are those of the executor, which depends on their callers.
 	isBusy         func(node *tree.Node) bool
+	isBatched      func(node *tree.Node) bool
 	advanceMembers func(ctx context.Context, members []*tree.Node)
 
 	mountPoints map[*tree.Node]struct{}

@@ -224,6 +224,9 @@ func (w *diskWriter) removeTemporaryLinks() {
 // splitSubtree turns a move into a download, and into the deletion (with isRemoteMove) or upload of the local entries.
 // It saves the state, because after a crash that deletion would otherwise look like a user's.
 func (w *diskWriter) splitSubtree(root *tree.Node, isRemoteMove bool) error {
+	if slices.ContainsFunc(w.trees.ListSubtree(tree.Local, root), w.isBatched) {
+		return errPostponed // The operation relies on its local entry.
+	}
 	for _, node := range w.trees.ListSubtree(tree.Local, root) {
 		leftover := w.trees.AddNode(node.Kind)
 		if node.Synced != nil && isRemoteMove {

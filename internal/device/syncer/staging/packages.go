@@ -48,7 +48,11 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 	}
 	fingerprints := make(map[string]localfs.Fingerprint, len(entries))
 	for _, entry := range entries {
-		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), staged[entry.Path])
+		expected := staged[entry.Path]
+		if previous := current[entry.Path]; entry.Kind == localfs.KindFile && previous.Identity == expected.Identity {
+			expected = previous // A linked file may have changed during the assembly.
+		}
+		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), expected)
 	}
 	return fingerprints, nil
 }

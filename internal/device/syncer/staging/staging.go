@@ -104,7 +104,7 @@ func (a Area) InstallFile(stagedPath, targetPath string, current *localfs.Info) 
 
 // getInstalledFingerprint returns a fingerprint that cannot match if the entry was, or may unnoticeably be, changed right after its installation.
 func (a Area) getInstalledFingerprint(targetPath string, staged localfs.Info) localfs.Fingerprint {
-	if installed, err := a.Filesystem.Stat(targetPath); err == nil && installed.MatchesAfterRename(staged) && !installed.MayHideNextWrite() {
+	if installed, err := a.Filesystem.Stat(targetPath); err == nil && installed.MatchesAfterRename(staged) && installed.IsExecutable() == staged.IsExecutable() && !installed.MayHideNextWrite() {
 		return installed.Fingerprint()
 	}
 	return localfs.Fingerprint{Identity: staged.Identity}
