@@ -1,17 +1,13 @@
-# M17: Cherokee names that differed by case coexisted
+# M17: Cherokee names that differ by case coexist (open)
 
 **Found by.** An independent test of the metadata path.
 
-**Symptom.** Both spellings of one name were created in one directory.
+**Symptom.** Both spellings of one name can be created in one directory.
 
-**Cause.** `cases.Fold` of `golang.org/x/text` exchanges the two cases of these letters.
+**Cause.** `cases.Fold` of `golang.org/x/text` exchanges the two cases of these letters, and stored keys depend on that.
 
-**Fix.** A lookup of a name with such letters also considers the other spellings among the directory's links, which it finds by prefix, letter by letter. The
-exact spelling wins, so pairs that version 1 stored stay distinct.
+**Failed attempt.** Lookups also considered the other stored spellings, which they found by a scan for each letter. That caused
+[M19](M19-cherokee-collision-never-syncs.md) and [M21](M21-cherokee-lookups-stall-shard.md), and let a repeated `rm` of one name of an existing pair delete the
+other. It was worse than the bug, and was undone.
 
-**Rejected.** Correcting `api.FoldName`. Stored keys would need a migration, and a device would take an existing pair for one name. A device that has both
-spellings locally gets a conflict for the second.
-
-**Tests.** `TestCherokeeNamesThatDifferByCaseAreEquivalent`.
-
-**Cost.** An apply rule of version 2, and up to four scans for each such letter of a name that is not found at once.
+**What a fix needs.** A corrected `api.FoldName` on servers and devices alike, and a migration of the stored links that renames one of each existing pair.

@@ -58,5 +58,5 @@ func revokeDevice(ctx context.Context, sdk *client.Client, user string, argument
 	if err := sdk.RevokeDevice(ctx, user, arguments[0]); err != nil {
 		return err
 	}
-	return printResult(map[string]string{"id": arguments[0], "user": user}, "Revoked device %s of %s.", arguments[0], user)
+	return printResult(map[string]string{"id": arguments[0], "user": user}, "Revoked device %s of %s. Unless it is this device, that includes the links and devices that it created; `tessera audit` counts them.", arguments[0], user)
 }

@@ -24,7 +24,7 @@ const (
 // fileUpload is the pipeline of a streamed file. The caller's goroutine cuts the
 // body into batches of blocks; other goroutines hash and write each batch, and
 // stage each page once its batches are durable. Memory does not grow with the
-// file, apart from one hash per page.
+// file, apart from its block list.
 type fileUpload struct {
 	service *Service
 	request Request
@@ -39,6 +39,7 @@ type fileUpload struct {
 	mu struct {
 		sync.Mutex
 		pageHashes []block.Hash
+		refsByPage map[block.Hash]block.List
 	}
 }
 
@@ -64,6 +65,7 @@ func getUploadBufferSize(chunking block.Chunking) int64 {
 // uploadFile commits body as the content of operation.
 func (s *Service) uploadFile(ctx context.Context, request Request, operation api.Operation, body Body, chunking block.Chunking) (api.CommitResult, error) {
 	upload := &fileUpload{service: s, request: request, page: new(uploadPage)}
+	upload.mu.refsByPage = map[block.Hash]block.List{}
 	upload.tasks, upload.ctx = errgroup.WithContext(ctx)
 	defer func() { releaseBlocks(upload.batch) }()
 
@@ -99,7 +101,28 @@ func (s *Service) uploadFile(ctx context.Context, request Request, operation api
 			save.proofs.isAttachedByRef[ref] = false
 		}
 	}
-	return save.run(ctx)
+	return upload.commitWithPages(ctx, save)
+}
+
+// commitWithPages runs save after the tasks have ended. It stages each page once more if it is
+// missing, because the purge of another file removes the uncommitted pages that share a block with it.
+func (u *fileUpload) commitWithPages(ctx context.Context, save *save) (api.CommitResult, error) {
+	for {
+		result, err := save.run(ctx)
+		problem, _ := errors.AsType[*api.Problem](err)
+		if problem == nil || len(problem.MissingPages) == 0 || u.mu.refsByPage[problem.MissingPages[0]] == nil {
+			return result, err
+		}
+		save.commit.Pins.IsIncomplete = false
+		for _, hash := range problem.MissingPages {
+			if refs := u.mu.refsByPage[hash]; refs != nil {
+				delete(u.mu.refsByPage, hash)
+				if _, err := u.service.stagePage(ctx, u.request, refs, func(block.Ref) bool { return true }); err != nil {
+					return api.CommitResult{}, err
+				}
+			}
+		}
+	}
 }
 
 // readBody dispatches every batch but the last, and stages every page but the last.
@@ -185,6 +208,9 @@ func (u *fileUpload) stagePage(page *uploadPage) (block.Hash, error) {
 	if err != nil {
 		return block.Hash{}, err
 	}
+	u.mu.Lock()
+	u.mu.refsByPage[refs.PageHash()] = refs
+	u.mu.Unlock()
 	isProven := func(block.Ref) bool { return true }
 	hash, err := u.service.shards.StagePage(u.ctx, u.request.Scope, refs, shard.Pins{Epoch: epoch, IsProven: isProven})
 	if errors.Is(err, shard.ErrStalePins) {

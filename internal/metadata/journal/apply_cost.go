@@ -17,6 +17,9 @@ const (
 	lookupsPerScan       = 4
 	lookupsPerLockCheck  = 8
 	changeBytesPerLookup = 16
+	countBytesPerLookup  = 32
+	// directoryScanCost stands for the tombstones that a scan of a directory may step over.
+	directoryScanCost = 1 << 14
 )
 
 // CodeDeferred is the result of a command that was not executed, because earlier commands had used the
@@ -52,5 +55,6 @@ func (t *transaction) countLookups() int {
 }
 
 func (t *transaction) getApplyCost() int {
-	return t.countLookups() + t.lockIndexCost + t.examinedLockCount*lookupsPerLockCheck + len(t.changedDirectories) + t.changeBytes/changeBytesPerLookup
+	return t.countLookups() + t.lockIndexCost + t.examinedLockCount*lookupsPerLockCheck + len(t.changedDirectories) + t.changeBytes/changeBytesPerLookup +
+		len(t.isDirectoryScanned)*directoryScanCost
 }

@@ -47,7 +47,7 @@ func newCachedState() *cachedState {
 
 // isCacheable excludes every key that DeleteRange or Merge is used on.
 func isCacheable(key []byte) bool {
-	return key[0] == prefixHead || key[0] == prefixMember || key[0] == prefixUserNamespace || key[0] == prefixNode || key[0] == prefixLink || key[0] == prefixSubtreeBound
+	return key[0] == prefixHead || key[0] == prefixMember || key[0] == prefixUserNamespace || key[0] == prefixNode || key[0] == prefixLink || key[0] == prefixChildCounts
 }
 
 // findWay returns the way whose tag matches key, or else an empty or the oldest one.

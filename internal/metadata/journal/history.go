@@ -1,10 +1,8 @@
 package journal
 
 import (
-	"cmp"
 	"iter"
 	"math"
-	"slices"
 	"sort"
 	"strings"
 
@@ -68,36 +66,6 @@ func (s *occupantSearch) visitDirectory(directory *node, path string, window seq
 
 // scanLinkHistory yields each file that has had foldedName in directory, newest first.
 func (v *view) scanLinkHistory(directory *node, foldedName string) iter.Seq2[uint64, seqRange] {
-	spellings := v.listOtherSpellings(directory, foldedName)
-	if len(spellings) == 0 {
-		return v.scanSpellingHistory(directory, foldedName)
-	}
-	type occupancy struct {
-		fileID   uint64
-		lifetime seqRange
-	}
-	var occupancies []occupancy
-	for _, spelling := range append(spellings, foldedName) {
-		for fileID, lifetime := range v.scanSpellingHistory(directory, spelling) {
-			occupancies = append(occupancies, occupancy{fileID, lifetime})
-		}
-	}
-	slices.SortStableFunc(occupancies, func(a, b occupancy) int { return cmp.Compare(b.lifetime.start, a.lifetime.start) })
-	for index := 1; index < len(occupancies); index++ {
-		if occupancies[index].lifetime.end > occupancies[index-1].lifetime.start {
-			return v.scanSpellingHistory(directory, foldedName) // Format version 1 let the spellings coexist, so they are distinct paths.
-		}
-	}
-	return func(yield func(uint64, seqRange) bool) {
-		for _, next := range occupancies {
-			if !yield(next.fileID, next.lifetime) {
-				return
-			}
-		}
-	}
-}
-
-func (v *view) scanSpellingHistory(directory *node, foldedName string) iter.Seq2[uint64, seqRange] {
 	return func(yield func(uint64, seqRange) bool) {
 		link := getRecord[journalpb.Link](v.state, newLinkKey(prefixLink, v.namespace, directory, foldedName))
 		if link != nil && !yield(link.FileId, seqRange{start: link.StartSeq, end: currentSeq}) {

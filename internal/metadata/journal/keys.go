@@ -34,7 +34,7 @@ const (
 	prefixHistory        = 'T' //                                             History
 	prefixPendingPurge   = 'U' // namespace, file ID                          first revision that is not erased
 	prefixAuditRecord    = 'V' // record number                               AuditRecord
-	prefixSubtreeBound   = 'W' // namespace, directory ID, incarnation        depth (4 bytes), path bytes (4), 1 if partial (1)
+	prefixChildCounts    = 'W' // namespace, directory ID, incarnation        childCounts, as varints
 	prefixPurgedBlock    = 'X' // namespace, block hash                       empty; without the hash: the next page hash of the sweep
 	prefixLostBlock      = 'Z' // block hash                                  packed block reference
 )

@@ -127,12 +127,9 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 			results[index] = &journalpb.Result{Refusal: &refusal{Code: string(CodeDeferred)}}
 			continue
 		}
-		m.buffer.lookupCount, m.buffer.usesExactSpelling = 0, batch.FormatVersion == 1
+		m.buffer.lookupCount = 0
 		execution = newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		execution.isVersion1 = batch.FormatVersion == 1
-		if execution.isVersion1 {
-			execution.committedState = &writeBuffer{Reader: m.cache, usesExactSpelling: true}
-		}
 		results[index] = execution.executeCommand()
 		budget.addCost(command.Namespace, execution.getApplyCost())
 		m.buffer.flushWrites(m.cache)

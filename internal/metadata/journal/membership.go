@@ -80,6 +80,7 @@ func (t *transaction) executeSetMember(member *journalpb.SetMember) *refusal {
 func (t *transaction) setMember(user string, role api.Role) *refusal {
 	previousRole := t.getRole(user)
 	if role == previousRole {
+		t.isRedundantRemoval = role == ""
 		return nil
 	}
 	if role == api.RoleOwner {

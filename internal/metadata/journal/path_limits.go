@@ -1,17 +1,14 @@
 package journal
 
 import (
-	"encoding/binary"
-
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
 
-// A directory move rewrites one node, but must not take any descendant beyond the path limits. Each
-// directory therefore stores an upper bound on the paths beneath it. Creations and moves raise the bounds
-// of the ancestors. Only a move for which a bound does not suffice reads the subtree, which lowers the bound.
+// A directory move rewrites one node, but must not take any descendant beyond the path limits.
+// childCounts gives the longest path beneath a directory, except for entries of format version 1, which a move reads.
 
-// maxMeasuredEntries bounds the entries that one commit reads to lower subtree bounds.
+// maxMeasuredEntries bounds the entries of format version 1 that one commit reads.
 const maxMeasuredEntries = 1 << 14
 
 // pathLength measures a relative path. Each name counts with a preceding slash, so lengths add.
@@ -38,58 +35,15 @@ func (e *entry) getPathLength() (length pathLength) {
 	return length
 }
 
-// subtreeBound is at least the length of every path from a directory to its descendants.
+// subtreeBound is the greatest depth and length among the paths from a directory to its descendants.
 type subtreeBound struct {
 	pathLength
 	// isPartial is set if the bound omits descendants of format version 1, which stored no bounds.
 	isPartial bool
 }
 
-// includeChild returns b raised to cover the child with name and its subtree.
-func (b subtreeBound) includeChild(name string, child subtreeBound) subtreeBound {
-	length := child.addName(name)
-	return subtreeBound{pathLength{max(b.depth, length.depth), max(b.bytes, length.bytes)}, b.isPartial || child.isPartial}
-}
-
-func (t *transaction) getSubtreeBound(root *node) subtreeBound {
-	if root.Kind != kindDirectory {
-		return subtreeBound{}
-	}
-	value, found := t.state.Get(newKey(prefixSubtreeBound, t.namespace, root.FileId, root.Incarnation))
-	if !found {
-		return subtreeBound{isPartial: true}
-	}
-	return subtreeBound{pathLength{int(binary.BigEndian.Uint32(value)), int(binary.BigEndian.Uint32(value[4:]))}, value[8] != 0}
-}
-
-func (t *transaction) storeSubtreeBound(directory *node, bound subtreeBound) {
-	value := make([]byte, 9)
-	binary.BigEndian.PutUint32(value, uint32(bound.depth))
-	binary.BigEndian.PutUint32(value[4:], uint32(bound.bytes))
-	if bound.isPartial {
-		value[8] = 1
-	}
-	t.buffer.setValue(newKey(prefixSubtreeBound, t.namespace, directory.FileId, directory.Incarnation), value)
-}
-
-// updateSubtreeBounds makes the bounds of the ancestors cover target after a change with op.
-func (t *transaction) updateSubtreeBounds(target *entry, op api.ChangeOp) {
-	if t.isVersion1 || op != api.ChangeCreate && op != api.ChangeMkdir && op != api.ChangeMove {
-		return
-	}
-	if op == api.ChangeMkdir {
-		t.storeSubtreeBound(target.node, subtreeBound{})
-	}
-	if t.isCreatingParents {
-		return // The entry for which the parents are created raises all their bounds in one pass.
-	}
-	for bound := t.getSubtreeBound(target.node); target.parent != rootEntry; target = target.parent {
-		stored := t.getSubtreeBound(target.parent.node)
-		if bound = stored.includeChild(target.Name, bound); bound == stored {
-			return
-		}
-		t.storeSubtreeBound(target.parent.node, bound)
-	}
+func (b subtreeBound) prependName(name string) subtreeBound {
+	return subtreeBound{b.addName(name), b.isPartial}
 }
 
 // checkDescendantPaths refuses to give directory a path of newLength if that takes a descendant beyond the
@@ -105,60 +59,48 @@ func (t *transaction) checkDescendantPaths(directory *entry, newLength pathLengt
 	return nil
 }
 
-// measureSubtree returns the bound of root. It first recomputes a bound that is partial or exceeds limit.
+// measureSubtree returns the longest path beneath root, or the first that exceeds limit.
 // limit shrinks at each level, which bounds the recursion.
-func (t *transaction) measureSubtree(root *node, limit pathLength) subtreeBound {
-	stored := t.getSubtreeBound(root)
-	if !stored.isPartial && !stored.exceedsLimit(limit) || (pathLength{}).exceedsLimit(limit) {
-		return stored
+func (t *transaction) measureSubtree(root *node, limit pathLength) pathLength {
+	if root.Kind != kindDirectory {
+		return pathLength{}
 	}
-	var measured subtreeBound
-	children, isComplete := t.listCurrentChildren(root)
-	for _, child := range children {
-		childBound := t.measureSubtree(child, limit.subtractLength(pathLength{}.addName(child.Name)))
-		measured, stored = measured.includeChild(child.Name, childBound), stored.includeChild(child.Name, childBound)
-		if measured.exceedsLimit(limit) {
-			return measured
+	counts, _ := t.getChildCounts(root)
+	bound := counts.getBound()
+	if !bound.isPartial {
+		return bound.pathLength
+	}
+	for _, fileID := range t.listChildCandidates(root) {
+		if t.measuredEntryCount++; t.measuredEntryCount > maxMeasuredEntries || bound.exceedsLimit(limit) {
+			break
+		}
+		if child := t.getNode(fileID); child != nil && !child.IsDeleted && child.ParentId == root.FileId && child.ParentIncarnation == root.Incarnation {
+			length := t.measureSubtree(child, limit.subtractLength(pathLength{}.addName(child.Name))).addName(child.Name)
+			bound.depth, bound.bytes = max(bound.depth, length.depth), max(bound.bytes, length.bytes)
 		}
 	}
-	if !isComplete {
-		measured = stored
-	}
-	t.storeSubtreeBound(root, measured)
-	return measured
+	return bound.pathLength
 }
 
-// listCurrentChildren includes the effects of this transaction, which scans do not observe.
-// isComplete is false if the commit has reached maxMeasuredEntries.
-func (t *transaction) listCurrentChildren(directory *node) (children []*node, isComplete bool) {
-	if t.changedIDsByParent == nil {
-		t.changedIDsByParent = map[uint64][]uint64{}
+// listChildCandidates returns the file IDs that directory held before this commit, and those that the commit has changed in it.
+// A commit scans a directory once, because the cost of stepping over tombstones cannot be counted.
+func (t *transaction) listChildCandidates(directory *node) []uint64 {
+	if t.candidateIDsByParent == nil {
+		t.candidateIDsByParent, t.isDirectoryScanned = map[uint64][]uint64{}, map[uint64]bool{}
 	}
 	for ; t.indexedChangeCount < len(t.changes); t.indexedChangeCount++ {
 		change := t.changes[t.indexedChangeCount]
-		t.changedIDsByParent[change.ParentId] = append(t.changedIDsByParent[change.ParentId], change.FileId)
+		t.candidateIDsByParent[change.ParentId] = append(t.candidateIDsByParent[change.ParentId], change.FileId)
 	}
-	addCandidate := func(fileID uint64) bool {
-		if t.measuredEntryCount++; t.measuredEntryCount > maxMeasuredEntries {
-			return false
+	fileIDs := t.candidateIDsByParent[directory.FileId]
+	if !t.isDirectoryScanned[directory.FileId] && t.scannedLinkCount < maxMeasuredEntries {
+		for _, value := range scanPrefix(t.state, newLinkKey(prefixLink, t.namespace, directory, "")) {
+			fileIDs = append(fileIDs, decodeRecord[journalpb.Link](value).FileId)
+			if t.scannedLinkCount++; t.scannedLinkCount == maxMeasuredEntries {
+				break
+			}
 		}
-		if child := t.getNode(fileID); child != nil && !child.IsDeleted && child.ParentId == directory.FileId && child.ParentIncarnation == directory.Incarnation {
-			children = append(children, child)
-		}
-		return true
+		t.candidateIDsByParent[directory.FileId], t.isDirectoryScanned[directory.FileId] = fileIDs, true
 	}
-	for _, fileID := range t.changedIDsByParent[directory.FileId] {
-		if !addCandidate(fileID) {
-			return children, false
-		}
-	}
-	if t.measuredEntryCount > maxMeasuredEntries {
-		return children, false
-	}
-	for _, value := range scanPrefix(t.state, newLinkKey(prefixLink, t.namespace, directory, "")) {
-		if !addCandidate(decodeRecord[journalpb.Link](value).FileId) {
-			return children, false
-		}
-	}
-	return children, true
+	return fileIDs
 }

@@ -40,7 +40,7 @@ func (t *transaction) finishRevision(target *entry, op api.ChangeOp) *wire.Chang
 	target.User, target.Device = t.command.User, t.command.Device
 	t.storeNode(newKey(prefixNode, t.namespace, target.FileId), target.node)
 	t.invalidateAncestor(target.FileId)
-	t.updateSubtreeBounds(target, op)
+	t.countLinkedEntry(target, op)
 	if op == api.ChangeDelete {
 		t.buffer.setValue(newKey(prefixDeletion, t.namespace, target.Revision, target.FileId), nil)
 	}
@@ -79,7 +79,9 @@ func (t *transaction) linkEntry(target, parent *entry, name string) *refusal {
 func (t *transaction) unlinkEntry(target *entry) {
 	foldedName := api.FoldName(target.Name)
 	key := newLinkKey(prefixLink, t.namespace, target.parent.node, foldedName)
-	if link := getRecord[journalpb.Link](t.state, key); link != nil && link.StartSeq != t.getNextSeq() {
+	link := getRecord[journalpb.Link](t.state, key)
+	t.uncountEntry(target, link.GetStartSeq())
+	if link != nil && link.StartSeq != t.getNextSeq() {
 		t.buffer.setRecord(appendInteger(newOldLinkPrefix(t.namespace, target.parent.node, foldedName), t.getNextSeq()), link)
 	}
 	t.buffer.deleteKey(key)

@@ -36,9 +36,12 @@ type transaction struct {
 	lockIndexCost int
 	// committedState is nil until getCommittedView is called.
 	committedState *writeBuffer
-	// changedIDsByParent indexes the first indexedChangeCount changes.
-	changedIDsByParent                     map[uint64][]uint64
-	indexedChangeCount, measuredEntryCount int
+	// candidateIDsByParent indexes the first indexedChangeCount changes, and the links of the scanned directories.
+	candidateIDsByParent                                     map[uint64][]uint64
+	isDirectoryScanned                                       map[uint64]bool
+	indexedChangeCount, scannedLinkCount, measuredEntryCount int
+	// isRedundantRemoval is set if the command removes a user who is not a member.
+	isRedundantRemoval bool
 	// isCreatingParents is set while createParents creates directories.
 	isCreatingParents bool
 	// The next two fields serve markPurgedBlock.

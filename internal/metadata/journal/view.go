@@ -145,16 +145,11 @@ func (v *view) findChild(directory *entry, name string) *entry {
 	if !directory.isDirectory() {
 		return nil
 	}
-	foldedName := api.FoldName(name)
-	if link := v.findLink(directory.node, foldedName); link != nil {
-		return v.getChild(directory, link.FileId)
+	link := v.findLink(directory.node, api.FoldName(name))
+	if link == nil {
+		return nil
 	}
-	for _, spelling := range v.listOtherSpellings(directory.node, foldedName) {
-		if link := v.findLink(directory.node, spelling); link != nil {
-			return v.getChild(directory, link.FileId)
-		}
-	}
-	return nil
+	return v.getChild(directory, link.FileId)
 }
 
 // getChild returns the node that a link of directory names. It is nil only after a storage error.

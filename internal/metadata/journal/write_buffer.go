@@ -33,8 +33,6 @@ type writeBuffer struct {
 	// lookupCount measures the reads; see maxCommitLookups.
 	lookupCount int
 	ancestors   ancestorCache
-	// usesExactSpelling is set for a command of format version 1; see listOtherSpellings.
-	usesExactSpelling bool
 	// lastParents is used only by views that observe no buffered writes.
 	lastParents *formerParents
 }

@@ -13,7 +13,8 @@ async function showInvitation(user) {
 }
 
 export function createDevicesView([user = session.identity.user]) {
-  const confirmRevocation = (device) => openConfirmation(`Revoke ${device.name}?`, 'The device loses access within 5 seconds.', 'Revoke',
+  const confirmRevocation = (device) => openConfirmation(`Revoke ${device.name}?`,
+    'The device loses access within 5 seconds. So do the share links that it created and the devices that it signed in, except for this browser.', 'Revoke',
     () => sendRequest('DELETE', formatUserURL(user, `/devices/${device.id}`)).then(table.refresh));
   const table = createTable({
     headings: ['Name', 'Signed in', 'Expires', ''],
