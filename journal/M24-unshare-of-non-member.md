@@ -10,4 +10,4 @@
 
 **Tests.** `TestRemovalOfANonMemberIsNotAudited`.
 
-**Cost.** An apply rule of version 2.
+**Cost.** One field of the command, so that logged commands replay as they did.

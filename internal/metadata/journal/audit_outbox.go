@@ -14,7 +14,7 @@ const maxListedAuditRecords = 256
 func (t *transaction) isAudited() bool {
 	switch t.command.Action.(type) {
 	case *journalpb.Command_SetMember, *journalpb.Command_Purge:
-		return !t.isRedundantRemoval || t.isVersion1
+		return !t.isRedundantRemoval || !t.command.GetSetMember().GetOmitsRedundantAudit()
 	case *journalpb.Command_ReleaseLock:
 		return t.result.Lock != nil && t.result.Lock.User != t.command.User
 	}

@@ -73,9 +73,9 @@ func TestDeletingAFileOfVersion1DoesNotUncountAnother(t *testing.T) {
 }
 
 func TestRemovalOfANonMemberIsNotAudited(t *testing.T) {
-	for version, expectedCount := range map[uint32]int{1: 1, 2: 0} {
-		f := newBatchFixture(t, version)
-		removal := &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: "ann"}}
+	for omitsAudit, expectedCount := range map[bool]int{false: 1, true: 0} {
+		f := newBatchFixture(t, FormatVersion)
+		removal := &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: "ann", OmitsRedundantAudit: omitsAudit}}
 		require.Nil(t, f.applyCommands(&journalpb.Command{Namespace: 1, User: "ana", Action: removal})[0].Refusal)
 		require.Len(t, AnswerQuery(f.state, &journalpb.Query{Type: journalpb.Query_LIST_AUDIT_RECORDS}).AuditRecords, expectedCount)
 	}

@@ -138,7 +138,7 @@ func (c *Client) RemoveMember(ctx context.Context, scope Scope, user string) err
 func (c *Client) changeMember(ctx context.Context, scope Scope, user string, role api.Role) error {
 	command := scope.newCommand(scope.IdempotencyKey)
 	command.RequestDigest = computeRequestDigest([]byte("member:" + string(role) + ":" + user))
-	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role)}}
+	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), OmitsRedundantAudit: true}}
 	_, err := c.executeInNamespace(ctx, command)
 	return err
 }

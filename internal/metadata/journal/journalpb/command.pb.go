@@ -911,13 +911,14 @@ func (x *CreateNamespace) GetName() string {
 }
 
 type SetMember struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	User              string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Role              string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`                                                       // Empty removes the member.
-	KeepsExistingRole bool                   `protobuf:"varint,3,opt,name=keeps_existing_role,json=keepsExistingRole,proto3" json:"keeps_existing_role,omitempty"` // role then applies only to a user who is not a member.
-	ExpectedRole      *string                `protobuf:"bytes,4,opt,name=expected_role,json=expectedRole,proto3,oneof" json:"expected_role,omitempty"`             // If set, the user's current role must equal it. Empty means no member.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	User                string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Role                string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`                                                             // Empty removes the member.
+	KeepsExistingRole   bool                   `protobuf:"varint,3,opt,name=keeps_existing_role,json=keepsExistingRole,proto3" json:"keeps_existing_role,omitempty"`       // role then applies only to a user who is not a member.
+	ExpectedRole        *string                `protobuf:"bytes,4,opt,name=expected_role,json=expectedRole,proto3,oneof" json:"expected_role,omitempty"`                   // If set, the user's current role must equal it. Empty means no member.
+	OmitsRedundantAudit bool                   `protobuf:"varint,5,opt,name=omits_redundant_audit,json=omitsRedundantAudit,proto3" json:"omits_redundant_audit,omitempty"` // The removal of a non-member then has no audit record.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SetMember) Reset() {
@@ -976,6 +977,13 @@ func (x *SetMember) GetExpectedRole() string {
 		return *x.ExpectedRole
 	}
 	return ""
+}
+
+func (x *SetMember) GetOmitsRedundantAudit() bool {
+	if x != nil {
+		return x.OmitsRedundantAudit
+	}
+	return false
 }
 
 type AcquireLock struct {
@@ -1803,12 +1811,13 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"%\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9f\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd3\x01\n" +
 	"\tSetMember\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12.\n" +
 	"\x13keeps_existing_role\x18\x03 \x01(\bR\x11keepsExistingRole\x12(\n" +
-	"\rexpected_role\x18\x04 \x01(\tH\x00R\fexpectedRole\x88\x01\x01B\x10\n" +
+	"\rexpected_role\x18\x04 \x01(\tH\x00R\fexpectedRole\x88\x01\x01\x122\n" +
+	"\x15omits_redundant_audit\x18\x05 \x01(\bR\x13omitsRedundantAuditB\x10\n" +
 	"\x0e_expected_role\":\n" +
 	"\vAcquireLock\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
