@@ -31,8 +31,8 @@ const (
 var maxRate = settings.Bytes("backup.max_rate", 64<<20,
 	"Uncompressed metadata that each metadata node reads per second for backups. 0 removes the limit.")
 
-// HandleRequests makes a metadata node serve exports and imports of its groups.
-func HandleRequests(runtime *node.Runtime, host *multiraft.Host) {
+// HandleRequests makes a metadata node serve exports and imports of its groups. An export scans the result of redactState.
+func HandleRequests(runtime *node.Runtime, host *multiraft.Host, redactState func(group uint32, state kv.Reader) kv.Reader) {
 	var limiter settings.Limiter
 	exportedBytes := promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tessera_backup_exported_bytes_total", Help: "Uncompressed metadata that this node has read for backups.",
@@ -43,7 +43,7 @@ func HandleRequests(runtime *node.Runtime, host *multiraft.Host) {
 		defer cancel()
 		err := sendOutput(ctx, send, func(output io.Writer) error {
 			return group.ReadLong(ctx, func(state kv.Reader) error {
-				return writeGroup(output, request.Group, state, func(byteCount int) error {
+				return writeGroup(output, request.Group, redactState(request.Group, state), func(byteCount int) error {
 					exportedBytes.Add(float64(byteCount))
 					return limiter.Wait(ctx, byteCount, func() int64 { return maxRate.Get(runtime.Settings) })
 				})

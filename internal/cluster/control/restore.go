@@ -40,6 +40,7 @@ func ReadStoredMap(stored kv.Reader) (*clustermap.Map, error) {
 // metadata, a new history ID, which it returns, and garbage collection suspended.
 func InitializeFromBackup(ctx context.Context, router *route.Router, backedUp, metadata *clustermap.Map, backupID string) (historyID string, err error) {
 	first := newDraft(backedUp, time.Now())
+	first.Secret = clustermap.NewSecret()
 	maps.DeleteFunc(first.Nodes, func(_ string, node *clustermap.Node) bool {
 		return node.Role != clustermap.RoleStorage && node.State != placement.Removed
 	})

@@ -135,7 +135,7 @@ func (h namespaceEndpoints) removeMember(ctx context.Context, call *call) error 
 	if _, err := h.accounts.GetUser(ctx, user); err != nil {
 		return err
 	}
-	if err := h.shards.RemoveMember(ctx, call.scope, user); err != nil {
+	if err := h.shards.RemoveCurrentMember(ctx, call.scope, user); err != nil {
 		return err
 	}
 	h.files.ForgetEditor(call.scope.Namespace, user)

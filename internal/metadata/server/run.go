@@ -56,7 +56,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.controlClient.AddStatsSource(s.reportSlowNodes)
 	s.controlClient.HandleRelayRequests()
 	s.controlService.HandleJobQueries()
-	backup.HandleRequests(runtime, s.host)
+	backup.HandleRequests(runtime, s.host, control.OmitSecret)
 	route.HandleForwardRequests(runtime.Server, runtime.NewPool(), s.host.ListPeerAddresses, slices.Concat(shard.ForwardedMethods, control.ForwardedMethods))
 	route.HandleProbes(runtime.Server, s.listLeaders)
 	rpc.HandleUnary(runtime.Server, methodCreateGroups, s.createGroups)

@@ -102,7 +102,7 @@ func (c *Client) SetMember(ctx context.Context, scope Scope, user string, role a
 	if role == "" {
 		return api.NewProblem(api.CodeInvalidRequest, "role is empty, expected owner, editor or viewer")
 	}
-	return c.changeMember(ctx, scope, user, role)
+	return c.changeMember(ctx, scope, user, role, false)
 }
 
 // SetExpectedMember is SetMember that gives api.CodeInvalidState unless user has expectedRole, which may be api.NoRole.
@@ -132,13 +132,18 @@ func (c *Client) AddMember(ctx context.Context, scope Scope, user string, role a
 // RemoveMember ends the membership of user, if any. An owner may remove anyone
 // but the last owner, and other members may remove themselves.
 func (c *Client) RemoveMember(ctx context.Context, scope Scope, user string) error {
-	return c.changeMember(ctx, scope, user, "")
+	return c.changeMember(ctx, scope, user, "", false)
 }
 
-func (c *Client) changeMember(ctx context.Context, scope Scope, user string, role api.Role) error {
+// RemoveCurrentMember is RemoveMember that adds an audit record only if user is a member.
+func (c *Client) RemoveCurrentMember(ctx context.Context, scope Scope, user string) error {
+	return c.changeMember(ctx, scope, user, "", true)
+}
+
+func (c *Client) changeMember(ctx context.Context, scope Scope, user string, role api.Role, omitsRedundantAudit bool) error {
 	command := scope.newCommand(scope.IdempotencyKey)
 	command.RequestDigest = computeRequestDigest([]byte("member:" + string(role) + ":" + user))
-	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), OmitsRedundantAudit: true}}
+	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), OmitsRedundantAudit: omitsRedundantAudit}}
 	_, err := c.executeInNamespace(ctx, command)
 	return err
 }
