@@ -1,6 +1,7 @@
 package syncsim
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -33,6 +34,16 @@ func TestNewerDeliveryWithNewInodesIsNoBackup(t *testing.T) {
 	ana.restoreFiles(files, w.now.Add(-time.Hour))
 	ana.startClient()
 	require.Equal(t, files, w.requireConvergence())
+}
+
+func TestIndexOfAShapefileNeedsNoRead(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	w.startWithFiles(snapshot{"sites.shp": "r1", "sites.shx": "r1"})
+	for turn := range 3 {
+		w.devices[turn%2].editFile("sites.shp", fmt.Sprint("turn ", turn))
+		w.devices[turn%2].writeFile("sites.shx", fmt.Sprint("turn ", turn))
+		require.Len(t, w.requireConvergence(), 2)
+	}
 }
 
 func TestLockFileOfASiblingMakesNoSaveStale(t *testing.T) {

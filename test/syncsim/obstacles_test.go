@@ -29,6 +29,17 @@ func TestUnavailableSaveDoesNotStopIncomingChanges(t *testing.T) {
 	require.Equal(t, snapshot{"cut": "r2", "delivered/notes": "r1"}, w.requireConvergence())
 }
 
+func TestEngineIsNotSettledWhileASiblingMayNeedIt(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 1)
+	ana := w.devices[0]
+	ana.siblings = engine.NewSiblings([]api.NamespaceID{w.namespace, w.namespace + 1})
+	ana.startClient()
+	w.runFor(time.Second)
+	require.False(t, ana.engine.IsSettled())
+	ana.siblings.StopEngine(w.namespace + 1)
+	require.True(t, ana.engine.IsSettled())
+}
+
 func TestMoveBetweenDirectoriesOfOneProcessWaitsForItsDestination(t *testing.T) {
 	for name, delayCommit := range map[string]func(archive *world, destination *device){
 		"stalled": nil,
@@ -45,9 +56,13 @@ func TestMoveBetweenDirectoriesOfOneProcessWaitsForItsDestination(t *testing.T) 
 			archive, _ := newSimulatedWorld(t, 2)
 			archive.namespace++
 			siblings := engine.NewSiblings([]api.NamespaceID{films.namespace, archive.namespace})
-			films.devices[0].siblings, archive.devices[0].siblings = siblings, siblings
 			source, _ := films.startWithFiles(snapshot{"master.mov": "r1"})
 			destination, _ := archive.startWithFiles(nil)
+			source.siblings, destination.siblings = siblings, siblings
+			for _, current := range []*device{source, destination} {
+				current.restartClient()
+				current.world.runFor(time.Second)
+			}
 			source.removeEntry("master.mov")
 			destination.writeFile("master.mov", "r1") // The first file of each volume has the same identity.
 			runBoth := func(isStalled bool) {

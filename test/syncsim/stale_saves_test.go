@@ -27,6 +27,16 @@ func TestEveryKindOfStaleSaveIsAConflict(t *testing.T) {
 			w.runFor(time.Second)
 			ben.removeEntry("talk.old")
 		}},
+		"renamed member": {"talk.key/index", func(_ *world, ben *device) {
+			ben.writeFile("talk.key/index-2", "ben")
+			ben.removeEntry("talk.key/index")
+		}},
+		"late removal of a backup": {"talk.key/index", func(w *world, ben *device) {
+			ben.moveEntry("talk.key", "talk~.key")
+			ben.writeFile("talk.key/index", "ben")
+			w.runFor(8 * time.Second)
+			ben.removeEntry("talk~.key")
+		}},
 		"package replacement": {"talk.key/index", func(w *world, ben *device) { writeTemporaryPackage(w, ben); ben.moveEntry("talk.tmp", "talk.key") }},
 		"slow recreation": {"poster", func(w *world, ben *device) {
 			ben.removeEntry("poster")

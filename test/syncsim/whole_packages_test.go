@@ -54,4 +54,8 @@ func TestConflictCopyOfAPackageHasTheMembersThatItsDeviceExcludes(t *testing.T) 
 	copyName := formatCopyName("deck", "ben", ".key")
 	require.Subset(t, w.readServer(), snapshot{copyName + "/index": "ben", copyName + "/media/clip": "r1"})
 	require.NotContains(t, ben.takeSnapshot("."), copyName+"/media")
+	ben.writeFile(copyName+"/media/notes", "secret")
+	ben.moveEntry(copyName, "mine.key")
+	w.runUntilSynced()
+	require.NotContains(t, w.readServer(), "mine.key/media/notes")
 }

@@ -182,8 +182,12 @@ func (l *linuxRoot) RemoveDirectory(directoryPath string) error {
 }
 
 func (l *linuxRoot) SetModifiedTime(filePath string, modifiedTime int64) error {
-	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(modifiedTime)}
 	return l.runInParent("utimensat", filePath, func(parent int, name string) error {
+		var stat unix.Stat_t // libfuse 2 ignores a call with UTIME_OMIT, and reports success.
+		if err := unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return err
+		}
+		times := []unix.Timespec{stat.Atim, unix.NsecToTimespec(modifiedTime)}
 		return unix.UtimesNanoAt(parent, name, times, unix.AT_SYMLINK_NOFOLLOW)
 	})
 }

@@ -118,6 +118,7 @@ func (r *conflictResolver) transferToCopy(node, conflictCopy *tree.Node, locatio
 		}
 	}
 	r.usage.recordDisplacedEditor(node.Local.Location, location, node.Kind)
+	r.excludeInCopy(node, location)
 	r.permissions.restoreCopyPermissions(node, location)
 	entry := node.Local.WithLocation(location)
 	conflictCopy.Fingerprint = node.Fingerprint

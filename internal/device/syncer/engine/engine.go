@@ -255,7 +255,7 @@ func (e *Engine) releaseIdleResources() {
 
 // IsSettled reports whether no work remains that will complete without an outside event.
 func (e *Engine) IsSettled() bool {
-	if len(e.jobs.running) > 0 || e.hasChanges() {
+	if len(e.jobs.running) > 0 || e.hasChanges() || e.config.Siblings.mayNeedAnswer(e.config.Namespace) {
 		return false
 	}
 	if e.local.pauseError != nil || e.remote.offlineError != nil {

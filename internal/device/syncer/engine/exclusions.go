@@ -90,6 +90,17 @@ func (s *pathSelection) addExclusion(excludedPath string) {
 	}
 }
 
+// excludeInCopy gives the conflict copy at location the exclusions beneath the package node, so that they follow its renames.
+func (d *syncedDirectory) excludeInCopy(node *tree.Node, location tree.Location) {
+	copyPath := location.GetPath(tree.Local)
+	added, _ := ignore.MoveExclusions(d.config.ExcludedPaths, node.GetPath(tree.Local), copyPath)
+	for _, excludedPath := range added {
+		if node.IsDirectory() && excludedPath != copyPath && !d.scanner.Rules.HasExclusion(excludedPath) {
+			d.scanner.AddExclusion(excludedPath)
+		}
+	}
+}
+
 // isTrackedLocally reports whether the remote entry at remotePath has a local one. An exclusion has then not yet applied to it.
 func (s *pathSelection) isTrackedLocally(remotePath string) bool {
 	node := s.trees.Root()

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -32,13 +34,38 @@ func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
 		c.forgetLocalDeletions(c.trees.ListSubtree(tree.Remote, document))
 		return true
 	}
+	c.recordUnreadDeparture(document)
+	return false
+}
+
+// recordBackupRename precedes the move of document. An entry that has taken its path is then listed as its conflict.
+func (c *saveChecker) recordBackupRename(document *tree.Node) {
+	if hasUnreadRevision(document) && document.Remote.Parent.Local != nil {
+		if successor := c.trees.FindChild(tree.Local, document.Remote.Location); successor != nil && successor != document && successor.Kind == document.Kind {
+			c.recordUnreadDeparture(document)
+		}
+	}
+}
+
+// checkReplacedMembers returns errStaleSave if a save both adds and deletes files of an unread package. It cancels the deletions, so the package conflicts.
+func (c *saveChecker) checkReplacedMembers(document *tree.Node, members []*tree.Node) error {
+	isAdded := func(member *tree.Node) bool {
+		return member.Kind == localfs.KindFile && member.Local != nil && member.Synced == nil
+	}
+	if !hasUnreadRevision(document) || !slices.ContainsFunc(members, isAdded) || !slices.ContainsFunc(members, (*tree.Node).IsDeletedLocally) {
+		return nil
+	}
+	c.forgetLocalDeletions(members)
+	return errStaleSave
+}
+
+func (c *saveChecker) recordUnreadDeparture(document *tree.Node) {
 	now := c.config.Now()
 	if now.Sub(c.lastDeletionTime) > maxRecreationDelay {
 		clear(c.unreadDeletions)
 	}
 	c.lastDeletionTime = now
 	c.unreadDeletions[document.Remote.GetPath(tree.Local)] = unreadDeletion{document.FileID, now}
-	return false
 }
 
 // linkRecreatedDocument precedes the commit of node. If the deletion was committed first, node is listed as its conflict.

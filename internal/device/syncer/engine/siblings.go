@@ -19,7 +19,7 @@ type Siblings struct {
 }
 
 type sibling struct {
-	isStopped bool
+	hasScanned, isStopped bool
 	// identities are all that each uncommitted local entry has had. Hard links share one, so they are counted.
 	identities     map[*tree.Node][]uint64
 	identityCounts map[uint64]int
@@ -79,9 +79,19 @@ func (s *Siblings) listQueries(namespace api.NamespaceID, now time.Time) (querie
 	return queries
 }
 
+// mayNeedAnswer reports whether another engine has an unanswered query, or has yet to scan.
+func (s *Siblings) mayNeedAnswer(namespace api.NamespaceID) (isAwaited bool) {
+	s.withSibling(namespace, func(own *sibling) {
+		for _, other := range s.engines {
+			isAwaited = isAwaited || other != own && !other.hasScanned && !other.isStopped
+		}
+	})
+	return isAwaited || len(s.listQueries(namespace, never)) > 0
+}
+
 // answerQueries follows that scan.
 func (s *Siblings) answerQueries(namespace api.NamespaceID, queries []*siblingQuery, findOmittedPaths func(identities []uint64) map[uint64]string) {
-	if len(queries) == 0 {
+	if s.withSibling(namespace, func(own *sibling) { own.hasScanned = true }); len(queries) == 0 {
 		return
 	}
 	identities := make([]uint64, len(queries))

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -63,6 +64,9 @@ func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, member
 		}
 	}
 	if document.IsDirectory() {
+		if err := c.checkReplacedMembers(document, members); err != nil {
+			return err
+		}
 		c.advanceBase(document, members)
 		return nil
 	}
@@ -83,8 +87,8 @@ func (c *saveChecker) advanceBase(document *tree.Node, members []*tree.Node) {
 }
 
 func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.Node) (bool, error) {
-	// A log is rewritten without being read.
-	if !isRewritten(member) || names.IsDatabaseLog(member.Local.Name) {
+	// A log, and the index of a shapefile, are rewritten without being read.
+	if !isRewritten(member) || names.IsDatabaseLog(member.Local.Name) || path.Ext(member.Local.Name) == ".shx" {
 		return false, nil
 	}
 	if !document.IsDirectory() {
