@@ -104,7 +104,8 @@ func (d *device) startClient() {
 			}
 			return err
 		},
-		StartJob: func(job func()) { d.jobs = append(d.jobs, job) },
+		StoreOnlyPaths: func(onlyPaths []string) error { d.options.OnlyPaths = onlyPaths; return nil },
+		StartJob:       func(job func()) { d.jobs = append(d.jobs, job) },
 	}, inbox)
 	require.NoError(d.world.t, err)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 )
 
 func TestSuccessorOfADirectoryWithIgnoredFilesArrives(t *testing.T) {
@@ -30,6 +32,24 @@ func TestDirectoryThatAnIgnoredFileKeepsIsNoChangeOfItsPackage(t *testing.T) {
 	w.runFor(time.Minute)
 	require.Equal(t, "r2", ana.readFile("deck.key/index"))
 	require.Empty(t, w.listConflicts())
+}
+
+func TestOmittedFilesStayOmittedWhenAColleagueReplacesTheirDirectory(t *testing.T) {
+	for name, selection := range map[string]engine.Options{"exclude": {ExcludedPaths: []string{"export/private"}}, "only": {OnlyPaths: []string{"export/cut", "new"}}} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := newSimulatedWorld(t, 2)
+			w.devices[1].options.ExcludedPaths, w.devices[1].options.OnlyPaths = selection.ExcludedPaths, selection.OnlyPaths
+			ana, ben := w.startWithFiles(snapshot{"export/cut": "r1", "new/cut": "r2"})
+			ben.writeFile("export/private/contract", "secret")
+			ana.moveEntry("new", "export")
+			w.runFor(20 * time.Second)
+			ana.moveEntry("export", "final")
+			w.runFor(20 * time.Second)
+			require.Equal(t, snapshot{"final": directoryMarker, "final/cut": "r2"}, w.readServer())
+			require.Equal(t, "r2", ben.readFile("final/cut"))
+			requireContent(t, ben.takeSnapshot("."), "secret")
+		})
+	}
 }
 
 func TestOnlyAnAppleDoubleFileWithResourcesKeepsItsDirectory(t *testing.T) {

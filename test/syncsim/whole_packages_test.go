@@ -2,6 +2,7 @@ package syncsim
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,5 +58,5 @@ func TestConflictCopyOfAPackageHasTheMembersThatItsDeviceExcludes(t *testing.T) 
 	ben.writeFile(copyName+"/media/notes", "secret")
 	ben.moveEntry(copyName, "mine.key")
 	w.runUntilSynced()
-	require.NotContains(t, w.readServer(), "mine.key/media/notes")
+	require.NotContains(t, slices.Collect(maps.Values(w.readServer())), "secret")
 }

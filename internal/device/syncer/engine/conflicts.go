@@ -180,6 +180,7 @@ func (r *conflictResolver) giveConflictName(node *tree.Node, cause string) error
 		}
 	}
 	location := r.copies.findConflictLocation(node.Local.Location)
+	r.excludeInCopy(node, location)
 	if err := r.disk.renameEntry(node, location); err != nil {
 		return err
 	}

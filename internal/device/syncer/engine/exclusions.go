@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -62,12 +63,34 @@ func (s *pathSelection) followOnlyPaths(move api.Change) error {
 		return names.IsTemporaryName(path.Base(oldPath)) && slices.Contains(replaced, onlyPath) || slices.Contains(added, onlyPath)
 	})
 	onlyPaths = append(onlyPaths, added...)
+	for _, addedPath := range added {
+		s.excludeUnselected(addedPath, s.scanner.Rules.WithOnlyPaths(onlyPaths))
+	}
+	if s.saveError != nil {
+		return s.saveError
+	}
 	if err := s.config.StoreOnlyPaths(onlyPaths); err != nil {
 		return err
 	}
 	s.config.OnlyPaths = onlyPaths
 	s.applySelection()
 	return nil
+}
+
+// excludeUnselected keeps leaving out the entries on disk, at or beneath entryPath, that nextRules would include. No user has selected them.
+func (s *pathSelection) excludeUnselected(entryPath string, nextRules ignore.Rules) {
+	info, err := s.config.Filesystem.Stat(entryPath)
+	switch isDirectory := info.Kind == localfs.KindDirectory; {
+	case err != nil || nextRules.IsIgnored(entryPath, isDirectory):
+	case s.scanner.Rules.IsIgnored(entryPath, isDirectory):
+		s.addExclusion(entryPath)
+		s.addNotice(entryPath, "stays excluded, although another device has moved a selected entry to its path")
+	case isDirectory:
+		entries, _ := s.config.Filesystem.ReadDirectory(entryPath) // The scan reports the error.
+		for _, entry := range entries {
+			s.excludeUnselected(entryPath+"/"+entry.Name, nextRules)
+		}
+	}
 }
 
 func (s *pathSelection) setSelection(excludedPaths, onlyPaths []string) {
@@ -90,7 +113,7 @@ func (s *pathSelection) addExclusion(excludedPath string) {
 	}
 }
 
-// excludeInCopy gives the conflict copy at location the exclusions beneath the package node, so that they follow its renames.
+// excludeInCopy gives location, to which the engine moves the directory node aside, exclusions of its own.
 func (d *syncedDirectory) excludeInCopy(node *tree.Node, location tree.Location) {
 	copyPath := location.GetPath(tree.Local)
 	added, _ := ignore.MoveExclusions(d.config.ExcludedPaths, node.GetPath(tree.Local), copyPath)

@@ -325,7 +325,9 @@ func (w *diskWriter) vacateForSuccessor(leftover *tree.Node) {
 	for successor := range w.trees.FindOccupants(tree.Remote, leftover.Local.Location) {
 		if (!successor.IsDirectory() || successor.Local != nil) && !w.isExcluded(successor) && !slices.ContainsFunc(w.trees.ListSubtree(tree.Local, leftover), isPending) {
 			formatName := func(attempt int) string { return names.FormatRecoveredName(leftover.Local.Name, attempt) }
-			_ = w.moveLocal(leftover, w.findFreeLocation(leftover.Local.Parent, formatName)) // The retry of the removal repeats it.
+			location := w.findFreeLocation(leftover.Local.Parent, formatName)
+			w.excludeInCopy(leftover, location)
+			_ = w.moveLocal(leftover, location) // The retry of the removal repeats it.
 			return
 		}
 	}
