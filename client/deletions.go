@@ -54,33 +54,30 @@ func (c *Client) findLastDeletion(ctx context.Context, namespace api.NamespaceID
 	return last, nil
 }
 
-// listEarlierParts returns, newest first, the deletions beneath the directory of last that belong to
+// listEarlierParts returns, newest first, the deletions beneath the directory of last that may belong to
 // the same recursive deletion. A sync client commits those while the deletion is in progress.
-func (p *RestorePlan) listEarlierParts(ctx context.Context, last deletion) (parts []deletion, err error) {
+func (p *RestorePlan) listEarlierParts(ctx context.Context, last deletion) (parts []deletion, deviceID string, err error) {
 	var earliest api.JournalEntry
 	for endSeq := last.seq; endSeq > 0; {
 		entries, err := p.readJournalRange(ctx, endSeq-min(endSeq, api.DefaultListLimit), endSeq)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		for _, entry := range slices.Backward(entries) {
 			if endSeq = entry.Seq - 1; entry.Seq == last.seq {
 				earliest = entry
 			}
 			if earliest.Time.Sub(entry.Time) > maxDeletionPause {
-				return p.statParts(ctx, parts)
+				return parts, earliest.Device, nil
 			}
 			for _, change := range slices.Backward(entry.Changes) {
-				if change.FileID == last.entry.FileID && change.Op == api.ChangeMkdir {
-					return p.statParts(ctx, parts) // Earlier deletions were in another directory with this path.
-				}
 				if entry.Device == earliest.Device && change.Op == api.ChangeDelete && change.FileID != last.entry.FileID && isAtOrBeneath(change.Path, last.entry.Path) {
 					parts, earliest = append(parts, deletion{api.FileInfo{FileState: change.FileState}, entry.Seq}), entry
 				}
 			}
 		}
 	}
-	return p.statParts(ctx, parts)
+	return parts, earliest.Device, nil
 }
 
 // readJournalRange returns the entries after afterSeq, up to endSeq.

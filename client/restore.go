@@ -46,6 +46,10 @@ type RestorePlan struct {
 	Changes []RestoreChange `json:"changes"`
 	// Locks are those of other users that prevent changes.
 	Locks []api.Lock `json:"locks"`
+	// EarlierCount is the number of Changes that undo earlier commits of the same recursive deletion.
+	EarlierCount int `json:"earlier_count,omitempty"`
+	// OmittedPaths stay deleted, because another version of the file, database or package exists.
+	OmittedPaths []string `json:"omitted_paths,omitempty"`
 
 	client              *Client
 	namespace           api.NamespaceID

@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 )
@@ -21,6 +23,7 @@ func (p *RestorePlan) LimitToDevice(ctx context.Context, deviceID string) error 
 		for _, entry := range page.Entries {
 			if cursor.Seq = entry.Seq; entry.Device == deviceID {
 				hasCommitted = true
+				others.followMoves(entry.Changes)
 			} else {
 				others.addChanges(entry.Changes)
 			}
@@ -49,9 +52,34 @@ func (c changedPaths) addChanges(changes []api.Change) {
 			continue
 		}
 		for _, changedPath := range [...]string{api.FoldName(change.Path), api.FoldName(change.OldPath)} {
-			c.entries[changedPath] = c.entries[changedPath] || change.Op != api.ChangeMkdir
-			for ancestor := path.Dir(changedPath); ancestor != "." && !c.ancestors[ancestor]; ancestor = path.Dir(ancestor) {
-				c.ancestors[ancestor] = true
+			c.addPath(changedPath, change.Op != api.ChangeMkdir)
+		}
+	}
+}
+
+func (c changedPaths) addPath(changedPath string, coversSubtree bool) {
+	c.entries[changedPath] = c.entries[changedPath] || coversSubtree
+	for ancestor := path.Dir(changedPath); ancestor != "." && !c.ancestors[ancestor]; ancestor = path.Dir(ancestor) {
+		c.ancestors[ancestor] = true
+	}
+}
+
+// followMoves adds the paths to which changes move the recorded ones.
+func (c changedPaths) followMoves(changes []api.Change) {
+	for _, change := range changes {
+		if change.OldPath == "" {
+			continue
+		}
+		oldPath, newPath := api.FoldName(change.OldPath), api.FoldName(change.Path)
+		if coversSubtree, isChanged := c.entries[oldPath]; isChanged {
+			c.addPath(newPath, coversSubtree)
+		}
+		if !c.ancestors[oldPath] {
+			continue
+		}
+		for changedPath, coversSubtree := range maps.Clone(c.entries) {
+			if suffix, isBeneath := strings.CutPrefix(changedPath, oldPath+"/"); isBeneath {
+				c.addPath(newPath+"/"+suffix, coversSubtree)
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // StatRevision returns the entry whose History is listed at past.Path, as of past.Seq. The result has the path
 // that it had then. If that entry did not exist at past.Seq, the result is the one that was at past.Path.
 // For a directory, and for an entry that was moved away from past.Path, the path has priority unless the history lists past.Seq.
-// Between two directories that both have that revision, the path decides.
+// The path also has priority if past.Seq is a revision of the entry that was there, unless the history of a file lists it too.
 func (c *Client) StatRevision(ctx context.Context, past Location) (api.FileInfo, error) {
 	if past.Path == "" || past.Seq == 0 {
 		return c.statLocation(ctx, past)
@@ -29,8 +29,8 @@ func (c *Client) StatRevision(ctx context.Context, past Location) (api.FileInfo,
 		return api.FileInfo{}, err
 	}
 	isListed := revision.Revision == past.Seq
-	if revision.Kind == api.KindDirectory {
-		if occupant, err := c.findLocation(ctx, past); err != nil || occupant.FileID != 0 && (!isListed || occupant.Revision == past.Seq) {
+	if isDirectory := revision.Kind == api.KindDirectory; isDirectory || !isListed {
+		if occupant, err := c.findLocation(ctx, past); err != nil || occupant.Revision == past.Seq || occupant.FileID != 0 && isDirectory && !isListed {
 			return occupant, err
 		}
 	}

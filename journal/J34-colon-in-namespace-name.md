@@ -6,4 +6,4 @@
 - **Fix:** Every namespace whose name is a prefix of the argument, up to a colon, is a candidate. Several are decided by the rule for equal names
   ([namespace-names.md](namespace-names.md)), so another user cannot redirect a command.
 - **Test:** `TestNamespaceNameWithAColonIsNeverTakenForAnother`.
-- **Cost:** A user who created both `acme` and `acme:2027` needs the ID of the second.
+- **Correction:** That rule still chose silently. See [K31](K31-colon-name-precedence.md).

@@ -41,7 +41,7 @@ func resolveRemote(ctx context.Context, sdk *client.Client, argument string) (re
 }
 
 // splitRemote returns the namespace with which argument starts. Names and paths may contain colons, so
-// several names can match. Those namespaces then compete as if they had the same name.
+// several names can match. That is an error.
 func splitRemote(ctx context.Context, sdk *client.Client, argument string) (namespace api.Namespace, remotePath string, err error) {
 	name, remotePath, hasColon := strings.Cut(argument, ":")
 	if _, parseError := api.ParseNamespaceID(name); parseError != nil && hasColon {
@@ -49,16 +49,18 @@ func splitRemote(ctx context.Context, sdk *client.Client, argument string) (name
 		if err != nil {
 			return namespace, "", err
 		}
-		nameByID, hasLongerMatch := map[api.NamespaceID]string{}, false
-		for index, candidate := range list.Namespaces {
-			if strings.HasPrefix(argument+":", candidate.Name+":") {
-				nameByID[candidate.ID], list.Namespaces[index].Name = candidate.Name, argument
-				hasLongerMatch = hasLongerMatch || candidate.Name != name
+		var match api.Namespace
+		for _, candidate := range list.Namespaces {
+			if !strings.HasPrefix(argument+":", candidate.Name+":") {
+				continue
 			}
+			if match.Name != "" && match.Name != candidate.Name {
+				return namespace, "", fmt.Errorf("%q is ambiguous; use the ID %s for namespace %q, or %s for %q", argument, match.ID, match.Name, candidate.ID, candidate.Name)
+			}
+			match, name, remotePath = candidate, candidate.Name, strings.TrimPrefix(argument[len(candidate.Name):], ":")
 		}
-		if namespace, err = list.SelectByName(argument); err == nil || hasLongerMatch {
-			namespace.Name = nameByID[namespace.ID]
-			return namespace, strings.TrimPrefix(argument[len(namespace.Name):], ":"), err
+		if namespace, err = list.SelectByName(name); err == nil {
+			return namespace, remotePath, nil
 		}
 	}
 	namespace, err = sdk.ResolveNamespace(ctx, name)

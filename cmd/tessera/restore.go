@@ -79,7 +79,14 @@ func summarizeRestorePlan(plan *client.RestorePlan) string {
 	for _, change := range plan.Changes {
 		counts[change.Action]++
 	}
-	return fmt.Sprintf("%d reverted, %d undeleted, %d deleted", counts[client.RestoreRevert], counts[client.RestoreUndelete], counts[client.RestoreDelete])
+	summary := fmt.Sprintf("%d reverted, %d undeleted, %d deleted", counts[client.RestoreRevert], counts[client.RestoreUndelete], counts[client.RestoreDelete])
+	if plan.EarlierCount > 0 {
+		summary += fmt.Sprintf("; %d of them were deleted just before that seq", plan.EarlierCount)
+	}
+	if len(plan.OmittedPaths) > 0 {
+		summary += fmt.Sprintf("; %d left out because another version exists, such as %q", len(plan.OmittedPaths), plan.OmittedPaths[0])
+	}
+	return summary
 }
 
 func printRestorePlan(plan *client.RestorePlan, seq api.Seq) error {

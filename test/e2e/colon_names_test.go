@@ -19,6 +19,7 @@ func TestNamespaceNameWithAColonIsNeverTakenForAnother(t *testing.T) {
 	_, err = ana.WriteFile(t.Context(), f.CreateNamespace(ana.Client, "acme"), "notes", 0, []byte("short name"))
 	require.NoError(t, err)
 	require.Contains(t, f.runAs(ana.Token, 1, "put", "-", "acme:2027:new"), "ambiguous")
-	f.CreateNamespace(bob.Client, "acme:notes", "ana")
 	require.Equal(t, "short name", f.runAs(ana.Token, 0, "get", "acme:notes", "-"))
+	f.CreateNamespace(bob.Client, "acme:notes", "ana")
+	require.Contains(t, f.runAs(ana.Token, 1, "put", "-", "acme:notes:new"), "ambiguous")
 }

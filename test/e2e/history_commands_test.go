@@ -169,7 +169,8 @@ func (f historyFixture) testUndeletionOfParts() {
 	}
 	f.deleteEntries(f.Admin, "job/a", "unrelated", "job/audio/c")
 	f.deleteEntries(bob.Client, "job/obsolete")
-	f.writeText("job/b", "edited")
+	_, err := bob.WriteFile(f.t.Context(), f.namespace, "job/b", f.findFile("job/b").Revision, []byte("edited"))
+	require.NoError(f.t, err)
 	f.deleteEntries(f.Admin, "job/audio", "job")
 	f.runAsAdmin(0, "restore", f.formatRemote("job"))
 	f.requirePaths("job", "job/a", "job/b", "job/audio", "job/audio/c", "job/audio/d")

@@ -12,6 +12,20 @@ const PARALLEL_BATCH_COUNT = 3;
 const PAGE_LENGTH = 1024;
 const BLOCKS_MEDIA_TYPE = 'application/vnd.tessera.blocks.v1';
 
+// All uploads share the slots, because HTTP/1.1 has only six connections for everything that the page does.
+let freeSlotCount = PARALLEL_BATCH_COUNT;
+/** @type {((value?: unknown) => void)[]} */
+const slotWaiters = [];
+
+/** @param {() => Promise<unknown>} send */
+async function runInSlot(send) {
+  if (--freeSlotCount < 0) await new Promise((resolve) => slotWaiters.push(resolve));
+  return send().finally(() => {
+    freeSlotCount++;
+    slotWaiters.shift()?.();
+  });
+}
+
 const createChangeError = () => new Error('The file has changed or cannot be read, so nothing was saved. Select it again when it is complete.');
 
 /** @param {Blob} blob */
@@ -102,7 +116,10 @@ async function stagePages({namespace, signal}, blocks) {
   return pages;
 }
 
-/** @param {Upload} upload */
+/**
+ * @param {Upload} upload
+ * @returns {Promise<Content>}
+ */
 async function uploadBlocks(upload) {
   const blockSize = upload.identity.chunking.block_size;
   const batchSize = blockSize * Math.min(PAGE_LENGTH, Math.ceil(BATCH_BYTES / blockSize));
@@ -117,7 +134,7 @@ async function uploadBlocks(upload) {
       sentBytes = byteCount;
     };
     const {tokens} = await sendWithRetries((/** @type {object} */ headers) =>
-      sendWithProgress('POST', url, body, {...headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal));
+      runInSlot(() => sendWithProgress('POST', url, body, {...headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal)));
     return blocks.map(({data, hash}, index) => ({hash, size: data.length, token: tokens[index]}));
   });
   const claims = batches.flat();
@@ -132,7 +149,10 @@ async function uploadBlocks(upload) {
  * @returns {Promise<Content>}
  */
 export async function prepareContent(upload) {
-  if (upload.content.size > MAX_SINGLE_REQUEST_BYTES) return uploadBlocks(upload);
+  if (upload.content.size > MAX_SINGLE_REQUEST_BYTES) {
+    // A page is refused if garbage collection has removed its blocks.
+    return uploadBlocks(upload).catch((error) => error.code === 'missing_blocks' ? uploadBlocks(upload) : Promise.reject(error));
+  }
   const blocks = await readBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES);
   await verifyBlocks(upload.content, MAX_SINGLE_REQUEST_BYTES, blocks);
   return blocks[0]?.data ?? new Uint8Array();

@@ -74,7 +74,7 @@ async function commitContent({namespace, identity, onProgress}, {name, parameter
  * @param {PutRequest} request
  * @returns {Promise<Outcome | null>}
  */
-async function putFile(upload, request) {
+async function putFile(upload, request, attempt = 1) {
   const content = upload.preparedContent ??= await prepareContent(upload);
   const isRepeated = request === upload.unansweredRequest;
   if (!isRepeated) upload.signal.throwIfAborted();
@@ -86,6 +86,10 @@ async function putFile(upload, request) {
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
     if (['conflict', 'locked'].includes(error.code)) return null;
+    if (error.code === 'missing_blocks' && attempt < MAX_SAVE_ATTEMPTS) {
+      delete upload.preparedContent; // Garbage collection has removed uploaded blocks.
+      return putFile(upload, request, attempt + 1);
+    }
     if (error.code === 'missing_blocks' || !(isRepeated || error.isOutcomeUnknown)) throw error;
     upload.unansweredRequest = request;
     throw new UnknownOutcomeError(`The file may have been saved. ${error.message}`);

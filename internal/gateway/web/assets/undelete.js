@@ -4,6 +4,7 @@
 /** @import {FileInfo, Namespace, Operation} from './types.js' */
 
 import {commitOperations, findEntry, readNamespace, readSeq} from './api.js';
+import {getDatabasePath, getPrimaryPath} from './companions.js';
 import {getBaseName, getParentPath, joinPath} from './format.js';
 
 const MAX_OPERATIONS_PER_COMMIT = 4096;
@@ -54,16 +55,58 @@ async function listParts(namespace, deletion) {
 }
 
 /**
+ * Returns a key that is equal for paths beneath rootPath that may be valid only together: a file and its
+ * companions, or the contents of a directory with an extension, which may be a package or ".git".
+ * @param {string} rootPath
+ * @param {string} path
+ */
+function getUnitKey(rootPath, path) {
+  const relativePath = path.split('/').slice(rootPath.split('/').length - 1).join('/').toLowerCase();
+  return relativePath.match(/^.*?\.[a-z][\w-]*\//s)?.[0] ?? getPrimaryPath(relativePath);
+}
+
+/**
+ * Returns every entry that deletion and its earlier parts deleted, parents first, with the seq of its last state.
+ * An earlier deletion is no such part if its device wrote to the tree afterwards, or if anyone wrote to its unit.
+ * @param {Namespace} namespace
+ * @param {FileInfo} deletion
+ */
+async function listDeletedTree(namespace, deletion) {
+  /** @type {Map<string, FileInfo & {seq: number}>} */
+  const entryByPath = new Map();
+  const writeSeqByUnit = new Map();
+  let deviceWriteSeq = 0;
+  for (const part of await listParts(namespace, deletion)) {
+    const partPath = part.path.toLowerCase();
+    const isVacant = entryByPath.get(getParentPath(partPath))?.file_id === part.parent_id && !entryByPath.has(partPath);
+    const writeSeq = Math.max(deviceWriteSeq, writeSeqByUnit.get(getUnitKey(deletion.path, partPath)) ?? 0);
+    if (part !== deletion && (!isVacant || part.revision <= writeSeq)) continue;
+    const seq = part.revision - 1;
+    const root = await findEntry(namespace, {file_id: part.file_id, revision: seq});
+    const isCheckpointedLog = (entryByPath.get(getDatabasePath(partPath))?.revision ?? 0) > root?.revision;
+    for (const entry of isCheckpointedLog ? [] : await listTree(namespace, root, seq)) {
+      const path = (part.path + entry.path.slice(root.path.length)).toLowerCase(); // The deleting commit may have moved root.
+      const unitKey = getUnitKey(deletion.path, path);
+      entryByPath.set(path, {...entry, seq});
+      writeSeqByUnit.set(unitKey, Math.max(writeSeqByUnit.get(unitKey) ?? 0, entry.revision));
+      if (entry.device === deletion.device) deviceWriteSeq = Math.max(deviceWriteSeq, entry.revision);
+    }
+  }
+  return entryByPath;
+}
+
+/**
  * Commits operations in as few commits as the limits allow. Returns the number that were left out because they conflict.
  * @param {Namespace} namespace
  * @param {Operation[]} operations
+ * @param {number} requiredCount The number of leading operations that cannot be left out.
  */
-async function commitInBatches(namespace, operations) {
+async function commitInBatches(namespace, operations, requiredCount) {
   let skippedCount = 0;
   for (let start = 0, batchLength = MAX_OPERATIONS_PER_COMMIT; start < operations.length;) {
     await commitOperations(namespace, operations.slice(start, start + batchLength)).then(() => { start += batchLength; }, (error) => {
       if (error.code === 'too_large' && batchLength > 1) batchLength /= 2;
-      else if (['conflict', 'purged'].includes(error.code) && start + error.operationIndex > 0) skippedCount += operations.splice(start + error.operationIndex, 1).length;
+      else if (['conflict', 'purged'].includes(error.code) && start + error.operationIndex >= requiredCount) skippedCount += operations.splice(start + error.operationIndex, 1).length;
       else throw start ? new Error(`Only ${start} of ${operations.length} entries are restored, and "tessera restore" completes the rest: ${error.message}`) : error;
     });
   }
@@ -89,22 +132,21 @@ export async function undeleteEntry(namespace, deletion) {
   const existing = await listTree(namespace, occupant, seq);
   const kindByPath = new Map(existing.map(({path, kind}) => [path.toLowerCase(), kind])).set(getParentPath(deletion.path).toLowerCase(), 'directory');
   const presentIDs = new Set(existing.map(({file_id}) => file_id));
+  const deletedByPath = await listDeletedTree(namespace, deletion);
+  const unitsWithOtherVersion = new Set(existing
+    .filter(({kind, path, content_id}) => kind === 'file' && deletedByPath.get(path.toLowerCase())?.content_id !== content_id)
+    .map(({path}) => getUnitKey(deletion.path, path)));
   const operations = [];
   let occupiedCount = 0;
-  for (const part of await listParts(namespace, deletion)) {
-    const source_revision = part.revision - 1;
-    const root = await findEntry(namespace, {file_id: part.file_id, revision: source_revision});
-    for (const {file_id, path: pastPath, kind, conflict_of} of await listTree(namespace, root, source_revision)) {
-      const path = (part.path + pastPath.slice(root?.path.length)).toLowerCase(); // The deleting commit may have moved root.
-      if (presentIDs.has(file_id) || (kind === 'directory' && kindByPath.get(path) === kind)) continue;
-      if (kindByPath.has(path) || kindByPath.get(getParentPath(path)) !== 'directory') {
-        occupiedCount += Number(part === deletion);
-        continue;
-      }
-      kindByPath.set(path, kind);
-      presentIDs.add(file_id);
-      operations.push({op: 'restore', ...occupant ? {path: pastPath} : {file_id}, base_revision: 0, source_revision, conflict_of});
+  for (const [path, {file_id, path: pastPath, kind, conflict_of, seq: source_revision}] of deletedByPath) {
+    if (presentIDs.has(file_id) || (kind === 'directory' && kindByPath.get(path) === kind)) continue;
+    if (kindByPath.has(path) || kindByPath.get(getParentPath(path)) !== 'directory' || unitsWithOtherVersion.has(getUnitKey(deletion.path, path))) {
+      occupiedCount++;
+      continue;
     }
+    kindByPath.set(path, kind);
+    presentIDs.add(file_id);
+    operations.push({op: 'restore', ...occupant ? {path: pastPath} : {file_id}, base_revision: 0, source_revision, conflict_of});
   }
-  return occupiedCount + await commitInBatches(namespace, operations);
+  return occupiedCount + await commitInBatches(namespace, operations, occupant ? 0 : 1);
 }
