@@ -166,6 +166,7 @@ func (s *Store) GetIndexStats() index.Stats { return s.index.GetStats() }
 
 // SyncIndex makes the removals durable, and leaves no record for the next Open to replay.
 func (s *Store) SyncIndex() error {
+	s.syncDamageMarks()
 	s.hasUnsyncedRemovals.Store(false)
 	err := s.index.Flush()
 	if err != nil {
@@ -195,6 +196,9 @@ func (s *Store) startIndexWorkers() {
 	s.indexWorkers.Go(func() {
 		serve(s.quarantineSignal, func() error {
 			defer wait.SleepUntil(ctx, time.Now().Add(quarantineSyncInterval))
+			if s.syncDamageMarks(); !s.hasUnsyncedRemovals.Load() {
+				return nil
+			}
 			return s.SyncIndex()
 		})
 	})

@@ -87,7 +87,7 @@ func (s *Store) listSegments() (lastID uint32, err error) {
 		case suffix == segmentSuffix:
 			s.files.add(&segmentFile{id: uint32(id)})
 		case uint32(id) != lastID:
-			s.mayLackSegments = true
+			s.noteLostRecords()
 			if err := filesystem.Remove(filesystem.PathJoin(s.options.Directory, name)); err != nil {
 				return 0, err
 			}
@@ -133,7 +133,7 @@ func (s *Store) forgetSegments(sizes map[uint32]int64) error {
 	if len(sizes) == 0 {
 		return nil
 	}
-	s.mayLackSegments = true
+	s.noteLostRecords()
 	return s.removeRecordsBeyond(sizes, func(block.Hash) { s.flushIndexIfDue() })
 }
 
@@ -224,10 +224,11 @@ func (s *Store) rebuildSummary(scanned *segmentFile, fileSize int64) (summary, e
 	if err != nil {
 		return nil, err
 	}
-	s.mayLackSegments = s.mayLackSegments || hasDamagedRecords(reader, entries)
+	s.noteSkippedBytes(reader, entries, fileSize)
 	sectorCount := len(reader.isUnreadable)
 	if scanned.isPartiallyIndexed.Store(sectorCount > 0); sectorCount > 0 {
-		s.mayLackSegments, scanned.hasUnreadableSectors = true, true
+		scanned.hasUnreadableSectors = true
+		s.noteLostRecords()
 		s.options.Logger.Warn("skipped unreadable sectors of a segment", "segment", id, "sector_count", sectorCount)
 	} else {
 		s.saveSummary(id, entries)
@@ -235,18 +236,26 @@ func (s *Store) rebuildSummary(scanned *segmentFile, fileSize int64) (summary, e
 	return entries, nil
 }
 
-// hasDamagedRecords reports whether file has anything but entries and padding. A torn write looks like a corrupt last record.
-func hasDamagedRecords(file io.ReaderAt, entries summary) bool {
+// noteSkippedBytes records a loss if file has anything but entries and padding. A last record
+// that the end of the file cuts short is usually a torn write, so it only raises a suspicion.
+func (s *Store) noteSkippedBytes(file io.ReaderAt, entries summary, fileSize int64) {
 	var end int64
 	for stored := range entries.iterateRecords(0) {
 		if int64(stored.offset) != end {
-			return true
+			s.noteLostRecords()
+			return
 		}
 		end = stored.getEnd()
 	}
 	tail := make([]byte, sectorSize)
 	byteCount, _ := file.ReadAt(tail, end) // The scan has read these bytes.
-	return slices.ContainsFunc(tail[:byteCount], func(value byte) bool { return value != 0 })
+	switch header, isValid := decodeHeader(tail, uint32(end)); {
+	case !slices.ContainsFunc(tail, func(value byte) bool { return value != 0 }):
+	case byteCount < headerSize || (isValid && end+headerSize+int64(header.Size) > fileSize):
+		s.mayLackSegments = true
+	default:
+		s.noteLostRecords()
+	}
 }
 
 // saveSummary only logs a failure, whose cost is a scan of the segment or of the index.

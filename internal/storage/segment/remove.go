@@ -120,8 +120,7 @@ func (s *Store) Quarantine(hash block.Hash) {
 
 func (s *Store) reportDamage(damaged record, err error) {
 	s.options.Logger.Warn("quarantined a block", "hash", damaged.Hash, "segment", damaged.segmentID, "offset", damaged.offset, "error", err)
-	if s.hasUnsyncedRemovals.Load() {
-		wait.SendSignal(s.quarantineSignal)
-	}
 	s.options.OnDamage(damaged.Hash)
+	s.marks.add(damaged.Hash)
+	wait.SendSignal(s.quarantineSignal)
 }

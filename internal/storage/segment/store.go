@@ -49,6 +49,8 @@ type Options struct {
 	IndexDirectory string
 	// ImportDirectory, if it exists, holds the segments of another store on the same filesystem. Open moves them to Directory.
 	ImportDirectory string
+	// WasUsed tells that an earlier process has opened a store in Directory.
+	WasUsed bool
 	// IndexMemtableLength is index.Options.MemtableLength.
 	IndexMemtableLength int
 	// PartitionCount is the length of the cluster's partition table. Another value rebuilds the index.
@@ -111,6 +113,7 @@ type Store struct {
 	files   *fileSet
 	space   *spaceMonitor
 	writer  *writer
+	marks   damageMarks
 
 	mergeRequests       chan struct{}
 	quarantineSignal    chan struct{}
@@ -163,12 +166,16 @@ func Open(options Options) (*Store, error) {
 		mergeRequests:    make(chan struct{}, 1),
 		quarantineSignal: make(chan struct{}, 1),
 		trash:            trashSchedule{oldestTimes: map[placement.PartitionID]int64{}},
+		marks:            damageMarks{current: Damage{}, stored: map[block.Hash]bool{}},
 		files:            newFileSet(options.FS, options.Directory),
 		space:            &spaceMonitor{filesystem: options.FS, directory: options.Directory, reservedBytes: options.ReservedBytes},
 		readSemaphore:    semaphore.NewWeighted(maxConcurrentReadBytes),
 		compactionSlot:   make(chan struct{}, 1),
 	}
 	lastSegmentID, err := store.recoverSegments()
+	if err == nil {
+		err = store.loadDamageMarks(lastSegmentID > 0)
+	}
 	if err != nil {
 		store.index.Close()
 		return nil, fmt.Errorf("open segments in %s: %w", options.Directory, err)

@@ -249,6 +249,9 @@ func (w *writer) createSegment() error {
 		err = filesystem.MkdirAll(directory, 0o700) // An operator may have deleted it.
 	}
 	if err == nil {
+		err = w.store.removeMarkFile(emptyMarkName)
+	}
+	if err == nil {
 		err = w.appender.open(filesystem, path)
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,16 @@ func (m *maintenance) reportDamage(hash block.Hash) {
 
 // runTasks serves the maintenance RPCs and runs the background tasks until ctx ends.
 func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard *chain.Guard, chainService *chain.Service) {
-	sendReport(ctx, m.control.ReportSuspects, m.listInitialSuspects(store)) // No peer reconciles with this node before that.
+	// No peer reconciles with this node before these reports.
+	damage := store.GetDamage()
+	sendReport(ctx, m.control.ReportDamage, slices.DeleteFunc(damage.ListPartitions(len(m.control.Map().Table)), func(id placement.PartitionID) bool {
+		return !m.control.Map().Table[id].IsHolder(m.runtime.NodeID)
+	}))
+	if ctx.Err() != nil {
+		return
+	}
+	store.AcknowledgeDamage(damage)
+	sendReport(ctx, m.control.ReportSuspects, m.listInitialSuspects(store))
 	sweeper := gc.NewSweeper(store, m.control.Map, time.Now)
 	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler, chainService.Fence.Raise)
 	service := repair.NewService(m.runtime, m.control, repair.Config{

@@ -64,6 +64,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 		Directory:          runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
 		IndexDirectory:     indexDirectory,
 		ImportDirectory:    runtime.FS.PathJoin(runtime.DataDirectory, segment.ImportDirectoryName),
+		WasUsed:            runtime.Disk.GetState().OpenedGeneration > 0,
 		PartitionCount:     len(controlClient.Map().Table),
 		BusySyncInterval:   busySyncInterval,
 		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },

@@ -101,6 +101,7 @@ func sendReport(ctx context.Context, report func(context.Context, []placement.Pa
 // run reports until ctx ends.
 func (r *suspectReporter) run(ctx context.Context, store *segment.Store) {
 	for {
+		damage := store.GetDamage() // addDamage has seen each of these copies.
 		r.mutex.Lock()
 		r.quarantined, r.waiting, r.reported = nil, r.quarantined, r.waiting
 		r.mutex.Unlock()
@@ -108,6 +109,9 @@ func (r *suspectReporter) run(ctx context.Context, store *segment.Store) {
 			return
 		}
 		sendReport(ctx, r.control.ReportDamage, r.waiting.listUnrepaired(store))
+		if ctx.Err() == nil {
+			store.AcknowledgeDamage(damage)
+		}
 	}
 }
 
