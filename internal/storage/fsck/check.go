@@ -40,7 +40,11 @@ type checkResult struct {
 	Findings map[placement.PartitionID]finding
 }
 
-type finding struct{ HasLostBlocks, HasUnreachableBlocks bool }
+type finding struct {
+	HasLostBlocks, HasUnreachableBlocks bool
+	// IsOvercounted is set if a block has copies, but fewer than the map counts for its partition.
+	IsOvercounted bool
+}
 
 // blockCopies lists the nodes on which one block was found.
 type blockCopies struct {
@@ -236,7 +240,8 @@ func (c *check) recordDamage(damaged []blockCopies) {
 	addition := api.FsckReport{Damaged: len(damaged) > 0}
 	for _, copies := range damaged {
 		addition.CorruptCopies += uint64(len(copies.corrupt))
-		partition := c.Control.Map().Table.Locate(copies.ref.Hash).ID
+		clusterMap := c.Control.Map()
+		partition := clusterMap.Table.Locate(copies.ref.Hash).ID
 		found := c.Findings[partition]
 		switch domainCount := copies.countDomains(); {
 		case copies.isLost():
@@ -247,6 +252,7 @@ func (c *check) recordDamage(damaged []blockCopies) {
 			found.HasUnreachableBlocks = true
 		case domainCount < placement.MemberCount:
 			addition.UnderReplicatedBlocks++
+			found.IsOvercounted = found.IsOvercounted || domainCount < clusterMap.CountCopies(clusterMap.Table[partition])
 		}
 		c.Findings[partition] = found
 		addition.Blocks = append(addition.Blocks, api.FsckBlock{

@@ -50,8 +50,8 @@ type backoff struct {
 
 // checkCause changes with everything that can change the result of a check.
 type checkCause struct {
-	partitionVersion, suspectVersion uint64
-	needsVerification, hasLosses     bool
+	partitionVersion, suspectVersion           uint64
+	isReconciled, needsVerification, hasLosses bool
 }
 
 // Run works while isLeader reports true, until ctx ends.
@@ -70,7 +70,10 @@ func (m *Monitor) selectPartitions(clusterMap *clustermap.Map) (isDue map[placem
 	isDue, backoffs = map[placement.PartitionID]bool{}, map[placement.PartitionID]backoff{}
 	var due []placement.PartitionID
 	for _, partition := range clusterMap.Table {
-		cause := checkCause{partition.Version, clusterMap.Losses.Suspects[partition.ID], clusterMap.NeedsVerification(partition), clusterMap.Losses.Summary != nil}
+		cause := checkCause{
+			partition.Version, clusterMap.Losses.Suspects[partition.ID],
+			partition.IsReconciled(), clusterMap.NeedsVerification(partition), clusterMap.Losses.Summary != nil,
+		}
 		if cause.suspectVersion == 0 && !cause.needsVerification {
 			continue
 		}
@@ -137,7 +140,8 @@ func (m *Monitor) RunRound(ctx context.Context) error {
 	m.reviewTime = m.Environment.Now().Add(max(reviewIdleFactor*m.Environment.Now().Sub(startTime), minRecheckDelay))
 	var checked []placement.PartitionID
 	for _, partition := range slices.Sorted(maps.Keys(isDue)) {
-		if !findings[partition].HasUnreachableBlocks {
+		// While the count is too high, only the suspicion keeps the remaining holders from being removed.
+		if found := findings[partition]; !found.HasUnreachableBlocks && !found.IsOvercounted {
 			checked = append(checked, partition)
 		}
 	}
