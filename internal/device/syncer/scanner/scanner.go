@@ -238,7 +238,11 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 	path := localfs.JoinPath(parent.path, info.Name)
 	isDirectory := info.Kind == localfs.KindDirectory
 	problem := errIgnored
-	if !s.isIgnored(path, isDirectory) || isInTransit(child, path, info) || s.isIncludedAfterRemoteMove(arrival{parent, info}) {
+	isIgnored := s.isIgnored
+	if child != nil && child.Remote != nil { // In the middle of a swap, isIgnored may resolve path to the other directory.
+		isIgnored = s.IsIgnored
+	}
+	if !isIgnored(path, isDirectory) || isInTransit(child, path, info) || s.isIncludedAfterRemoteMove(arrival{parent, info}) {
 		problem = s.validateEntry(path, info)
 	}
 	isSyncable := problem == nil
