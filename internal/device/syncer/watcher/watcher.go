@@ -134,12 +134,14 @@ func (w *Watcher) FlushEvents(ctx context.Context) {
 
 func (w *Watcher) forwardEvents() {
 	pending := map[string]bool{} // Whether the scan of a path is recursive.
+	// A scan may start between two requests. If it saw only the destination of a rename, it would find a new entry.
+	var orderedPaths []string
 	var flushTimer <-chan time.Time
 	flushPending := func() {
-		for path, isRecursive := range pending {
-			w.requestScan(path, isRecursive)
+		for _, path := range orderedPaths {
+			w.requestScan(path, pending[path])
 		}
-		pending, flushTimer = map[string]bool{}, nil
+		pending, orderedPaths, flushTimer = map[string]bool{}, nil, nil
 	}
 	for {
 		select {
@@ -153,6 +155,9 @@ func (w *Watcher) forwardEvents() {
 					w.barriers <- struct{}{}
 				}
 			case path != names.StateDirectory && !strings.HasPrefix(path, names.StateDirectory+"/"):
+				if _, isPending := pending[path]; !isPending {
+					orderedPaths = append(orderedPaths, path)
+				}
 				pending[path] = pending[path] || event.Has(fsnotify.Create) || event.Has(fsnotify.Rename)
 				if flushTimer == nil {
 					flushTimer = time.After(coalescingDelay)
