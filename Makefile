@@ -15,7 +15,7 @@ THREADED_PACKAGES := ./internal/cluster/control ./internal/metadata/shard
 
 list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list -tags faults $(1)))
 
-.PHONY: build test test-units test-simulations test-clusters test-browser lint cross-compile dist generate clean
+.PHONY: build test test-units test-simulations test-clusters test-browser test-open-bugs lint cross-compile dist generate clean
 
 build:
 	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -36,11 +36,16 @@ test-clusters:
 test-browser:
 	go test -tags browser -count 1 ./test/browser
 
-# Requires golangci-lint and npm on PATH.
+# Prints the outcome of each expected failure. Requires Python 3.11.
+test-open-bugs:
+	test/repro/run --open --jobs $(PACKAGE_PARALLELISM) --timeout 300
+
+# Requires golangci-lint, npm and flake8 on PATH.
 lint:
 	go vet ./...
 	golangci-lint run --build-tags faults,browser ./...
 	scripts/lint-web
+	flake8 --select=E9,F --extend-ignore=F401,F403,F405,F841 test/repro/run test/repro/lib test/repro/check-* test/repro/[A-Z][0-9]*
 
 cross-compile:
 	GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/tessera

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	goruntime "runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,6 +19,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/testing/racedetector"
 	"github.com/tessera-drive/tessera/internal/testing/simnet"
 	"github.com/tessera-drive/tessera/internal/transport/latency"
 	"github.com/tessera-drive/tessera/internal/transport/route"
@@ -45,8 +45,7 @@ type testCluster struct {
 
 // runInCluster runs test with a cluster in which owner's namespace exists.
 func runInCluster(t *testing.T, test func(t *testing.T, cluster *testCluster)) {
-	// With several threads in this bubble, the race runtime of Go 1.26 crashes on its own internal checks.
-	defer goruntime.GOMAXPROCS(goruntime.GOMAXPROCS(1))
+	defer racedetector.LimitThreads()()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &testCluster{t: t, network: simnet.New(), groups: map[string]*multiraft.Group{}}
 		t.Cleanup(cluster.goroutines.Wait)
