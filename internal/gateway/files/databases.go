@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -41,13 +42,15 @@ func (s *save) proposeCommit(ctx context.Context) (api.CommitResult, error) {
 			s.commit.IsDatabaseByContentID = map[block.Hash]bool{}
 		}
 		for _, content := range preview.Unclassified {
-			// A previous version whose block is lost must stay replaceable. Its siblings are then kept.
+			// A previous version whose block is lost must stay replaceable. The shard then requests the classification of its logs.
 			header, err := s.service.readHeader(ctx, s.request, content)
 			if err != nil && api.GetCode(err) != api.CodeBlockLost {
 				return api.CommitResult{}, err
 			}
 			if s.commit.IsDatabaseByContentID[content.ID] = api.HasDatabaseSignature(header); api.HasDuckDBSignature(header) {
 				s.commit.DuckDBContentIDs = append(s.commit.DuckDBContentIDs, content.ID)
+			} else if hasSQLiteLogSignature(header) {
+				s.commit.SQLiteLogContentIDs = append(s.commit.SQLiteLogContentIDs, content.ID)
 			}
 		}
 	}
@@ -64,4 +67,10 @@ func (s *Service) readHeader(ctx context.Context, request Request, content shard
 		},
 	})
 	return header, err
+}
+
+// hasSQLiteLogSignature reports whether header starts a write-ahead log or a hot rollback journal of SQLite.
+func hasSQLiteLogSignature(header []byte) bool {
+	return bytes.HasPrefix(header, []byte("\x37\x7f\x06\x82")) || bytes.HasPrefix(header, []byte("\x37\x7f\x06\x83")) ||
+		bytes.HasPrefix(header, []byte("\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"))
 }

@@ -53,7 +53,7 @@ func (t *transaction) deleteStaleLog(databases *journalpb.Databases, step *opera
 	// Without a previous database, the log of a new one was uploaded first.
 	previous := t.findPreviousDatabase(file, log)
 	if previous == nil || bytes.Equal(previous.ContentId, file.ContentId) || t.hasSourceLog(step, file, log, suffix) ||
-		!t.usesLogSuffix(databases, file.node, suffix) || databases.ClassifiesPreviousVersions && !t.usesLogSuffix(databases, previous, suffix) {
+		!t.usesLogSuffix(databases, file.node, suffix) || databases.ClassifiesPreviousVersions && !t.isDatabaseLog(databases, log.node, previous, suffix) {
 		return nil
 	}
 	if databases.ClassifiesPreviousVersions && log.Revision > previous.Revision {
@@ -65,6 +65,25 @@ func (t *transaction) deleteStaleLog(databases *journalpb.Databases, step *opera
 		t.deleteEntry(log, api.ChangeDelete)
 	}
 	return reason
+}
+
+// isDatabaseLog reports whether sibling, which has the log suffix of a new database, is a log. The previous version may be empty,
+// corrupt or lost, so the signature of sibling also counts. DuckDB's log is identified by suffix alone.
+func (t *transaction) isDatabaseLog(databases *journalpb.Databases, sibling, previous *node, suffix string) bool {
+	if suffix == api.DuckDBLogSuffix {
+		return true
+	}
+	unclassifiedCount := len(t.unclassifiedContents)
+	if t.usesLogSuffix(databases, previous, suffix) {
+		return true
+	}
+	if len(t.unclassifiedContents) > unclassifiedCount || sibling.Size < api.DatabaseHeaderSize {
+		return false
+	}
+	if !containsHash(databases.OtherContentIds, sibling.ContentId) && !containsHash(databases.ContentIds, sibling.ContentId) {
+		t.unclassifiedContents = append(t.unclassifiedContents, t.getContent(sibling))
+	}
+	return containsHash(databases.SqliteLogContentIds, sibling.ContentId)
 }
 
 // usesLogSuffix reports whether revision is a database whose log has suffix. If that is unknown, it extends t.unclassifiedContents.

@@ -40,6 +40,8 @@ type Commit struct {
 	IsDatabaseByContentID map[block.Hash]bool
 	// DuckDBContentIDs lists the databases that are not SQLite's.
 	DuckDBContentIDs []block.Hash
+	// SQLiteLogContentIDs lists the contents that have the signature of a SQLite log.
+	SQLiteLogContentIDs []block.Hash
 }
 
 // Validate returns the *api.Problem with which a shard would refuse the form of the operations, or nil.
@@ -200,6 +202,7 @@ func (c *Commit) convertDatabases() *journalpb.Databases {
 		return nil
 	}
 	databases := &journalpb.Databases{DuckdbContentIds: journalpb.PackHashes(c.DuckDBContentIDs), ClassifiesPreviousVersions: true}
+	databases.SqliteLogContentIds = journalpb.PackHashes(c.SQLiteLogContentIDs)
 	for contentID, isDatabase := range c.IsDatabaseByContentID {
 		if isDatabase {
 			databases.ContentIds = append(databases.ContentIds, contentID[:]...)

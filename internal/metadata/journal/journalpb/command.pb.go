@@ -602,7 +602,8 @@ type Databases struct {
 	OtherContentIds  []byte                 `protobuf:"bytes,2,opt,name=other_content_ids,json=otherContentIds,proto3" json:"other_content_ids,omitempty"`    // Not databases.
 	DuckdbContentIds []byte                 `protobuf:"bytes,3,opt,name=duckdb_content_ids,json=duckdbContentIds,proto3" json:"duckdb_content_ids,omitempty"` // A subset of content_ids. The others are SQLite databases.
 	// Always set. A logged command without it classified only the new contents, and replays by that rule.
-	ClassifiesPreviousVersions bool `protobuf:"varint,4,opt,name=classifies_previous_versions,json=classifiesPreviousVersions,proto3" json:"classifies_previous_versions,omitempty"`
+	ClassifiesPreviousVersions bool   `protobuf:"varint,4,opt,name=classifies_previous_versions,json=classifiesPreviousVersions,proto3" json:"classifies_previous_versions,omitempty"`
+	SqliteLogContentIds        []byte `protobuf:"bytes,5,opt,name=sqlite_log_content_ids,json=sqliteLogContentIds,proto3" json:"sqlite_log_content_ids,omitempty"` // A subset of other_content_ids.
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -663,6 +664,13 @@ func (x *Databases) GetClassifiesPreviousVersions() bool {
 		return x.ClassifiesPreviousVersions
 	}
 	return false
+}
+
+func (x *Databases) GetSqliteLogContentIds() []byte {
+	if x != nil {
+		return x.SqliteLogContentIds
+	}
+	return nil
 }
 
 // Operation is the compact form of api.Operation.
@@ -1780,13 +1788,14 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"operations\x18\x01 \x03(\v2\x1d.tessera.journal.v1.OperationR\n" +
 	"operations\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\x12;\n" +
-	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"\xc8\x01\n" +
+	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"\xfd\x01\n" +
 	"\tDatabases\x12\x1f\n" +
 	"\vcontent_ids\x18\x01 \x01(\fR\n" +
 	"contentIds\x12*\n" +
 	"\x11other_content_ids\x18\x02 \x01(\fR\x0fotherContentIds\x12,\n" +
 	"\x12duckdb_content_ids\x18\x03 \x01(\fR\x10duckdbContentIds\x12@\n" +
-	"\x1cclassifies_previous_versions\x18\x04 \x01(\bR\x1aclassifiesPreviousVersions\"\xe1\x03\n" +
+	"\x1cclassifies_previous_versions\x18\x04 \x01(\bR\x1aclassifiesPreviousVersions\x123\n" +
+	"\x16sqlite_log_content_ids\x18\x05 \x01(\fR\x13sqliteLogContentIds\"\xe1\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +

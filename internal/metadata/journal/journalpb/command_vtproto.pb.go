@@ -633,6 +633,13 @@ func (m *Databases) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SqliteLogContentIds) > 0 {
+		i -= len(m.SqliteLogContentIds)
+		copy(dAtA[i:], m.SqliteLogContentIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SqliteLogContentIds)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.ClassifiesPreviousVersions {
 		i--
 		if m.ClassifiesPreviousVersions {
@@ -1969,6 +1976,10 @@ func (m *Databases) SizeVT() (n int) {
 	}
 	if m.ClassifiesPreviousVersions {
 		n += 2
+	}
+	l = len(m.SqliteLogContentIds)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3842,6 +3853,40 @@ func (m *Databases) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClassifiesPreviousVersions = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SqliteLogContentIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SqliteLogContentIds = append(m.SqliteLogContentIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.SqliteLogContentIds == nil {
+				m.SqliteLogContentIds = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7962,6 +8007,37 @@ func (m *Databases) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClassifiesPreviousVersions = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SqliteLogContentIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SqliteLogContentIds = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
