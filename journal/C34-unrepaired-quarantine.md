@@ -14,3 +14,7 @@ the checks of `node remove` and the replacement of full members all apply. Until
 **Rejected.** Only withdrawing the member from `Reconciled`: the count of copies would have stayed at three.
 
 **Cost.** Damage to different blocks counts as if it were to the same one. The new version defers the garbage of that partition by one cycle.
+
+**The script's setup.** It often failed with "fsck found no corrupt copy". Stack traces of the quarantines showed that compaction, which a full node starts at whole seconds,
+had read the damaged copies first. `fsck` then reported their blocks as under-replicated, because `corrupt_copies` counts only what the check itself quarantines.
+The script now damages the copies just after a whole second. Its assertions are unchanged.
