@@ -29,7 +29,10 @@ func (r controlReplica) View(read func(kv.Reader) error) error {
 
 // updatePlacements passes the lineage and the changed groups of the map to the Raft host.
 func (s *server) updatePlacements(previous, current *clustermap.Map) {
-	s.host.FollowLineage(multiraft.Lineage(current.Lineage))
+	// A forced recovery of displaced replicas keeps their lineage, and starts a later history than the restore's.
+	s.host.FollowLineage(multiraft.Lineage(current.Lineage), func() bool {
+		return current.GetHistoryNumber() < s.controlService.LocalMap().GetHistoryNumber()
+	})
 	for groupID := range current.Groups {
 		before, after := getPlacement(previous, groupID), getPlacement(current, groupID)
 		if before.PreferredLeader != after.PreferredLeader || !slices.Equal(before.Nodes, after.Nodes) {

@@ -28,14 +28,24 @@ var errSuperseded = errors.New("the cluster was restored from a backup after thi
 // GetLineage returns the Lineage of the node as of the last tick, or nil if it has none. The caller must not modify it.
 func (h *Host) GetLineage() *uint64 { return h.lineage.Load() }
 
-// FollowLineage names the lineage of a cluster map that a leader has sent. A node without
-// a lineage adopts it. A node whose lineage it supersedes moves its data aside, and rejoins as empty.
-func (h *Host) FollowLineage(lineage Lineage) { h.clusterLineage.Store(&lineage) }
+// mapLineage holds the arguments of FollowLineage.
+type mapLineage struct {
+	lineage    Lineage
+	isMapStale func() bool
+}
+
+// FollowLineage names the lineage of a cluster map that a leader has sent. A node without a lineage adopts it.
+// A node whose lineage it supersedes moves its data aside, and rejoins as empty, unless isMapStale reports that
+// the local replicas are newer than that map. isMapStale runs on the event loop, after the state machines have loaded.
+func (h *Host) FollowLineage(lineage Lineage, isMapStale func() bool) {
+	h.clusterLineage.Store(&mapLineage{lineage: lineage, isMapStale: isMapStale})
+}
 
 // checkLineage runs on the event loop.
 func (d *driver) checkLineage() {
-	lineage := d.host.clusterLineage.Load()
-	if lineage != nil && !d.protocol.AdoptLineage(*lineage) && lineage.Supersedes(Lineage(*d.protocol.GetLineage())) {
+	received := d.host.clusterLineage.Load()
+	if received != nil && !d.protocol.AdoptLineage(received.lineage) &&
+		received.lineage.Supersedes(Lineage(*d.protocol.GetLineage())) && !received.isMapStale() {
 		d.stop(errSuperseded)
 	}
 	d.host.lineage.Store(d.protocol.GetLineage())

@@ -73,7 +73,7 @@ type Host struct {
 	storageStatus atomic.Pointer[StorageStatus]
 	// lineage is that of the replicas, and clusterLineage that of the cluster map.
 	lineage              atomic.Pointer[uint64]
-	clusterLineage       atomic.Pointer[Lineage]
+	clusterLineage       atomic.Pointer[mapLineage]
 	displacedDirectories atomic.Pointer[[]string]
 	// started is closed after the first attempt to open the storage.
 	started     chan struct{}
