@@ -27,9 +27,12 @@ func (r *renamedFiles) trackNode(node *tree.Node) {
 	}
 }
 
-// rebindToRenamedFile reports whether the new local file node became the next version of the file that had its name.
+// rebindToRenamedFile reports whether the new or moved local file node became the next version of the file that had its name.
 func (x *executor) rebindToRenamedFile(node *tree.Node) bool {
-	if node.Kind != localfs.KindFile || node.Synced != nil || node.Remote != nil {
+	isNew := node.Synced == nil && node.Remote == nil
+	// The temporary file of a save may have been committed before the application renamed it.
+	isMovedOnlyLocally := node.IsMoved(tree.Local) && node.Remote != nil && node.Remote.Equal(node.Synced)
+	if node.Kind != localfs.KindFile || !isNew && !isMovedOnlyLocally {
 		return false
 	}
 	renamed := x.renamedFiles.nodes[node.Local.Location]
