@@ -82,9 +82,6 @@ func makeRoomForJob(batch kv.ReadWriter) error {
 	return nil
 }
 
-// HandleJobQueries serves Client.ListJobs.
-func (s *Service) HandleJobQueries() { rpc.HandleUnary(s.runtime.Server, methodListJobs, s.listJobs) }
-
 func (s *Service) listJobs(ctx context.Context, query *controlpb.JobQuery) (*controlpb.JobList, error) {
 	if _, err := s.getLeader(); err != nil {
 		return nil, err

@@ -80,6 +80,7 @@ func (s *Service) Run(ctx context.Context, replica Replica) {
 	rpc.HandleUnary(server, methodListNodeReports, s.listNodeReports)
 	rpc.HandleUnary(server, methodReadLocalMap, s.selectChanges)
 	rpc.HandleUnary(server, methodCheckDisks, s.checkDisks)
+	rpc.HandleUnary(server, methodListJobs, s.listJobs)
 	for ctx.Err() == nil {
 		status := s.waitForStatus(ctx, func(status group.Status) bool { return status.Role == group.RoleLeader })
 		termContext, cancel := context.WithCancel(ctx)
