@@ -18,6 +18,7 @@ type connection struct {
 	listener         *Listener
 	capture          atomic.Pointer[outputBuffer]
 	isClosed         atomic.Bool
+	hasFailedWrite   atomic.Bool
 	hasHandshakeSlot bool
 
 	idleElement *list.Element // guarded by listener.mu
@@ -28,7 +29,15 @@ func (c *connection) Write(data []byte) (int, error) {
 		return capture.Write(data)
 	}
 	c.releaseHandshakeSlot()
-	return c.Conn.Write(data)
+	// crypto/tls sends its closing alert even after a partial record, which the peer would then fail to authenticate.
+	if c.hasFailedWrite.Load() {
+		return 0, net.ErrClosed
+	}
+	count, err := c.Conn.Write(data)
+	if err != nil {
+		c.hasFailedWrite.Store(true)
+	}
+	return count, err
 }
 
 // CloseWrite lets net/http deliver a refusal before it closes a connection with unread input.
