@@ -24,6 +24,9 @@ The others are the documented bounds of a revocation. The test lets the bound el
 
 The short chaos run now enforces P7, less the longest scheduling delay of the test process. It passed 10 of 10 runs on two cores with `-race`.
 
+`TestRevocationIsNotAcknowledgedWhileAPartitionedShardAcceptsTheDevice` failed once at 69d6f50, at a load average of 325 on 32 cores: a gateway had no answer from its shard for 2 s, and refused a save with 503.
+The logs show stalls and no election. CPU starvation is the likely cause, but is not proven: 40 further runs at load averages of 100 to 300 passed. The test is unchanged.
+
 ## Time
 
 | Change | Gain by itself |
