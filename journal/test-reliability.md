@@ -27,6 +27,9 @@ The short chaos run now enforces P7, less the longest scheduling delay of the te
 `TestRevocationIsNotAcknowledgedWhileAPartitionedShardAcceptsTheDevice` failed once at 69d6f50, at a load average of 325 on 32 cores: a gateway had no answer from its shard for 2 s, and refused a save with 503.
 The logs show stalls and no election. CPU starvation is the likely cause, but is not proven: 40 further runs at load averages of 100 to 300 passed. The test is unchanged.
 
+The `skip-restart-recovery` case of `TestDeliberateDefectIsDetected` failed once at 44978c6. The checker reported 163 violations, but none of P6.
+That defect makes replicas diverge, so the final journal was probably read from one that had kept the lost entries. Without a P6 violation, the case now requires a cursor beyond the end of the journal, which shows the same loss.
+
 ## Time
 
 | Change | Gain by itself |
