@@ -40,7 +40,7 @@ func TestNewerFormatIsRefusedAndUnchanged(t *testing.T) {
 			command.Dir = cluster.Directory
 			result := testcluster.RunCommand(t, command)
 			require.Equal(t, 1, result.ExitCode, result.Stderr)
-			require.Regexp(t, `format (major )?version [23]`, result.Stderr)
+			require.Regexp(t, `format (major )?version [234]`, result.Stderr)
 			require.Equal(t, before, hashFiles(t, filepath.Dir(paths[0])))
 		})
 	}
@@ -76,11 +76,11 @@ func TestNewerPeerIsRefused(t *testing.T) {
 	pool := rpc.NewPool(rpc.PoolOptions{Dial: func(context.Context, string) (net.Conn, error) {
 		local, peer := net.Pipe()
 		t.Cleanup(func() { peer.Close() })
-		go func() { _, _ = peer.Write([]byte{4: 3, 15: 0}) }() // A frame header of version 3.
+		go func() { _, _ = peer.Write([]byte{4: 4, 15: 0}) }() // A frame header of version 4.
 		return local, nil
 	}})
 	defer pool.Close()
-	require.ErrorContains(t, pool.Call(t.Context(), "peer", 1, nil, nil), "protocol version 3")
+	require.ErrorContains(t, pool.Call(t.Context(), "peer", 1, nil, nil), "protocol version 4")
 }
 
 func hashFiles(t *testing.T, directory string) map[string]string {
@@ -104,14 +104,14 @@ func raiseJSONVersion(t *testing.T, path string) {
 		for name, value := range object {
 			object[name] = []any{value}
 		}
-		object["format_version"] = 3
+		object["format_version"] = 4
 	})
 }
 
 func raiseDirectoryVersion(t *testing.T, path string) {
 	raiseJSONVersion(t, path)
-	markerPath := findPaths(t, filepath.Dir(path), "identity+2+*")[0]
-	require.NoError(t, os.Rename(markerPath, strings.Replace(markerPath, "identity+2+", "identity+3+", 1)))
+	markerPath := findPaths(t, filepath.Dir(path), "identity+3+*")[0]
+	require.NoError(t, os.Rename(markerPath, strings.Replace(markerPath, "identity+3+", "identity+4+", 1)))
 }
 
 func raiseCredentialsVersion(t *testing.T, path string) {

@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion is the version of the control group's Raft entries.
-const formatVersion = 2
+const formatVersion = 3
 
 // Keys of the control group's state. Numbers in keys and counters are big-endian uint64.
 // Package accounts declares further keys.

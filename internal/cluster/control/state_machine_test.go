@@ -13,7 +13,7 @@ func TestCommandOfALaterFormatVersionStopsTheReplica(t *testing.T) {
 	store := kv.NewMemory()
 	machine, err := loadStateMachine(store, func(*appliedState) {})
 	require.NoError(t, err)
-	encoded, err := (&controlpb.Command{FormatVersion: 3}).MarshalVT()
+	encoded, err := (&controlpb.Command{FormatVersion: 4}).MarshalVT()
 	require.NoError(t, err)
-	require.PanicsWithValue(t, "command has format version 3, this release supports 2", func() { machine.Apply(store, 1, encoded) })
+	require.PanicsWithValue(t, "command has format version 4, this release supports 3", func() { machine.Apply(store, 1, encoded) })
 }

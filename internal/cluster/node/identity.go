@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	directoryFormatVersion = 2
+	directoryFormatVersion = 3
 	// IdentityFileName is a small file in every data directory, unless it was damaged.
 	IdentityFileName = "identity.json"
 )

@@ -26,7 +26,7 @@ import (
 
 // FormatVersion is the version of the stored state and of Raft entries.
 // Entries of an earlier version apply as they did in its release.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // maxTypicalFrameBytes bounds the feed memory that is reserved for each command.
 const maxTypicalFrameBytes = 384

@@ -79,7 +79,7 @@ const (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	headerSize      = 16
 	// A server stops sending once streamWindowSize bytes of a stream are unconsumed.
 	streamWindowSize = 4 << 20
