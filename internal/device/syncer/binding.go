@@ -15,8 +15,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/names"
 )
 
-// formatVersion covers everything in the state directory. Version 2 only adds fields, so version 1 opens as it is.
-const formatVersion = 2
+// formatVersion covers everything in the state directory. Versions 2 and 3 only add fields and keys, so an earlier one opens as it is.
+const formatVersion = 3
 
 // Entries of the state directory.
 const (
