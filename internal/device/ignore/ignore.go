@@ -77,11 +77,10 @@ func (r Rules) IsIgnored(path string, isDirectory bool) bool {
 	}
 	originalPath := names.RemoveConflictLabels(path)
 	isSelected := r.isSelected(path, isDirectory) || r.isSelected(originalPath, isDirectory)
-	if isExcluded := r.isExcluded(path) || r.isExcluded(names.RemoveRecoveredLabels(path)) || originalPath != path && r.isExcludedInOriginal(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
+	if isExcluded := r.isExcluded(path) || isOmittedInRecovered(path, isDirectory, r.matchExclusions) || originalPath != path && r.isExcludedInOriginal(path) || !isSelected || names.IsRepositoryLock(path); isExcluded || len(r.patterns) == 0 || originalPath == FileName && !isDirectory {
 		return isExcluded
 	}
-	formerPath := names.RemoveRecoveredLabels(originalPath) // A recovered package has the ignored files of the original.
-	return r.matchPath(originalPath, isDirectory) || formerPath != originalPath && r.matchPath(formerPath, isDirectory)
+	return r.matchPath(originalPath, isDirectory) || isOmittedInRecovered(originalPath, isDirectory, r.matchPath)
 }
 
 func (r Rules) matchPath(path string, isDirectory bool) (isIgnored bool) {

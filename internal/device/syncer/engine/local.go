@@ -327,7 +327,7 @@ func (w *diskWriter) vacateForSuccessor(leftover *tree.Node) {
 			formatName := func(attempt int) string { return names.FormatRecoveredName(leftover.Local.Name, attempt) }
 			location := w.findFreeLocation(leftover.Local.Parent, formatName)
 			w.excludeInCopy(leftover, location)
-			_ = w.moveLocal(leftover, location) // The retry of the removal repeats it.
+			_ = w.vacateName(leftover, location) // The retry of the removal repeats it.
 			return
 		}
 	}

@@ -189,7 +189,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	case planner.MoveLocal:
 		return x.disk.moveLocal(node, node.Remote.Location)
 	case planner.VacateLocal:
-		return x.disk.moveLocal(node, x.findTemporaryLocation(node.Local.Location))
+		return x.disk.vacateName(node, x.findTemporaryLocation(node.Local.Location))
 	case planner.DeleteLocal:
 		return x.disk.deleteLocal(node)
 	case planner.CopyConflict:

@@ -57,6 +57,7 @@ func (o *localObserver) scanChanges() error {
 	if err = errors.Join(err, o.saveError); err != nil {
 		return err
 	}
+	o.finishPendingRename()
 	if changes.IsFullScan() {
 		o.usage.checkVolumeContents()
 		o.queue.hasProgress = true

@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -86,9 +87,13 @@ func (c *saveChecker) advanceBase(document *tree.Node, members []*tree.Node) {
 	}
 }
 
+// isDerivedCompanion reports whether node is the log of a database or the index of a shapefile, which are rewritten without being read.
+func (c *saveChecker) isDerivedCompanion(node *tree.Node) bool {
+	return (names.IsDatabaseLog(node.Local.Name) || path.Ext(node.Local.Name) == ".shx") && planner.FindGroup(c.trees, node) != nil
+}
+
 func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.Node) (bool, error) {
-	// A log, and the index of a shapefile, are rewritten without being read.
-	if !isRewritten(member) || names.IsDatabaseLog(member.Local.Name) || path.Ext(member.Local.Name) == ".shx" {
+	if !isRewritten(member) || c.isDerivedCompanion(member) {
 		return false, nil
 	}
 	if !document.IsDirectory() {

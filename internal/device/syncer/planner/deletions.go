@@ -15,9 +15,6 @@ func (p *Planner) cancelDeletion(kind Kind, node *tree.Node) Action {
 }
 
 func (p *Planner) decideRemotelyDeleted(node *tree.Node) Action {
-	if node.IsMoved(tree.Local) && (node.Local.Name == names.FormatTemporaryName(node.Synced.Name, 1) || node.Local.Name == names.FormatRecoveredName(node.Synced.Name, 1)) {
-		return setBase(node, node.Synced.WithLocation(node.Local.Location)) // A VacateLocal that a crash left unrecorded.
-	}
 	if resolveNode(node) == conflict.KeepLocal {
 		return p.cancelDeletion(KeepLocal, node)
 	}

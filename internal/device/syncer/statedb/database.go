@@ -80,6 +80,8 @@ type Metadata struct {
 	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
 	// GroupRename is set while the files of a group are renamed one by one.
 	GroupRename *GroupRename `json:"group_rename,omitempty"`
+	// PendingRename is set while the client moves an entry aside for another.
+	PendingRename *PendingRename `json:"pending_rename,omitempty"`
 	// StaleEditors is indexed by the local path of a document.
 	StaleEditors map[string]StaleEditor `json:"stale_editors,omitempty"`
 	// IsRestoreCheckPending means that the local changes were found at start-up and may come from a backup.
@@ -110,6 +112,12 @@ type Metadata struct {
 type GroupRename struct {
 	OldPath string `json:"old_path"`
 	NewPath string `json:"new_path"`
+}
+
+// PendingRename has the local name that the client gives to a node.
+type PendingRename struct {
+	NodeID tree.NodeID `json:"node_id"`
+	Name   string      `json:"name"`
 }
 
 // StaleEditor is an application that had a document open when another revision took its path.
