@@ -16,16 +16,39 @@ import (
 // Each save of that path is then stale until the application closes it, whatever was read or resolved meanwhile.
 
 // recordStaleLock runs whenever the engine has put an entry at location.
+// A sibling explains the lock file only if no document has been at location while that file existed.
 func (u *usageMonitor) recordStaleLock(location tree.Location) {
+	lock, isLocked := u.findScannedLock(location)
+	if !isLocked {
+		return
+	}
+	wasOccupied := u.trees.FindChild(tree.Local, location) != nil || u.state.StaleEditors[location.GetPath(tree.Local)].LockIdentity == lock.Identity
+	if wasOccupied || !u.isLockOfSibling(lock.Name, location) {
+		u.setStaleEditor(location, statedb.StaleEditor{LockIdentity: lock.Identity})
+	}
+}
+
+// recordPotentialEditors takes the locations that files have left in a scan.
+func (u *usageMonitor) recordPotentialEditors(locations []tree.Location) {
+	for _, location := range locations {
+		if !isBeneath(location.Parent, u.trees.Root()) {
+			continue
+		}
+		if lock, isLocked := u.findScannedLock(location); isLocked && !u.state.StaleEditors[location.GetPath(tree.Local)].IsStale() {
+			u.setStaleEditor(location, statedb.StaleEditor{LockIdentity: lock.Identity, IsPotential: true})
+		}
+	}
+}
+
+// findScannedLock is findLockFile without disk access where scans have found no candidate.
+func (u *usageMonitor) findScannedLock(location tree.Location) (lock localfs.Info, isFound bool) {
 	isScanned := func(name string) bool {
 		return u.scanner.HasOmittedEntry(location.Parent, name) || u.trees.FindChild(tree.Local, tree.Location{Parent: location.Parent, Name: name}) != nil
 	}
 	if names.GetLockMatcher(location.Name) == nil && !slices.ContainsFunc(names.ListLockNames(location.Name), isScanned) {
-		return
+		return lock, false
 	}
-	if lock, isLocked := u.findLockFile(location); isLocked && !u.isLockOfSibling(lock.Name, location) {
-		u.setStaleEditor(location, statedb.StaleEditor{LockIdentity: lock.Identity})
-	}
+	return u.findLockFile(location)
 }
 
 // isLockOfSibling reports whether another document explains lockName. Word and InDesign use only a part of the document's name.
@@ -54,11 +77,15 @@ func (u *usageMonitor) setStaleEditor(location tree.Location, editor statedb.Sta
 }
 
 func (u *usageMonitor) hasStaleEditor(node *tree.Node) bool {
-	return len(u.state.StaleEditors) > 0 && isBeneath(node, u.trees.Root()) && u.state.StaleEditors[node.GetPath(tree.Local)] != statedb.StaleEditor{}
+	return len(u.state.StaleEditors) > 0 && isBeneath(node, u.trees.Root()) && u.state.StaleEditors[node.GetPath(tree.Local)].IsStale()
 }
 
 // isStaleLockHeld reports whether the document at location still has the lock file of its stale editor.
 func (u *usageMonitor) isStaleLockHeld(location tree.Location) bool {
+	return u.state.StaleEditors[location.GetPath(tree.Local)].IsStale() && u.isRecordedLockHeld(location)
+}
+
+func (u *usageMonitor) isRecordedLockHeld(location tree.Location) bool {
 	identity := u.state.StaleEditors[location.GetPath(tree.Local)].LockIdentity
 	if identity == 0 {
 		return false
@@ -75,7 +102,7 @@ func (u *usageMonitor) forgetClosedEditors() {
 		if copyPath != "" && u.config.Filesystem.IsOpen(copyPath, localfs.OpenForReading) {
 			continue
 		}
-		if location, isFound := u.findLocalLocation(documentPath); !isFound || !u.isStaleLockHeld(location) && !u.mayHaveSave(location) {
+		if location, isFound := u.findLocalLocation(documentPath); !isFound || !u.isRecordedLockHeld(location) && !u.mayHaveSave(location) {
 			delete(u.state.StaleEditors, documentPath)
 		}
 	}

@@ -58,6 +58,7 @@ func (o *localObserver) scanChanges() error {
 		return err
 	}
 	o.finishPendingRename()
+	o.usage.recordPotentialEditors(result.VacatedLocations)
 	if changes.IsFullScan() {
 		o.usage.checkVolumeContents()
 		o.queue.hasProgress = true

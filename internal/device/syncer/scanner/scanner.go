@@ -74,6 +74,8 @@ type Result struct {
 	ChangedMountPoint *tree.Node
 	// IsIncomplete means that a directory was moved or removed while it was scanned.
 	IsIncomplete bool
+	// VacatedLocations are those that a file has left, other than with its directory.
+	VacatedLocations []tree.Location
 }
 
 // New returns a scanner that updates trees from filesystem.
@@ -339,6 +341,9 @@ func (s *Scanner) detachNode(node *tree.Node) (isDetached bool) {
 	isIgnored := s.IsIgnored(node.GetPath(tree.Local), node.IsDirectory()) && !node.IsMoved(tree.Remote)
 	if !isIgnored && node.HasFlag(tree.MountPoint) && s.holdMountChange(node) {
 		return false
+	}
+	if node.Kind == localfs.KindFile {
+		s.result.VacatedLocations = append(s.result.VacatedLocations, node.Local.Location)
 	}
 	if node.IsDirectory() && !isIgnored {
 		s.missingDirectories = append(s.missingDirectories, node)

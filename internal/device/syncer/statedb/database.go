@@ -128,7 +128,12 @@ type StaleEditor struct {
 	LockIdentity uint64 `json:"lock_identity,omitempty"`
 	// CopyPath is the conflict copy of which it has a descriptor, or "".
 	CopyPath string `json:"copy_path,omitempty"`
+	// IsPotential means that the document has left its path, and no other revision has taken it yet.
+	IsPotential bool `json:"potential,omitempty"`
 }
+
+// IsStale is false for a potential editor and for the zero value.
+func (e StaleEditor) IsStale() bool { return e != StaleEditor{} && !e.IsPotential }
 
 // PendingCommit is a commit whose outcome is unknown. It is durable before it is sent.
 type PendingCommit struct {
