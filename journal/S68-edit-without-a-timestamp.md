@@ -12,4 +12,16 @@
 
 **Rejected or failed.** The boot ID as the trigger misses an unplugged volume.
 
-**Cost.** After a crash or SIGKILL, the whole directory is read once, and status is `pending` meanwhile. A remote deletion reads the files first. The state gains `needs_verification`. If the client had stopped cleanly before the power loss, the edit is found only when the file is about to be replaced.
+**Cost.** After a crash or SIGKILL, the whole directory is read once, and status is `pending` meanwhile. A remote deletion reads the files first. The state gains `needs_verification`.
+
+## After a clean stop
+
+**Cause.** A clean stop says nothing about what happens to the volume afterwards.
+
+**Fix.** The state stores the mount ID of each volume, combined with the boot ID. The files of a volume with a new one are read, also if it returns while sync runs. These reads now yield to all other work.
+
+**Test.** `TestWriteThatLostItsTimestampIsFoundAfterARemount`, `TestChangesOvertakeTheVerificationOfAVolume`.
+
+**Rejected or failed.** No way was found for an unprivileged process to learn whether the last unmount was clean. A marker without an fsync covers only the seconds until its writeback.
+
+**Cost.** After every reboot or remount, in a new mount namespace, and once after the upgrade, the whole directory is read, and status is `pending` meanwhile. A restart before the end starts again. The state gains `mount_ids`. Before Linux 6.8, a remount within one boot can reuse the ID.

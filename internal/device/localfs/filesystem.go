@@ -54,7 +54,7 @@ type Info struct {
 	Device          uint64
 	// IsMountRoot is also set for a bind mount, which may have the Device of its parent.
 	IsMountRoot bool
-	// MountID changes when a volume is mounted again. It is 0 outside Linux, and may be reused before Linux 6.8.
+	// MountID changes when a volume is mounted again, and with each boot. It is 0 outside Linux, and may be reused within a boot before Linux 6.8.
 	MountID uint64
 	// HasOtherLinks means that the inode has several names. A write through one causes no notification for the others.
 	HasOtherLinks bool

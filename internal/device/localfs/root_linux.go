@@ -73,7 +73,7 @@ func statAt(directory int, name string) (Info, error) {
 		Identity:     hashIntegers(stat.Ino, uint64(stat.Btime.Sec), uint64(stat.Btime.Nsec)),
 		Device:       unix.Mkdev(stat.Dev_major, stat.Dev_minor),
 		IsMountRoot:  stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
-		MountID:      stat.Mnt_id,
+		MountID:      stat.Mnt_id + getBootKey(),
 	}
 	info.HasWeakIdentity = stat.Mask&unix.STATX_BTIME == 0 || isCoarseBirthTime(int64(stat.Btime.Nsec))
 	switch stat.Mode & unix.S_IFMT {

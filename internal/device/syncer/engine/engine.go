@@ -174,8 +174,10 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 // handleNodeChange keeps the engine's indexes in step with the trees.
 func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.queue.hasProgress = true
-	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict|tree.OverwrittenByMove) || isVerificationDue(node) {
+	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict|tree.OverwrittenByMove) {
 		e.queue.pushNode(node)
+	} else if isVerificationDue(node) {
+		e.queue.addVerification(node)
 	}
 	e.trackLocalChange(node)
 	e.holds.trackRemoval(node)
@@ -262,5 +264,5 @@ func (e *Engine) IsSettled() bool {
 		return true
 	}
 	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && len(e.uploads.uploads) == 0 && !e.remote.needsJournalRead &&
-		e.queue.isSettled() && e.queue.holdEndTime.Equal(never) && !e.rules.hasUnloadedRules()
+		e.queue.isSettled() && len(e.queue.verifications) == 0 && e.queue.holdEndTime.Equal(never) && !e.rules.hasUnloadedRules()
 }

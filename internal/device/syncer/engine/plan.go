@@ -77,7 +77,10 @@ func (x *executor) planActions(ctx context.Context) {
 	if x.state.IsRestoreCheckPending && x.restoration.isReadyForRestoreCheck() {
 		x.restoration.checkForRestore(ctx)
 	}
-	x.queue.requeueDeferred(x.config.Now())
+	isIdle := len(x.queue.stack) == 0 && !x.state.IsRestoreCheckPending
+	if x.queue.requeueDeferred(x.config.Now()); isIdle {
+		x.jobs.queueVerifications()
+	}
 	x.queue.pushCount = 0
 }
 

@@ -13,6 +13,7 @@ const (
 	inStack uint8 = 1 << iota
 	inDeferred
 	inSkipped
+	inVerifications
 )
 
 // minCompactionLength is the stack length below which duplicates are not worth removing.
@@ -58,6 +59,8 @@ type workQueue struct {
 	deferred    []*tree.Node
 	hasProgress bool
 	holdEndTime time.Time
+	// verifications is the backlog of files that are due to be read. It yields to all other work.
+	verifications []*tree.Node
 	// skipped nodes are excluded from this device.
 	skipped       []*tree.Node
 	delays        map[*tree.Node]*delay
@@ -116,6 +119,20 @@ func appendOnce(list *[]*tree.Node, bit uint8, node *tree.Node) {
 
 func (q *workQueue) deferNode(node *tree.Node) { appendOnce(&q.deferred, inDeferred, node) }
 func (q *workQueue) skipNode(node *tree.Node)  { appendOnce(&q.skipped, inSkipped, node) }
+
+func (q *workQueue) addVerification(node *tree.Node) {
+	appendOnce(&q.verifications, inVerifications, node)
+}
+
+// takeVerification requires a backlog that is not empty.
+func (q *workQueue) takeVerification() *tree.Node {
+	node := q.verifications[0]
+	if q.verifications = q.verifications[1:]; len(q.verifications) == 0 {
+		q.verifications = nil
+	}
+	node.QueueState &^= inVerifications
+	return node
+}
 
 func (q *workQueue) requeueList(list *[]*tree.Node, bit uint8) {
 	for _, node := range slices.Backward(*list) {

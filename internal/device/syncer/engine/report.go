@@ -58,7 +58,7 @@ func (r *reporter) buildReport() status.Report {
 		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !r.usage.isContendedLock(node) {
 			r.reportUnsyncedNode(&report, node)
 		} else if isVerificationDue(node) {
-			addItem(&report.Pending, &report.PendingCount, node, "to be verified after an unclean shutdown")
+			addItem(&report.Pending, &report.PendingCount, node, "to be verified after a crash, reboot or remount")
 		}
 	}
 	for path, problem := range r.scanner.ListProblems() {

@@ -71,6 +71,9 @@ func (o *localObserver) scanChanges() error {
 		o.mountPoints[node] = struct{}{}
 		o.pauseError = fmt.Errorf("a volume was mounted, unmounted or replaced at %q; restore it, or accept the change with \"tessera resolve --confirm-deletes\"", node.GetPath(tree.Local))
 	}
+	if o.pauseError == nil {
+		o.verifyRemountedVolumes()
+	}
 	if result.IsIncomplete {
 		o.RequestScan(".", true)
 	}

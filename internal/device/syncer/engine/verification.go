@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -25,6 +27,43 @@ func (d *syncedDirectory) scheduleVerifications() {
 		}
 	}
 	d.state.NeedsVerification = true
+}
+
+// verifyRemountedVolumes follows a scan. A volume that was mounted again may have lost power meanwhile, so its files are read.
+func (d *syncedDirectory) verifyRemountedVolumes() {
+	var mountIDs []uint64
+	for _, volume := range append(listSortedNodes(d.mountPoints), d.trees.Root()) {
+		mountID := d.scanner.GetMountID(volume)
+		if mountID == 0 {
+			continue
+		}
+		if mountIDs = append(mountIDs, mountID); slices.Contains(d.state.MountIDs, mountID) {
+			continue
+		}
+		for _, node := range d.trees.ListSubtree(tree.Local, volume) {
+			if node.Kind == localfs.KindFile {
+				node.Verification = tree.VerificationDue
+				d.queue.addVerification(node)
+			}
+		}
+	}
+	d.state.MountIDs = mountIDs
+}
+
+// maxQueuedVerificationCount bounds the files that are read before other work has its turn.
+const maxQueuedVerificationCount = 256
+
+// queueVerifications moves the next files of the backlog to the stack, once the previous ones have been read.
+func (s *jobScheduler) queueVerifications() {
+	if len(s.queue.verifications) == 0 || slices.Contains(slices.Collect(maps.Values(s.running)), verifyJob) {
+		return
+	}
+	for count := 0; count < maxQueuedVerificationCount && len(s.queue.verifications) > 0; {
+		if node := s.queue.takeVerification(); isVerificationDue(node) {
+			s.queue.pushNode(node)
+			count++
+		}
+	}
 }
 
 func isVerificationDue(node *tree.Node) bool {

@@ -17,6 +17,13 @@ func (f FS) AlterData(filePath string, data []byte) error {
 	}, localfs.KindFile)
 }
 
+// RemountVolume gives the root a new mount ID.
+func (v *Volume) RemountVolume() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.root.info.MountID++
+}
+
 // RenumberInodes simulates the mount of a volume with weak identities: those of the entries beneath the root are shuffled.
 func (v *Volume) RenumberInodes(random *rand.Rand) {
 	v.mutex.Lock()

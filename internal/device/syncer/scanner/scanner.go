@@ -99,6 +99,7 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 	}
 	s.result = Result{}
 	s.trees.Root().Fingerprint = info.Fingerprint()
+	s.verifiedMounts[s.trees.Root()] = mount{info.Device, info.MountID}
 	s.indexUncommittedAncestors()
 	s.scanDirectory(directory{s.trees.Root(), ".", info.Device}, changes)
 	s.followDirectoryMoves()

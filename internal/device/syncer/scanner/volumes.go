@@ -10,6 +10,9 @@ import (
 // mount tells one mounting of a volume from the next.
 type mount struct{ device, id uint64 }
 
+// GetMountID returns the localfs.Info.MountID of the root or a mount point, or 0 until a scan has accepted its volume.
+func (s *Scanner) GetMountID(node *tree.Node) uint64 { return s.verifiedMounts[node].id }
+
 // holdReplacedVolume reports whether the mount point node now has another volume, and then leaves node as it was.
 // The roots of two volumes may have one identity, and so may their serial numbers, so the files decide.
 func (s *Scanner) holdReplacedVolume(node *tree.Node, path string, info localfs.Info) bool {

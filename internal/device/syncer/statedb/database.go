@@ -93,6 +93,8 @@ type Metadata struct {
 	PresenceTime int64 `json:"presence_time,omitempty"`
 	// NeedsVerification is set while a client runs, and after a crash until every file has been read.
 	NeedsVerification bool `json:"needs_verification,omitempty"`
+	// MountIDs are the localfs.Info.MountID of the volumes at the last scan.
+	MountIDs []uint64 `json:"mount_ids,omitempty"`
 	// StopTime is the last clean shutdown, in Unix nanoseconds.
 	StopTime int64 `json:"stop_time,omitempty"`
 	// RestoredEntries holds the identity of each entry that came from a backup and that the server lacks, until it has a conflict name.

@@ -1,0 +1,15 @@
+package localfs
+
+import (
+	"hash/fnv"
+	"os"
+	"sync"
+)
+
+// getBootKey returns a hash of the boot ID. The kernel numbers mounts from the same start in each boot.
+var getBootKey = sync.OnceValue(func() uint64 {
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without /proc, only the number of a mount counts.
+	hash := fnv.New64a()
+	hash.Write(bootID)
+	return hash.Sum64()
+})
