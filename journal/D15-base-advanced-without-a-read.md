@@ -6,10 +6,13 @@
 
 **Cause.** The unchanged, still open file counted as a save of the new revision. An open without a write counts as a read.
 
-**Fix.** A save with no new bytes leaves the base while its file is open. **The second case is open.**
+**Fix.** Only new bytes or a read advance the base, so `touch` and an unchanged header do not. inotify shows a read through a mapping as an open and a close, but a mapping sets the atime.
+At such a close, the tracker therefore compares the atime with the birth time. If they are equal, and the inode is the installed one, nothing has read the revision.
 
-**Test.** `TestEveryKindOfStaleSaveIsAConflict`.
+**Test.** `TestEveryKindOfStaleSaveIsAConflict`, `TestOnlyAReadMakesARevisionTheBase`, `TestOpenWithoutAReadOrMappingLeavesTheBase`.
 
-**Rejected or failed.** inotify shows a read through a mapping as an open and a close too. Ignoring those would make a conflict copy of every turn in such an application. The atime could tell them apart only until the next write, and not with `noatime`; that was considered, not built.
+**Rejected or failed.** Ignoring every open would make a conflict copy of every turn in an application that maps its files. Comparing the atime with the ctime works only until the next write.
 
-**Cost.** None known.
+**Still open.** Without the atime (`noatime`, FUSE, network volumes), or if the inode is replaced within milliseconds of the close, nothing tells an open from a mapping. It then counts as a read.
+
+**Cost.** One `statx` for each open without a read or write. A program that writes a colleague's exact bytes without reading them, and later other bytes, gets a conflict copy.

@@ -12,4 +12,15 @@
 
 **Rejected or failed.** Discarding the bytes is unsafe, because they may be an edit (S68).
 
-**Cost.** One flag in the node record. A local `touch` or `chmod` of a damaged file still commits it: the metadata is that of an edit.
+**Cost.** One flag in the node record.
+
+## A local change of attributes
+
+**Fix.** The client now follows `IN_ATTRIB`. If the events of a file show new attributes and no write, new bytes are damage, whatever the mtime.
+`touch` opens the file for writing, as a writer through a mapping does; it counts as no write if no page of the file is cached. Without events, a new executable bit explains the ctime.
+
+**Test.** `TestChangeOfAttributesCommitsNoDamage`; `TestWriteBesideAChangeOfAttributesIsAnEdit` and `TestOpenWithoutAReadOrMappingLeavesTheBase` for the other side.
+The reproductions now damage a mounted volume, because a remount finds the damage at once (S68).
+
+**Still open.** Without events (stopped, `--poll`, several hard links), a touch leaves exactly the metadata of an edit in place, and any other change that of an edit that restores the mtime, as VeraCrypt and tag editors do.
+`touch -m` has the events of a write, and `touch` of a cached file those of a write through a mapping. Doubting these would make a conflict of every such save.

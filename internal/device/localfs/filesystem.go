@@ -126,6 +126,8 @@ type Cloner interface {
 type Mappable interface {
 	// MayHaveHiddenWriter reports whether Filesystem.IsOpen cannot detect the writers of this file.
 	MayHaveHiddenWriter() bool
+	// MayBeCached reports whether a page of the file may be in memory.
+	MayBeCached() bool
 	// KeepAccessTime is a hint that reads through this descriptor leave the atime unchanged.
 	KeepAccessTime()
 }

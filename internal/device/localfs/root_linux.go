@@ -60,6 +60,10 @@ func resolveParent(directory int, entryPath string, operation func(parent int, n
 	return resolveParent(child, remainder, operation)
 }
 
+func computeIdentity(stat *unix.Statx_t) uint64 {
+	return hashIntegers(stat.Ino, uint64(stat.Btime.Sec), uint64(stat.Btime.Nsec))
+}
+
 func statAt(directory int, name string) (Info, error) {
 	var stat unix.Statx_t
 	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH | unix.AT_NO_AUTOMOUNT
@@ -70,7 +74,7 @@ func statAt(directory int, name string) (Info, error) {
 		Name: name, Kind: KindSpecial, Permissions: fs.FileMode(stat.Mode).Perm(), Size: int64(stat.Size),
 		ModifiedTime: ConvertTime(time.Unix(stat.Mtime.Sec, int64(stat.Mtime.Nsec))),
 		ChangeTime:   ConvertTime(time.Unix(stat.Ctime.Sec, int64(stat.Ctime.Nsec))),
-		Identity:     hashIntegers(stat.Ino, uint64(stat.Btime.Sec), uint64(stat.Btime.Nsec)),
+		Identity:     computeIdentity(&stat),
 		Device:       unix.Mkdev(stat.Dev_major, stat.Dev_minor),
 		IsMountRoot:  stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0,
 		MountID:      stat.Mnt_id + getBootKey(),

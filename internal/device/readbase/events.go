@@ -12,6 +12,8 @@ const (
 	Opened
 	// Released means that the last reference to a writable descriptor or mapping was dropped.
 	Released
+	// AttributesChanged means that the permissions, owner, extended attributes or timestamps were set.
+	AttributesChanged
 	// Lost means that events of any file may be missing.
 	Lost
 )
@@ -21,6 +23,8 @@ type Event struct {
 	Kind              EventKind
 	DirectoryIdentity uint64
 	Name              string
+	// UnreadIdentity is set for a Read without an access, if the file that then had Name had never been read or mapped. It is that file's identity.
+	UnreadIdentity uint64
 }
 
 // Source reports the accesses of other processes to the files of one synced directory.

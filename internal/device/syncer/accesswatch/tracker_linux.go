@@ -12,7 +12,7 @@ import (
 
 const (
 	writeMask = unix.IN_MODIFY | unix.IN_CREATE | unix.IN_MOVED_TO
-	watchMask = writeMask | unix.IN_OPEN | unix.IN_ACCESS | unix.IN_CLOSE | unix.IN_ONLYDIR | unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
+	watchMask = writeMask | unix.IN_OPEN | unix.IN_ACCESS | unix.IN_ATTRIB | unix.IN_CLOSE | unix.IN_ONLYDIR | unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
 	// maxEventCount bounds the memory of a tracker whose events are not taken.
 	maxEventCount = 1 << 19
 )
@@ -28,8 +28,8 @@ type tracker struct {
 
 	hasFailed bool
 	events    []readbase.Event
-	// undecided are the files that another process has opened, and has neither read nor written yet.
-	undecided map[entry]struct{}
+	// undecided are the files that another process has opened, and has neither read nor written yet. The value is true once its attributes were set.
+	undecided map[entry]bool
 	// openCounts holds the opens, less the closes, since the last TakeEvents.
 	openCounts map[entry]int
 }
@@ -40,7 +40,7 @@ func Start(root string) (Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tracker{monitor: shared, root: root, undecided: map[entry]struct{}{}, openCounts: map[entry]int{}}, nil
+	return &tracker{monitor: shared, root: root, undecided: map[entry]bool{}, openCounts: map[entry]int{}}, nil
 }
 
 func (t *tracker) Close() {
@@ -58,7 +58,7 @@ func (t *tracker) WatchDirectory(path string, identity uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if watchID, err := unix.InotifyAddWatch(t.descriptor, filepath.Join(t.root, path), watchMask); err == nil {
-		t.watches[int32(watchID)] = watch{t, identity}
+		t.watches[int32(watchID)] = watch{t, identity, path}
 	} else if !localfs.IsAbsent(err) && !os.IsPermission(err) && !t.hasFailed {
 		t.hasFailed = true
 		t.discardEvents()
@@ -97,16 +97,26 @@ func (t *tracker) WasRead(path string) bool {
 	return unix.Lstat(filepath.Join(t.root, path), &file) == nil && file.Atim.Nano() > file.Ctim.Nano()
 }
 
-func (t *tracker) recordEvent(file entry, mask uint32) {
+func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 	if mask&unix.IN_OPEN != 0 {
-		t.undecided[file] = struct{}{}
+		t.undecided[file] = false
 		t.openCounts[file]++
 		return
 	}
-	_, isUndecided := t.undecided[file]
-	if delete(t.undecided, file); mask&writeMask != 0 {
+	hasNewAttributes, isUndecided := t.undecided[file]
+	if mask&unix.IN_ATTRIB != 0 && mask&writeMask == 0 {
+		if t.appendEvent(readbase.AttributesChanged, file); isUndecided {
+			t.undecided[file] = true
+		}
+		return
+	}
+	switch delete(t.undecided, file); {
+	case mask&writeMask != 0:
 		t.appendEvent(readbase.Written, file)
-	} else if isUndecided {
+	case !isUndecided, hasNewAttributes && mask&unix.IN_CLOSE_WRITE != 0: // The latter is touch, which also sets the atime.
+	case mask&unix.IN_CLOSE != 0:
+		t.appendEventWithIdentity(readbase.Read, file, localfs.FindUnreadIdentity(filepath.Join(t.root, directoryPath, file.name)))
+	default:
 		t.appendEvent(readbase.Read, file)
 	}
 	if mask&unix.IN_CLOSE != 0 {
@@ -120,7 +130,11 @@ func (t *tracker) recordEvent(file entry, mask uint32) {
 }
 
 func (t *tracker) appendEvent(kind readbase.EventKind, file entry) {
-	event := readbase.Event{Kind: kind, DirectoryIdentity: file.directoryIdentity, Name: file.name}
+	t.appendEventWithIdentity(kind, file, 0)
+}
+
+func (t *tracker) appendEventWithIdentity(kind readbase.EventKind, file entry, unreadIdentity uint64) {
+	event := readbase.Event{Kind: kind, DirectoryIdentity: file.directoryIdentity, Name: file.name, UnreadIdentity: unreadIdentity}
 	if len(t.events) >= maxEventCount {
 		t.discardEvents()
 	} else if len(t.events) == 0 || t.events[len(t.events)-1] != event {

@@ -19,14 +19,18 @@ type accessLog struct {
 	source     readbase.Source // Nil if accesses cannot be observed.
 	trees      *tree.Tree
 	filesystem localfs.Filesystem
+	isWatched  func() bool // Config.IsWatched.
 	// onUnpin is called when the revision on disk becomes the base of a document.
 	onUnpin func(document *tree.Node)
 	// onDescriptorEvent is called for readbase.Opened and readbase.Released.
 	onDescriptorEvent func(node *tree.Node, kind readbase.EventKind)
 
 	directories map[uint64]*tree.Node // By watch key.
-	// overwritten holds the files of each pinned document that were written here. Reading one of them says nothing about the base.
-	overwritten map[*tree.Node]map[*tree.Node]struct{}
+	// overwritten holds the files of each pinned document that were written here. Reading one of them says nothing about the base,
+	// unless its hash shows that it still has the revision. The value is true after such a read.
+	overwritten map[*tree.Node]map[*tree.Node]bool
+	// changes holds the files that were written or got new attributes, until they are hashed.
+	changes map[*tree.Node]explainedChange
 	// modified holds the files that a scan found changed, until the events that preceded the scan are applied.
 	modified map[*tree.Node]struct{}
 	// unresolved events name files that the next scan may find.
@@ -41,8 +45,8 @@ type accessLog struct {
 
 func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 	return &accessLog{
-		source: config.Accesses, trees: trees, filesystem: config.Filesystem,
-		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]map[*tree.Node]struct{}{},
+		source: config.Accesses, trees: trees, filesystem: config.Filesystem, isWatched: config.IsWatched, changes: map[*tree.Node]explainedChange{},
+		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]map[*tree.Node]bool{},
 		modified: map[*tree.Node]struct{}{}, vacatedPaths: map[string]readbase.Base{}, movedDocuments: map[string]*tree.Node{},
 	}
 }
@@ -76,7 +80,11 @@ func (l *accessLog) trackNode(node *tree.Node) {
 	case node.IsDirectory() && l.directories[identity] == node:
 		delete(l.directories, identity)
 	case node.Kind == localfs.KindFile:
-		setMembership(l.modified, node, node.Local != nil && node.Synced != nil && !hasSyncedMetadata(node, node.Local.Size, node.Local.ModifiedTime))
+		hasNewMetadata := node.Local != nil && node.Synced != nil && !hasSyncedMetadata(node, node.Local.Size, node.Local.ModifiedTime)
+		setMembership(l.modified, node, hasNewMetadata && !hasSyncedData(node) && l.getChangeCause(node) == possibleWrite)
+	}
+	if node.Local == nil {
+		delete(l.changes, node)
 	}
 	isGone := node.Local == nil && node.IsInSync()
 	if isGone {
@@ -120,9 +128,13 @@ func (l *accessLog) flushModified() {
 func (l *accessLog) setOverwritten(node *tree.Node, isOverwritten bool) {
 	if document := findDocument(node); document.Base.IsPinned() {
 		if l.overwritten[document] == nil {
-			l.overwritten[document] = map[*tree.Node]struct{}{}
+			l.overwritten[document] = map[*tree.Node]bool{}
 		}
-		setMembership(l.overwritten[document], node, isOverwritten)
+		if _, isKnown := l.overwritten[document][node]; !isOverwritten {
+			delete(l.overwritten[document], node)
+		} else if !isKnown {
+			l.overwritten[document][node] = false
+		}
 	}
 }
 
@@ -146,18 +158,27 @@ func (l *accessLog) findFile(event readbase.Event) *tree.Node {
 
 // applyEvents returns the events of unknown files.
 func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.Event) {
+	hasLostEvents := false
 	for _, event := range events {
-		switch node := l.findFile(event); {
+		node := l.findFile(event)
+		if node != nil && node.Kind == localfs.KindFile {
+			l.recordChangeCause(node, event.Kind)
+		}
+		switch {
 		case event.Kind == readbase.Lost:
+			hasLostEvents = true
 			l.unpinBases()
 		case node == nil:
 			unresolved = append(unresolved, event)
-		case node.Kind != localfs.KindFile:
+		case node.Kind != localfs.KindFile, event.Kind == readbase.AttributesChanged:
+		case event.Kind == readbase.Read && event.UnreadIdentity != 0 && event.UnreadIdentity == node.Fingerprint.Identity && l.hasInstalledInode(node):
 		case event.Kind == readbase.Read:
 			document := findDocument(node)
 			l.clearReadPath(document)
 			if _, isOverwritten := l.overwritten[document][node]; !isOverwritten {
 				l.setBase(document, readbase.Current)
+			} else {
+				l.overwritten[document][node] = true
 			}
 		case event.Kind != readbase.Written:
 			l.onDescriptorEvent(node, event.Kind)
@@ -165,7 +186,16 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 			l.setOverwritten(node, !l.isSyncedOnDisk(node)) // Setting the mtime causes this event too.
 		}
 	}
+	if hasLostEvents {
+		clear(l.changes)
+	}
 	return unresolved
+}
+
+// hasInstalledInode is false if a scan has found a save of node, which may be newer than the events that are being applied.
+func (l *accessLog) hasInstalledInode(node *tree.Node) bool {
+	_, isModified := l.modified[node]
+	return !isModified
 }
 
 func (l *accessLog) isSyncedOnDisk(node *tree.Node) bool {
@@ -231,6 +261,7 @@ func (l *accessLog) recordUse(node *tree.Node) {
 // recordReplacement runs when a remote revision of node has just been put on disk, before the local tree shows it.
 // The events of the previous revision must have been applied, and none of the new one.
 func (l *accessLog) recordReplacement(node *tree.Node) {
+	delete(l.changes, node)
 	if document := findDocument(node); document != node {
 		l.setBase(document, document.Base.ApplyReplacement(block.Hash{}))
 	} else if node.Local != nil {

@@ -337,7 +337,10 @@ func (s *jobScheduler) completeHash(node *tree.Node, file *transfer.File) {
 		file.Content.ModifiedTime = node.Synced.ModifiedTime
 	}
 	node.Verification, s.editedDirectories[node.Local.Parent] = tree.Verified, struct{}{}
-	file.Err = s.checkUnexplainedChange(node, file)
+	if file.Err = s.checkUnexplainedChange(node, file); !file.WasOpen {
+		s.accesses.recordHashedContent(node, file.Content)
+	}
+	delete(s.accesses.changes, node)
 	s.trees.SetLocal(node, node.Local.WithContent(file.Content))
 }
 

@@ -80,9 +80,7 @@ func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, member
 func (c *saveChecker) advanceBase(document *tree.Node, members []*tree.Node) {
 	hasNewData := slices.ContainsFunc(members, func(member *tree.Node) bool { return member.Synced == nil || isRewritten(member) })
 	isUnreadPackage := document.IsDirectory() && document.Base.IsPinned() // A new file in it says nothing about the others.
-	// A writer that has so far written only what was there may go on with stale bytes.
-	isUnfinished := !hasNewData && slices.ContainsFunc(members, func(member *tree.Node) bool { return member.HasFlag(tree.HashedWhileOpen) })
-	if len(c.accesses.overwritten[document]) > 0 && !isUnfinished || hasNewData && !isUnreadPackage {
+	if hasNewData && (len(c.accesses.overwritten[document]) > 0 || !isUnreadPackage) {
 		c.accesses.setBase(document, readbase.Current)
 	}
 }

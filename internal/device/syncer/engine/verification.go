@@ -110,9 +110,14 @@ func (s *jobScheduler) completeVerification(node *tree.Node, file *transfer.File
 	}
 }
 
+// hasSyncedData reports whether the local file node had the synced bytes at its last hash, and no known writer since.
+func hasSyncedData(node *tree.Node) bool {
+	return node.Kind == localfs.KindFile && !node.NeedsHash() && !node.HasFlag(tree.HashedWhileOpen) && node.Synced != nil && node.Local.HasSameData(node.Synced.Content)
+}
+
 // presumeUnwritten runs when the engine itself causes node to be hashed again, as by changing its ctime.
 func (d *syncedDirectory) presumeUnwritten(node *tree.Node) {
-	if node.Kind == localfs.KindFile && !node.NeedsHash() && !node.HasFlag(tree.HashedWhileOpen) && node.Synced != nil && node.Local.HasSameData(node.Synced.Content) {
+	if hasSyncedData(node) {
 		node.SetFlag(tree.PresumedUnwritten, true)
 		d.trees.MarkChanged(node)
 	}
@@ -120,10 +125,19 @@ func (d *syncedDirectory) presumeUnwritten(node *tree.Node) {
 
 // checkUnexplainedChange returns errStaleSave if the hashed file has new bytes that no known write explains.
 func (d *syncedDirectory) checkUnexplainedChange(node *tree.Node, file *transfer.File) error {
-	isUnwritten := node.HasFlag(tree.PresumedUnwritten) && !file.WasOpen && hasSyncedMetadata(node, file.Content.Size, file.Content.ModifiedTime)
-	if node.SetFlag(tree.PresumedUnwritten, false); !isUnwritten || node.Synced.HasSameData(file.Content) {
+	isUnexplained := func() bool {
+		if file.WasOpen || node.Synced == nil || node.Synced.Size != file.Content.Size || node.Synced.HasSameData(file.Content) {
+			return false
+		}
+		return d.accesses.getChangeCause(node) == attributesOnly || node.HasFlag(tree.PresumedUnwritten) && hasSyncedMetadata(node, file.Content.Size, file.Content.ModifiedTime)
+	}
+	defer node.SetFlag(tree.PresumedUnwritten, false)
+	if isUnexplained() {
+		d.accesses.applyEventsBeforeScan() // A writer may have closed the file just before the hash.
+	}
+	if !isUnexplained() {
 		return nil
 	}
-	d.addNotice(node.GetPath(tree.Local), "has new bytes and its old mtime, from a power loss or disk damage; they are kept as a conflict")
+	d.addNotice(node.GetPath(tree.Local), "has new bytes without a known write, from a power loss or disk damage; they are kept as a conflict")
 	return d.discardBase(node)
 }

@@ -173,10 +173,12 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 		if s.filesystem.Traits().LacksExecutableBit {
 			content.IsExecutable = node.Synced != nil && node.Synced.IsExecutable
 		}
+		isMoved := node.Local == nil && node.Fingerprint.Stamp != 0
+		hasNewMode := node.Local != nil && !node.NeedsHash() && node.Local.IsExecutable != content.IsExecutable
 		if node.Fingerprint.Identity != fingerprint.Identity {
 			node.SetFlag(tree.PresumedUnwritten, false)
-		} else if node.Local == nil && node.Fingerprint.Stamp != 0 && !node.HasFlag(tree.HashedWhileOpen) {
-			node.SetFlag(tree.PresumedUnwritten, true) // The move explains the new ctime.
+		} else if (isMoved || hasNewMode) && !node.HasFlag(tree.HashedWhileOpen) {
+			node.SetFlag(tree.PresumedUnwritten, true) // That explains the new ctime.
 		}
 	}
 	node.Fingerprint = fingerprint
