@@ -41,6 +41,8 @@ type accessLog struct {
 	vacatedPaths map[string]readbase.Base
 	// movedDocuments indexes the documents by tree.Node.ReadPath.
 	movedDocuments map[string]*tree.Node
+	// isApplyingOwnEntry is set while a journal entry of this user, from any device, is applied.
+	isApplyingOwnEntry bool
 }
 
 func newAccessLog(config Config, trees *tree.Tree) *accessLog {

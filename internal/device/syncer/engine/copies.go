@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/conflict"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
@@ -26,6 +27,8 @@ type copyRegistry struct {
 type committedCopy struct {
 	originalID api.FileID
 	name       string
+	// authoredID is the content of the copy if this device saved it, or zero.
+	authoredID block.Hash
 }
 
 func newCopyRegistry(directory *syncedDirectory, usage *usageMonitor) *copyRegistry {
@@ -35,15 +38,22 @@ func newCopyRegistry(directory *syncedDirectory, usage *usageMonitor) *copyRegis
 	}
 }
 
-// trackConflict resets the base of a document when the conflict of this device's copy is resolved.
+// trackConflict resets the base of a document when this user resolves the conflict of this device's copy, or anyone keeps that copy.
 func (r *copyRegistry) trackConflict(node *tree.Node) {
 	setMembership(r.linkedNodes, node, node.ConflictOf != 0 && (node.Local != nil || node.Remote != nil))
 	if node.ConflictOf != 0 && node.Remote != nil {
-		r.committedCopies[node] = committedCopy{node.ConflictOf, node.Remote.Name}
+		committed := committedCopy{originalID: node.ConflictOf, name: node.Remote.Name}
+		if node.HasFlag(tree.AuthoredHere) {
+			committed.authoredID = node.Remote.ID
+		}
+		r.committedCopies[node] = committed
 	} else if resolved, wasCommitted := r.committedCopies[node]; wasCommitted {
 		delete(r.committedCopies, node)
 		original := r.trees.FindByFileID(resolved.originalID)
 		if original == nil || original.Remote == nil || !original.Base.IsPinned() || !names.IsConflictName(resolved.name, r.getAuthor()) {
+			return
+		}
+		if isCopyKept := !resolved.authoredID.IsZero() && resolved.authoredID == original.Remote.ID; !isCopyKept && !r.accesses.isApplyingOwnEntry {
 			return
 		}
 		// The resolution says nothing about a save that is not yet a copy, or that is another copy.

@@ -165,6 +165,8 @@ func (f *journalFollower) applyEntries(ctx context.Context, entries []api.Journa
 }
 
 func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change) error {
+	f.accesses.isApplyingOwnEntry = entry.User == f.remote.identity.User
+	defer func() { f.accesses.isApplyingOwnEntry = false }()
 	change, err := f.convertChange(change)
 	if err != nil {
 		return err
