@@ -131,10 +131,15 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 	runCLI(t, w.Cluster, "sync", "admin", root, "--once", "--exclude", "excluded")
 
 	runCLI(t, w.Cluster, "cluster", "backup", filepath.Join(w.Directory, backupName))
+	home.writeFile("lost", 0, 10)
+	runCLI(t, w.Cluster, "sync", "admin", root, "--once")
 	restoreBackup(t, w.Cluster)
 	w.drainNodeAndForceRecovery()
 	runCLI(t, w.Cluster, "gc", "resume")
-	runCLI(t, w.Cluster, "sync", "admin", root, "--once")
+	// The client keeps the archived versions of a path until a file is in sync there, which this directory prevents.
+	home.applyOperations(api.Operation{Op: api.OpMkdir, Path: "lost"})
+	require.Contains(t, w.RunCLI(w.AdminToken, "sync", "admin", root, "--once").Stderr, "conflict copies made: 1")
+	require.NoError(t, os.Remove(findPaths(t, root, "lost *")[0]))
 	home.writeFile("job/cut.mov", first.Revision, 4*blockSize)
 	runCLI(t, w.Cluster, "sync", "admin", root, "--once")
 
