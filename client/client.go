@@ -2,8 +2,8 @@
 //
 // Every call fails over between gateways and retries until it has a definite
 // answer, its context ends, or Config.RetryTimeout passes. Requests that change
-// state carry an idempotency key, so a retry is applied at most once. A refusal
-// is returned as an *api.Problem; see api.GetCode.
+// state carry an idempotency key, so a retry is applied at most once; only cluster
+// administration and garbage collection run again. A refusal is returned as an *api.Problem; see api.GetCode.
 //
 // Watches and small requests share one connection, the device channel. Large transfers use plain HTTP.
 package client

@@ -54,7 +54,7 @@ func (c *Client) ListDevices(ctx context.Context, user string) ([]api.Device, er
 	return list.Devices, err
 }
 
-// RevokeDevice invalidates a device's token and ends its streams within 5 seconds.
+// RevokeDevice invalidates a device's token and ends its streams within 5 seconds of a successful return, and its transfers within 2 more.
 func (c *Client) RevokeDevice(ctx context.Context, user, deviceID string) error {
 	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodDelete, path: getDevicesPath(user) + "/" + deviceID}, nil)
 	return err

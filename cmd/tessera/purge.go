@@ -15,8 +15,9 @@ func init() {
 	command := &cobra.Command{
 		Use:   "purge (REMOTE | NAMESPACE: --file-id ID) --yes",
 		Short: "Irreversibly erase every revision of a file",
-		Long: `Erase every revision of a file, leaving a tombstone at each seq. The next garbage
-collection frees its blocks. It requires an administrator and the setting purge.enabled.
+		Long: `Erase every revision of a file, leaving a tombstone at each seq. Garbage collection erases
+its blocks after gc.grace_period and gc.trash_period, by default within five days.
+It requires an administrator and the setting purge.enabled.
 
 If several files have had the path, the command lists their IDs and erases nothing.
 "tessera log NAMESPACE: --file-id ID" shows the history of each.`,
