@@ -34,6 +34,16 @@ func WrapFactory(factory multiraft.StateMachineFactory) multiraft.StateMachineFa
 	}
 }
 
+// IsImported reports whether a restore created the group that has state, followed by the unapplied commands.
+func IsImported(state kv.Reader, commands [][]byte) bool {
+	_, hasProgress := state.Get([]byte(progressKey))
+	return hasProgress || isEmpty(state) && len(commands) > 0 && isImportCommand(commands[0])
+}
+
+func isImportCommand(command []byte) bool {
+	return len(command) > 0 && command[0] == importCommandPrefix
+}
+
 type importingMachine struct {
 	id      multiraft.GroupID
 	factory multiraft.StateMachineFactory
@@ -49,7 +59,7 @@ func (m *importingMachine) isImporting() bool {
 // Apply implements multiraft.StateMachine.
 func (m *importingMachine) Apply(state kv.ReadWriter, index uint64, command []byte) any {
 	switch {
-	case len(command) > 0 && command[0] == importCommandPrefix:
+	case isImportCommand(command):
 		return m.applyImport(state, command[1:])
 	case m.inner == nil:
 		return rpc.Errorf(rpc.Unavailable, "group %d is being restored from a backup", m.id)

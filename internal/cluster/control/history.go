@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,6 +9,9 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/records"
+	"github.com/tessera-drive/tessera/internal/raft/group"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -31,9 +35,8 @@ func (d *draft) startHistoryAbove(historyID string, observed *controlpb.HistoryC
 	if historyID == d.HistoryID {
 		return
 	}
-	clockNumber := uint64(min(max(d.now.Unix()-historyNumberOrigin.Unix(), 0), maxClockHistoryNumber))
 	d.HistoryID, d.HistoryUnixMs = historyID, d.now.UnixMilli()
-	d.Version = max(max(d.Version, observed.GetMapVersion())+newHistoryVersionGap, clockNumber<<clustermap.HistoryNumberShift)
+	d.Version = max(max(d.Version, observed.GetMapVersion())+newHistoryVersionGap, d.getClockVersion())
 	d.GCEpoch = max(d.GCEpoch, observed.GetGcEpoch()) + newHistoryEpochGap
 	d.suspectAllPartitions()
 	d.suspendGC()
@@ -41,6 +44,31 @@ func (d *draft) startHistoryAbove(historyID string, observed *controlpb.HistoryC
 		d.rejoined[nodeID] = true
 	}
 	d.changedRoles[clustermap.RoleStorage] = true
+}
+
+// getClockVersion returns the lowest map version of a history that starts now.
+func (d *draft) getClockVersion() uint64 {
+	return uint64(min(max(d.now.Unix()-historyNumberOrigin.Unix(), 0), maxClockHistoryNumber)) << clustermap.HistoryNumberShift
+}
+
+// adoptLineage records the lineage that the replicas of a restore of format version 1 have derived. That restore
+// only incremented the backup's history number, which the forced recoveries of the replaced cluster may have exceeded.
+func (d *draft) adoptLineage(lineage group.Lineage) {
+	if d.Lineage == 0 && lineage != 0 {
+		d.Lineage, d.Version = uint64(lineage), max(d.Version, d.getClockVersion())
+	}
+}
+
+// FindNewestHistory returns the history ID and the version of the map in stored, once the unapplied commands have changed it.
+func FindNewestHistory(stored kv.Reader, commands [][]byte) (historyID string, mapVersion uint64, err error) {
+	historyID, mapVersion = records.Read[controlpb.Cluster](stored, keyCluster).GetHistoryId(), records.ReadCounter(stored, keyMapVersion)
+	for _, encoded := range commands {
+		var command controlpb.Command
+		if command.UnmarshalVT(encoded) == nil && command.MapDelta != nil && command.MapDelta.BaseVersion == mapVersion {
+			historyID, mapVersion = cmp.Or(command.MapDelta.Cluster.GetHistoryId(), historyID), command.MapDelta.Version
+		}
+	}
+	return historyID, mapVersion, stored.Err()
 }
 
 func (d *draft) suspendGC() { d.Settings[clustermap.GCSuspended.Key], d.GCSuspended = "true", true }

@@ -169,6 +169,7 @@ func (l *leader) commitEdits(batch []*edit) {
 		base, next, err = l.commitFailures(base)
 	}
 	if err == nil {
+		next.adoptLineage(l.service.replica.Status().Lineage)
 		if l.needsNewHistory(base) {
 			next.RecoveryEpoch = l.recoveryEpoch
 			next.startNewHistory(generateID())

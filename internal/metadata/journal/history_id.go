@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
@@ -29,8 +30,35 @@ func CheckHistory(recorded *journalpb.History, recoveryEpoch uint64, historyID s
 // IsHistoryKey reports whether key holds the shard's history ID, which a restore must not import.
 func IsHistoryKey(key []byte) bool { return len(key) == 1 && key[0] == prefixHistory }
 
-// History returns the immutable record of the shard's history, or nil if there is none.
-func (m *Machine) History() *journalpb.History { return m.history }
+// History returns the immutable record of the shard's history, or nil if it must be recorded.
+func (m *Machine) History() *journalpb.History { return m.getValidHistory(FormatVersion) }
+
+// getValidHistory returns the record that admits the commands in an entry of formatVersion. Version 1 recorded a later
+// history without a fence and a file ID floor. Such a record is void from version 3 on, so the leader writes it again.
+func (m *Machine) getValidHistory(formatVersion uint32) *journalpb.History {
+	if formatVersion >= 3 && m.history.GetMapVersion()>>clustermap.HistoryNumberShift > 0 && m.shard.FileIdFloor == 0 {
+		return nil
+	}
+	return m.history
+}
+
+// FindNewestHistory returns the ID and the map version of the newest history in state or in the unapplied entries.
+func FindNewestHistory(state kv.Reader, entries [][]byte) (historyID string, mapVersion uint64, err error) {
+	newest := getRecord[journalpb.History](&writeBuffer{Reader: state}, newKey(prefixHistory))
+	for _, entry := range entries {
+		var batch journalpb.Batch
+		if batch.UnmarshalVTUnsafe(entry) != nil {
+			continue // An import is not a batch.
+		}
+		for _, encoded := range batch.Commands {
+			var command journalpb.Command
+			if command.UnmarshalVTUnsafe(encoded) == nil && command.GetSetHistory().GetMapVersion() > newest.GetMapVersion() {
+				newest = command.GetSetHistory()
+			}
+		}
+	}
+	return strings.Clone(newest.GetId()), newest.GetMapVersion(), state.Err()
+}
 
 // setHistory ignores a delayed command.
 func (m *Machine) setHistory(state kv.Writer, history *journalpb.History) {

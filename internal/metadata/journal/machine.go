@@ -114,7 +114,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 			results[index] = &journalpb.Result{Refusal: convertValidationError(err)}
 			continue
 		}
-		if reason := CheckHistory(m.history, batch.RecoveryEpoch, command.HistoryId); reason != nil {
+		if reason := CheckHistory(m.getValidHistory(batch.FormatVersion), batch.RecoveryEpoch, command.HistoryId); reason != nil {
 			results[index] = &journalpb.Result{Refusal: reason}
 			continue
 		}

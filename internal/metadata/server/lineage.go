@@ -6,8 +6,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -47,6 +50,29 @@ func chooseLineage(hosts []*controlpb.HostStatus, fresh multiraft.Lineage, isRes
 	for _, host := range hosts {
 		if host.Lineage != nil && multiraft.Lineage(*host.Lineage) != lineage {
 			return 0, fmt.Errorf("node %s at %s holds data: %w", host.NodeId, host.Address, ErrAlreadyBootstrapped)
+		}
+	}
+	return lineage, nil
+}
+
+// deriveLineage implements multiraft.Host.DeriveLineage. Format version 1 has no lineage, but every group
+// of a restored cluster records its import and its history ID. Other replicas keep lineage 0.
+func deriveLineage(replicas []multiraft.StoredReplica) (lineage multiraft.Lineage, _ error) {
+	if !slices.ContainsFunc(replicas, func(replica multiraft.StoredReplica) bool { return backup.IsImported(replica.State, replica.Commands) }) {
+		return 0, nil
+	}
+	var newestVersion uint64
+	for _, replica := range replicas {
+		findHistory := journal.FindNewestHistory
+		if replica.Group == control.GroupID {
+			findHistory = control.FindNewestHistory
+		}
+		historyID, mapVersion, err := findHistory(replica.State, replica.Commands)
+		if err != nil {
+			return 0, err
+		}
+		if mapVersion > newestVersion {
+			lineage, newestVersion = group.NewDerivedLineage(historyID), mapVersion
 		}
 	}
 	return lineage, nil

@@ -80,12 +80,14 @@ func checkSurvivors(survey *control.Survey, coordinatorID string, runningAddress
 				"nothing was changed. Run the command again once it can, or stop it to give up the commits that only it holds", host.NodeId, describeClosedStorage(host))
 		case host.Lineage == nil:
 		case previous != nil && *previous.Lineage != *host.Lineage:
+			const advice = "nothing was changed. Stop the nodes whose data is obsolete, and run the command again"
 			older, newer := previous, host
 			if multiraft.Lineage(*older.Lineage).Supersedes(multiraft.Lineage(*newer.Lineage)) {
 				older, newer = newer, older
+			} else if !multiraft.Lineage(*newer.Lineage).Supersedes(multiraft.Lineage(*older.Lineage)) {
+				return rpc.Errorf(rpc.FailedPrecondition, "nodes %s and %s hold the data of different histories; %s", older.NodeId, newer.NodeId, advice)
 			}
-			return rpc.Errorf(rpc.FailedPrecondition, "node %s holds the data of an earlier bootstrap or restore than node %s; "+
-				"nothing was changed. Stop the nodes whose data is obsolete, and run the command again", older.NodeId, newer.NodeId)
+			return rpc.Errorf(rpc.FailedPrecondition, "node %s holds the data of an earlier bootstrap or restore than node %s; %s", older.NodeId, newer.NodeId, advice)
 		default:
 			previous = host
 		}

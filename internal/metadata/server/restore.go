@@ -35,6 +35,13 @@ type RestoreResult struct {
 // before it changes anything, and the cluster serves nothing until the last step.
 // After a failure it may be called again with the same arguments.
 func Restore(ctx context.Context, pool *rpc.Pool, clusterID string, nodes []BootstrapNode, file io.ReadSeeker) (RestoreResult, error) {
+	return restoreInLineage(ctx, pool, clusterID, nodes, file, func(backupLineage multiraft.Lineage) multiraft.Lineage {
+		return backupLineage.NewSuccessor(time.Now(), rand.Uint32())
+	})
+}
+
+func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nodes []BootstrapNode, file io.ReadSeeker,
+	newLineage func(backupLineage multiraft.Lineage) multiraft.Lineage) (RestoreResult, error) {
 	summary, backedUp, err := readBackupMap(file)
 	if err != nil {
 		return RestoreResult{}, err
@@ -56,7 +63,7 @@ func Restore(ctx context.Context, pool *rpc.Pool, clusterID string, nodes []Boot
 	}
 	backupLineage := multiraft.Lineage(backedUp.Lineage)
 	isResumable := func(lineage multiraft.Lineage) bool { return lineage.Supersedes(backupLineage) }
-	router, err := createEmptyGroups(ctx, pool, nodes, &planned, backupLineage.NewSuccessor(time.Now(), rand.Uint32()), isResumable)
+	router, err := createEmptyGroups(ctx, pool, nodes, &planned, newLineage(backupLineage), isResumable)
 	if err != nil {
 		return RestoreResult{}, fmt.Errorf("a restore requires running metadata nodes with empty data directories: %w", err)
 	}

@@ -47,6 +47,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		return err
 	}
 	s.host.GetOldestReadAge, s.host.ProbeDisk = watchdog.GetOldestReadAge, watchdog.ProbeDisk
+	s.host.DeriveLineage = deriveLineage
 	if err := runtime.Metrics.Register(control.NewCollector(s.controlClient, s.isControlLeader)); err != nil {
 		return err
 	}

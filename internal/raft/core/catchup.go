@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessera-drive/tessera/internal/raft/archive"
-	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/replicapb"
 )
 
@@ -177,7 +176,7 @@ func (r *replica) fetchSnapshot(source *remote) {
 		}
 		r.markDirty()
 		r.processReady()
-		isMember := applied.Membership.FindMember(r.id) != nil && r.node.AdoptLineage(group.Lineage(applied.Membership.Lineage))
+		isMember := applied.Membership.FindMember(r.id) != nil && r.node.AdoptLineage(applied.ResolveLineage())
 		if r.isReplacingState || !isMember || r.hasState() && applied.Index <= r.log.commit {
 			r.node.Effects.DiscardSnapshot(applied.Keyspace)
 			return

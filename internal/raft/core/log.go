@@ -56,6 +56,23 @@ func replayRecords(records []*replicapb.LogRecord) map[group.ID]*replicaLog {
 	return logs
 }
 
+// ListUnappliedCommands returns the commands in records that follow each of states. Some may be uncommitted.
+func ListUnappliedCommands(states map[group.ID]*replicapb.AppliedState, records []*replicapb.LogRecord) map[group.ID][][]byte {
+	commands := make(map[group.ID][][]byte)
+	for id, log := range replayRecords(records) {
+		applied := states[id]
+		if applied == nil || log.replicaID != applied.ReplicaId || !log.contains(entryID{applied.Term, applied.Index}) {
+			continue
+		}
+		for _, entry := range log.getEntriesAfter(applied.Index) {
+			if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 1 && entry.Data[0] == replicapb.KindCommand {
+				commands[id] = append(commands[id], entry.Data[1:])
+			}
+		}
+	}
+	return commands
+}
+
 func (l *replicaLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries)) }
 
 func (l *replicaLog) getLastID() entryID { return l.getID(l.getLastIndex()) }

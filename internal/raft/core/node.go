@@ -110,7 +110,7 @@ func NewNode(options Options, states map[group.ID]*replicapb.AppliedState, recor
 	logs := replayRecords(records)
 	for _, id := range slices.Sorted(maps.Keys(states)) {
 		local := node.getReplica(id)
-		node.AdoptLineage(group.Lineage(states[id].Membership.GetLineage()))
+		node.AdoptLineage(states[id].ResolveLineage())
 		local.log = logs[id]
 		local.adoptState(states[id])
 		if local.id != 0 {

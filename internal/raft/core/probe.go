@@ -167,7 +167,7 @@ func (r *replica) deleteReplica(membership *replicapb.Membership, term uint64) {
 	// While a forced recovery has few copies, this one stays on disk until a
 	// snapshot replaces it.
 	if len(membership.Survivors) == 0 {
-		r.replaceState(&replicapb.AppliedState{Membership: membership, ObservedTerm: term}, func() {})
+		r.replaceState(&replicapb.AppliedState{Membership: membership, ObservedTerm: term, Lineage: *r.node.lineage}, func() {})
 	}
 }
 

@@ -321,7 +321,7 @@ func (r *replica) getStatus() group.Status {
 		return status
 	}
 	status.Term, status.AppliedIndex, status.RecoveryEpoch = r.log.term, r.applied.index, r.membership.Epoch
-	status.IsConverged = r.isLeader() && r.isConverged()
+	status.Lineage, status.IsConverged = group.Lineage(*r.node.lineage), r.isLeader() && r.isConverged()
 	status.Members = make([]group.Member, len(r.membership.Members))
 	for index, member := range r.membership.Members {
 		status.Members[index] = group.Member{

@@ -93,6 +93,7 @@ type Status struct {
 	AppliedIndex uint64
 	// RecoveryEpoch is 0 for a new group, and increases with each forced recovery.
 	RecoveryEpoch uint64
+	Lineage       Lineage
 	// Members lists a node twice while its lost replica is being replaced.
 	Members []Member
 	// Lags has one element for each of Members on the leader, and none elsewhere.

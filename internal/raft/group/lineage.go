@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math"
 	"time"
 )
@@ -15,6 +16,12 @@ type Lineage uint64
 
 // NewBootstrapLineage returns a lineage that supersedes no other.
 func NewBootstrapLineage(random uint32) Lineage { return Lineage(random) }
+
+// NewDerivedLineage returns the lineage of groups that a restore of format version 1 created, and that were upgraded in
+// the history with historyID. It supersedes every bootstrap. The data does not show the order of two such restores.
+func NewDerivedLineage(historyID string) Lineage {
+	return 1<<32 | Lineage(crc32.ChecksumIEEE([]byte(historyID)))
+}
 
 // NewSuccessor returns the lineage of a restore, at time now, of a backup that has lineage l.
 // The time orders restores that know nothing of each other.

@@ -64,6 +64,9 @@ func (h *Host) runDriver(hostContext context.Context) error {
 		return err
 	}
 	defer store.Close()
+	if err := h.upgradeLineage(store, states, records); err != nil {
+		return err
+	}
 	archived, err := archive.Open(runtime.FS, runtime.FS.PathJoin(runtime.DataDirectory, StateDirectory, ArchiveDirectory), states, runtime.Logger)
 	if err != nil {
 		return err

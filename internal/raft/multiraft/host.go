@@ -58,6 +58,8 @@ type Host struct {
 	GetOldestReadAge func() time.Duration
 	// ProbeDisk, if set before Run, fails unless a new file can be written and read.
 	ProbeDisk func() error
+	// DeriveLineage, if set before Run, returns the lineage of replicas whose stored lineage is 0.
+	DeriveLineage func(replicas []StoredReplica) (Lineage, error)
 
 	runtime      *node.Runtime
 	factory      StateMachineFactory

@@ -3,6 +3,7 @@ package replicapb
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,6 +43,11 @@ func (m *Membership) IsNewerThan(other *Membership) bool {
 		return m.GetEpoch() > other.GetEpoch()
 	}
 	return m.GetVersion() > other.GetVersion()
+}
+
+// ResolveLineage returns the lineage of the replica.
+func (s *AppliedState) ResolveLineage() group.Lineage {
+	return group.Lineage(cmp.Or(s.Lineage, s.Membership.GetLineage()))
 }
 
 // FindMember returns the member with replicaID, or nil.

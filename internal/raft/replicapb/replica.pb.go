@@ -950,7 +950,9 @@ type AppliedState struct {
 	ObservedTerm uint64      `protobuf:"varint,5,opt,name=observed_term,json=observedTerm,proto3" json:"observed_term,omitempty"`
 	Membership   *Membership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The lower bound of the next hash check.
-	HashCursor    []byte `protobuf:"bytes,7,opt,name=hash_cursor,json=hashCursor,proto3" json:"hash_cursor,omitempty"`
+	HashCursor []byte `protobuf:"bytes,7,opt,name=hash_cursor,json=hashCursor,proto3" json:"hash_cursor,omitempty"`
+	// Added in version 3. If it is not zero, it overrides that of membership; see group.NewDerivedLineage.
+	Lineage       uint64 `protobuf:"fixed64,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1034,13 @@ func (x *AppliedState) GetHashCursor() []byte {
 		return x.HashCursor
 	}
 	return nil
+}
+
+func (x *AppliedState) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 // KeyRange is [lower, upper). An empty upper is unbounded.
@@ -1793,7 +1802,7 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x18.tessera.multiraft.EntryR\aentries\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12!\n" +
-	"\fis_compacted\x18\a \x01(\bR\visCompacted\"\xf8\x01\n" +
+	"\fis_compacted\x18\a \x01(\bR\visCompacted\"\x92\x02\n" +
 	"\fAppliedState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
@@ -1805,7 +1814,8 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"membership\x18\x06 \x01(\v2\x1d.tessera.multiraft.MembershipR\n" +
 	"membership\x12\x1f\n" +
 	"\vhash_cursor\x18\a \x01(\fR\n" +
-	"hashCursor\"6\n" +
+	"hashCursor\x12\x18\n" +
+	"\alineage\x18\b \x01(\x06R\alineage\"6\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05lower\x18\x01 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x02 \x01(\fR\x05upper\"\x94\x02\n" +

@@ -105,6 +105,19 @@ func (s *Store) commitDurably(batch Batch) error {
 	return s.Flush()
 }
 
+// SetLineage durably gives lineage to every replica and tombstone. No task may be running.
+func (s *Store) SetLineage(lineage group.Lineage) error {
+	batch := s.engine.NewBatch()
+	defer batch.Close()
+	for id, local := range s.replicas {
+		local.applied.Lineage = uint64(lineage)
+		if err := writeAppliedState(batch, id, local.applied); err != nil {
+			return err
+		}
+	}
+	return s.commitDurably(batch)
+}
+
 // Flush makes every completed task durable.
 func (s *Store) Flush() error { return s.engine.Flush() }
 
