@@ -98,16 +98,18 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 		request.Groups = append(request.Groups, encoded)
 	}
 	controlRequest := &metadatapb.CreateGroupsRequest{Lineage: first.Lineage, Groups: request.Groups[:control.GroupID+1]}
-	for _, step := range []*metadatapb.CreateGroupsRequest{controlRequest, request} {
-		err = callEachNode(ctx, nodes, func(ctx context.Context, address string) error {
-			if step == controlRequest && !slices.ContainsFunc(step.Groups[control.GroupID].Nodes, func(peer *metadatapb.Peer) bool { return peer.Address == address }) {
-				return nil // The node would take the lineage before any replica of the control group exists.
-			}
+	createGroups := func(targets []BootstrapNode, step *metadatapb.CreateGroupsRequest) error {
+		return callEachNode(ctx, targets, func(ctx context.Context, address string) error {
 			return pool.Call(ctx, address, methodCreateGroups, step, nil)
 		})
-		if err != nil {
-			return nil, err
-		}
+	}
+	// One voter of the control group decides between concurrent attempts, and its replica identifies an interrupted one.
+	firstIndex := slices.IndexFunc(nodes, func(target BootstrapNode) bool { return target.ID == slices.Min(first.Groups[control.GroupID].Voters) })
+	if err := createGroups(nodes[firstIndex:firstIndex+1], controlRequest); err != nil {
+		return nil, err
+	}
+	if err := createGroups(nodes, request); err != nil {
+		return nil, err
 	}
 	return route.New(pool, func(group uint32) (addresses []string) {
 		for _, peer := range request.Groups[group].Nodes {
@@ -166,6 +168,7 @@ func (spec BootstrapSpec) buildMap() (clustermap.Map, error) {
 	if len(first.Nodes) != len(nodes) {
 		return clustermap.Map{}, errors.New("two metadata nodes have the same ID")
 	}
+	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.ID, b.ID) }) // Every attempt must plan the same groups.
 	voterCount := 3
 	if placement.CountDomains(nodes) >= 5 {
 		voterCount = 5
