@@ -5,17 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
-	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-const (
-	recentRevocationsTimeout = 2 * time.Second
-	maxParallelRevocations   = 64
-)
+const recentRevocationsTimeout = 2 * time.Second
 
 // ReadRecentRevocations returns commands that repeat every loss of access among the recent account changes of the
 // running nodes in clusterMap. Those nodes forget the changes in a new history, so a forced recovery reads them first.
@@ -70,21 +64,4 @@ func (c *Client) readAllRecentChanges(ctx context.Context, address string) []*co
 		return nil
 	}
 	return changes.AccountDelta.GetChanges()
-}
-
-// RepeatRevocations commits the result of ReadRecentRevocations. It skips the users and devices
-// that the control group lacks, and a change that would lock out the last administrator.
-func (c *Client) RepeatRevocations(ctx context.Context, commands []*controlpb.Command) error {
-	var calls errgroup.Group
-	calls.SetLimit(maxParallelRevocations)
-	for _, command := range commands {
-		calls.Go(func() error {
-			_, err := c.executeCommand(ctx, command)
-			if code := rpc.GetCode(err); code == rpc.NotFound || code == rpc.FailedPrecondition {
-				return nil
-			}
-			return err
-		})
-	}
-	return calls.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -41,6 +42,22 @@ func ForceRecover(ctx context.Context, pool *rpc.Pool, addresses []string, optio
 // ForceRecover is the function ForceRecover for the client's cluster.
 func (c *Client) ForceRecover(ctx context.Context, options api.ForceRecoverRequest) (api.ForceRecoverResult, error) {
 	return ForceRecover(ctx, c.pool, slices.Concat(c.ListGroupAddresses(GroupID), c.runtime.Seeds), options)
+}
+
+// BuildRecoveryCommands returns the encoded commands that the control group applies atomically with its forced
+// recovery: its audit event, and the recent revocations that the survivors may lack.
+func (c *Client) BuildRecoveryCommands(ctx context.Context, survey *Survey) ([][]byte, error) {
+	commands := []*controlpb.Command{{AuditEvent: &accounts.AuditEvent{Action: "cluster.recover_control_group", Target: "cluster"}}}
+	var encodedCommands [][]byte
+	for _, command := range append(commands, c.Accounts.ReadRecentRevocations(ctx, survey.Map)...) {
+		command.FormatVersion, command.UnixMs = formatVersion, c.Clock.Now().UnixMilli()
+		encoded, err := command.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		encodedCommands = append(encodedCommands, encoded)
+	}
+	return encodedCommands, nil
 }
 
 // RunRecoverySurvey asks the nodes at addresses, and every metadata node that a seed, a map or an answer names.

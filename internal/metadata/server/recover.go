@@ -104,18 +104,17 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	s.runtime.Logger.Warn("forcing the recovery of groups", "groups", groupIDs)
 	// The time orders recoveries that have no survivor or witness in common.
 	minimumEpoch := max(witnesses.Counters.RecoveryEpoch+1, uint64(max(time.Now().Unix(), 0)))
-	var revocations []*controlpb.Command
 	if slices.Contains(groupIDs, control.GroupID) {
-		revocations = s.controlClient.Accounts.ReadRecentRevocations(ctx, survey.Map)
-		if err := s.recoverGroup(ctx, survey, control.GroupID, minimumEpoch); err != nil {
+		commands, err := s.controlClient.BuildRecoveryCommands(ctx, survey)
+		if err != nil {
+			return nil, err
+		}
+		if err := s.recoverGroup(ctx, survey, control.GroupID, minimumEpoch, commands...); err != nil {
 			return nil, err
 		}
 	}
 	if err := s.waitUntilServing(ctx, control.GroupID); err != nil {
 		return nil, err
-	}
-	if err := s.controlClient.Accounts.RepeatRevocations(ctx, revocations); err != nil {
-		return nil, fmt.Errorf("repeat the recent revocations: %w", err)
 	}
 	if result.HistoryId, err = s.controlClient.StartNewHistory(ctx, witnesses.Counters, groupIDs...); err != nil {
 		return nil, fmt.Errorf("change the history ID: %w", err)
@@ -231,12 +230,12 @@ func (s *forcedRecovery) checkGroupHasSurvivor(ctx context.Context, survey *cont
 }
 
 // recoverGroup inspects every host again, so it fails if the storage of one has closed since the survey.
-func (s *forcedRecovery) recoverGroup(ctx context.Context, survey *control.Survey, groupID uint32, minimumEpoch uint64) error {
+func (s *forcedRecovery) recoverGroup(ctx context.Context, survey *control.Survey, groupID uint32, minimumEpoch uint64, commands ...[]byte) error {
 	var peers []multiraft.Peer
 	for _, host := range survey.Hosts {
 		peers = append(peers, multiraft.Peer{NodeID: host.NodeId, Address: host.Address})
 	}
-	if _, err := s.host.ForceRecover(ctx, multiraft.GroupID(groupID), peers, survey.Map.GetGroupEpoch(groupID), minimumEpoch); err != nil {
+	if _, err := s.host.ForceRecover(ctx, multiraft.GroupID(groupID), peers, survey.Map.GetGroupEpoch(groupID), minimumEpoch, commands...); err != nil {
 		return fmt.Errorf("recover group %d: %w", groupID, err)
 	}
 	return nil

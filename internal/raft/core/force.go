@@ -69,7 +69,7 @@ func (n *Node) ForceRecover(request *replicapb.ForceRecoverRequest, done func(er
 
 	// Routers follow the leader with the highest term, which must not be one that this recovery leaves out.
 	term := max(local.log.term, min(request.Epoch, math.MaxUint32))
-	task := state.Task{ForcedMembership: membership, ObservedTerm: term}
+	task := state.Task{ForcedMembership: membership, ForcedCommands: request.Commands, ObservedTerm: term}
 	for _, entry := range local.log.getEntriesAfter(local.tasks.lastIndex) {
 		task.Entries = append(task.Entries, state.CommittedEntry{Entry: entry})
 	}

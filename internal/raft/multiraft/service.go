@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tessera-drive/tessera/internal/raft/core"
 	"github.com/tessera-drive/tessera/internal/raft/replicapb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -49,6 +51,7 @@ func (h *Host) handleGetReport(ctx context.Context, request *replicapb.GroupRequ
 }
 
 func (h *Host) handleForceRecover(ctx context.Context, request *replicapb.ForceRecoverRequest) (rpc.Bytes, error) {
+	request = proto.CloneOf(request) // The recovery outlives the call if ctx ends.
 	return nil, ToRPCError(h.callCore(ctx, GroupID(request.Group), func(protocol *core.Node, done func(error)) {
 		protocol.ForceRecover(request, done)
 	}))
@@ -83,8 +86,8 @@ func (h *Host) ReadReport(ctx context.Context, id GroupID, peer Peer) (*replicap
 // Commits held only by other nodes are lost, so the caller must change the
 // history ID, and those nodes must really be down. The group accepts proposals
 // again once three survivors, or all of them if there are fewer, are voters.
-// Its recovery epoch is then at least minimumEpoch.
-func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer, currentEpoch, minimumEpoch uint64) (isRecovered bool, err error) {
+// Its recovery epoch is then at least minimumEpoch, and no reader sees that epoch without the effect of commands.
+func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer, currentEpoch, minimumEpoch uint64, commands ...[]byte) (isRecovered bool, err error) {
 	reports := make([]*replicapb.Report, len(survivors))
 	for index, survivor := range survivors {
 		if reports[index], err = h.ReadReport(ctx, id, survivor); err != nil {
@@ -96,6 +99,7 @@ func (h *Host) ForceRecover(ctx context.Context, id GroupID, survivors []Peer, c
 	if request == nil {
 		return false, err
 	}
+	request.Commands = commands
 	if err := h.messagePool.Call(ctx, chosen.Address, methodForceRecover, request, nil); err != nil {
 		return false, fmt.Errorf("force recovery of group %d on %s: %w", id, chosen.NodeID, err)
 	}

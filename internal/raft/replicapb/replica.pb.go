@@ -1630,11 +1630,13 @@ func (x *SnapshotChunk) GetEstimatedBytes() uint64 {
 }
 
 type ForceRecoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Survivors     []*Member              `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Survivors []*Member              `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// See state.Task.ForcedCommands.
+	Commands      [][]byte `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1693,6 +1695,13 @@ func (x *ForceRecoverRequest) GetEpoch() uint64 {
 func (x *ForceRecoverRequest) GetSurvivors() []*Member {
 	if x != nil {
 		return x.Survivors
+	}
+	return nil
+}
+
+func (x *ForceRecoverRequest) GetCommands() [][]byte {
+	if x != nil {
+		return x.Commands
 	}
 	return nil
 }
@@ -1861,13 +1870,14 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12\x14\n" +
 	"\x05pairs\x18\x04 \x01(\fR\x05pairs\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12'\n" +
-	"\x0festimated_bytes\x18\x06 \x01(\x04R\x0eestimatedBytes\"\x99\x01\n" +
+	"\x0festimated_bytes\x18\x06 \x01(\x04R\x0eestimatedBytes\"\xb5\x01\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x127\n" +
-	"\tsurvivors\x18\x04 \x03(\v2\x19.tessera.multiraft.MemberR\tsurvivorsB:Z8github.com/tessera-drive/tessera/internal/raft/replicapbb\x06proto3"
+	"\tsurvivors\x18\x04 \x03(\v2\x19.tessera.multiraft.MemberR\tsurvivors\x12\x1a\n" +
+	"\bcommands\x18\x05 \x03(\fR\bcommandsB:Z8github.com/tessera-drive/tessera/internal/raft/replicapbb\x06proto3"
 
 var (
 	file_internal_raft_replicapb_replica_proto_rawDescOnce sync.Once

@@ -31,6 +31,9 @@ type Task struct {
 	// ForcedMembership, if set, durably makes the replica its only member, in
 	// the same batch as the last of Entries.
 	ForcedMembership *replicapb.Membership
+	// ForcedCommands are applied atomically with ForcedMembership, and their results are discarded.
+	// They need no entries, because every other replica of the new epoch starts from a snapshot.
+	ForcedCommands [][]byte
 
 	// Replacement durably replaces the whole state by a received snapshot, by
 	// an empty state (Keyspace zero) or by a tombstone (ReplicaId zero).
@@ -91,6 +94,12 @@ func (s *Store) commitEntries(local *replica, task *Task) (results []any, err er
 	local.applied.ObservedTerm = max(local.applied.ObservedTerm, task.ObservedTerm)
 	commit := Batch.Commit
 	if forced := task.ForcedMembership; forced != nil && len(results) == len(task.Entries) {
+		for _, command := range task.ForcedCommands {
+			local.machine.Apply(data, local.applied.Index, command)
+		}
+		if err := data.Err(); err != nil {
+			return nil, err
+		}
 		local.applied.Membership, local.applied.ReplicaId = forced, forced.Members[0].ReplicaId
 		commit = s.commitDurably
 	}
