@@ -61,9 +61,13 @@ func buildAuditEvent(r request, reply responseFields) auditEvent {
 
 func (w *workload) recordAuditedAction(r request, reply response) {
 	isUnresolved := isRetryable(reply.status) && reply.status != 429 && !slices.Contains(r.headers, "Idempotency-Key")
-	if event := buildAuditEvent(r, reply.fields); event.Action != "" && (isSuccess(reply.status) || isUnresolved) {
+	event, isAudited := buildAuditEvent(r, reply.fields), isSuccess(reply.status)
+	if job, _, hasFailed := strings.Cut(reply.fields.Detail, " failed: "); event.Action == "gc.run" && reply.fields.Code == "invalid_state" && hasFailed {
+		event.Target, isAudited = job, true
+	}
+	if event.Action != "" && (isAudited || isUnresolved) {
 		w.updateRecord(func(r *record) {
-			r.AuditedActions = append(r.AuditedActions, auditedAction{event, isSuccess(reply.status)})
+			r.AuditedActions = append(r.AuditedActions, auditedAction{event, isAudited})
 		})
 	}
 }

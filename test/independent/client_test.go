@@ -55,6 +55,7 @@ type response struct {
 // responseFields is the union of the JSON fields that the tests read.
 type responseFields struct {
 	ID, Name, Token, Code string
+	Detail                string
 	Revision, Seq, Epoch  int64
 	FileID                string `json:"file_id"`
 	CurrentRevision       *int64 `json:"current_revision"`

@@ -38,6 +38,7 @@ func (m *stateMachine) applyJobChange(batch kv.ReadWriter, command *controlpb.Co
 			return err
 		}
 		stored = &Job{Id: job.Id, Kind: job.Kind, Arguments: job.Arguments, HistoryId: m.state.HistoryID, State: string(api.JobRunning), StartUnixMs: command.UnixMs}
+		stored.User, stored.DeviceId = job.User, job.DeviceId
 	case command.UpdateJob != nil && isJobRunning(stored) && !m.isSuperseded(job, stored):
 		stored.Term, stored.Sequence = job.Term, job.Sequence
 		if !isJobRunning(job) || len(job.Output) > 0 {
@@ -49,6 +50,7 @@ func (m *stateMachine) applyJobChange(batch kv.ReadWriter, command *controlpb.Co
 		}
 		if !isJobRunning(stored) {
 			stored.EndUnixMs = command.UnixMs
+			auditIncompleteJob(batch, command, stored)
 		}
 	default:
 		return &controlpb.Receipt{}
@@ -60,6 +62,14 @@ func (m *stateMachine) applyJobChange(batch kv.ReadWriter, command *controlpb.Co
 	records.WriteCounter(batch, keyJobVersion, next.jobVersion)
 	accounts.ApplyAuditEvents(batch, command)
 	return &controlpb.Receipt{}
+}
+
+// auditIncompleteJob records a job that command has ended without success, because it may have had effects.
+func auditIncompleteJob(batch kv.ReadWriter, command *controlpb.Command, job *Job) {
+	if job.User != "" && job.State != string(api.JobSucceeded) {
+		event := &accounts.AuditEvent{User: job.User, DeviceId: job.DeviceId, Action: job.Kind + ".run", Target: "job " + job.Id, Detail: job.State}
+		accounts.ApplyAuditEvents(batch, &controlpb.Command{FormatVersion: command.FormatVersion, UnixMs: command.UnixMs, AuditEvent: event})
+	}
 }
 
 // isSuperseded reports whether update precedes the last one of stored. The terms of two histories have no order.
@@ -113,7 +123,7 @@ func (c *Client) ListJobs(ctx context.Context, knownVersion uint64, outputID str
 	return list, c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodListJobs, &controlpb.JobQuery{KnownVersion: knownVersion, Id: outputID}, list)
 }
 
-// StartJob stores a job with the Id, Kind and Arguments of job, unless one has that ID.
+// StartJob stores a job with the Id, Kind, Arguments, User and DeviceId of job, unless one has that ID.
 func (c *Client) StartJob(ctx context.Context, job *Job) error {
 	return c.changeJob(ctx, &controlpb.Command{StartJob: job})
 }

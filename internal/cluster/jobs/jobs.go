@@ -24,13 +24,12 @@ type Control interface {
 	UpdateJob(ctx context.Context, job *controlpb.Job, event *controlpb.AuditEvent) error
 }
 
-// Start stores a job, unless one has id.
-func Start(ctx context.Context, controlClient Control, id, kind string, arguments any) error {
-	encoded, err := json.Marshal(arguments)
-	if err != nil {
+// Start stores job with the encoded arguments, unless a job has its ID.
+func Start(ctx context.Context, controlClient Control, job *controlpb.Job, arguments any) (err error) {
+	if job.Arguments, err = json.Marshal(arguments); err != nil {
 		return err
 	}
-	return controlClient.StartJob(ctx, &controlpb.Job{Id: id, Kind: kind, Arguments: encoded})
+	return controlClient.StartJob(ctx, job)
 }
 
 // Cancel ends a job, unless it has ended.

@@ -36,13 +36,13 @@ func (c *call) readOptionalJSON(options any) error {
 }
 
 // runJob starts a job and waits for its report. A retry with the same idempotency key waits for the same job.
-func (h clusterEndpoints) runJob(ctx context.Context, call *call, kind string, arguments any) (api.Job, error) {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", call.identity.DeviceID, cmp.Or(call.getIdempotencyKey(), rand.Text()), kind, arguments))
-	id := hex.EncodeToString(digest[:8])
-	if err := jobs.Start(ctx, h.control, id, kind, arguments); err != nil {
+func (h clusterEndpoints) runJob(ctx context.Context, call *call, job *control.Job, arguments any) (api.Job, error) {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", call.identity.DeviceID, cmp.Or(call.getIdempotencyKey(), rand.Text()), job.Kind, arguments))
+	job.Id = hex.EncodeToString(digest[:8])
+	if err := jobs.Start(ctx, h.control, job, arguments); err != nil {
 		return api.Job{}, err
 	}
-	job, err := jobs.Wait(ctx, h.control, id)
+	job, err := jobs.Wait(ctx, h.control, job.Id)
 	if err != nil {
 		return api.Job{}, err
 	}
@@ -77,7 +77,7 @@ func (h clusterEndpoints) runGC(ctx context.Context, call *call) (err error) {
 			return api.NewProblem(api.CodeInvalidRequest, "grace_period %q is not a non-negative duration such as 10m", options.GracePeriod)
 		}
 	}
-	job, err := h.runJob(ctx, call, gc.JobKind, arguments)
+	job, err := h.runJob(ctx, call, &control.Job{Kind: gc.JobKind, User: call.identity.User, DeviceId: call.identity.DeviceID}, arguments)
 	return call.writeResult(job.GCReport, err)
 }
 
@@ -94,7 +94,7 @@ func (h clusterEndpoints) runFsck(ctx context.Context, call *call) error {
 	if err := call.readOptionalJSON(&options); err != nil {
 		return err
 	}
-	job, err := h.runJob(ctx, call, fsck.JobKind, options)
+	job, err := h.runJob(ctx, call, &control.Job{Kind: fsck.JobKind}, options)
 	return call.writeResult(job.FsckReport, err)
 }
 

@@ -55,7 +55,7 @@ func runPeriodicJob(ctx context.Context, jobControl jobs.Control, gracePeriod ti
 		}
 	}
 	id := fmt.Sprint(idPrefix, list.Version)
-	if err := jobs.Start(ctx, jobControl, id, JobKind, JobArguments{GracePeriod: gracePeriod, IsPeriodic: true}); err != nil {
+	if err := jobs.Start(ctx, jobControl, &controlpb.Job{Id: id, Kind: JobKind}, JobArguments{GracePeriod: gracePeriod, IsPeriodic: true}); err != nil {
 		return nil, err
 	}
 	return jobs.Wait(ctx, jobControl, id)

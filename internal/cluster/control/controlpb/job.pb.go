@@ -38,8 +38,11 @@ type Job struct {
 	Output []byte `protobuf:"bytes,10,opt,name=output,proto3" json:"output,omitempty"`
 	Error  string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
 	// The leader's term and its count of updates order the updates. 0 in an update means a cancellation, which has no order.
-	Term          uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence      uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Term     uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
+	Sequence uint64 `protobuf:"varint,13,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Added in version 3. If these are set, a failure or a cancellation of the job is audited as their action KIND.run.
+	User          string `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
+	DeviceId      string `protobuf:"bytes,15,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +168,20 @@ func (x *Job) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Job) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Job) GetDeviceId() string {
+	if x != nil {
+		return x.DeviceId
+	}
+	return ""
+}
+
 type JobQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The reply is held for up to a second while the list has this version.
@@ -276,7 +293,7 @@ var File_internal_cluster_control_controlpb_job_proto protoreflect.FileDescripto
 
 const file_internal_cluster_control_controlpb_job_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/control/controlpb/job.proto\x12\x0ftessera.control\"\xf2\x02\n" +
+	",internal/cluster/control/controlpb/job.proto\x12\x0ftessera.control\"\xa3\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1c\n" +
@@ -292,7 +309,9 @@ const file_internal_cluster_control_controlpb_job_proto_rawDesc = "" +
 	" \x01(\fR\x06output\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12\x12\n" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\r \x01(\x04R\bsequence\"?\n" +
+	"\bsequence\x18\r \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04user\x18\x0e \x01(\tR\x04user\x12\x1b\n" +
+	"\tdevice_id\x18\x0f \x01(\tR\bdeviceId\"?\n" +
 	"\bJobQuery\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"M\n" +
