@@ -50,7 +50,7 @@ func (p bootstrapPlan) buildSpec(administratorToken string) metadata.BootstrapSp
 
 func init() {
 	plan := bootstrapPlan{FormatVersion: planFormatVersion}
-	var assignments []string
+	var assignments, gatewayHosts []string
 	command := &cobra.Command{
 		Use:     "init DIRECTORY",
 		Short:   "Create the certificate authority, ID, tokens and settings of a new cluster",
@@ -69,7 +69,7 @@ func init() {
 			if plan.StorageNodeCount < 3 {
 				return newUsageError("--storage-nodes is %d, expected at least 3", plan.StorageNodeCount)
 			}
-			return initializeCluster(arguments[0], plan)
+			return initializeCluster(arguments[0], plan, gatewayHosts)
 		},
 	}
 	flags := command.Flags()
@@ -78,10 +78,21 @@ func init() {
 	flags.IntVar(&plan.VoterCount, "voters", 5, "voters in each metadata group: 5, or 3 to tolerate only one failure")
 	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions; permanent. Choose 32768 for 1024 or more eventual storage nodes; that is the default if --storage-nodes has so many")
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
+	addGatewayHostFlag(command, &gatewayHosts)
 	rootCommand.AddCommand(command, newJoinTokenCommand())
 }
 
-func initializeCluster(directory string, plan bootstrapPlan) error {
+func addGatewayHostFlag(command *cobra.Command, gatewayHosts *[]string) {
+	command.Flags().StringSliceVar(gatewayHosts, "gateway-host", nil, "`hostnames`, patterns such as *.example.com or IP addresses that the join token allows in a gateway's --url")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if err := pki.ValidateGatewayHosts(*gatewayHosts); err != nil {
+			return exitError{err, exitUsage}
+		}
+		return nil
+	}
+}
+
+func initializeCluster(directory string, plan bootstrapPlan, gatewayHosts []string) error {
 	administratorToken := accounts.NewToken()
 	if err := plan.buildSpec(administratorToken).Validate(); err != nil {
 		return exitError{err, exitUsage}
@@ -93,7 +104,7 @@ func initializeCluster(directory string, plan bootstrapPlan) error {
 	if err != nil {
 		return err
 	}
-	joinToken, err := authority.IssueJoinToken(time.Now().Add(defaultJoinTokenLifetime))
+	joinToken, err := authority.IssueJoinToken(time.Now().Add(defaultJoinTokenLifetime), gatewayHosts...)
 	if err != nil {
 		return err
 	}
@@ -108,7 +119,7 @@ func initializeCluster(directory string, plan bootstrapPlan) error {
 	return printReport(map[string]string{"cluster_id": authority.ClusterID(), "directory": directory}, func(output io.Writer) {
 		fmt.Fprintf(output, "Created cluster %s in %s:\n", authority.ClusterID(), directory)
 		writeRow(output, "", pki.SecretFileName, "secret; copy it to the credentials directory of each metadata node")
-		writeRow(output, "", joinTokenFileName, "secret; storage nodes and gateways can join with it for 24 hours")
+		writeRow(output, "", joinTokenFileName, "secret; storage nodes, and gateways at a --gateway-host, can join with it for 24 hours")
 		writeRow(output, "", adminTokenFileName, "secret; the administrator's token")
 		writeRow(output, "", pki.AuthorityFileName, "public; devices verify gateways with it")
 		fmt.Fprintf(output, "Start the metadata nodes, then run: tessera cluster bootstrap %s --seeds HOST:PORT,...\n", directory)
@@ -117,6 +128,7 @@ func initializeCluster(directory string, plan bootstrapPlan) error {
 
 func newJoinTokenCommand() *cobra.Command {
 	var lifetime time.Duration
+	var gatewayHosts []string
 	command := &cobra.Command{
 		Use:     "join-token DIRECTORY",
 		Short:   "Print a new token with which nodes join the cluster created in DIRECTORY",
@@ -127,7 +139,7 @@ func newJoinTokenCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			token, err := authority.IssueJoinToken(time.Now().Add(lifetime))
+			token, err := authority.IssueJoinToken(time.Now().Add(lifetime), gatewayHosts...)
 			if err != nil {
 				return err
 			}
@@ -135,5 +147,6 @@ func newJoinTokenCommand() *cobra.Command {
 		},
 	}
 	command.Flags().DurationVar(&lifetime, "lifetime", defaultJoinTokenLifetime, "time until the token expires")
+	addGatewayHostFlag(command, &gatewayHosts)
 	return command
 }

@@ -108,9 +108,12 @@ func registerHandlers(runtime *Runtime, authority *pki.Credentials) {
 	if authority == nil {
 		return
 	}
-	rpc.HandleUnary(runtime.Server, methodEnroll, func(_ context.Context, request *nodepb.EnrollRequest) (*nodepb.EnrollResponse, error) {
+	rpc.HandleUnary(runtime.Server, methodEnroll, func(ctx context.Context, request *nodepb.EnrollRequest) (*nodepb.EnrollResponse, error) {
 		if role := Role(request.Role); role != RoleStorage && role != RoleGateway {
 			return nil, rpc.Errorf(rpc.PermissionDenied, "role is %q, but a join token enrolls only storage nodes and gateways", role)
+		}
+		if err := pki.CheckJoinHostnames(rpc.GetPeerCertificate(ctx), request.Hostnames); err != nil {
+			return nil, rpc.Errorf(rpc.PermissionDenied, "%v", err)
 		}
 		publicKey, err := x509.ParsePKIXPublicKey(request.PublicKey)
 		if err != nil {

@@ -75,6 +75,10 @@ func newNodeTemplate(nodeID, role string, hostnames []string) *x509.Certificate 
 	if role != "" {
 		template.Subject.OrganizationalUnit = []string{role}
 	}
+	return addHostnames(template, hostnames)
+}
+
+func addHostnames(template *x509.Certificate, hostnames []string) *x509.Certificate {
 	for _, hostname := range hostnames {
 		if address := net.ParseIP(hostname); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
@@ -96,11 +100,12 @@ func (c *Credentials) SignNodeKey(nodeID, role string, hostnames []string, publi
 }
 
 // IssueJoinToken returns a secret with which nodes can request certificates until expiry.
-func (c *Credentials) IssueJoinToken(expiry time.Time) (string, error) {
-	credentials, err := c.issue(&x509.Certificate{
+// gatewayHosts holds the hostnames, patterns such as *.example.com and IP addresses that CheckJoinHostnames allows.
+func (c *Credentials) IssueJoinToken(expiry time.Time, gatewayHosts ...string) (string, error) {
+	credentials, err := c.issue(addHostnames(&x509.Certificate{
 		Subject: pkix.Name{CommonName: "join token", OrganizationalUnit: []string{joinUnit}}, NotAfter: expiry,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	})
+	}, gatewayHosts))
 	if err != nil {
 		return "", err
 	}
