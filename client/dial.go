@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -115,7 +117,9 @@ func newResumptionConfig(full *tls.Config) *tls.Config {
 		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if !state.DidResume {
+		// crypto/tls checks only the expiry of the leaf. The full handshake decides whether it needs an expired issuer.
+		isExpired := func(certificate *x509.Certificate) bool { return time.Now().After(certificate.NotAfter) }
+		if !state.DidResume || slices.ContainsFunc(state.PeerCertificates, isExpired) {
 			return errNotResumed
 		}
 		if full.VerifyConnection != nil {

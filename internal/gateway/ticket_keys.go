@@ -3,6 +3,8 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"os"
@@ -24,7 +26,7 @@ const (
 
 	// ticketKeyFileName lets sessions resume after a restart of all gateways. Losing the file costs only full handshakes.
 	ticketKeyFileName      = "ticket-keys"
-	ticketKeyFormatVersion = 1
+	ticketKeyFormatVersion = 3
 	// ticketKeyResendInterval bounds how long a gateway lacks the keys that it missed during a partition.
 	ticketKeyResendInterval = 30 * time.Second
 	ticketKeySendTimeout    = time.Second
@@ -39,8 +41,9 @@ type mapSource interface {
 // ticketKeyDistributor rotates runtime.TicketKeys and sends them to the gateways of the cluster map. No
 // method returns keys to its caller, and neither the control group nor a backup has any. See journal/ticket-keys.md.
 type ticketKeyDistributor struct {
-	runtime *node.Runtime
-	pool    *rpc.Pool
+	runtime    *node.Runtime
+	pool       *rpc.Pool
+	fileCipher cipher.AEAD
 
 	// fileMutex guards the key file and savedContent.
 	fileMutex    sync.Mutex
@@ -49,7 +52,7 @@ type ticketKeyDistributor struct {
 
 // newTicketKeyDistributor loads the key file and starts to accept the keys of other gateways.
 func newTicketKeyDistributor(runtime *node.Runtime) *ticketKeyDistributor {
-	d := &ticketKeyDistributor{runtime: runtime, pool: runtime.NewPool()}
+	d := &ticketKeyDistributor{runtime: runtime, pool: runtime.NewPool(), fileCipher: newFileCipher(runtime.TicketFileKey)}
 	if err := d.loadKeys(); err != nil && !errors.Is(err, os.ErrNotExist) {
 		runtime.Logger.Warn("TLS session ticket keys were not loaded", "path", d.getFilePath(), "error", err)
 	}
@@ -74,8 +77,15 @@ func (d *ticketKeyDistributor) loadKeys() error {
 	if err := list.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	if list.FormatVersion != ticketKeyFormatVersion {
-		return fmt.Errorf("the file has format version %d, and this release reads version %d", list.FormatVersion, ticketKeyFormatVersion)
+	switch list.FormatVersion {
+	case 1: // Its keys are not encrypted.
+	case ticketKeyFormatVersion:
+		decrypted, err := d.fileCipher.Open(nil, nil, list.EncryptedKeys, nil)
+		if err := errors.Join(err, list.UnmarshalVT(decrypted)); err != nil {
+			return fmt.Errorf("the file is damaged, or belongs to other credentials: %w", err)
+		}
+	default:
+		return fmt.Errorf("the file has format version %d, and this release reads versions 1 and %d", list.FormatVersion, ticketKeyFormatVersion)
 	}
 	d.runtime.TicketKeys.ImportKeys(&list)
 	return nil
@@ -84,17 +94,31 @@ func (d *ticketKeyDistributor) loadKeys() error {
 func (d *ticketKeyDistributor) saveKeys() {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
-	list := d.runtime.TicketKeys.ExportKeys()
-	list.FormatVersion = ticketKeyFormatVersion
-	encoded, err := list.MarshalVT()
+	encoded, err := d.runtime.TicketKeys.ExportKeys().MarshalVT()
 	if err == nil && !bytes.Equal(encoded, d.savedContent) {
-		err = atomicfile.WriteBytes(d.getFilePath(), 0o600, encoded)
+		err = d.writeFile(encoded)
 	}
 	if err != nil {
 		d.runtime.Logger.Warn("TLS session ticket keys were not saved", "path", d.getFilePath(), "error", err)
 		return
 	}
 	d.savedContent = encoded
+}
+
+// writeFile encrypts encodedKeys, because they authenticate a server to every device that resumes a session.
+func (d *ticketKeyDistributor) writeFile(encodedKeys []byte) error {
+	file := &ticketkeypb.KeyList{FormatVersion: ticketKeyFormatVersion, EncryptedKeys: d.fileCipher.Seal(nil, nil, encodedKeys, nil)}
+	content, err := file.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteBytes(d.getFilePath(), 0o600, content)
+}
+
+func newFileCipher(key [32]byte) cipher.AEAD {
+	blockCipher, _ := aes.NewCipher(key[:])                    // It fails only for an invalid key size.
+	fileCipher, _ := cipher.NewGCMWithRandomNonce(blockCipher) // It fails only for a cipher other than AES.
+	return fileCipher
 }
 
 // runRotation runs until ctx ends. It also rotates when a gateway is removed, because that gateway has the current key.

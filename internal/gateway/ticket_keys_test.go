@@ -181,12 +181,12 @@ func TestKeyFileOfAnotherFormatVersionIsIgnored(t *testing.T) {
 		var list ticketkeypb.KeyList
 		require.NoError(t, list.UnmarshalVT(encoded))
 		writtenVersion := list.FormatVersion
-		for _, list.FormatVersion = range []uint32{2, 1, 0} {
+		for _, list.FormatVersion = range []uint32{4, 3, 2, 0} {
 			encoded, err = list.MarshalVT()
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(path, encoded, 0o600))
-			require.Equal(t, list.FormatVersion == 1, isResumedAt(cluster.loadKeyFile(gateway)), "format version %d", list.FormatVersion)
+			require.Equal(t, list.FormatVersion == 3, isResumedAt(cluster.loadKeyFile(gateway)), "format version %d", list.FormatVersion)
 		}
-		require.EqualValues(t, 1, writtenVersion)
+		require.EqualValues(t, 3, writtenVersion)
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -50,6 +51,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(c
 	runtime.Disk, runtime.FS, runtime.HTTPListener = directory, fault.WrapFS(directory.NewFS()), sockets.devices
 	certificate := newDeviceCertificate(&config, credentials)
 	if runtime.HTTPTLS, runtime.TicketKeys, err = newDeviceTLSConfig(&config, certificate); err != nil {
+		return err
+	}
+	if runtime.TicketFileKey, err = cmp.Or(authority, credentials).DeriveKey("ticket-keys"); err != nil {
 		return err
 	}
 	if err := claimDirectory(config.DataDirectory, identity{directoryFormatVersion, runtime.ClusterID, config.NodeID, config.Role}, runtime.Logger); err != nil {

@@ -75,6 +75,8 @@ type Runtime struct {
 	HTTPTLS *tls.Config
 	// TicketKeys encrypts the session tickets of HTTPTLS, and is nil if that is.
 	TicketKeys *ticketkey.Keyring
+	// TicketFileKey encrypts TicketKeys on the disk. It derives from the private key in the credentials directory.
+	TicketFileKey [32]byte
 	// URL is the base URL at which devices reach this gateway.
 	URL string
 }

@@ -3,6 +3,7 @@ package pki
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -36,6 +37,14 @@ type Credentials struct {
 	Authority   *x509.Certificate
 	Certificate *x509.Certificate
 	Key         *ecdsa.PrivateKey
+}
+
+// DeriveKey returns a symmetric key for purpose that only a holder of c.Key can compute.
+func (c *Credentials) DeriveKey(purpose string) ([sha256.Size]byte, error) {
+	secret, err := c.Key.Bytes()
+	mac := hmac.New(sha256.New, secret)
+	mac.Write([]byte(purpose))
+	return [sha256.Size]byte(mac.Sum(nil)), err
 }
 
 // ClusterID returns the ID of the cluster that issued c.

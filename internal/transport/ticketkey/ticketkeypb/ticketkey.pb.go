@@ -80,6 +80,8 @@ type KeyList struct {
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Set only in the key file. A message has the version of its RPC frame.
 	FormatVersion uint32 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Replaces keys in a file of version 3: a KeyList, encrypted with AES-GCM.
+	EncryptedKeys []byte `protobuf:"bytes,3,opt,name=encrypted_keys,json=encryptedKeys,proto3" json:"encrypted_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *KeyList) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *KeyList) GetEncryptedKeys() []byte {
+	if x != nil {
+		return x.EncryptedKeys
+	}
+	return nil
+}
+
 var File_internal_transport_ticketkey_ticketkeypb_ticketkey_proto protoreflect.FileDescriptor
 
 const file_internal_transport_ticketkey_ticketkeypb_ticketkey_proto_rawDesc = "" +
@@ -135,10 +144,11 @@ const file_internal_transport_ticketkey_ticketkeypb_ticketkey_proto_rawDesc = ""
 	"8internal/transport/ticketkey/ticketkeypb/ticketkey.proto\x12\x14tessera.ticketkey.v1\"E\n" +
 	"\x03Key\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\"_\n" +
+	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\"\x86\x01\n" +
 	"\aKeyList\x12-\n" +
 	"\x04keys\x18\x01 \x03(\v2\x19.tessera.ticketkey.v1.KeyR\x04keys\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersionBKZIgithub.com/tessera-drive/tessera/internal/transport/ticketkey/ticketkeypbb\x06proto3"
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\x12%\n" +
+	"\x0eencrypted_keys\x18\x03 \x01(\fR\rencryptedKeysBKZIgithub.com/tessera-drive/tessera/internal/transport/ticketkey/ticketkeypbb\x06proto3"
 
 var (
 	file_internal_transport_ticketkey_ticketkeypb_ticketkey_proto_rawDescOnce sync.Once
