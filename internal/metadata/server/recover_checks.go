@@ -103,22 +103,16 @@ func describeClosedStorage(host *controlpb.HostStatus) string {
 }
 
 // checkAbsentNodes fails if the metadata nodes that no witness reaches may be running, and so may still acknowledge commits.
-// They need a gateway for that, so machines that are off need no confirmation while every gateway is accounted for.
+// They need a gateway for that, so machines that are off need no confirmation while every gateway answers.
+// A refused connection does not show that a gateway is stopped, because a firewall can send the refusal.
 func checkAbsentNodes(ctx context.Context, survey *control.Survey, witnesses control.WitnessReports) error {
 	const advice = "nothing was changed. Run the command again once they answer, or with --assume-stopped if they will never run again with their data"
 	absent := probeAddresses(ctx, survey.AbsentAddresses)
 	if len(absent[addressHung]) > 0 {
 		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v accept connections, but do not answer; %s", absent[addressHung], advice)
 	}
-	if len(absent[addressUnreachable]) == 0 {
-		return nil
-	}
-	var gatewayAddresses []string
-	for _, gateway := range witnesses.AbsentGateways {
-		gatewayAddresses = append(gatewayAddresses, gateway.Address)
-	}
-	if !witnesses.KnowsGateways || len(probeAddresses(ctx, gatewayAddresses)[addressVacant]) < len(gatewayAddresses) {
-		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v and a gateway may be running behind a network partition; %s", absent[addressUnreachable], advice)
+	if len(survey.AbsentAddresses) > 0 && len(witnesses.AbsentGateways) > 0 || len(absent[addressUnreachable]) > 0 && !witnesses.KnowsGateways {
+		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v and a gateway may be running behind a network partition; %s", survey.AbsentAddresses, advice)
 	}
 	return nil
 }

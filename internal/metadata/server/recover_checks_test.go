@@ -23,10 +23,11 @@ func TestAbsentNodesMustBeUnableToAcknowledgeCommits(t *testing.T) {
 		absentNode, absentGateway, expectedError string
 		hasNoMap                                 bool
 	}{
-		"stopped node":                          {absentNode: vacant, absentGateway: unreachable, hasNoMap: true},
+		"stopped node":                          {absentNode: vacant, hasNoMap: true},
+		"refusals for a node and a gateway":     {absentNode: vacant, absentGateway: vacant, expectedError: "network partition"},
 		"paused node":                           {absentNode: hung, expectedError: "do not answer"},
 		"unreachable node, answering gateways":  {absentNode: unreachable},
-		"unreachable node, stopped gateway":     {absentNode: unreachable, absentGateway: vacant},
+		"unreachable node, refusing gateway":    {absentNode: unreachable, absentGateway: vacant, expectedError: "network partition"},
 		"unreachable node, unreachable gateway": {absentNode: unreachable, absentGateway: unreachable, expectedError: "network partition"},
 		"unreachable node, unknown gateways":    {absentNode: unreachable, hasNoMap: true, expectedError: "network partition"},
 	} {
