@@ -10,4 +10,8 @@
 
 **Test.** `TestRestoredBackupChangesNoEntryOnTheServer`; `TestWorkAfterACopyToAnotherDiskIsNoConflict` for the other side.
 
-**Cost.** The state gains `stop_time` and `restored_entries`. Real edits that were made between the restore and the start become conflict copies too.
+**A backup with no older file** still brought back deleted entries. The client now stores when each path was vacated on the server. A new entry there is blocked if it is no newer than the one that left,
+and its directory's mtime was set to an earlier time (see J7). `TestBackupWithDeletedFilesIsHeld` and `TestFileThatAUserPutsBackIsCommitted` show both sides.
+A conflict name was rejected: a periodic `rsync -a` would add a copy in every run.
+
+**Cost.** The state gains a key for each vacated path, `returned_entries`, `stop_time` and `restored_entries`. Real edits that were made between the restore and the start become conflict copies too.

@@ -10,4 +10,4 @@
 
 **Test.** `TestNewerDeliveryWithNewInodesIsNoBackup`.
 
-**Cost.** A backup with no older file brings back what was deleted since, as new entries.
+**Cost.** A backup with no older file needs other evidence; see S35.

@@ -151,6 +151,7 @@ func (g *changeGuard) isRewriteHeld(node *tree.Node) bool {
 // confirmLocalChanges exempts every change that scans have found so far.
 func (g *changeGuard) confirmLocalChanges() {
 	g.transfers.Monitor.Reset(&g.state.Alarm)
+	g.state.ReturnedEntries = nil
 	g.deletions.Reset()
 	g.rewrites.Reset()
 	for node := range g.trees.All() {

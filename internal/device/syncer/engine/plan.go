@@ -150,6 +150,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		if err := x.conflicts.copies.relinkConflict(action.Node); err != nil {
 			return err
 		}
+		if x.isReturnedEntry(action.Node) || slices.ContainsFunc(action.Members, x.isReturnedEntry) {
+			return errReturnedEntry
+		}
 		if x.restoration.isRestoredEntry(action.Node) || slices.ContainsFunc(action.Members, x.restoration.isRestoredEntry) {
 			return x.conflicts.renameRestoredEntry(ctx, action.Node)
 		}

@@ -35,6 +35,9 @@ type journalFollower struct {
 	permissions *permissionKeeper
 	selection   *pathSelection
 	commits     *committer
+
+	// formerEntries is set from a change of history until the end of the next listing.
+	formerEntries map[api.FileID]formerEntry
 }
 
 // updateRemoteTree settles the pending commit and brings the remote tree up to date. It reports whether planning may follow.
@@ -48,8 +51,9 @@ func (f *journalFollower) updateRemoteTree(ctx context.Context) bool {
 	}
 	err := f.exchangeChanges(ctx, delivered.entries)
 	if code := api.GetCode(err); code == api.CodeHistoryMismatch || code == api.CodeFutureCursor || errors.Is(err, errInconsistentJournal) {
-		f.addNotice(".", "the server's history changed; nothing is deleted, and newer local files are uploaded again")
+		f.addNotice(".", "the server's history changed; the saves, moves and deletions that it lacks are committed again")
 		if err = f.config.Database.ArchiveVersions(f.trees); err == nil {
+			f.recordFormerEntries()
 			f.state.HasRemoteTree, f.state.Commit, f.state.FormerCursorTime = false, nil, max(1, f.state.CursorTime)
 			err = f.exchangeChanges(ctx, nil)
 		}
@@ -106,15 +110,17 @@ func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.Jour
 }
 
 // listRemoteTree replaces the remote tree with a listing. It discards the synced
-// tree, so entries are matched by path and an absence on either side is no deletion.
+// tree, so entries are matched by path and an absence on either side is no deletion; but see applyListedFile.
 func (f *journalFollower) listRemoteTree(ctx context.Context) error {
-	for node := range f.trees.All() {
+	// Children come first, because each change is reported to components that resolve remote paths.
+	nodes := append(slices.Collect(f.trees.All()), f.trees.ListSubtree(tree.Remote, f.trees.Root())[1:]...)
+	for _, node := range slices.Backward(nodes) {
 		if node.FileID != 0 || node.ConflictOf != 0 {
 			isCopy := node.ConflictOf != 0 && node.Local != nil
 			node.ConflictOf, node.Flags = 0, node.Flags&tree.MountPoint
 			node.SetFlag(tree.UnsentConflict, isCopy) // See relinkConflict.
-			f.trees.SetFileID(node, 0)
 			f.trees.SetEntries(node, node.Local, nil, nil)
+			f.trees.SetFileID(node, 0)
 		}
 	}
 	f.state.Locks = nil
@@ -128,11 +134,12 @@ func (f *journalFollower) listRemoteTree(ctx context.Context) error {
 			return err
 		}
 		for _, file := range page.Files {
-			if err := f.applyFileState(file); err != nil {
+			if err := f.applyListedFile(file); err != nil {
 				return err
 			}
 		}
 		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			f.finishListing()
 			f.state.HasRemoteTree, f.state.HistoryID, f.state.Cursor = true, page.HistoryID, page.Seq
 		}
 		if err := f.saveState(); err != nil || f.state.HasRemoteTree {
@@ -167,6 +174,9 @@ func (f *journalFollower) applyEntries(ctx context.Context, entries []api.Journa
 func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change) error {
 	f.accesses.isApplyingOwnEntry = entry.User == f.remote.identity.User
 	defer func() { f.accesses.isApplyingOwnEntry = false }()
+	if err := f.recordRemoval(entry, change); err != nil {
+		return err
+	}
 	change, err := f.convertChange(change)
 	if err != nil {
 		return err
@@ -211,6 +221,11 @@ func (f *journalFollower) applyFileState(file api.FileInfo) error {
 	if node == nil {
 		node = f.trees.AddNode(kind)
 		f.trees.SetFileID(node, file.FileID)
+	}
+	if node.Remote == nil && f.state.HasRemoteTree {
+		if err := f.config.Database.ForgetDeletion(file.FileID); err != nil {
+			return err
+		}
 	}
 	entry := &tree.Entry{Location: location, Content: convertContent(file, node.Remote)}
 	if err := f.recordNewContent(node, entry.Content, file); err != nil {

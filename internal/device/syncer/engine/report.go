@@ -102,7 +102,10 @@ func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 	case pending != nil && pending.class == delayBlocked:
 		addItem(&report.Blocked, &report.BlockedCount, node, pending.reason)
 		return
-	case r.holds.awaitsBlockedDeletion(node):
+	case r.isReturnedEntry(node):
+		addItem(&report.Blocked, &report.BlockedCount, node, errReturnedEntry.Error())
+		return
+	case r.holds.awaitsBlockedDeletion(node), r.hasReturnedAncestor(node):
 		return
 	case r.jobs.running[node] != "":
 		reason = string(r.jobs.running[node])

@@ -23,7 +23,7 @@ type restoreDetector struct {
 	holds *changeGuard
 	jobs  *jobScheduler
 
-	// watchedEdits holds the uncommitted edits that the previous run saw happen, until checkForRestore has run.
+	// watchedEdits holds the uncommitted edits and deletions that the previous run saw happen, until checkForRestore has run.
 	watchedEdits             map[*tree.Node]localfs.Fingerprint
 	restoreCheckAttemptCount int
 	// watchEndTime is the latest time, in Unix nanoseconds, at which the previous run is known to have seen the directory.
@@ -50,6 +50,13 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 		return
 	}
 	reverted, isRestored, err := r.findRevertedFiles(ctx)
+	if err == nil && !isRestored {
+		reverted, err = r.findRecopiedReverts(ctx)
+		isRestored = len(reverted) > 0
+	}
+	if err == nil && !isRestored {
+		err = r.restoreNewerEntries(ctx)
+	}
 	if err != nil {
 		r.setOfflineError(err)
 		return
@@ -58,6 +65,7 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 	if isRestored {
 		r.undoRestore(ctx, reverted)
 	}
+	r.holdReturnedEntries(isRestored)
 	r.watchedEdits, r.state.AreAllFilesReplaced = nil, false
 }
 
@@ -145,6 +153,7 @@ type pastVersion struct {
 	tree.Content
 	// replacementTime is the time of the next revision, in Unix nanoseconds.
 	replacementTime int64
+	revision        api.Seq
 }
 
 // matchesLocalFile goes by size and mtime if the hash of node has failed or must wait, because the check cannot be repeated.
@@ -168,15 +177,10 @@ func (r *restoreDetector) findRevertedFiles(ctx context.Context) (reverted map[*
 		if node.Local.HasSameData(node.Synced.Content) {
 			unchangedCount++
 		} else if (isOlder || r.state.AreAllFilesReplaced) && r.watchedEdits[node] != node.Fingerprint && r.predatesTracking(node) {
-			for version, err := range r.listPastVersions(ctx, node) {
-				if err != nil {
-					return nil, false, err
-				}
-				if content := node.Local.Content; version.HasSameData(content) || version.matchesLocalFile(node) {
-					content.ID = version.ID
-					reverted[node], isRestored = content, isRestored || isOlder
-					break
-				}
+			if version, err := r.findRevertedVersion(ctx, node); err != nil {
+				return nil, false, err
+			} else if version != nil {
+				reverted[node], isRestored = version.Content, isRestored || isOlder
 			}
 		}
 	}
@@ -185,10 +189,25 @@ func (r *restoreDetector) findRevertedFiles(ctx context.Context) (reverted map[*
 	return reverted, isRestored || isCopied, nil
 }
 
+// findRevertedVersion returns the newest revision with the bytes of the local file node, or nil. It has the attributes of that file.
+func (r *restoreDetector) findRevertedVersion(ctx context.Context, node *tree.Node) (found *pastVersion, _ error) {
+	for version, err := range r.listPastVersions(ctx, node) {
+		if err != nil {
+			return nil, err
+		}
+		if content := node.Local.Content; version.HasSameData(content) || version.matchesLocalFile(node) {
+			content.ID = version.ID
+			version.Content, found = content, &version
+			break
+		}
+	}
+	return found, nil
+}
+
 func findWatchedEdits(state *statedb.State) map[*tree.Node]localfs.Fingerprint {
 	edits := map[*tree.Node]localfs.Fingerprint{}
 	for node := range state.Trees.All() {
-		if !state.IsRestoreCheckPending && node.Local != nil && node.Local != node.Synced {
+		if !state.IsRestoreCheckPending && node.Local != node.Synced {
 			edits[node] = node.Fingerprint
 		}
 	}
@@ -228,7 +247,7 @@ func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node)
 				isAtLocation := revision.ParentID == node.Local.Parent.FileID && api.FoldName(path.Base(revision.Path)) == api.FoldName(node.Local.Name)
 				hasContent := !revision.ContentID.IsZero() || revision.Target != "" && node.Synced == nil && r.state.FormerCursorTime != 0
 				isEligible := revision.Revision <= node.Revision && hasContent && (node.Synced != nil || isAtLocation)
-				if isEligible && !yield(pastVersion{convertContent(revision, nil), replacementTime}, nil) || node.Synced == nil && revision.Device == r.remote.identity.Device {
+				if isEligible && !yield(pastVersion{convertContent(revision, nil), replacementTime, revision.Revision}, nil) || node.Synced == nil && revision.Device == r.remote.identity.Device {
 					return
 				}
 				replacementTime = localfs.ConvertTime(revision.Time)

@@ -132,6 +132,7 @@ func (v *Volume) assignSlots(slots []slot, inodes ...*inode) {
 			}
 		}
 		store(target, entry{path.Base(target.path), inodes[index]})
+		target.directory.info.ModifiedTime, target.directory.info.ChangeTime = v.lastTime, v.lastTime
 		v.notifyChange(target.path, true)
 	}
 	v.undoLog = append(v.undoLog, func() {

@@ -129,7 +129,7 @@ func (f FS) changeAttributes(filePath string, change func(*localfs.Info)) error 
 		f.touchInode(target.inode)
 		f.notifyChange(filePath, false)
 		return nil
-	}, localfs.KindFile)
+	}, localfs.KindFile, localfs.KindDirectory)
 }
 
 // SetModifiedTime implements localfs.Filesystem.

@@ -10,6 +10,8 @@
 //	"v" file ID           superseded versions
 //	"t" file ID           time of this device's last revision
 //	"f" hash of a path    versions in a former history
+//	"d" file ID           time of the deletion, and the versions before it
+//	"p" hash of a path    Vacancy
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -56,6 +58,8 @@ const (
 	versionPrefix       = 'v'
 	commitTimePrefix    = 't'
 	formerVersionPrefix = 'f'
+	deletionPrefix      = 'd'
+	vacancyPrefix       = 'p'
 )
 
 // ErrCorrupt means that the database is damaged. The state can be rebuilt from the disk and the server.
@@ -99,6 +103,8 @@ type Metadata struct {
 	StopTime int64 `json:"stop_time,omitempty"`
 	// RestoredEntries holds the identity of each entry that came from a backup and that the server lacks, until it has a conflict name.
 	RestoredEntries map[tree.NodeID]uint64 `json:"restored_entries,omitempty"`
+	// ReturnedEntries holds, by local path, the entries that would undo a deletion or move, until a user decides.
+	ReturnedEntries map[string]localfs.Fingerprint `json:"returned_entries,omitempty"`
 	masschange.Alarm
 	// HeldDeletionCount and HeldRewriteCount keep a hold of package masschange across restarts.
 	HeldDeletionCount int         `json:"held_deletion_count,omitempty"`

@@ -29,9 +29,11 @@ func encodeVersionKey(fileID api.FileID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{versionPrefix}, uint64(fileID))
 }
 
-func encodeFormerVersionKey(path string) []byte {
+func encodeFormerVersionKey(path string) []byte { return encodePathKey(formerVersionPrefix, path) }
+
+func encodePathKey(prefix byte, path string) []byte {
 	hash := block.Sum([]byte(path))
-	return append([]byte{formerVersionPrefix}, hash[:16]...)
+	return append([]byte{prefix}, hash[:16]...)
 }
 
 // RecordSupersededVersion remembers that a file had content before its current revision.
@@ -90,6 +92,10 @@ func (d *Database) RebindFormerVersions(path string, fileID api.FileID) {
 // IsFormerVersion reports whether the local file at path descends from content in an archived history.
 func (d *Database) IsFormerVersion(path string, content tree.Content) bool {
 	versions, _ := d.readValue(encodeFormerVersionKey(path))
+	return containsVersion(versions, content)
+}
+
+func containsVersion(versions []byte, content tree.Content) bool {
 	expected := appendVersion(nil, content)
 	for version := range slices.Chunk(versions, versionBytes) {
 		if bytes.Equal(version, expected) {

@@ -1,0 +1,129 @@
+package engine
+
+import (
+	"path"
+	"slices"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// A new history keeps the file IDs, revisions and times of the commits that it shares with the former one. If a listed
+// entry precedes a deletion or move that this device has seen, it becomes the base, and the planner repeats that change.
+
+// recordRemoval runs before change, which is not yet converted for a subdirectory, is applied.
+func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Change) error {
+	root, isMove := f.trees.FindByFileID(change.FileID), change.Op == api.ChangeMove
+	if root == nil || root.Remote == nil || root.ID == tree.RootID || !isMove && change.Op != api.ChangeDelete && change.Op != api.ChangePurge {
+		return nil
+	}
+	removed, removalTime := []*tree.Node{root}, localfs.ConvertTime(entry.Time)
+	if !isMove {
+		removed = f.trees.ListSubtree(tree.Remote, root)
+	}
+	for _, node := range removed {
+		err := f.config.Database.RecordVacancy(node.GetPath(tree.Remote), statedb.Vacancy{RemovalTime: removalTime, ModifiedTime: node.Remote.ModifiedTime})
+		if err == nil && !isMove {
+			err = f.config.Database.RecordDeletion(node.FileID, node.Remote.Content, removalTime)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// formerEntry is where a file, whose local entry is that of node, was in the former history.
+type formerEntry struct {
+	node     *tree.Node
+	identity uint64
+	revision api.Seq
+	parentID api.FileID
+	name     string
+}
+
+// recordFormerEntries runs before the trees of the former history are discarded. A restart before the next listing ends loses the result.
+func (f *journalFollower) recordFormerEntries() {
+	f.formerEntries = map[api.FileID]formerEntry{}
+	for node := range f.trees.All() {
+		if node.Local != nil && node.Synced != nil && node.Remote != nil && node.Local.Location == node.Remote.Location {
+			f.formerEntries[node.FileID] = formerEntry{node, node.Fingerprint.Identity, node.Revision, node.Remote.Parent.FileID, node.Remote.Name}
+		}
+	}
+}
+
+// findLostMove returns the local node of a listed file that the former history has moved since, or nil.
+func (f *journalFollower) findLostMove(file api.FileInfo) *tree.Node {
+	former := f.formerEntries[file.FileID]
+	if file.Revision >= former.revision || localfs.ConvertTime(file.Time) > f.state.FormerCursorTime || file.ParentID == former.parentID && path.Base(file.Path) == former.name {
+		return nil
+	}
+	node := former.node
+	if node.Local == nil || node.Fingerprint.Identity != former.identity || node.Kind != localKinds[file.Kind] ||
+		!node.IsDirectory() && !f.config.Database.IsFormerVersion(node.GetPath(tree.Local), convertContent(file, nil)) {
+		return nil
+	}
+	return node
+}
+
+// applyListedFile is applyFileState for a listing of the whole tree.
+func (f *journalFollower) applyListedFile(file api.FileInfo) error {
+	moved := f.findLostMove(file)
+	if moved != nil {
+		f.trees.SetFileID(moved, file.FileID)
+	}
+	if err := f.applyFileState(file); err != nil || f.state.FormerCursorTime == 0 {
+		return err
+	}
+	node := f.trees.FindByFileID(file.FileID)
+	if moved != nil || f.config.Database.WasDeletedAfter(file.FileID, node.Remote.Content, localfs.ConvertTime(file.Time)) {
+		f.trees.SetSynced(node, node.Remote)
+	}
+	return nil
+}
+
+// finishListing withdraws the deletions and moves that would collide with other entries or split a package. Those are matched by path instead.
+func (f *journalFollower) finishListing() {
+	if f.formerEntries = nil; f.state.FormerCursorTime == 0 {
+		return
+	}
+	remoteNodes := f.trees.ListSubtree(tree.Remote, f.trees.Root())[1:]
+	for _, node := range remoteNodes {
+		if node.Local == nil {
+			continue
+		}
+		crossesBoundary := findPackagePath(tree.Local, node.Local.Parent) != findPackagePath(tree.Remote, node.Remote.Parent)
+		if occupant := f.findByPath(tree.Remote, node.GetPath(tree.Local)); crossesBoundary || occupant != nil && occupant.Synced == nil {
+			f.transferLocal(node, f.trees.AddNode(node.Kind))
+			f.trees.SetSynced(node, nil)
+		}
+	}
+	isStaying := func(child *tree.Node) bool { return child.Synced == nil }
+	for _, node := range slices.Backward(remoteNodes) {
+		if node.IsDeletedLocally() && slices.ContainsFunc(f.trees.ListChildren(tree.Remote, node), isStaying) {
+			f.trees.SetSynced(node, nil)
+		}
+	}
+}
+
+// findPackagePath returns "" if directory is in no package.
+func findPackagePath(side tree.Side, directory *tree.Node) string {
+	if root := planner.FindPackage(side, directory); root != nil {
+		return root.GetPath(side)
+	}
+	return ""
+}
+
+func (d *syncedDirectory) findByPath(side tree.Side, entryPath string) *tree.Node {
+	if entryPath == "." {
+		return d.trees.Root()
+	}
+	parent := d.findByPath(side, path.Dir(entryPath))
+	if parent == nil {
+		return nil
+	}
+	return d.trees.FindChild(side, tree.Location{Parent: parent, Name: path.Base(entryPath)})
+}
