@@ -87,6 +87,14 @@ func TestUncommittedChangesInASubdirectorySurviveAServerRestore(t *testing.T) {
 	require.Subset(t, w.requireConvergence(), snapshot{"job/cut": "r2", "job/final": "draft"})
 }
 
+func TestNewFileWhoseCommitMeetsANewHistoryIsUploaded(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	_, ben := w.startWithFiles(snapshot{"old": "r1"})
+	ben.runOnceBefore("commit", "", func() { w.restoreServer(simulated, len(simulated.commits)) })
+	ben.writeFile("new", "r1")
+	require.Equal(t, snapshot{"old": "r1", "new": "r1"}, w.requireConvergence())
+}
+
 func TestRandomOperationsLoseNoContentInAServerRestore(t *testing.T) {
 	runSeeds(t, func(r *randomRun) {
 		r.devices = r.devices[:2]

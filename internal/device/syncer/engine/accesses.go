@@ -1,17 +1,16 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
-
-// maxVacatedPathCount bounds accessLog.vacatedPaths.
-const maxVacatedPathCount = 1 << 16
 
 // accessLog keeps tree.Node.Base of each document in step with what applications read and write.
 // A document is a package, or a file outside any package.
@@ -37,8 +36,10 @@ type accessLog struct {
 	unresolved []readbase.Event
 	// deferred events were taken from source and are not yet applied.
 	deferred []readbase.Event
-	// vacatedPaths holds the bases of documents that remote changes moved or deleted, because applications save by path.
-	vacatedPaths map[string]readbase.Base
+	// database holds the bases of documents that remote changes moved or deleted, because applications save by path.
+	database *statedb.Database
+	// writesBeforeRead has each pinned package that was read while it had uncommitted writes, with their files. Only those can be stale.
+	writesBeforeRead map[*tree.Node]map[*tree.Node]bool
 	// movedDocuments indexes the documents by tree.Node.ReadPath.
 	movedDocuments map[string]*tree.Node
 	// isApplyingOwnEntry is set while a journal entry of this user, from any device, is applied.
@@ -49,7 +50,8 @@ func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 	return &accessLog{
 		source: config.Accesses, trees: trees, filesystem: config.Filesystem, isWatched: config.IsWatched, changes: map[*tree.Node]explainedChange{},
 		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]map[*tree.Node]bool{},
-		modified: map[*tree.Node]struct{}{}, vacatedPaths: map[string]readbase.Base{}, movedDocuments: map[string]*tree.Node{},
+		modified: map[*tree.Node]struct{}{}, database: config.Database, movedDocuments: map[string]*tree.Node{},
+		writesBeforeRead: map[*tree.Node]map[*tree.Node]bool{},
 	}
 }
 
@@ -88,14 +90,19 @@ func (l *accessLog) trackNode(node *tree.Node) {
 	if node.Local == nil {
 		delete(l.changes, node)
 	}
+	if node.Local == node.Synced {
+		l.forgetSyncedWrite(node)
+	}
 	isGone := node.Local == nil && node.IsInSync()
 	if isGone {
 		delete(l.overwritten, node)
+		delete(l.writesBeforeRead, node)
 	}
 	if node.ReadPath != nil && !isGone {
 		l.movedDocuments[*node.ReadPath] = node
 	} else if node.ReadPath != nil && l.movedDocuments[*node.ReadPath] == node {
 		delete(l.movedDocuments, *node.ReadPath)
+		l.database.RecordVacatedBase(*node.ReadPath, readbase.Pin(block.Hash{}))
 	}
 }
 
@@ -140,6 +147,17 @@ func (l *accessLog) setOverwritten(node *tree.Node, isOverwritten bool) {
 	}
 }
 
+// forgetSyncedWrite keeps node overwritten if it has a further write that no scan has found.
+func (l *accessLog) forgetSyncedWrite(node *tree.Node) {
+	if len(l.overwritten) == 0 {
+		return
+	}
+	members := l.overwritten[findDocument(node)]
+	if _, isOverwritten := members[node]; isOverwritten && isBeneath(node, l.trees.Root()) && l.isSyncedOnDisk(node) {
+		delete(members, node)
+	}
+}
+
 // findFile falls back to the remote tree for a file that is absent between the steps of a save.
 func (l *accessLog) findFile(event readbase.Event) *tree.Node {
 	location := tree.Location{Parent: l.directories[event.DirectoryIdentity], Name: event.Name}
@@ -175,13 +193,7 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 		case node.Kind != localfs.KindFile, event.Kind == readbase.AttributesChanged:
 		case event.Kind == readbase.Read && event.UnreadIdentity != 0 && event.UnreadIdentity == node.Fingerprint.Identity && l.hasInstalledInode(node):
 		case event.Kind == readbase.Read:
-			document := findDocument(node)
-			l.clearReadPath(document)
-			if _, isOverwritten := l.overwritten[document][node]; !isOverwritten {
-				l.setBase(document, readbase.Current)
-			} else {
-				l.overwritten[document][node] = true
-			}
+			l.recordRead(node)
 		case event.Kind != readbase.Written:
 			l.onDescriptorEvent(node, event.Kind)
 		case findDocument(node).Base.IsPinned():
@@ -192,6 +204,27 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 		clear(l.changes)
 	}
 	return unresolved
+}
+
+// recordRead makes the revision on disk the base of later writes.
+func (l *accessLog) recordRead(node *tree.Node) {
+	document := findDocument(node)
+	l.clearReadPath(document)
+	switch _, isOverwritten := l.overwritten[document][node]; {
+	case isOverwritten:
+		l.overwritten[document][node] = true
+	case len(l.overwritten[document]) == 0:
+		l.setBase(document, readbase.Current)
+	case l.writesBeforeRead[document] == nil:
+		l.writesBeforeRead[document] = maps.Clone(l.overwritten[document])
+	}
+}
+
+// isWrittenUnread reports whether the pending write of member precedes any read of the revision of document.
+func (l *accessLog) isWrittenUnread(document, member *tree.Node) bool {
+	earlierWrites, wasRead := l.writesBeforeRead[document]
+	_, isEarlier := earlierWrites[member]
+	return hasUnreadRevision(document) && (!wasRead || isEarlier)
 }
 
 // hasInstalledInode is false if a scan has found a save of node, which may be newer than the events that are being applied.
@@ -214,6 +247,7 @@ func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
 	} else if document.Base.IsPinned() && !base.IsPinned() {
 		l.onUnpin(document)
 	}
+	delete(l.writesBeforeRead, document)
 	if delete(l.overwritten, document); document.Base != base {
 		document.Base = base
 		l.trees.MarkChanged(document)
@@ -251,6 +285,10 @@ func (l *accessLog) isUnread(file *tree.Node) bool {
 	path := file.GetPath(tree.Local)
 	_, err := localfs.StatExpected(l.filesystem, path, file.Fingerprint)
 	return err == nil && l.isObserving() && l.source.IsUnread(path)
+}
+
+func (l *accessLog) wasReadWithoutEvent(node *tree.Node) bool {
+	return node.Kind == localfs.KindFile && (!l.isObserving() || l.source.WasRead(node.GetPath(tree.Local)))
 }
 
 // recordUse notes that an application has node open, which it may have read before the client started.
@@ -302,10 +340,7 @@ func (l *accessLog) applyEventsUntilRename(location tree.Location) {
 // recordDeparture runs before a remote change moves or deletes the local entry of node.
 func (l *accessLog) recordDeparture(node *tree.Node) {
 	if node.Base != readbase.Unused {
-		if len(l.vacatedPaths) >= maxVacatedPathCount {
-			clear(l.vacatedPaths)
-		}
-		l.vacatedPaths[node.GetPath(tree.Local)] = node.Base.ApplyReplacement(node.Local.ID)
+		l.database.RecordVacatedBase(node.GetPath(tree.Local), node.Base.ApplyReplacement(node.Local.ID))
 	}
 }
 
@@ -316,7 +351,7 @@ func (l *accessLog) recordMove(node *tree.Node, location tree.Location) {
 	l.recordReadPaths(node, node.GetPath(tree.Local))
 	oldPath, newPath := node.GetPath(tree.Local), location.GetPath(tree.Local)
 	for _, moved := range l.trees.ListSubtree(tree.Local, node) {
-		if moved == node || len(l.vacatedPaths)+len(l.movedDocuments) > 0 && findDocument(moved) == moved {
+		if moved == node || findDocument(moved) == moved {
 			l.inheritBase(moved, newPath+moved.GetPath(tree.Local)[len(oldPath):])
 		}
 	}
@@ -325,9 +360,8 @@ func (l *accessLog) recordMove(node *tree.Node, location tree.Location) {
 // inheritBase gives node the base of the document that was last used at path, if there was one.
 func (l *accessLog) inheritBase(node *tree.Node, path string) {
 	base := node.Base
-	if vacated, isVacated := l.vacatedPaths[path]; isVacated {
+	if vacated := l.database.TakeVacatedBase(path); vacated != readbase.Unused {
 		base = vacated
-		delete(l.vacatedPaths, path)
 	} else if moved := l.movedDocuments[path]; moved != nil && moved != node && moved.Kind == node.Kind {
 		base = readbase.Pin(block.Hash{})
 	}

@@ -71,9 +71,9 @@ func (l *accessLog) recordHashedContent(node *tree.Node, content tree.Content) {
 	case node.Synced == nil:
 	case node.Synced.HasSameData(content):
 		if delete(l.overwritten[document], node); wasRead {
-			l.setBase(document, readbase.Current)
+			l.recordRead(node)
 		}
 	case !isOverwritten && l.getChangeCause(node) == attributesOrMapping: // The revision was mapped.
-		l.setBase(document, readbase.Current)
+		l.recordRead(node)
 	}
 }

@@ -252,7 +252,7 @@ func (x *executor) rebindNode(source, target *tree.Node) {
 			x.trees.SetSynced(child, child.Synced.WithLocation(tree.Location{Parent: target, Name: child.Synced.Name}))
 		}
 	}
-	if target.Base == readbase.Unused && source.Synced != nil {
+	if target.Base == readbase.Unused {
 		target.Base = source.Base
 	}
 	if target.ReadPath == nil {

@@ -122,6 +122,7 @@ func (f *journalFollower) listRemoteTree(ctx context.Context) error {
 			f.trees.SetEntries(node, node.Local, nil, nil)
 			f.trees.SetFileID(node, 0)
 		}
+		f.queue.pushNode(node) // A new entry may have waited for the commit that was discarded.
 	}
 	f.state.Locks = nil
 	f.state.Cursor, f.state.CommittedSeq, f.trackingStartTime = 0, 0, f.config.Now()

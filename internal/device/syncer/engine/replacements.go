@@ -38,21 +38,19 @@ func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
 	return false
 }
 
-// recordBackupRename precedes the move of document. An entry that has taken its path is then listed as its conflict.
+// recordBackupRename precedes the move of document. An entry that takes its path is then listed as its conflict.
 func (c *saveChecker) recordBackupRename(document *tree.Node) {
-	if hasUnreadRevision(document) && document.Remote.Parent.Local != nil {
-		if successor := c.trees.FindChild(tree.Local, document.Remote.Location); successor != nil && successor != document && successor.Kind == document.Kind {
-			c.recordUnreadDeparture(document)
-		}
+	if hasUnreadRevision(document) && document.IsMoved(tree.Local) && document.Remote.Parent.Local != nil {
+		c.recordUnreadDeparture(document)
 	}
 }
 
 // checkReplacedMembers returns errStaleSave if a save both adds and deletes files of an unread package. It cancels the deletions, so the package conflicts.
 func (c *saveChecker) checkReplacedMembers(document *tree.Node, members []*tree.Node) error {
 	isAdded := func(member *tree.Node) bool {
-		return member.Kind == localfs.KindFile && member.Local != nil && member.Synced == nil
+		return member.Kind == localfs.KindFile && member.Local != nil && member.Synced == nil && c.accesses.isWrittenUnread(document, member)
 	}
-	if !hasUnreadRevision(document) || !slices.ContainsFunc(members, isAdded) || !slices.ContainsFunc(members, (*tree.Node).IsDeletedLocally) {
+	if !slices.ContainsFunc(members, isAdded) || !slices.ContainsFunc(members, (*tree.Node).IsDeletedLocally) {
 		return nil
 	}
 	c.forgetLocalDeletions(members)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -77,10 +76,15 @@ func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, member
 	return nil
 }
 
+// advanceBase follows a save that is not stale. A new file or an append says nothing about an unread revision.
 func (c *saveChecker) advanceBase(document *tree.Node, members []*tree.Node) {
-	hasNewData := slices.ContainsFunc(members, func(member *tree.Node) bool { return member.Synced == nil || isRewritten(member) })
-	isUnreadPackage := document.IsDirectory() && document.Base.IsPinned() // A new file in it says nothing about the others.
-	if hasNewData && (len(c.accesses.overwritten[document]) > 0 || !isUnreadPackage) {
+	_, wasRead := c.accesses.writesBeforeRead[document]
+	hasNewData := false
+	for _, member := range members {
+		hasNewData = hasNewData || member.Synced == nil || isRewritten(member)
+		wasRead = wasRead || isRewritten(member) && (c.accesses.overwritten[document][member] || member == document && c.isDerivedCompanion(member))
+	}
+	if wasRead || hasNewData && !hasUnreadRevision(document) {
 		c.accesses.setBase(document, readbase.Current)
 	}
 }
@@ -100,7 +104,7 @@ func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.No
 	if (c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)) && !member.Local.HasSameData(member.Remote.Content) {
 		return true, nil
 	}
-	if document.Synced == nil || !document.Base.IsStale(document.Synced.ID) {
+	if !c.accesses.isWrittenUnread(document, member) {
 		return false, nil
 	}
 	isAppend, err := c.isPureAppend(ctx, member)
@@ -143,7 +147,8 @@ func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
 			c.usage.recordStaleLock(node.Local.Location)
 		}
 		isPinned := c.state.IsRestoreCheckPending && node.Local.Equal(node.Remote) && c.accesses.recordUnreadDownload(node)
-		if document := findDocument(node); document.Base.IsPinned() && !isPinned {
+		// Without a synced entry, the file may only have been matched again, as after an exclusion or a change of history.
+		if document := findDocument(node); document.Base.IsPinned() && !isPinned && (node.Synced != nil || c.accesses.wasReadWithoutEvent(node)) {
 			c.accesses.setBase(document, readbase.Current)
 		}
 	}

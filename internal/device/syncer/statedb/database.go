@@ -12,6 +12,7 @@
 //	"f" hash of a path    versions in a former history
 //	"d" file ID           time of the deletion, and the versions before it
 //	"p" hash of a path    Vacancy
+//	"u" hash of a path    read base of the document that has left it
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -60,6 +61,7 @@ const (
 	formerVersionPrefix = 'f'
 	deletionPrefix      = 'd'
 	vacancyPrefix       = 'p'
+	vacatedBasePrefix   = 'u'
 )
 
 // ErrCorrupt means that the database is damaged. The state can be rebuilt from the disk and the server.
