@@ -14,6 +14,8 @@ type accessSource struct {
 	disk              memfs.FS
 	watchedIdentities sync.Map
 	unreadPath        string
+	// readPath is a file whose atime shows a read.
+	readPath string
 
 	mutex  sync.Mutex
 	events []readbase.Event
@@ -24,7 +26,7 @@ func (s *accessSource) WatchDirectory(_ string, identity uint64) {
 }
 
 func (*accessSource) IsComplete() bool                { return true }
-func (*accessSource) WasRead(string) bool             { return false }
+func (s *accessSource) WasRead(filePath string) bool  { return filePath == s.readPath }
 func (s *accessSource) IsUnread(filePath string) bool { return filePath == s.unreadPath }
 func (*accessSource) Close()                          {}
 

@@ -56,7 +56,7 @@ func (b Base) ApplyConflict(previousID block.Hash) Base {
 // ApplyResolution returns the base after a user has resolved the conflict of a losing save in favour of keptID.
 func ApplyResolution(keptID block.Hash) Base {
 	if keptID.IsZero() {
-		return Unused
+		return Current
 	}
 	return Pin(keptID)
 }

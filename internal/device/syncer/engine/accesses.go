@@ -298,6 +298,23 @@ func (l *accessLog) recordUse(node *tree.Node) {
 	}
 }
 
+// recordLocalMove gives a base to a package that has received used files, as by the rename of a temporary directory.
+func (l *accessLog) recordLocalMove(node *tree.Node) {
+	isUsed := func(member *tree.Node) bool { return member.Base != readbase.Unused }
+	if root := planner.FindPackage(tree.Local, node); root != nil && root.Base == readbase.Unused && slices.ContainsFunc(l.trees.ListSubtree(tree.Local, node), isUsed) {
+		l.recordUse(root)
+	}
+}
+
+// recordReadsOfNewFiles follows the first scan, which finds the files that restoreBases did not know.
+func (l *accessLog) recordReadsOfNewFiles() {
+	for node := range l.trees.All() {
+		if node.Local != nil && node.Synced == nil && l.isObserving() && l.wasReadWithoutEvent(node) {
+			l.recordUse(node)
+		}
+	}
+}
+
 // recordReplacement runs when a remote revision of node has just been put on disk, before the local tree shows it.
 // The events of the previous revision must have been applied, and none of the new one.
 func (l *accessLog) recordReplacement(node *tree.Node) {
@@ -349,6 +366,11 @@ func (l *accessLog) recordMove(node *tree.Node, location tree.Location) {
 	l.applyEventsUntilRename(location)
 	l.recordDeparture(node)
 	l.recordReadPaths(node, node.GetPath(tree.Local))
+	for _, directory := range [...]*tree.Node{node.Local.Parent, location.Parent} {
+		if root := planner.FindPackage(tree.Local, directory); root != nil {
+			l.setBase(root, root.Base.ApplyReplacement(block.Hash{}))
+		}
+	}
 	oldPath, newPath := node.GetPath(tree.Local), location.GetPath(tree.Local)
 	for _, moved := range l.trees.ListSubtree(tree.Local, node) {
 		if moved == node || findDocument(moved) == moved {

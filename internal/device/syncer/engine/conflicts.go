@@ -70,6 +70,9 @@ func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node
 	if _, err := localfs.StatExpected(r.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint); err != nil {
 		return err
 	}
+	if ownCopy := r.copies.findOwnCopy(node); ownCopy != nil && ownCopy.IsInSync() && !r.isBusy(ownCopy) && !r.supersedesCopy(ctx, node, ownCopy) {
+		r.copies.releaseOwnCopy(node)
+	}
 	snapshot, err := r.getStagingArea(node.Local.Parent).TakeSnapshot(node.GetPath(tree.Local))
 	if err != nil {
 		return err

@@ -22,6 +22,9 @@ type copyRegistry struct {
 	// committedCopies holds the unresolved copies on the server.
 	committedCopies map[*tree.Node]committedCopy
 	createdCount    int
+	// resolvedPackage is the original of the last resolved package, in the journal entry after resolutionCursor.
+	resolvedPackage  *tree.Node
+	resolutionCursor api.Seq
 }
 
 type committedCopy struct {
@@ -41,6 +44,10 @@ func newCopyRegistry(directory *syncedDirectory, usage *usageMonitor) *copyRegis
 // trackConflict resets the base of a document when this user resolves the conflict of this device's copy, or anyone keeps that copy.
 func (r *copyRegistry) trackConflict(node *tree.Node) {
 	setMembership(r.linkedNodes, node, node.ConflictOf != 0 && (node.Local != nil || node.Remote != nil))
+	if node == r.resolvedPackage && node.Remote == nil && r.state.Cursor == r.resolutionCursor {
+		r.resolvedPackage = nil
+		r.accesses.setBase(node, readbase.Unused) // The kept copy takes its path, and has its own base.
+	}
 	if node.ConflictOf != 0 && node.Remote != nil {
 		committed := committedCopy{originalID: node.ConflictOf, name: node.Remote.Name}
 		if node.HasFlag(tree.AuthoredHere) {
@@ -59,6 +66,9 @@ func (r *copyRegistry) trackConflict(node *tree.Node) {
 		// The resolution says nothing about a save that is not yet a copy, or that is another copy.
 		if !original.Local.DiffersFrom(original.Synced) && !r.hasOwnConflict(original) && !r.usage.hasStaleEditor(original) {
 			r.accesses.setBase(original, readbase.ApplyResolution(original.Remote.ID))
+			if original.IsDirectory() {
+				r.resolvedPackage, r.resolutionCursor = original, r.state.Cursor
+			}
 		}
 	}
 }

@@ -222,6 +222,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		return x.uploads.uploadNode(ctx, node)
 	case planner.MoveRemote:
 		x.saves.recordBackupRename(node)
+		x.accesses.recordLocalMove(node)
 		return x.commits.batchMove(action.Kind, node, node.Local.Location)
 	case planner.VacateRemote:
 		return x.commits.batchMove(action.Kind, node, x.findTemporaryLocation(node.Remote.Location))

@@ -45,12 +45,15 @@ func (c *saveChecker) recordBackupRename(document *tree.Node) {
 	}
 }
 
-// checkReplacedMembers returns errStaleSave if a save both adds and deletes files of an unread package. It cancels the deletions, so the package conflicts.
+// checkReplacedMembers returns errStaleSave if a save writes files of an unread package and deletes another device's. It cancels the deletions, so the package conflicts.
 func (c *saveChecker) checkReplacedMembers(document *tree.Node, members []*tree.Node) error {
-	isAdded := func(member *tree.Node) bool {
-		return member.Kind == localfs.KindFile && member.Local != nil && member.Synced == nil && c.accesses.isWrittenUnread(document, member)
+	isWritten := func(member *tree.Node) bool {
+		return member.Kind == localfs.KindFile && member.Local != nil && (member.Synced == nil || member.Local.Content != member.Synced.Content) && c.accesses.isWrittenUnread(document, member)
 	}
-	if !slices.ContainsFunc(members, isAdded) || !slices.ContainsFunc(members, (*tree.Node).IsDeletedLocally) {
+	isForeignDeletion := func(member *tree.Node) bool {
+		return !member.IsDirectory() && member.IsDeletedLocally() && !member.HasFlag(tree.AuthoredHere)
+	}
+	if !slices.ContainsFunc(members, isWritten) || !slices.ContainsFunc(members, isForeignDeletion) {
 		return nil
 	}
 	c.forgetLocalDeletions(members)

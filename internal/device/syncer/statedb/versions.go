@@ -42,6 +42,12 @@ func (d *Database) RecordSupersededVersion(fileID api.FileID, content tree.Conte
 	return d.store.Set(encodeVersionKey(fileID), appendVersion(versions, content), pebble.NoSync)
 }
 
+// IsSupersededVersion reports whether a file is known to have had content before its current revision.
+func (d *Database) IsSupersededVersion(fileID api.FileID, content tree.Content) bool {
+	versions, _ := d.readValue(encodeVersionKey(fileID))
+	return containsVersion(versions, content)
+}
+
 func encodeCommitTimeKey(fileID api.FileID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{commitTimePrefix}, uint64(fileID))
 }
