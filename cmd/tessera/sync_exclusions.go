@@ -1,17 +1,22 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
@@ -53,6 +58,7 @@ func (f *selectionFlags) updateSelection(ctx context.Context, sdk *client.Client
 func (f *selectionFlags) updateExclusions(ctx context.Context, sdk *client.Client, root string, binding syncer.Binding) ([]string, error) {
 	excludedPaths := slices.Clone(binding.ExcludedPaths)
 	var includedPaths []string
+	listCopies := sync.OnceValue(func() map[string]string { return listConflictCopies(ctx, sdk, binding) })
 	for index, argument := range slices.Concat(f.included, f.excluded) {
 		path, err := parseNamespacePath(root, argument)
 		if err != nil {
@@ -67,6 +73,7 @@ func (f *selectionFlags) updateExclusions(ctx context.Context, sdk *client.Clien
 		}
 		if index < len(f.included) {
 			includedPaths = append(includedPaths, path)
+			excludedPaths = includeInCopies(excludedPaths, path, listCopies)
 		} else {
 			excludedPaths = append(excludedPaths, path)
 		}
@@ -79,6 +86,49 @@ func (f *selectionFlags) updateExclusions(ctx context.Context, sdk *client.Clien
 		}
 	}
 	return excludedPaths, nil
+}
+
+// includeInCopies removes the exclusions that conflict copies have inherited from includedPath.
+// Each would otherwise return to includedPath when its copy replaces the original.
+func includeInCopies(excludedPaths []string, includedPath string, listCopies func() map[string]string) []string {
+	isIncludedPath := func(path string) bool { return api.FoldName(path) == api.FoldName(includedPath) }
+	return slices.DeleteFunc(excludedPaths, func(excluded string) bool {
+		if api.FoldName(filepath.Base(excluded)) != api.FoldName(filepath.Base(includedPath)) {
+			return false
+		}
+		if isIncludedPath(names.RemoveConflictLabels(excluded)) { // The server may not have this copy yet.
+			return true
+		}
+		for copyPath, originalPath := range listCopies() {
+			if moved, _ := ignore.MoveExclusions([]string{excluded}, copyPath, originalPath); slices.ContainsFunc(moved, isIncludedPath) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// conflictListingTimeout lets a selection change while the device is offline.
+const conflictListingTimeout = 10 * time.Second
+
+// listConflictCopies maps the path of each conflict copy in the synced directory to that of its original. It is empty if the server does not answer.
+func listConflictCopies(ctx context.Context, sdk *client.Client, binding syncer.Binding) map[string]string {
+	ctx, cancel := context.WithTimeout(ctx, conflictListingTimeout)
+	defer cancel()
+	rootPath, rootErr := binding.FindRemoteRoot(ctx, sdk)
+	conflicts, err := sdk.ListConflicts(ctx, binding.Namespace)
+	if err = cmp.Or(rootErr, err); err != nil {
+		slog.Warn("cannot list conflicts, so renamed conflict copies keep their exclusions", "error", err)
+		return nil
+	}
+	originalPaths, prefix := map[string]string{}, strings.TrimPrefix(rootPath+"/", "/")
+	for _, conflict := range conflicts {
+		copyPath, hasCopy := strings.CutPrefix(conflict.Copy.Path, prefix)
+		if originalPath, hasOriginal := strings.CutPrefix(conflict.Original.Path, prefix); hasCopy && hasOriginal {
+			originalPaths[copyPath] = originalPath
+		}
+	}
+	return originalPaths
 }
 
 // parseNamespacePath accepts a path relative to root, or an absolute path beneath it.
