@@ -39,8 +39,8 @@ type device struct {
 	rootID   api.FileID
 	siblings *engine.Siblings
 	// intercept, if set, is called before each disk operation and request of the client.
-	intercept func(operation, path string) error
-	isOffline bool
+	intercept               func(operation, path string) error
+	isOffline, isUploadOnly bool
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
 	// unreadPath is a file whose atime shows the next client that nothing has read it.
@@ -93,10 +93,11 @@ func (d *device) startClient() {
 	}
 	d.engine, err = engine.New(engine.Config{
 		Options: d.options, Namespace: d.world.namespace, RootID: d.rootID, Database: d.database, Logger: logger, Now: d.world.getTime,
-		Server:     interceptedServer{d.server, d},
-		Accesses:   d.accesses,
-		Siblings:   d.siblings,
-		Filesystem: memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
+		Server:       interceptedServer{d.server, d},
+		Accesses:     d.accesses,
+		IsUploadOnly: d.isUploadOnly,
+		Siblings:     d.siblings,
+		Filesystem:   memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
 		StoreExclusions: func(excludedPaths []string) error {
 			err := d.interceptOperation("store exclusions", "")
 			if err == nil {

@@ -93,11 +93,15 @@ func (p *Planner) decideRemoteCollision(node, occupant *tree.Node) Action {
 	isLeaving := occupant.IsDeletedLocally() || occupant.IsMoved(tree.Local) && !occupant.IsMoved(tree.Remote)
 	if occupant.Kind == node.Kind {
 		// Prefer the exact spelling if several local entries could be the occupant.
-		isBestMatch := p.findOccupant(tree.Local, occupant.Remote.Location, nil) == node
-		isSameEntry := occupant.Local == nil && node.Remote == nil && isBestMatch
+		match := p.findOccupant(tree.Local, occupant.Remote.Location, nil)
+		isMatchNew := occupant.Local == nil && match.Remote == nil
+		isSameEntry := isMatchNew && match == node
 		isSaveByRename := isLeaving && !node.IsDirectory() && occupant.Remote.Name == node.Local.Name
 		if isSameEntry || isSaveByRename {
 			return Action{Kind: Rebind, Node: node, Other: occupant}
+		}
+		if isMatchNew && match.Synced == nil && match.Kind == node.Kind && !isLeaving {
+			return Action{Kind: awaitNode, Node: node, Other: match} // It then shows that two local names collide.
 		}
 	}
 	if isLeaving {
