@@ -8,6 +8,6 @@
 
 **Fix.** They use `atomicfile.CreateDirectory`.
 
-**Test.** None of its own; `TestCreatedDirectorySurvivesPowerLoss` covers that function.
+**Test.** `TestStateAndRootFailures` traces the fsyncs of `sync` and `login`. It fails with `os.MkdirAll` in the supervisor.
 
 **Cost.** None known.

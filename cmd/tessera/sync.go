@@ -86,8 +86,11 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 
 // addDirectory needs the server only for a directory that is not yet bound to namespace, so sync can start offline.
 func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) error {
-	path, err := syncer.ResolvePath(path)
+	givenPath, err := filepath.Abs(path)
 	if err != nil {
+		return err
+	}
+	if path, err = syncer.ResolvePath(givenPath); err != nil {
 		return err
 	}
 	binding, err := syncer.ReadBinding(path)
@@ -133,7 +136,7 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 	if binding.Selection, err = f.updateSelection(ctx, f.config.Client, path, binding); err != nil {
 		return err
 	}
-	f.config.Directories = append(f.config.Directories, syncer.Directory{Path: path, Binding: binding})
+	f.config.Directories = append(f.config.Directories, syncer.Directory{Path: path, GivenPath: givenPath, Binding: binding})
 	return nil
 }
 

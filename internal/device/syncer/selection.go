@@ -47,7 +47,7 @@ func storeSelection(directory string, selection Selection) error {
 	}
 	binding, err := ReadBinding(directory)
 	if binding.Selection = selection; err == nil {
-		err = writeBinding(Directory{directory, binding, directory})
+		err = writeBinding(Directory{Path: directory, Binding: binding, stateParent: directory})
 	}
 	return errors.Join(err, lock.Close())
 }

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/localdb"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
@@ -66,15 +68,16 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 		return writeBinding(s.directory)
 	}
 	config.IsConfirmed, s.hasStarted = config.IsConfirmed && !s.hasStarted, true
-	opener := workspaceOpener{directory: s.directory, stateFS: s.stateFS, hasWindowsNames: s.config.HasWindowsNames, config: config, inbox: inbox}
-	if current.workspace, err = opener.openWorkspace(ctx); errors.Is(err, statedb.ErrCorrupt) {
+	stateFS := &localdb.FailStopFS{FS: s.stateFS}
+	opener := workspaceOpener{directory: s.directory, stateFS: stateFS, hasWindowsNames: s.config.HasWindowsNames, config: config, inbox: inbox}
+	if current.workspace, err = opener.openWorkspace(ctx); errors.Is(err, statedb.ErrCorrupt) && stateFS.GetFailure() == nil {
 		s.logger.Warn("rebuilding the sync state from the disk and the server; nothing is deleted", "error", err)
 		if err = os.RemoveAll(s.directory.getStatePath(databaseName)); err == nil {
 			current.workspace, err = opener.openWorkspace(ctx)
 		}
 	}
 	if err != nil {
-		return err
+		return cmp.Or(stateFS.GetFailure(), err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var filesystem localfs.Filesystem = current.filesystem
@@ -109,7 +112,7 @@ func (s *session) runSteps(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if s.config.IsOnce && s.engine.IsSettled() {
+		if s.sessionError.Store(nil); s.config.IsOnce && s.engine.IsSettled() || s.findRelocation() {
 			break
 		}
 		if time.Now().After(s.reportTime) {
@@ -167,7 +170,7 @@ func (s *session) executeRequest(ctx context.Context, pending request) error {
 		}
 	}
 	if !s.isRootPresent() {
-		s.isMissing.Store(true)
+		s.sessionError.Store(&errRootMissing)
 		return errRootMissing
 	}
 	if err := s.engine.UpdateLocalTree(); err != nil {

@@ -17,9 +17,12 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/localdb"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
 const (
@@ -28,6 +31,9 @@ const (
 	replyTimeout      = 2 * time.Second
 	maxQueuedRequests = 16
 )
+
+// sessionBackoff spaces the sessions that fail, each of which scans the directory.
+var sessionBackoff = retry.Backoff{Initial: healthCheckInterval, Max: 10 * time.Second}
 
 var errRootMissing = errors.New("the directory was unmounted, moved or replaced; sync resumes when it returns")
 
@@ -48,8 +54,11 @@ type supervisor struct {
 	requests   chan request
 	lastReport atomic.Pointer[status.Report]
 	lossState  atomic.Pointer[lossState]
-	isMissing  atomic.Bool
 	hasStarted bool
+	// sessionError is why the last session ended, until the next one has completed a step.
+	sessionError atomic.Pointer[error]
+	// relocation is the result of findRelocation.
+	relocation *Directory
 	// verificationCount is the number of calls of engine.VerifyLocalTree, including a running one.
 	verificationCount atomic.Uint64
 	isVerifying       atomic.Bool
@@ -86,17 +95,27 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 			s.logger.Warn("tessera status cannot reach this client", "error", err)
 		}
 	})
-	for {
+	for failureCount := 0; ; failureCount++ {
+		startTime := time.Now()
 		err = s.monitorSession(ctx)
 		lock.Close()
 		s.siblings.StopEngine(s.directory.Namespace)
-		if !errors.Is(err, errRootMissing) || s.config.IsOnce {
+		if !isRecoverable(err) || s.config.IsOnce || ctx.Err() != nil && !errors.Is(err, errRootMissing) {
 			return err
 		}
-		if lock = s.awaitDirectory(ctx); lock == nil {
+		if errors.Is(err, errRootMissing) || time.Since(startTime) > sessionBackoff.Max {
+			failureCount = 0
+		}
+		if lock = s.awaitDirectory(ctx, err, sessionBackoff.GetDelay(failureCount)); lock == nil {
 			return nil
 		}
 	}
+}
+
+// isRecoverable reports whether a session has ended because of its volume or its state, so that a new one may succeed.
+func isRecoverable(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError || errors.Is(err, errRootMissing) || errors.Is(err, localdb.ErrWriteFailed) || errors.Is(err, statedb.ErrCorrupt)
 }
 
 // claimDirectory takes the lock that excludes other sync processes, and stores the binding.
@@ -129,23 +148,21 @@ func (s *supervisor) claimDirectory() (*flock.Flock, error) {
 	return lock, nil
 }
 
-// awaitDirectory claims the directory when it is back. It returns nil if ctx ends first.
-func (s *supervisor) awaitDirectory(ctx context.Context) *flock.Flock {
-	s.logger.Warn("sync is paused", "reason", errRootMissing)
-	s.isMissing.Store(true)
-	defer s.isMissing.Store(false)
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(healthCheckInterval):
-		}
+// awaitDirectory pauses for at least delay, and claims the directory once it is present. It returns nil if ctx ends first, or after a relocation.
+func (s *supervisor) awaitDirectory(ctx context.Context, reason error, delay time.Duration) *flock.Flock {
+	s.logger.Warn("sync is paused", "reason", reason)
+	s.sessionError.Store(&reason)
+	for ; wait.Sleep(ctx, delay) == nil && !s.findRelocation(); delay = healthCheckInterval {
 		if binding, err := ReadBinding(s.directory.Path); err == nil && binding.Namespace == s.directory.Namespace {
 			if lock, err := s.claimDirectory(); err == nil {
+				if errors.Is(reason, errRootMissing) {
+					s.sessionError.Store(nil)
+				}
 				return lock
 			}
 		}
 	}
+	return nil
 }
 
 // monitorSession runs a session. One that is blocked on a full volume cannot be
@@ -159,7 +176,7 @@ func (s *supervisor) monitorSession(ctx context.Context) error {
 			return err
 		case <-time.After(healthCheckInterval):
 		}
-		err := s.getPauseError()
+		err := s.getStallError()
 		if err != nil && (ctx.Err() != nil || s.config.IsOnce) {
 			return err
 		} else if err != nil && !wasStalled {
@@ -169,15 +186,19 @@ func (s *supervisor) monitorSession(ctx context.Context) error {
 	}
 }
 
-func (s *supervisor) getPauseError() error {
-	switch err := s.stateFS.GetStallError(); {
-	case s.isMissing.Load():
-		return errRootMissing
-	case errors.Is(err, syscall.ENOSPC):
+func (s *supervisor) getStallError() error {
+	err := s.stateFS.GetStallError()
+	if errors.Is(err, syscall.ENOSPC) {
 		return fmt.Errorf("cannot write the state database: %w (ENOSPC)", err)
-	default:
-		return err
 	}
+	return err
+}
+
+func (s *supervisor) getPauseError() error {
+	if err := s.sessionError.Load(); err != nil {
+		return *err
+	}
+	return s.getStallError()
 }
 
 func (s *supervisor) getLastReport() status.Report { return s.completeReport(*s.lastReport.Load()) }

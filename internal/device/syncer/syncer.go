@@ -30,6 +30,8 @@ const MaxDirectoryCount = 100
 type Directory struct {
 	// Path is a result of ResolvePath. The directory is created if it is absent.
 	Path string
+	// GivenPath, if set, is the absolute path by which the user named the directory, with its symlinks.
+	GivenPath string
 	Binding
 	// stateParent contains the state directory. It is Path, except in an import.
 	stateParent string
@@ -65,6 +67,11 @@ func Run(ctx context.Context, config Config) ([]status.Report, error) {
 		group.Go(func() error {
 			current := newSupervisor(shared, directory)
 			err := current.runSessions(ctx)
+			for err == nil && current.relocation != nil {
+				current = newSupervisor(shared, *current.relocation)
+				current.hasStarted = true
+				err = current.runSessions(ctx)
+			}
 			reports[index] = current.getLastReport()
 			return err
 		})

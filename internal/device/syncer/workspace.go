@@ -105,7 +105,7 @@ func inspectStoppedClient(ctx context.Context, directory string) (status.Report,
 	defer cancel()
 	config := engine.Config{Options: engine.NewDefaultOptions(), Logger: slog.Default(), IsReadOnly: true}
 	config.KeepsLocalNames = true // The last run may have had --once.
-	opened, err := workspaceOpener{directory: Directory{directory, binding, directory}, stateFS: vfs.Default, config: config, inbox: engine.NewInbox()}.openWorkspace(ctx)
+	opened, err := workspaceOpener{directory: Directory{Path: directory, Binding: binding, stateParent: directory}, stateFS: vfs.Default, config: config, inbox: engine.NewInbox()}.openWorkspace(ctx)
 	if err != nil {
 		return status.Report{}, err
 	}

@@ -95,7 +95,7 @@ func (d *syncedDirectory) saveState() error {
 		delete(d.unsyncedDirectories, directory)
 	}
 	d.durableCursor = d.state.Cursor
-	return d.config.Database.Save(d.state, isDurable)
+	return errors.Join(d.config.Database.Save(d.state, isDurable), d.config.Database.GetFailure())
 }
 
 func (d *syncedDirectory) saveStateDurably() error {
