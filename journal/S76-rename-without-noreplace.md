@@ -12,4 +12,6 @@
 
 **Rejected or failed.** A placeholder made with `O_EXCL` would receive the application's write, and then be replaced.
 
-**Cost.** A volume with neither that flag nor hard links, such as exFAT through FUSE, has no atomic way, and keeps a window of a few system calls.
+**Open.** A volume with neither that flag nor hard links, such as exFAT through FUSE, keeps a window of a few system calls. `S76-rename-without-hard-links-overwrites-save` shows it.
+Only three calls create a name there. `rename` replaces any file. `mkdir` is exclusive, but no file can be renamed onto a directory. `open` with `O_EXCL` creates an empty file:
+a later rename onto it has the same window, and filling it shows a partial file and interleaves with an application that opens it with `O_TRUNC`. So no sequence is both exclusive and atomic.

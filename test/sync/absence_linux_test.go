@@ -10,13 +10,14 @@ import (
 
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // bindMount mounts source at target, both relative to the root. It skips the test without the privilege.
 func (d *device) bindMount(source, target string) (unmount func()) {
 	target = filepath.Join(d.root, target)
 	if err := syscall.Mount(filepath.Join(d.root, source), target, "", syscall.MS_BIND, ""); err != nil {
-		d.t.Skipf("cannot bind-mount: %v", err)
+		prerequisite.ReportMissing(d.t, "cannot bind-mount: %v", err)
 	}
 	unmount = func() { _ = syscall.Unmount(target, syscall.MNT_DETACH) }
 	d.t.Cleanup(unmount)

@@ -12,11 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 func (d *device) setAttribute(path, name string, value []byte) {
 	if err := unix.Setxattr(filepath.Join(d.root, path), name, value, 0); err != nil {
-		d.t.Skipf("cannot set %s: %v", name, err)
+		prerequisite.ReportMissing(d.t, "cannot set %s: %v", name, err)
 	}
 }
 
@@ -37,7 +38,7 @@ func encodeACL() []byte {
 
 func skipUnlessRoot(t *testing.T) {
 	if os.Getuid() != 0 {
-		t.Skip("changing the group of a file needs root")
+		prerequisite.ReportMissing(t, "changing the group of a file needs root")
 	}
 }
 

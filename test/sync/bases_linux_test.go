@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -130,7 +131,7 @@ var baseScenarios = map[string]scenario{
 		ben.stopSync()
 		ben.runShell("sleep 0.1; cat poster.psd") // The atime has a resolution of one clock tick.
 		if ben.runShell(`find poster.psd -newerac poster.psd`) == "" {
-			ana.t.Skip("the volume does not record the atime")
+			prerequisite.ReportMissing(ana.t, "the volume does not record the atime")
 		}
 		ana.runShell("echo ana > poster.psd")
 		ben.startSync()

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // moveRootToTmpfs replaces the empty root of d with a directory in /dev/shm.
 func (d *device) moveRootToTmpfs() {
 	root, err := os.MkdirTemp("/dev/shm", "sync")
 	if err != nil {
-		d.t.Skipf("no tmpfs: %v", err)
+		prerequisite.ReportMissing(d.t, "no tmpfs: %v", err)
 	}
 	d.t.Cleanup(func() { os.RemoveAll(root) })
 	d.root = root
@@ -25,7 +26,7 @@ func (d *device) moveRootToTmpfs() {
 func (d *device) mountOverlay() {
 	options := "lowerdir=" + d.t.TempDir() + ",upperdir=" + d.t.TempDir() + ",workdir=" + d.t.TempDir()
 	if err := syscall.Mount("overlay", d.root, "overlay", 0, options); err != nil {
-		d.t.Skipf("cannot mount an overlayfs: %v", err)
+		prerequisite.ReportMissing(d.t, "cannot mount an overlayfs: %v", err)
 	}
 	d.t.Cleanup(func() { _ = syscall.Unmount(d.root, syscall.MNT_DETACH) })
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -48,7 +49,7 @@ var largeFileScenarios = map[string]scenario{
 	},
 	"a download shares the storage of unchanged blocks on XFS": func(t *testing.T, ana, ben *device) {
 		if _, err := exec.LookPath("mkfs.xfs"); err != nil {
-			t.Skip(err)
+			prerequisite.ReportMissing(t, "%v", err)
 		}
 		ben.runShell("mkdir card; truncate -s 300M ../image; mkfs.xfs -q ../image")
 		ben.mountImage("image")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // dropPrivileges makes permissions bind the device's commands. Under root they run without any capability, like an ordinary user's.
@@ -20,7 +21,7 @@ func (d *device) dropPrivileges() {
 	}
 	setprivPath, err := exec.LookPath("setpriv")
 	if err != nil {
-		d.t.Skipf("cannot drop capabilities: %v", err)
+		prerequisite.ReportMissing(d.t, "cannot drop capabilities: %v", err)
 	}
 	d.prepareCommand = func(command *exec.Cmd) {
 		command.Path, command.Args = setprivPath, append([]string{"setpriv", "--bounding-set=-all", "--inh-caps=-all"}, command.Args...)

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 func skipWithoutProgram(t *testing.T, name string) {
 	if _, err := exec.LookPath(name); err != nil {
-		t.Skipf("%s is not installed", name)
+		prerequisite.ReportMissing(t, "%s is not installed", name)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // forgetMounts removes from the state what version 1 did not record.
@@ -35,7 +36,7 @@ func (d *device) mountImage(name string) {
 	unmount := func() { _ = exec.Command("umount", "--lazy", target).Run() }
 	unmount()
 	if output, err := exec.Command("mount", "-o", "loop", filepath.Join(d.root, "..", name), target).CombinedOutput(); err != nil {
-		d.t.Skipf("cannot mount an image: %v: %s", err, output)
+		prerequisite.ReportMissing(d.t, "cannot mount an image: %v: %s", err, output)
 	}
 	d.t.Cleanup(unmount)
 }
@@ -59,7 +60,7 @@ var replacedVolumeScenarios = map[string]scenario{
 	},
 	"another volume with the same root identity pauses sync": func(t *testing.T, ana, _ *device) {
 		if _, err := exec.LookPath("mkfs.ext4"); err != nil {
-			t.Skip(err)
+			prerequisite.ReportMissing(t, "%v", err)
 		}
 		ana.runShell("mkdir card; truncate -s 16M ../first; mkfs.ext4 -q ../first; cp ../first ../second")
 		ana.mountImage("second")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // mountVolume mounts a tmpfs at path until unmount is called or the test ends. It skips the test without the privilege.
@@ -16,7 +17,7 @@ func (d *device) mountVolume(path string, sizeMiB int) (unmount func()) {
 	d.runShell("mkdir -p " + path)
 	path = filepath.Join(d.root, path)
 	if err := syscall.Mount("tmpfs", path, "tmpfs", 0, fmt.Sprintf("size=%dm", sizeMiB)); err != nil {
-		d.t.Skipf("cannot mount a tmpfs: %v", err)
+		prerequisite.ReportMissing(d.t, "cannot mount a tmpfs: %v", err)
 	}
 	unmount = func() { _ = syscall.Unmount(path, syscall.MNT_DETACH) }
 	d.t.Cleanup(unmount)

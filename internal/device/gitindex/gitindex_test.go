@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 func TestOnlyStagedChangesMakeIndexesDiffer(t *testing.T) {
 	if _, err := exec.LookPath("git"); err != nil {
-		t.Skip("git is not installed")
+		prerequisite.ReportMissing(t, "git is not installed")
 	}
 	for _, objectFormat := range []string{"sha1", "sha256"} {
 		for _, version := range []int{2, 4} {

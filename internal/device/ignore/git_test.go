@@ -11,11 +11,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 func TestRandomPatternsIgnoreWhatGitIgnores(t *testing.T) {
 	if _, err := exec.LookPath("git"); err != nil {
-		t.Skip("git is not installed")
+		prerequisite.ReportMissing(t, "git is not installed")
 	}
 	root := t.TempDir()
 	runGit := func(arguments ...string) string {

@@ -11,11 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 func TestOpenFileOfAnotherOwnerIsDetected(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("creating a file of another user needs root")
+		prerequisite.ReportMissing(t, "creating a file of another user needs root")
 	}
 	directory := t.TempDir()
 	file, err := os.Create(filepath.Join(directory, "render"))
