@@ -171,41 +171,58 @@ func (t *treeCopy) isOwned(existing api.FileInfo) bool {
 	return existing.User == t.user && existing.Revision <= t.ownedSeq
 }
 
+// isReplaceable reports whether file may replace existing. Outside a staging directory, existing must be a copy of an earlier revision of file.
+func (t *treeCopy) isReplaceable(ctx context.Context, file, existing api.FileInfo) (bool, error) {
+	if isOwned := t.isOwned(existing); !isOwned || t.stagingID != 0 {
+		return isOwned, nil
+	}
+	for revision, err := range t.client.List(ctx, t.source.Namespace, History, Query{FileID: file.FileID}) {
+		if err != nil || isSameEntry(revision, existing) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // planTree calls planRoot with the two roots, while their listings are open.
-func (t *treeCopy) planTree(ctx context.Context, existing api.FileInfo, planRoot func(file, existing api.FileInfo, relativePath string) error) error {
+func (t *treeCopy) planTree(ctx context.Context, existing api.FileInfo, planRoot func(ctx context.Context, file, existing api.FileInfo, relativePath string) error) error {
 	t.trees = treePair{t.client.openTree(ctx, t.source.Namespace, t.root, t.source.Seq), t.client.openTree(ctx, t.destination.Namespace, existing, t.destinationSeq)}
 	defer t.trees.close()
-	return planRoot(t.root, existing, "")
+	return planRoot(ctx, t.root, existing, "")
 }
 
 // planEntry adds the steps that copy file over existing, which is zero if absent.
-func (t *treeCopy) planEntry(file, existing api.FileInfo, relativePath string) error {
+func (t *treeCopy) planEntry(ctx context.Context, file, existing api.FileInfo, relativePath string) error {
 	switch {
 	case existing.FileID == 0:
 		t.addStep(file, api.Operation{Path: relativePath})
 	case file.Kind == api.KindDirectory && existing.Kind == api.KindDirectory, isSameEntry(file, existing):
-	case !t.isOwned(existing):
+	default:
+		if isReplaceable, err := t.isReplaceable(ctx, file, existing); err != nil {
+			return err
+		} else if isReplaceable {
+			t.addDeletion(existing)
+			return t.planEntry(ctx, file, api.FileInfo{}, relativePath)
+		}
 		conflict := api.NewProblem(api.CodeConflict, "%q exists with revision %d, and differs from %q", existing.Path, existing.Revision, file.Path)
 		conflict.CurrentRevision = &existing.Revision
 		return conflict
-	default:
-		t.addDeletion(existing)
-		return t.planEntry(file, api.FileInfo{}, relativePath)
 	}
 	if file.Kind != api.KindDirectory {
 		return nil
 	}
-	return t.planChildren(file, existing, relativePath)
+	return t.planChildren(ctx, file, existing, relativePath)
 }
 
-func (t *treeCopy) planChildren(directory, existing api.FileInfo, relativePath string) error {
+func (t *treeCopy) planChildren(ctx context.Context, directory, existing api.FileInfo, relativePath string) error {
 	return t.trees.forEachChild(directory, existing, func(child, existingChild api.FileInfo) error {
 		// The staging directory is listed if the destination is within the source.
 		if child.FileID != 0 && (t.source.Namespace != t.destination.Namespace || child.FileID != t.stagingID) {
-			return t.planEntry(child, existingChild, path.Join(relativePath, path.Base(child.Path)))
+			return t.planEntry(ctx, child, existingChild, path.Join(relativePath, path.Base(child.Path)))
 		}
-		if existingChild.FileID != 0 && t.isOwned(existingChild) {
-			t.addDeletion(existingChild) // The source has lost it since the earlier attempt.
+		// The source has lost it since the earlier attempt. Once the copy had its final name, a user may have deleted the source as a duplicate.
+		if existingChild.FileID != 0 && t.stagingID != 0 && t.isOwned(existingChild) {
+			t.addDeletion(existingChild)
 		}
 		return nil
 	})

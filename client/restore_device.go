@@ -12,15 +12,17 @@ import (
 )
 
 // LimitToDevice removes the changes that would undo a commit of any device other than deviceID.
-// An entry that both have changed stays as it is. It fails if deviceID has committed nothing since the restored state.
+// An entry that both have changed stays as it is, and so does the last copy of what deviceID has not written. It fails if deviceID has committed nothing since the restored state.
 func (p *RestorePlan) LimitToDevice(ctx context.Context, deviceID string) error {
 	others, hasCommitted := changedPaths{entries: map[string]bool{}, ancestors: map[string]bool{}}, false
+	written := newDeviceWrites()
 	for cursor := (api.Cursor{Namespace: p.namespace, Seq: p.pastSeq, HistoryID: p.historyID}); cursor.Seq < p.currentSeq; {
 		page, err := p.client.ReadJournal(ctx, cursor, api.DefaultListLimit)
 		if err != nil {
 			return err
 		}
 		for _, entry := range page.Entries {
+			written.addChanges(entry.Changes, entry.Device == deviceID)
 			if cursor.Seq = entry.Seq; entry.Device == deviceID {
 				hasCommitted = true
 				others.followMoves(entry.Changes)
@@ -36,6 +38,9 @@ func (p *RestorePlan) LimitToDevice(ctx context.Context, deviceID string) error 
 		return fmt.Errorf("device %q has no commit after seq %d", deviceID, p.pastSeq)
 	}
 	p.Changes = slices.DeleteFunc(p.Changes, others.conflictsWith)
+	if err := p.keepLastCopies(ctx, written); err != nil {
+		return err
+	}
 	return p.updateLocks(ctx)
 }
 

@@ -48,7 +48,8 @@ func TestMoveThatCopiedButDidNotDeleteResumes(t *testing.T) {
 	require.NoError(t, err)
 
 	f.runAsAdmin(0, "mv", "project:big", "archive:old")
-	require.Len(t, f.readTree(archive), 3)
+	require.Len(t, f.readTree(archive), 4)
+	require.Len(t, f.runAsAdmin(0, "get", "archive:old/removed", "-"), 5, "its source may have been deleted as a duplicate")
 	require.Len(t, f.runAsAdmin(0, "get", "archive:old/cut", "-"), 6)
 	require.Equal(t, "kept", f.runAsAdmin(0, "get", "archive:old/added-later", "-"))
 	require.Empty(t, f.readTree(f.namespace))

@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/localcluster"
+)
+
+func TestDeviceRestoreKeepsLastCopies(t *testing.T) {
+	cluster := startFixture(t, localcluster.Options{}).Cluster
+	bob := cluster.CreateDevice("bob", "laptop")
+	identity, err := cluster.Admin.GetIdentity(t.Context())
+	require.NoError(t, err)
+	writeAsBob := func(f historyFixture, path, text string) {
+		_, err := bob.WriteFile(t.Context(), f.namespace, path, 0, []byte(text))
+		require.NoError(f.t, err)
+	}
+	for name, change := range map[string]func(historyFixture) (expected map[string]string){
+		"plain move": func(f historyFixture) map[string]string {
+			f.moveEntry("job/inbox/cut", "job/cut.locked", 0)
+			f.writeText("job/cut.locked", "encrypted")
+			f.runAsAdmin(0, "cp", f.formatRemote("outside/day/mix"), f.formatRemote("job/copy"))
+			return map[string]string{"job/inbox/cut": "cut", "job/cut.locked": "", "job/copy": ""}
+		},
+		"renamed directory": func(f historyFixture) map[string]string {
+			f.moveEntry("job/inbox/cut", "job/cut", 0)
+			f.runAs(bob.Token, 0, "mv", f.formatRemote("job/inbox"), f.formatRemote("job/footage"))
+			return map[string]string{"job/cut": "cut"}
+		},
+		"reused name": func(f historyFixture) map[string]string {
+			f.moveEntry("job/inbox/cut", "job/cut", 0)
+			writeAsBob(f, "job/inbox/cut", "next")
+			return map[string]string{"job/cut": "cut", "job/inbox/cut": "next"}
+		},
+		"directory from outside": func(f historyFixture) map[string]string {
+			f.moveEntry("outside/day", "job/day", 0)
+			return map[string]string{"job/day/mix": "mix"}
+		},
+		"kept copy": func(f historyFixture) map[string]string {
+			writeAsBob(f, "job/draft", "by bob")
+			f.moveEntry("job/draft", "job/inbox/copy", f.findFile("job/inbox/cut").FileID)
+			f.runAsAdmin(0, "resolve", f.formatRemote("job/inbox/copy"), "--keep", "copy")
+			return map[string]string{"job/inbox/cut": "by bob"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := historyFixture{&fixture{Cluster: cluster, t: t, namespace: cluster.CreateNamespace(cluster.Admin, "history", "bob")}}
+			f.writeText("outside/day/mix", "mix")
+			f.writeText("job/notes", "notes")
+			revision := f.writeText("job/inbox/cut", "cut")
+			f.writeText("job/notes", "damaged")
+			expected := change(f)
+			f.runAsAdmin(0, "restore", f.formatRemote("job"), "--revision", revision, "--device", identity.Device)
+			f.requireText("job/notes", "notes")
+			for path, text := range expected {
+				if text == "" {
+					require.Zero(t, f.findFile(path).FileID, path)
+				} else {
+					f.requireText(path, text)
+				}
+			}
+		})
+	}
+}
+
+func TestResumedMoveKeepsAFileThatWasMovedSeparately(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	archive := f.CreateNamespace(f.Admin, "archive")
+	f.saveFile("job/cut", 0, 5)
+	copiedSeq := f.getSeq()
+	f.saveFile("job/notes", 0, 5)
+	_, err := f.Admin.Move(t.Context(), client.Location{Namespace: f.namespace, Path: "job", Seq: copiedSeq}, client.Location{Namespace: archive, Path: "job"})
+	require.Equal(t, api.CodeConflict, api.GetCode(err))
+	f.runAsAdmin(0, "mv", "project:job/cut", "archive:job/cut")
+	f.saveFile("job/cut", 0, 6)
+	f.runAsAdmin(3, "mv", "project:job", "archive:job")
+	f.runAsAdmin(0, "mv", "project:job/cut", "project:job/next")
+	f.runAsAdmin(0, "mv", "project:job", "archive:job")
+	require.Len(t, f.runAsAdmin(0, "get", "archive:job/cut", "-"), 5)
+	require.Len(t, f.runAsAdmin(0, "get", "archive:job/next", "-"), 6)
+}
