@@ -201,7 +201,7 @@ func (f fixture) testUploadAfterHistoryChange(t *testing.T) {
 	p.writeRemoteFile("script.txt", 0, "current history")
 	// A page replaces its history ID within a second, so the test passes an outdated one to the upload queue.
 	evaluateScript[bool](p.page, fmt.Sprintf(`import(new URL('uploads.js', document.querySelector('script[type=module]').src)).then((uploads) =>
-		uploads.enqueueUpload({id: %q, history_id: 'outdated'}, async () => 1, 'script.txt', async () => new File(['old history'], 'script.txt'), {})), true`, p.namespace))
+		uploads.enqueueUploads({id: %q, history_id: 'outdated'}, async () => 1, [{label: 'script.txt', openFile: async () => new File(['old history'], 'script.txt')}], {})), true`, p.namespace))
 	p.activateControl("Replace")
 	p.waitForText(`history ID is "outdated"`)
 	require.Equal(t, "current history", p.readRemoteFile("script.txt"))

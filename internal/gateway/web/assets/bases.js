@@ -25,7 +25,7 @@ export function recordBase(user, namespace, {file_id, revision}) {
 }
 
 /**
- * Returns the newest revisions of file, and the last one that changed its content.
+ * Returns the newest revisions of file, and those that changed its content.
  * @param {Namespace} namespace
  * @param {FileInfo} file
  */
@@ -33,7 +33,8 @@ export async function readEdits(namespace, file) {
   /** @type {{files: FileInfo[]}} */
   const {files: history} = await readNamespace(namespace, 'history', {file_id: file.file_id, limit: HISTORY_LENGTH});
   const revisions = history.filter((past) => past.op !== 'delete');
-  return {revisions, lastEdit: revisions.find((past, index) => past.content_id !== revisions[index + 1]?.content_id) ?? file};
+  const edits = revisions.filter((past, index) => past.content_id !== revisions[index + 1]?.content_id);
+  return {revisions, edits, lastEdit: edits[0] ?? file};
 }
 
 /**
@@ -45,7 +46,8 @@ export async function readEdits(namespace, file) {
 export async function hasUnseenEdit(user, namespace, file) {
   const base = JSON.parse(localStorage.getItem(formatBaseKey(user, namespace, file.file_id)) ?? 'null');
   if (!base || base.revision === file.revision) return false;
-  const {revisions, lastEdit} = await readEdits(namespace, file);
-  const baseContentID = revisions.find((past) => past.revision === base.revision)?.content_id;
-  return baseContentID !== file.content_id && lastEdit.user !== user;
+  const {revisions, edits} = await readEdits(namespace, file);
+  const baseFile = revisions.find((past) => past.revision <= base.revision);
+  if (!baseFile) return true; // The revisions that were not read may have such a change.
+  return baseFile.content_id !== file.content_id && edits.some((edit) => edit.revision > base.revision && edit.user !== user);
 }

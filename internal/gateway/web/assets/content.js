@@ -144,12 +144,12 @@ async function uploadBlocks(upload) {
 }
 
 /**
- * Returns the bytes of a small file. Of a larger one, it uploads the blocks and returns their list.
+ * Returns the bytes of a small file. Of a larger one, or with needsBlocks, it uploads the blocks and returns their list.
  * @param {Upload} upload
  * @returns {Promise<Content>}
  */
-export async function prepareContent(upload) {
-  if (upload.content.size > MAX_SINGLE_REQUEST_BYTES) {
+export async function prepareContent(upload, needsBlocks = false) {
+  if (needsBlocks || upload.content.size > MAX_SINGLE_REQUEST_BYTES) {
     // A page is refused if garbage collection has removed its blocks.
     return uploadBlocks(upload).catch((error) => error.code === 'missing_blocks' ? uploadBlocks(upload) : Promise.reject(error));
   }

@@ -6,7 +6,7 @@
 
 import {commitOperations} from './api.js';
 import {joinPath} from './format.js';
-import {enqueueTask, enqueueUpload} from './uploads.js';
+import {enqueueTask, enqueueUploads} from './uploads.js';
 
 /**
  * Returns a resolver that creates the directory once, unless it exists, and keeps its ID from then on.
@@ -25,6 +25,11 @@ function createSubdirectoryResolver(namespace, resolveParent, name) {
   });
 }
 
+const formatLabel = (/** @type {FileSystemEntry} */ entry) => joinPath(...entry.fullPath.split('/'));
+
+/** @type {(entry: FileSystemEntry) => Promise<File>} */
+const openEntry = (entry) => new Promise((resolve, reject) => /** @type {FileSystemFileEntry} */ (entry).file(resolve, reject));
+
 /** @param {FileSystemDirectoryEntry} directory */
 async function listEntries(directory) {
   const reader = directory.createReader();
@@ -42,19 +47,18 @@ async function listEntries(directory) {
  * @param {Selection} selection
  */
 async function enqueueEntry(namespace, resolveParent, entry, selection) {
-  const label = joinPath(...entry.fullPath.split('/'));
+  const label = formatLabel(entry);
   if (!entry.name) {
     // Chromium gives no name to an entry whose name is not UTF-8. The entry then denotes its parent.
     enqueueTask(`${label}/?`, () => Promise.reject(new Error(`A name in ${label} is not valid UTF-8. Rename that file or folder, and drop it again.`)));
     return;
   }
-  if (entry.isFile) {
-    enqueueUpload(namespace, resolveParent, label, () => new Promise((resolve, reject) => /** @type {FileSystemFileEntry} */ (entry).file(resolve, reject)), selection);
-    return;
-  }
   const resolveDirectory = createSubdirectoryResolver(namespace, resolveParent, entry.name);
   async function enqueueChildren() {
-    for (const child of await listEntries(/** @type {FileSystemDirectoryEntry} */ (entry))) await enqueueEntry(namespace, resolveDirectory, child, selection);
+    const children = await listEntries(/** @type {FileSystemDirectoryEntry} */ (entry));
+    const isNamedFile = (/** @type {FileSystemEntry} */ child) => child.isFile && child.name;
+    enqueueUploads(namespace, resolveDirectory, children.filter(isNamedFile).map((child) => ({label: formatLabel(child), openFile: () => openEntry(child)})), selection);
+    for (const child of children) if (!isNamedFile(child)) await enqueueEntry(namespace, resolveDirectory, child, selection);
   }
   // A directory that cannot be read gets a row of its own, so that its failure stays visible.
   await enqueueChildren().catch(() => enqueueTask(label, () => enqueueChildren().then(() => 'saved')));
@@ -76,11 +80,13 @@ export function acceptDrops(namespace, resolveDirectory, signal) {
     event.preventDefault();
     setDragging(false);
     const selection = {};
+    const files = [];
     for (const item of event.dataTransfer?.items ?? []) {
       const entry = item.webkitGetAsEntry();
       const file = item.getAsFile();
       if (entry?.isDirectory) enqueueEntry(namespace, resolveDirectory, entry, selection);
-      else if (file) enqueueUpload(namespace, resolveDirectory, file.name, async () => file, selection);
+      else if (file) files.push({label: file.name, openFile: async () => file});
     }
+    enqueueUploads(namespace, resolveDirectory, files, selection);
   }, {signal});
 }

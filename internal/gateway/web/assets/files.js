@@ -10,7 +10,7 @@ import {createBadge, createBreadcrumbs, createButton, createElement, createField
 import {acceptDrops} from './drop.js';
 import {encodePath, formatSize, formatTime, getBaseName} from './format.js';
 import {createTable} from './table.js';
-import {enqueueUpload} from './uploads.js';
+import {enqueueUploads} from './uploads.js';
 
 /** @typedef {{file_id: number, user: string}} Lock */
 
@@ -20,8 +20,7 @@ import {enqueueUpload} from './uploads.js';
  */
 function createEditorActions(namespace, resolveDirectory) {
   const picker = createElement('input', {type: 'file', multiple: true, hidden: true, onchange: () => {
-    const selection = {};
-    for (const file of picker.files) enqueueUpload(namespace, resolveDirectory, file.name, async () => file, selection);
+    enqueueUploads(namespace, resolveDirectory, [...picker.files].map((file) => ({label: file.name, openFile: async () => file})), {});
     picker.value = '';
   }});
   const createDirectory = async (/** @type {{name: string}} */ {name}) =>

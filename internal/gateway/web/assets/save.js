@@ -1,19 +1,20 @@
 // @ts-check
-// Saves one local file without overwriting a revision that the user has not seen.
+// Saves a local file, in one commit with its companions, without overwriting a revision that the user has not seen.
 // Requests name the directory or the file by ID, so a concurrent rename cannot redirect them.
 
-/** @import {Choice, Content, FileInfo, Outcome, PutRequest, Upload} from './types.js' */
+/** @import {Choice, Content, FileInfo, Outcome, SaveRequest, Upload} from './types.js' */
 
 import {Problem, findEntry, formatNamespaceURL, readNamespace, readSeq, sendRequest, sendWithProgress, sendWithRetries} from './api.js';
 import {hasUnseenEdit, readEdits, recordBase} from './bases.js';
 import {prepareContent} from './content.js';
 import {joinPath} from './format.js';
+import {removeLogSuffix, renameCompanion} from './upload-groups.js';
 
 const MAX_NAME_BYTES = 255;
 const MAX_LABEL_BYTES = 40;
 const MAX_SAVE_ATTEMPTS = 5;
 
-/** A commit got no answer. Calling saveFile again repeats it under its idempotency key. */
+/** A commit got no answer. Calling saveFiles again repeats it under its idempotency key. */
 export class UnknownOutcomeError extends Error {}
 
 /**
@@ -51,44 +52,48 @@ async function findSibling({namespace, resolveDirectory}, name) {
 }
 
 /**
- * Commits content, and resolves to the file's ID and revision. Aborting the request would not undo it, so it ignores upload.signal.
+ * Commits contents, and resolves to the ID and revision of each file. Aborting the request would not undo it, so it ignores upload.signal.
  * @param {Upload} upload
- * @param {PutRequest} request
- * @param {Content} content
+ * @param {SaveRequest} request
+ * @param {Content[]} contents
  */
-async function commitContent({namespace, identity, onProgress}, {name, parameters, baseRevision = 0, idempotencyKey}, content) {
+async function commitContents({namespace, identity, onProgress}, {puts, idempotencyKey}, contents) {
   const headers = {'Idempotency-Key': idempotencyKey, 'Tessera-Session': identity.device};
   const {history_id} = namespace; // Revisions repeat after a restore.
+  const [content] = contents;
   if (!(content instanceof Uint8Array)) {
-    const operations = [{op: 'put', path: name, ...parameters, base_revision: baseRevision, ...content}];
-    return (await sendRequest('POST', formatNamespaceURL(namespace, 'commits'), {operations, history_id}, headers)).files[0];
+    const operations = puts.map(({name, parameters, baseRevision = 0}, index) => ({op: 'put', path: name, ...parameters, base_revision: baseRevision, ...contents[index]}));
+    return (await sendRequest('POST', formatNamespaceURL(namespace, 'commits'), {operations, history_id}, headers)).files;
   }
+  const [{name, parameters, baseRevision}] = puts;
   const url = formatNamespaceURL(namespace, `files/${name}`, parameters);
   const conditions = {'Tessera-History-Id': history_id, ...baseRevision ? {'If-Match': `"${baseRevision}"`} : {'If-None-Match': '*'}};
-  return sendWithRetries(() => sendWithProgress('PUT', url, content, {...headers, ...conditions}, onProgress, undefined));
+  return [await sendWithRetries(() => sendWithProgress('PUT', url, content, {...headers, ...conditions}, onProgress, undefined))];
 }
 
 /**
  * Returns null if the request is refused as a conflict or for a lock.
- * @param {Upload} upload
- * @param {PutRequest} request
+ * @param {Upload[]} uploads
+ * @param {SaveRequest} request
  * @returns {Promise<Outcome | null>}
  */
-async function putFile(upload, request, attempt = 1) {
-  const content = upload.preparedContent ??= await prepareContent(upload);
+async function putFiles(uploads, request, attempt = 1) {
+  const [upload] = uploads;
+  const contents = [];
+  for (const member of uploads) contents.push(member.preparedContent ??= await prepareContent(member, uploads.length > 1));
   const isRepeated = request === upload.unansweredRequest;
   if (!isRepeated) upload.signal.throwIfAborted();
   request.idempotencyKey ??= crypto.randomUUID();
   delete upload.unansweredRequest;
   try {
-    recordBase(upload.identity.user, upload.namespace, await commitContent(upload, request, content));
-    return request.parameters.conflict_of ? 'conflict' : 'saved';
+    for (const file of await commitContents(upload, request, contents)) recordBase(upload.identity.user, upload.namespace, file);
+    return request.puts.some((put) => put.parameters.conflict_of) ? 'conflict' : 'saved';
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
     if (['conflict', 'locked'].includes(error.code)) return null;
     if (error.code === 'missing_blocks' && attempt < MAX_SAVE_ATTEMPTS) {
-      delete upload.preparedContent; // Garbage collection has removed uploaded blocks.
-      return putFile(upload, request, attempt + 1);
+      for (const member of uploads) delete member.preparedContent; // Garbage collection has removed uploaded blocks.
+      return putFiles(uploads, request, attempt + 1);
     }
     if (error.code === 'missing_blocks' || !(isRepeated || error.isOutcomeUnknown)) throw error;
     upload.unansweredRequest = request;
@@ -97,53 +102,88 @@ async function putFile(upload, request, attempt = 1) {
 }
 
 /**
- * @param {Upload} upload
- * @param {FileInfo} original
+ * The copies get names under which they again belong together. The first that has an original is marked as its conflict.
+ * @param {Upload[]} uploads
+ * @param {(FileInfo | null)[]} originals
  */
-async function saveConflictCopy(upload, original) {
+async function saveConflictCopy(uploads, originals) {
+  const [primary] = uploads;
+  const markedIndex = originals.findIndex(Boolean);
   for (let attempt = 1; ; attempt++) {
-    const name = formatConflictName(upload, attempt);
-    if (await findSibling(upload, name)) continue;
-    return putFile(upload, {name, parameters: {parent_id: await upload.resolveDirectory(), conflict_of: original.file_id}});
+    const primaryName = formatConflictName(primary, attempt);
+    const names = uploads.map(({content: {name}}, index) => index === 0 ? primaryName : renameCompanion(name, primaryName));
+    if ((await Promise.all(names.map((name) => findSibling(primary, name)))).some(Boolean)) continue;
+    const parent_id = await primary.resolveDirectory();
+    return putFiles(uploads, {puts: names.map((name, index) => ({name, parameters: {parent_id, ...index === markedIndex && {conflict_of: originals[index]?.file_id}}}))});
   }
 }
 
 /**
- * Returns null if another save has taken the name meanwhile.
+ * Throws if upload is the log of a database that has changed on the server, which it would corrupt.
  * @param {Upload} upload
- * @param {(file: FileInfo) => Promise<Choice>} chooseReplacement
+ */
+async function checkSeparateLog(upload) {
+  const databaseName = removeLogSuffix(upload.content.name);
+  const database = databaseName !== upload.content.name && await findSibling(upload, databaseName);
+  if (database && await hasUnseenEdit(upload.identity.user, upload.namespace, database)) {
+    throw new Error(`Another user has edited ${databaseName}, so this log does not belong to it. Upload both files together.`);
+  }
+}
+
+/**
+ * Returns 'Replace' only if that is the choice for each of originals.
+ * @param {Upload} upload
+ * @param {FileInfo[]} originals
+ * @param {(file: FileInfo, original: FileInfo) => Promise<Choice>} chooseReplacement
+ * @returns {Promise<Choice>}
+ */
+async function chooseForGroup({identity, namespace}, originals, chooseReplacement) {
+  for (const original of originals) {
+    if (original.kind !== 'file' || await hasUnseenEdit(identity.user, namespace, original)) return 'Keep both';
+  }
+  for (const original of originals) {
+    const {user, time} = (await readEdits(namespace, original)).lastEdit; // The last revision may be another user's move.
+    const choice = await chooseReplacement({...original, user, time}, original);
+    if (choice !== 'Replace') return choice;
+  }
+  return 'Replace';
+}
+
+/**
+ * Returns null if another save has taken a name meanwhile.
+ * @param {Upload[]} uploads
+ * @param {(file: FileInfo, upload: Upload) => Promise<Choice>} chooseReplacement
  * @returns {Promise<Outcome | null>}
  */
-async function attemptSave(upload, chooseReplacement) {
-  const {namespace, content: {name}} = upload;
-  if (upload.unansweredRequest) return putFile(upload, upload.unansweredRequest);
-  const existing = await findSibling(upload, name);
-  if (!existing) return putFile(upload, {name, parameters: {parent_id: await upload.resolveDirectory()}});
-  /** @type {Choice} */
-  let choice = 'Keep both';
-  if (existing.kind === 'file' && !await hasUnseenEdit(upload.identity.user, namespace, existing)) {
-    const {user, time} = (await readEdits(namespace, existing)).lastEdit; // The last revision may be another user's move.
-    choice = await chooseReplacement({...existing, user, time});
-  }
+async function attemptSave(uploads, chooseReplacement) {
+  const [primary] = uploads;
+  if (primary.unansweredRequest) return putFiles(uploads, primary.unansweredRequest);
+  await checkSeparateLog(primary);
+  const originals = await Promise.all(uploads.map(({content: {name}}) => findSibling(primary, name)));
+  const existing = originals.filter((original) => original !== null);
+  const choice = await chooseForGroup(primary, existing, (file, original) => chooseReplacement(file, uploads[originals.indexOf(original)]));
   if (choice === 'Skip') return 'skipped';
-  const outcome = choice === 'Replace' && await putFile(upload, {name, parameters: {file_id: existing.file_id}, baseRevision: existing.revision});
-  return outcome || saveConflictCopy(upload, existing);
+  const parent_id = await primary.resolveDirectory();
+  const puts = originals.map((original, index) =>
+    ({name: uploads[index].content.name, parameters: original ? {file_id: original.file_id} : {parent_id}, baseRevision: original?.revision}));
+  const outcome = choice === 'Replace' ? await putFiles(uploads, {puts}) : null;
+  return outcome ?? (existing.length > 0 ? saveConflictCopy(uploads, originals) : null);
 }
 
 /**
- * Saves upload.content in its directory. A browser cannot tell an edit of an existing file from
- * another file of the same name, so only chooseReplacement(file) can decide to replace one.
- * @param {Upload} upload
- * @param {(file: FileInfo) => Promise<Choice>} chooseReplacement
+ * Saves the content of each upload, the primary file first, in their directory. A browser cannot tell an edit of an
+ * existing file from another file of the same name, so only chooseReplacement(file, upload) can decide to replace one.
+ * @param {Upload[]} uploads
+ * @param {(file: FileInfo, upload: Upload) => Promise<Choice>} chooseReplacement
  */
-export async function saveFile(upload, chooseReplacement) {
+export async function saveFiles(uploads, chooseReplacement) {
   try {
     for (let attempt = 0; attempt < MAX_SAVE_ATTEMPTS; attempt++) {
-      const outcome = await attemptSave(upload, chooseReplacement);
+      const outcome = await attemptSave(uploads, chooseReplacement);
       if (outcome) return outcome;
     }
   } finally {
-    if (!upload.unansweredRequest) delete upload.preparedContent;
+    if (!uploads[0].unansweredRequest) for (const member of uploads) delete member.preparedContent;
   }
   throw new Error(`The server refused the name ${MAX_SAVE_ATTEMPTS} times, because other changes conflict with it.`);
 }

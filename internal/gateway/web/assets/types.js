@@ -45,7 +45,7 @@
  * @property {AbortSignal} signal
  * @property {(byteCount: number) => void} onProgress
  * @property {Content} [preparedContent]
- * @property {PutRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.
+ * @property {SaveRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.
  */
 
 /**
@@ -53,8 +53,9 @@
  * @property {string} name
  * @property {{parent_id?: number, file_id?: number, conflict_of?: number}} parameters
  * @property {number} [baseRevision]
- * @property {string} [idempotencyKey]
  */
+
+/** @typedef {{puts: PutRequest[], idempotencyKey?: string}} SaveRequest One commit, with a put for each upload of a group. */
 
 /** @typedef {'Keep both' | 'Replace' | 'Skip'} Choice */
 

@@ -4,20 +4,20 @@
 /** @import {Choice, DirectoryResolver, FileInfo, Namespace, Upload} from './types.js' */
 
 import {readSeq, session} from './api.js';
-import {getDatabasePath} from './companions.js';
 import {promptChoice} from './dialogs.js';
 import {createBadge, createButton, createElement, createHint, createRow, createToolbar} from './dom.js';
 import {formatSize, formatTime} from './format.js';
-import {UnknownOutcomeError, saveFile} from './save.js';
+import {UnknownOutcomeError, saveFiles} from './save.js';
+import {groupFiles} from './upload-groups.js';
 import {displayRow} from './upload-panel.js';
 
 const MAX_CONCURRENT_UPLOADS = 3;
 const BADGE_LABELS = {saved: 'Saved', conflict: 'Saved as a conflict copy', skipped: 'Skipped', canceled: 'Canceled', unknown: 'Result unknown'};
 
-/** @typedef {{lastSave: Promise<unknown>, savedLogs: Upload[]}} Group A database and its logs. */
+/** @typedef {{label: string, openFile: () => Promise<File>}} LocalFile label is the path of the file within its selection. */
 /**
  * The files of one drop or pick. choice is the answer for all of them. It replaces no revision after choiceSeq.
- * @typedef {{choice?: Choice, choiceSeq?: number, groups?: Map<string, Group>}} Selection
+ * @typedef {{choice?: Choice, choiceSeq?: number}} Selection
  */
 
 /** @type {Set<() => Promise<void>>} */
@@ -50,27 +50,6 @@ function chooseReplacement(existing, {namespace, content, signal}, selection) {
   });
   lastPrompt = answer.catch(() => {});
   return answer;
-}
-
-/**
- * Saving a database deletes its logs on the server, so it is followed by those of selection that were saved first.
- * @param {Upload} upload
- * @param {string} label
- * @param {Selection} selection
- */
-function saveInGroup(upload, label, selection) {
-  const databasePath = getDatabasePath(label);
-  const group = (selection.groups ??= new Map()).get(databasePath) ?? {lastSave: Promise.resolve(), savedLogs: []};
-  selection.groups.set(databasePath, group);
-  const save = group.lastSave.then(async () => {
-    const outcome = await saveFile(upload, (existing) => chooseReplacement(existing, upload, selection));
-    if (outcome !== 'saved') return outcome;
-    if (label !== databasePath) group.savedLogs.push(upload);
-    else for (const log of group.savedLogs) await saveFile(log, async () => 'Skip');
-    return outcome;
-  });
-  group.lastSave = save.catch(() => {});
-  return save;
 }
 
 async function drainQueue() {
@@ -129,19 +108,32 @@ export function enqueueTask(label, task) {
 /**
  * @param {Namespace} namespace
  * @param {DirectoryResolver} resolveDirectory
- * @param {string} label The path of the file within selection.
- * @param {() => Promise<File>} openFile
+ * @param {LocalFile[]} group
  * @param {Selection} selection
  */
-export function enqueueUpload(namespace, resolveDirectory, label, openFile, selection) {
-  /** @type {Upload | undefined} */
-  let upload;
+function enqueueGroup(namespace, resolveDirectory, group, selection) {
+  /** @type {Upload[] | undefined} */
+  let uploads;
   const {identity} = session;
-  enqueueTask(label, async (signal, progress) => {
-    upload ??= {namespace, identity, resolveDirectory, content: await openFile(), signal, onProgress: (byteCount) => { progress.value = byteCount; }};
-    if (session.identity?.user === identity.user) upload.identity = session.identity; // The user may have signed in again.
-    const {content} = upload;
-    progress.max = content.size || 1;
-    return saveInGroup(upload, label, selection);
+  enqueueTask(group.map(({label}) => label).join(', '), async (signal, progress) => {
+    let totalBytes = 0;
+    uploads ??= (await Promise.all(group.map(({openFile}) => openFile()))).map((content) => {
+      const offset = totalBytes;
+      progress.max = (totalBytes += content.size) || 1;
+      return {namespace, identity, resolveDirectory, content, signal, onProgress: (byteCount) => { progress.value = offset + byteCount; }};
+    });
+    if (session.identity?.user === identity.user) for (const upload of uploads) upload.identity = session.identity; // The user may have signed in again.
+    return saveFiles(uploads, (existing, upload) => chooseReplacement(existing, upload, selection));
   });
+}
+
+/**
+ * Queues files of one directory. Those that are valid only together share a row and a commit.
+ * @param {Namespace} namespace
+ * @param {DirectoryResolver} resolveDirectory
+ * @param {LocalFile[]} files
+ * @param {Selection} selection
+ */
+export function enqueueUploads(namespace, resolveDirectory, files, selection) {
+  for (const group of groupFiles(files)) enqueueGroup(namespace, resolveDirectory, group, selection);
 }
