@@ -32,11 +32,13 @@ func TestStateAndRootFailures(t *testing.T) {
 func testFailedFsyncPausesSync(t *testing.T, ana, ben *device) {
 	skipWithoutProgram(t, "strace")
 	startBoth(ana, ben)
-	logPaths, err := filepath.Glob(filepath.Join(ben.root, ".tessera/state/*.log"))
-	require.NoError(t, err)
-	for _, failingPath := range []string{logPaths[len(logPaths)-1], ben.root} {
-		tracer := exec.CommandContext(t.Context(), "strace", "-f", "-qq", "-o", os.DevNull, "-p", fmt.Sprint(ben.process.Process.Pid),
-			"--trace=fsync,fdatasync", "--trace-path="+failingPath, "--inject=fsync,fdatasync:error=EIO")
+	var logFlags []string
+	for number := range 100 { // Each attempt to resume creates a log.
+		logFlags = append(logFlags, fmt.Sprintf("--trace-path=%s/.tessera/state/%06d.log", ben.root, number))
+	}
+	for _, pathFlags := range [][]string{logFlags, {"--trace-path=" + ben.root}} {
+		tracer := exec.CommandContext(t.Context(), "strace", append(pathFlags, "-f", "-qq", "-o", os.DevNull, "-p", fmt.Sprint(ben.process.Process.Pid),
+			"--trace=fsync,fdatasync", "--inject=fsync,fdatasync:error=EIO")...)
 		require.NoError(t, tracer.Start())
 		report := ben.waitForReport("sync is paused", func(report status.Report) bool {
 			if report.State == status.Synced { // strace may not have been attached during the last change.
