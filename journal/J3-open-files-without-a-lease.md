@@ -6,8 +6,11 @@
 
 **Cause.** Linux refuses a lease there.
 
-**Fix.** **Partial.** The client then searches `/proc`. It still misses processes that this user cannot inspect, other machines, an open since the last listing, and everything on macOS.
+**Fix.** **Partial.** The client then searches `/proc`. For a file of another owner it also follows inotify's opens, writes and closes, which cover every user.
+It still misses a hidden process that opened the file before the client watched it, other machines, and everything on macOS.
 
-**Test.** `TestOpenFileOfAnotherOwnerIsDetected`. NFS and SMB were not run.
+**Test.** `TestOpenFileOfAnotherOwnerIsDetected`, `TestEventsShowTheOpenFilesOfAnotherUser`. NFS and SMB were not run.
 
-**Cost.** Up to a tenth of a core while such files sync.
+**Rejected or failed.** Counting descriptors exactly: the kernel merges equal events, so a file could stay in use forever. Any close therefore ends the usage of a file that nobody has written.
+
+**Cost.** Up to a tenth of a core while such files sync, and one `statx` for each check.

@@ -8,7 +8,7 @@
 
 **Fix.** A listing decides. The rename goes through a temporary name, and waits for the kernel to forget the other spelling.
 
-**Test.** The reproduction of S59 in `test/repro`. There is no Go test, because the fault needs such a volume.
+**Test.** `TestCaseOnlyRenameOnExfatKeepsOneDirectory`, which needs root and `exfat-fuse`.
 
 **Rejected or failed.** Without the wait, nothing was lost, but the rename stayed pending.
 

@@ -7,6 +7,7 @@
 **Cause.** The fix of S27 keeps its record while a save is pending.
 
 **Fix.** None. The disk looks the same after a last stale save and a close, and that must conflict. The manual says so.
+The atime does not help: a preview followed by a stale save sets it just as reopening does. The second lock file, which would tell, is gone before the client starts.
 
 **Test.** `TestEverySaveOfAnOpenDocumentConflictsWithARevisionInstalledUnderIt` has the case that must conflict.
 

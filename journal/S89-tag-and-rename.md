@@ -7,6 +7,7 @@
 **Cause.** The fix of S67 lets a move explain a new ctime.
 
 **Fix.** None. The metadata equals that of a renamed file with bit rot, which must not be committed.
+Both have the same inode, size and mtime, and the ctime of the rename. Only the bytes differ, and judging them by their pattern would commit some damage.
 
 **Test.** `TestBytesThatChangedWithoutAWriteAreNeitherDestroyedNorAnEdit` has that case.
 

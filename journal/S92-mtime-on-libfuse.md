@@ -8,6 +8,6 @@
 
 **Fix.** The call passes the current atime.
 
-**Test.** The reproduction of S92 in `test/repro`; it needs such a volume.
+**Test.** `TestModifiedTimeIsSetOnLibfuse`, which needs root and `bindfs`.
 
 **Cost.** None known.

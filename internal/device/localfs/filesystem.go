@@ -58,6 +58,8 @@ type Info struct {
 	MountID uint64
 	// HasOtherLinks means that the inode has several names. A write through one causes no notification for the others.
 	HasOtherLinks bool
+	// HasOtherOwner is set in Linux for an entry of another user, whose processes Filesystem.IsOpen may not see.
+	HasOtherOwner bool
 }
 
 // Fingerprint detects changes to an entry without reading it.

@@ -80,6 +80,7 @@ func statAt(directory int, name string) (Info, error) {
 		MountID:      stat.Mnt_id + getBootKey(),
 	}
 	info.HasWeakIdentity = stat.Mask&unix.STATX_BTIME == 0 || isCoarseBirthTime(int64(stat.Btime.Nsec))
+	info.HasOtherOwner = int(stat.Uid) != userID
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		info.Kind, info.HasOtherLinks = KindFile, stat.Nlink > 1
@@ -252,6 +253,25 @@ func isNetworkVolume(descriptor int) bool {
 type linuxFile struct {
 	*os.File
 	descriptor int
+	// runClose is set by InterceptClose.
+	runClose func(closeFile func())
+}
+
+// InterceptClose returns file with a Close that runs inside runClose. It keeps the optional interfaces of a file of this package, and returns any other as it is.
+func InterceptClose(file File, runClose func(closeFile func())) File {
+	if opened, isLinuxFile := file.(linuxFile); isLinuxFile {
+		opened.runClose = runClose
+		return opened
+	}
+	return file
+}
+
+func (f linuxFile) Close() (err error) {
+	if f.runClose == nil {
+		return f.File.Close()
+	}
+	f.runClose(func() { err = f.File.Close() })
+	return err
 }
 
 func (f linuxFile) Stat() (Info, error) { return statAt(f.descriptor, "") }

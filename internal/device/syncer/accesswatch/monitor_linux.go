@@ -62,13 +62,18 @@ func (m *monitor) hideEvents(filePath string, ownMask uint32, operation func()) 
 // drainQueue dispatches the queued events, except the first one on ownName for each bit of ownMask.
 func (m *monitor) drainQueue(ownName string, ownMask uint32) {
 	const maxEventSize = unix.SizeofInotifyEvent + unix.NAME_MAX + 1
+	isProbe := ownMask == probeMask // It lasts long enough for the close of another process to merge with its own.
 	for length := len(m.buffer); length > len(m.buffer)-maxEventSize; {
 		length, _ = unix.Read(m.descriptor, m.buffer[:]) // -1 if the queue is empty.
 		for data := m.buffer[:max(0, length)]; len(data) > 0; {
 			watchID, mask := int32(binary.NativeEndian.Uint32(data)), binary.NativeEndian.Uint32(data[4:])
 			size := unix.SizeofInotifyEvent + binary.NativeEndian.Uint32(data[12:])
 			name := bytes.TrimRight(data[unix.SizeofInotifyEvent:size], "\x00")
-			if data = data[size:]; mask&ownMask != 0 && mask&unix.IN_ISDIR == 0 && string(name) == ownName {
+			isOwn := mask&ownMask != 0 && mask&unix.IN_ISDIR == 0 && string(name) == ownName
+			if target, isWatched := m.watches[watchID]; isWatched && mask&(unix.IN_ISDIR|unix.IN_ACCESS) == 0 && (!isOwn || isProbe) {
+				target.tracker.trackDescriptors(entry{target.identity, string(name)}, mask)
+			}
+			if data = data[size:]; isOwn {
 				ownMask &^= mask
 			} else {
 				m.dispatchEvent(watchID, mask, name)
@@ -85,7 +90,7 @@ func (m *monitor) dispatchEvent(watchID int32, mask uint32, name []byte) {
 		}
 	case mask&unix.IN_IGNORED != 0:
 		delete(m.watches, watchID)
-	case isWatched && mask&unix.IN_ISDIR == 0:
+	case isWatched && mask&(unix.IN_ISDIR|departureMask) == 0:
 		target.tracker.recordEvent(entry{target.identity, string(name)}, target.path, mask)
 	}
 }

@@ -12,7 +12,9 @@ import (
 
 const (
 	writeMask = unix.IN_MODIFY | unix.IN_CREATE | unix.IN_MOVED_TO
-	watchMask = writeMask | unix.IN_OPEN | unix.IN_ACCESS | unix.IN_ATTRIB | unix.IN_CLOSE | unix.IN_ONLYDIR | unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
+	watchMask = writeMask | departureMask | unix.IN_OPEN | unix.IN_ACCESS | unix.IN_ATTRIB | unix.IN_CLOSE | unix.IN_ONLYDIR | unix.IN_DONT_FOLLOW | unix.IN_EXCL_UNLINK
+	// probeMask has the events of localfs.Filesystem.IsOpen.
+	probeMask = unix.IN_OPEN | unix.IN_CLOSE_NOWRITE
 	// maxEventCount bounds the memory of a tracker whose events are not taken.
 	maxEventCount = 1 << 19
 )
@@ -32,6 +34,7 @@ type tracker struct {
 	undecided map[entry]bool
 	// openCounts holds the opens, less the closes, since the last TakeEvents.
 	openCounts map[entry]int
+	openFiles  map[entry]openFile
 }
 
 // Start returns a tracker of the directory root.
@@ -40,7 +43,7 @@ func Start(root string) (Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tracker{monitor: shared, root: root, undecided: map[entry]bool{}, openCounts: map[entry]int{}}, nil
+	return &tracker{monitor: shared, root: root, undecided: map[entry]bool{}, openCounts: map[entry]int{}, openFiles: map[entry]openFile{}}, nil
 }
 
 func (t *tracker) Close() {
@@ -145,27 +148,31 @@ func (t *tracker) appendEventWithIdentity(kind readbase.EventKind, file entry, u
 func (t *tracker) discardEvents() {
 	t.events = []readbase.Event{{Kind: readbase.Lost}}
 	clear(t.undecided)
+	clear(t.openFiles)
 }
 
 func (t *tracker) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
-	return hiddenFilesystem{filesystem, t.monitor}
+	return hiddenFilesystem{filesystem, t}
 }
 
 // hiddenFilesystem overrides the methods that open a synced file.
 type hiddenFilesystem struct {
 	localfs.Filesystem
-	monitor *monitor
+	tracker *tracker
 }
 
 func (h hiddenFilesystem) Open(path string) (file localfs.File, err error) {
-	h.monitor.hideEvents(path, unix.IN_OPEN, func() { file, err = h.Filesystem.Open(path) })
-	return file, err
+	h.tracker.hideEvents(path, unix.IN_OPEN, func() { file, err = h.Filesystem.Open(path) })
+	return localfs.InterceptClose(file, func(closeFile func()) { h.tracker.hideEvents(path, unix.IN_CLOSE_NOWRITE, closeFile) }), err
 }
 
 func (h hiddenFilesystem) IsOpen(path string, usage localfs.Usage) (isOpen bool) {
 	if usage == localfs.OpenForUpdate { // Slow, and opens nothing.
 		return h.Filesystem.IsOpen(path, usage)
 	}
-	h.monitor.hideEvents(path, unix.IN_OPEN|unix.IN_CLOSE_NOWRITE, func() { isOpen = h.Filesystem.IsOpen(path, usage) })
+	if known := h.findForeignUsage(path); known != localfs.Unused { // The close of another descriptor would end that knowledge.
+		return known >= usage || h.Filesystem.IsOpen(path, localfs.OpenForUpdate)
+	}
+	h.tracker.hideEvents(path, probeMask, func() { isOpen = h.Filesystem.IsOpen(path, usage) })
 	return isOpen
 }
