@@ -3,6 +3,7 @@ package accesswatch
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"golang.org/x/sys/unix"
 
@@ -106,6 +107,9 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 		t.openCounts[file]++
 		return
 	}
+	if mask&unix.IN_CREATE != 0 {
+		t.recordRsyncBasis(file)
+	}
 	hasNewAttributes, isUndecided := t.undecided[file]
 	if mask&unix.IN_ATTRIB != 0 && mask&writeMask == 0 {
 		if t.appendEvent(readbase.AttributesChanged, file); isUndecided {
@@ -129,6 +133,22 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 	}
 	if mask&unix.IN_CLOSE_WRITE != 0 {
 		t.appendEvent(readbase.Released, file)
+	}
+}
+
+var rsyncTemporaryName = regexp.MustCompile(`^\.(.+)\.[0-9A-Za-z]{6}$`)
+
+// recordRsyncBasis reports a read of the open file that temporary is to replace. rsync reads that file only in a remote transfer.
+func (t *tracker) recordRsyncBasis(temporary entry) {
+	match := rsyncTemporaryName.FindStringSubmatch(temporary.name)
+	if match == nil {
+		return
+	}
+	for _, name := range [...]string{match[1], "." + match[1]} {
+		basis := entry{temporary.directoryIdentity, name}
+		if _, isUndecided := t.undecided[basis]; isUndecided {
+			t.appendEvent(readbase.Read, basis)
+		}
 	}
 }
 
