@@ -97,6 +97,22 @@ func TestFileThatAUserPutsBackIsCommitted(t *testing.T) {
 	})
 }
 
+func TestOldFileInARenamedDirectoryIsNoBackup(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	w.devices[1].options.ExcludedPaths = []string{"job/clip"}
+	w.devices[1].writeFile("job/clip", "ben")
+	ana, ben := w.devices[0], w.devices[1]
+	ana.startClient()
+	ben.startClient()
+	w.runUntilSynced()
+	ana.writeFile("job/clip", "ana")
+	w.runUntilSynced()
+	ana.removeEntry("job/clip")
+	w.runUntilSynced()
+	ben.editWhileStopped(func() { ben.moveEntry("job", "other"); ben.moveEntry("other", "job"); ben.options.ExcludedPaths = nil })
+	require.Equal(t, snapshot{"job/clip": "ben"}, w.requireConvergence())
+}
+
 func TestBackupWithoutTimestampsRevertsNoColleague(t *testing.T) {
 	type variant struct {
 		files    snapshot
