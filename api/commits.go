@@ -78,7 +78,7 @@ type CommitRequest struct {
 	// HistoryID, if set, refuses the commit unless the base revisions belong to the current history.
 	HistoryID string `json:"history_id,omitempty"`
 	// KeepLogs states that the caller maintains the logs of databases: the siblings with DatabaseLogSuffixes. Otherwise a put,
-	// copy, move or restore that replaces a database also deletes the earlier version's logs, unless the commit writes them.
+	// copy, move or restore that replaces a database conflicts with a log that is not empty, unless the commit writes or deletes it.
 	KeepLogs bool `json:"keep_logs,omitempty"`
 }
 

@@ -54,7 +54,7 @@ type SaveRequest struct {
 	CheckSource func() error
 	// IdempotencyKey is generated if it is empty.
 	IdempotencyKey string
-	// KeepLogs states that the logs beside Path belong to Source. Otherwise a database replaces them; see api.CommitRequest.
+	// KeepLogs states that the logs beside Path belong to Source. Otherwise a changed database conflicts with them; see api.CommitRequest.
 	KeepLogs bool
 	// OnProgress, if set, is called concurrently with each count of bytes uploaded or skipped.
 	OnProgress func(byteCount int64)

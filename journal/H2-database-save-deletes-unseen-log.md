@@ -14,3 +14,5 @@ log with its own base.
 **Tests.** `TestDatabaseSaveDeletesOnlyTheLogOfItsBase`. A case of `TestSyncProcess` asserted the deletion of a newer log; its log now precedes the base.
 
 **Cost.** A script that uploads a database and then its log must delete the log before the next version, or send both in one commit.
+
+[M25](M25-save-deletes-unseen-log.md) later replaced the deletion with a conflict.

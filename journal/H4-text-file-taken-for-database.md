@@ -12,3 +12,5 @@ suffix.
 **Tests.** `TestDatabaseSaveDeletesOnlyTheLogOfItsBase`.
 
 **Cost.** One more proposal and block read for a database that has such a sibling.
+
+[M25](M25-save-deletes-unseen-log.md) later replaced the deletion with a conflict.

@@ -12,3 +12,5 @@ The `.wal` sibling of a new DuckDB version always counts.
 **Test.** `TestDatabaseThatReplacesInvalidVersionHasNoStaleLog`.
 
 **Cost.** One more proposal and block read in that case. An unrelated `NAME.wal` is deleted when a DuckDB database replaces `NAME`; it stays in the history.
+
+[M25](M25-save-deletes-unseen-log.md) later replaced the deletion with a conflict.

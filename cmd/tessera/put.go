@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -34,7 +35,7 @@ Without --base the remote file must not exist. Repeating an interrupted upload r
 				target.path = path.Join(target.path, filepath.Base(arguments[0]))
 			}
 			result, err := putFile(command.Context(), arguments[0], target, api.Seq(baseRevision))
-			if api.GetCode(err) == api.CodeConflict {
+			if problem, _ := errors.AsType[*api.Problem](err); problem != nil && problem.CurrentRevision != nil && *problem.CurrentRevision != api.Seq(baseRevision) {
 				return fmt.Errorf("%w; to replace a file, pass its current revision as --base", err)
 			} else if err != nil {
 				return err

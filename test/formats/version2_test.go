@@ -69,7 +69,7 @@ func (w *workload) writeCommandsOfVersion2() {
 		api.Operation{Op: api.OpMkdir, Path: "checked"},
 	)
 	_, err = w.Admin.WriteFile(ctx, w.namespace, "catalog.db", database.Revision, []byte("SQLite format 3\x00"))
-	require.NoError(t, err)
+	require.Equal(t, api.CodeConflict, api.GetCode(err))
 
 	// The HTTP API produces these only with an identity provider, after accounts.RetentionPeriod, and for a map of several MiB.
 	router, _ := w.connectToGroups()

@@ -10,33 +10,35 @@ import (
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
-func TestDatabaseSaveDeletesOnlyTheLogOfItsBase(t *testing.T) {
+func TestDatabaseSaveNeverDeletesOrAdoptsAStaleLog(t *testing.T) {
 	const sqlite, duckDB, text = "SQLite format 3\x00", "checksumDUCK\x40\x00\x00\x00", "Project DUCK: draft"
 	owner := newAdministrator(t, testcluster.Start(t, localcluster.Options{}))
-	for _, test := range []struct {
-		previous, next, suffix string
-		isSiblingNewer         bool
-		expectedStatuses       [2]int // Of the save, and of a read of the sibling.
+	_, prefix := owner.createNamespace()
+	for index, test := range []struct {
+		previous, next, suffix, sibling string
+		expectedStatus                  int
 	}{
-		{sqlite, sqlite, "-wal", false, [2]int{200, 404}},
-		{duckDB, duckDB, ".wal", false, [2]int{200, 404}},
-		{sqlite, sqlite, "-wal", true, [2]int{412, 200}},
-		{duckDB, duckDB, ".wal", true, [2]int{412, 200}},
-		{text, text, "-journal", false, [2]int{200, 200}},
-		{text, text, ".wal", true, [2]int{200, 200}},
-		{text, sqlite, "-journal", false, [2]int{200, 200}},
-		{duckDB, duckDB, "-journal", false, [2]int{200, 200}},
-		{sqlite, sqlite, ".wal", false, [2]int{200, 200}},
+		{sqlite, sqlite, "-wal", "log", 412},
+		{sqlite, sqlite, "-journal", "log", 412},
+		{duckDB, duckDB, ".wal", "log", 412},
+		{"", sqlite, "-wal", "log", 412},
+		{text, sqlite, "-journal", "notes", 412},
+		{text, duckDB, ".wal", "notes", 412},
+		{sqlite, sqlite, "-journal", "", 200},
+		{text, text, "-journal", "notes", 200},
+		{text, text, ".wal", "notes", 200},
+		{duckDB, duckDB, "-journal", "notes", 200},
+		{sqlite, sqlite, ".wal", "notes", 200},
 	} {
-		_, prefix := owner.createNamespace()
-		if !test.isSiblingNewer {
-			owner.createFile(prefix, "db"+test.suffix, "sibling")
+		for _, hasUnchangedSave := range []bool{false, true} {
+			name := fmt.Sprintf("db-%d-%t", index, hasUnchangedSave)
+			url, base := prefix+"/files/"+name, fmt.Sprintf(`"%v"`, owner.createFile(prefix, name, test.previous)["revision"])
+			owner.createFile(prefix, name+test.suffix, test.sibling)
+			if hasUnchangedSave {
+				base = owner.send("PUT", url, test.previous, "If-Match", base).Header.Get("ETag")
+			}
+			assert.Equal(t, test.expectedStatus, owner.send("PUT", url, test.next+"2", "If-Match", base).StatusCode, name)
+			assert.Equal(t, 200, owner.send("GET", url+test.suffix, nil).StatusCode, name)
 		}
-		base := fmt.Sprintf(`"%v"`, owner.createFile(prefix, "db", test.previous+"1")["revision"])
-		if test.isSiblingNewer {
-			owner.createFile(prefix, "db"+test.suffix, "sibling")
-		}
-		saveStatus := owner.send("PUT", prefix+"/files/db", test.next+"2", "If-Match", base).StatusCode
-		assert.Equal(t, test.expectedStatuses, [2]int{saveStatus, owner.send("GET", prefix+"/files/db"+test.suffix, nil).StatusCode}, "%+v", test)
 	}
 }

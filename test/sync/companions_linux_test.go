@@ -21,22 +21,24 @@ var companionScenarios = map[string]scenario{
 		ana.syncOnce(0, "--delete-delay", "0s")
 		require.ElementsMatch(t, []string{"History", "History-wal", "test", "test-shm"}, ana.listRemotePaths())
 	},
-	"put of a database deletes the log of the replaced version": func(t *testing.T, ana, _ *device) {
+	"put of a database conflicts with the log of the replaced version": func(t *testing.T, ana, _ *device) {
 		ana.runShell(`printf 'SQLite format 3\0' > catalog; echo log > catalog-wal; echo r1 > notes; echo r1 > notes-journal`)
 		ana.syncOnce(0)
-		putFile := func(name string) {
+		putFile := func(name string, expectedStatus int) {
 			file, err := ana.Stat(t.Context(), ana.namespace, client.Query{Path: name})
 			require.NoError(t, err)
-			ana.runCLI(0, "put", filepath.Join(ana.root, name), ana.namespace.String()+":"+name, "--base", fmt.Sprint(file.Revision))
+			ana.runCLI(expectedStatus, "put", filepath.Join(ana.root, name), ana.namespace.String()+":"+name, "--base", fmt.Sprint(file.Revision))
 		}
-		putFile("catalog")
+		putFile("catalog", 0)
 		require.Contains(t, ana.listRemotePaths(), "catalog-wal")
 		ana.runShell("echo checkpointed >> catalog; rm catalog-wal notes-journal")
-		putFile("catalog")
-		putFile("notes")
+		putFile("catalog", 3)
+		ana.runCLI(0, "rm", ana.namespace.String()+":catalog-wal")
+		putFile("catalog", 0)
+		putFile("notes", 0)
 		require.ElementsMatch(t, []string{"catalog", "notes", "notes-journal"}, ana.listRemotePaths())
 	},
-	"HTTP PUT and SDK save of a database delete the logs of the replaced version": func(t *testing.T, ana, _ *device) {
+	"HTTP PUT and SDK save of a database conflict with the logs of the replaced version": func(t *testing.T, ana, _ *device) {
 		const signature = "SQLite format 3\x00"
 		findRevision := func(name string) api.Seq {
 			file, _ := ana.Stat(t.Context(), ana.namespace, client.Query{Path: name})
@@ -45,7 +47,7 @@ var companionScenarios = map[string]scenario{
 		tlsConfig, err := client.LoadTLSConfig(ana.cluster.CAFile)
 		require.NoError(t, err)
 		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
-		putOverHTTP := func(name string, body io.Reader) {
+		putOverHTTP := func(name string, body io.Reader) (isSaved bool) {
 			url := fmt.Sprintf("%s/v1/namespaces/%s/files/%s", ana.cluster.Gateways[0], ana.namespace, name)
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, body)
 			require.NoError(t, err)
@@ -58,35 +60,31 @@ var companionScenarios = map[string]scenario{
 			response, err := httpClient.Do(request)
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
-			require.Less(t, response.StatusCode, 300)
+			require.Contains(t, []int{200, 201, 412}, response.StatusCode)
+			return response.StatusCode < 300
 		}
-		for name, saveFile := range map[string]func(name, content string){
-			"sized":    func(name, content string) { putOverHTTP(name, strings.NewReader(content)) },
-			"streamed": func(name, content string) { putOverHTTP(name, io.MultiReader(strings.NewReader(content))) },
-			"sdk": func(name, content string) {
+		for name, saveFile := range map[string]func(name, content string) (isSaved bool){
+			"sized":    func(name, content string) bool { return putOverHTTP(name, strings.NewReader(content)) },
+			"streamed": func(name, content string) bool { return putOverHTTP(name, io.MultiReader(strings.NewReader(content))) },
+			"sdk": func(name, content string) bool {
 				_, err := ana.WriteFile(t.Context(), ana.namespace, name, findRevision(name), []byte(content))
-				require.NoError(t, err)
+				require.True(t, err == nil || api.GetCode(err) == api.CodeConflict, err)
+				return err == nil
 			},
 		} {
-			saveFile(name+"-wal", "log")
-			saveFile(name, signature+"1")
-			saveFile(name, signature+"1")
-			saveFile(name, "no database")
-			require.NotZero(t, findRevision(name+"-wal"), name)
-			saveFile(name+"-journal", "log")
-			saveFile(name, signature+"first database")
-			require.NotZero(t, findRevision(name+"-wal")*findRevision(name+"-journal"), name)
-			saveFile(name, signature+"2")
-			require.Zero(t, findRevision(name+"-wal")+findRevision(name+"-journal"), name)
-			saveFile(name+"-wal", "log")
-			saveFile(name, signature+"2") // The base of this revision covers the log.
-			_, err := ana.Commit(t.Context(), ana.namespace, client.Commit{Operations: []api.Operation{{Op: api.OpDelete, Path: name, BaseRevision: findRevision(name)}}})
-			require.NoError(t, err)
-			saveFile(name, signature+"3")
-			require.Zero(t, findRevision(name+"-wal"), name)
+			require.True(t, saveFile(name+"-wal", "log"), name)
+			for _, content := range []string{signature + "1", signature + "1", "no database"} {
+				require.True(t, saveFile(name, content), name)
+			}
+			require.True(t, saveFile(name+"-journal", "log"), name)
+			for _, deletedName := range []string{name, name + "-wal", name + "-journal"} {
+				require.False(t, saveFile(name, signature+"2"), deletedName)
+				ana.runCLI(0, "rm", ana.namespace.String()+":"+deletedName)
+			}
+			require.True(t, saveFile(name, signature+"2"), name)
 		}
 	},
-	"every operation that replaces a database deletes only the logs of the replaced version": testDatabaseReplacement,
+	"every operation that replaces a database conflicts only with the logs of the replaced version": testDatabaseReplacement,
 	"conflict copy of a locked file is writable": func(t *testing.T, ana, ben *device) {
 		ana.runShell("echo r1 > cut")
 		startBoth(ana, ben)

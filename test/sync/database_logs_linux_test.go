@@ -16,6 +16,7 @@ import (
 func testDatabaseReplacement(t *testing.T, ana, _ *device) {
 	const signature = "SQLite format 3\x00"
 	var directory string
+	var hasConflict bool
 	statFile := func(name string) api.FileInfo {
 		file, _ := ana.Stat(t.Context(), ana.namespace, client.Query{Path: directory + name})
 		return file
@@ -23,7 +24,12 @@ func testDatabaseReplacement(t *testing.T, ana, _ *device) {
 	commit := func(request client.Commit, operations ...api.Operation) api.Seq {
 		request.Operations = operations
 		result, err := ana.Commit(t.Context(), ana.namespace, request)
-		require.NoError(t, err, directory)
+		require.False(t, hasConflict, "an earlier commit in %q conflicted", directory)
+		if hasConflict = api.GetCode(err) == api.CodeConflict; hasConflict {
+			require.ErrorContains(t, err, "db-wal")
+		} else {
+			require.NoError(t, err, directory)
+		}
 		return result.Seq
 	}
 	apply := func(operations ...api.Operation) api.Seq { return commit(client.Commit{}, operations...) }
@@ -55,14 +61,14 @@ func testDatabaseReplacement(t *testing.T, ana, _ *device) {
 	}
 	var seqWithoutLog, seqWithLog api.Seq
 	for _, test := range []struct {
-		name      string
-		isLogKept bool
-		replace   func()
+		name       string
+		isAccepted bool
+		replace    func()
 	}{
 		{"put", false, func() { apply(newPut("db", signature+"new")) }},
 		{"put of many blocks", false, func() {
 			_, err := ana.WriteFile(t.Context(), ana.namespace, directory+"db", statFile("db").Revision, []byte(signature+strings.Repeat("x", 3<<20)))
-			require.NoError(t, err)
+			hasConflict = api.GetCode(err) == api.CodeConflict
 		}},
 		{"copy", false, func() { apply(newCopy("other")) }},
 		{"restore", false, func() { restore(seqWithoutLog) }},
@@ -71,7 +77,6 @@ func testDatabaseReplacement(t *testing.T, ana, _ *device) {
 		{"put and move of the parent", false, func() {
 			parent := api.Operation{Op: api.OpMove, Path: strings.TrimSuffix(directory, "/"), BaseRevision: seqWithLog, Destination: "moved"}
 			apply(newPut("db", signature+"new"), parent)
-			directory = "moved/"
 		}},
 		{"put of equal content", true, func() { apply(newPut("db", signature+"current")) }},
 		{"put of no database", true, func() { apply(newPut("db", "notes that are longer than a header")) }},
@@ -92,10 +97,11 @@ func testDatabaseReplacement(t *testing.T, ana, _ *device) {
 		{"move away and back", true, func() { apply(newMove("db", "backup")); apply(newMove("backup", "db")) }},
 		{"undelete", true, func() { apply(newOperation(api.OpDelete, "db")); restore(seqWithLog) }},
 	} {
-		directory = test.name + "/"
+		directory, hasConflict = test.name+"/", false
 		seqWithoutLog = apply(newPut("db", signature+"first"), newPut("other", signature+"other"))
 		seqWithLog = apply(newPut("db", signature+"current"), newPut("db-wal", "log"))
 		test.replace()
-		assert.Equal(t, test.isLogKept, statFile("db-wal").Revision != 0, test.name)
+		assert.Equal(t, test.isAccepted, !hasConflict, test.name)
+		assert.NotZero(t, statFile("db-wal").Revision, test.name)
 	}
 }

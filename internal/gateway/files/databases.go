@@ -1,7 +1,6 @@
 package files
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -42,15 +41,12 @@ func (s *save) proposeCommit(ctx context.Context) (api.CommitResult, error) {
 			s.commit.IsDatabaseByContentID = map[block.Hash]bool{}
 		}
 		for _, content := range preview.Unclassified {
-			// A previous version whose block is lost must stay replaceable. The shard then requests the classification of its logs.
 			header, err := s.service.readHeader(ctx, s.request, content)
-			if err != nil && api.GetCode(err) != api.CodeBlockLost {
+			if err != nil {
 				return api.CommitResult{}, err
 			}
 			if s.commit.IsDatabaseByContentID[content.ID] = api.HasDatabaseSignature(header); api.HasDuckDBSignature(header) {
 				s.commit.DuckDBContentIDs = append(s.commit.DuckDBContentIDs, content.ID)
-			} else if hasSQLiteLogSignature(header) {
-				s.commit.SQLiteLogContentIDs = append(s.commit.SQLiteLogContentIDs, content.ID)
 			}
 		}
 	}
@@ -67,10 +63,4 @@ func (s *Service) readHeader(ctx context.Context, request Request, content shard
 		},
 	})
 	return header, err
-}
-
-// hasSQLiteLogSignature reports whether header starts a write-ahead log or a hot rollback journal of SQLite.
-func hasSQLiteLogSignature(header []byte) bool {
-	return bytes.HasPrefix(header, []byte("\x37\x7f\x06\x82")) || bytes.HasPrefix(header, []byte("\x37\x7f\x06\x83")) ||
-		bytes.HasPrefix(header, []byte("\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"))
 }

@@ -45,7 +45,7 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 	if commit.Databases == nil {
 		return nil
 	}
-	return t.deleteStaleLogs(commit)
+	return t.checkDatabaseLogs(commit)
 }
 
 func (t *transaction) checkCommitLimits() *refusal {

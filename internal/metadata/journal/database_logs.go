@@ -9,10 +9,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
 
-// deleteStaleLogs deletes the logs of each database version that commit has replaced, which would corrupt the new version.
+// checkDatabaseLogs refuses a commit that leaves the log of a replaced database beside the new version. The base revision
+// of a database does not show that the committer has seen its log, so only an operation with the log's own base can delete that.
 // It runs after the operations, so their order does not matter. Only a gateway can read content:
 // if commit.Databases lacks a file that has stale logs, the commit is refused and t.unclassifiedContents lists the content.
-func (t *transaction) deleteStaleLogs(commit *journalpb.Commit) *refusal {
+func (t *transaction) checkDatabaseLogs(commit *journalpb.Commit) *refusal {
 	for index, step := range commit.Operations {
 		if op := api.Op(step.Op); op != api.OpPut && op != api.OpCopy && op != api.OpRestore && op != api.OpMove {
 			continue
@@ -22,7 +23,7 @@ func (t *transaction) deleteStaleLogs(commit *journalpb.Commit) *refusal {
 			continue
 		}
 		for _, suffix := range api.DatabaseLogSuffixes {
-			if reason := t.deleteStaleLog(commit.Databases, step, file, suffix); reason != nil {
+			if reason := t.checkLog(commit.Databases, step, file, suffix); reason != nil {
 				reason.OperationIndex = new(uint32(index))
 				return reason
 			}
@@ -43,47 +44,24 @@ func containsHash(hashes, expected []byte) bool {
 	return false
 }
 
-// deleteStaleLog deletes the sibling of file with suffix if it is the log of the version that file replaces. The base of
-// that version covers only a log that is not newer, so any other log conflicts until an operation states its own base.
-func (t *transaction) deleteStaleLog(databases *journalpb.Databases, step *operation, file *entry, suffix string) *refusal {
+// checkLog conflicts if file is a database that replaces other content, and the commit leaves its log with suffix as it is.
+func (t *transaction) checkLog(databases *journalpb.Databases, step *operation, file *entry, suffix string) *refusal {
 	log := t.findChild(file.parent, file.Name+suffix)
 	if log == nil || log.Kind != kindFile || log.Revision == t.getNextSeq() {
 		return nil
 	}
 	// Without a previous database, the log of a new one was uploaded first.
 	previous := t.findPreviousDatabase(file, log)
-	if previous == nil || bytes.Equal(previous.ContentId, file.ContentId) || t.hasSourceLog(step, file, log, suffix) ||
-		!t.usesLogSuffix(databases, file.node, suffix) || databases.ClassifiesPreviousVersions && !t.isDatabaseLog(databases, log.node, previous, suffix) {
+	switch {
+	case previous == nil || bytes.Equal(previous.ContentId, file.ContentId) || t.hasSourceLog(step, file, log, suffix) || !t.usesLogSuffix(databases, file.node, suffix):
+		return nil
+	case !databases.RefusesStaleLogs:
+		return t.deleteStaleLog(databases, log, previous, suffix)
+	case log.Size == 0:
 		return nil
 	}
-	if databases.ClassifiesPreviousVersions && log.Revision > previous.Revision {
-		return newConflict(log.Revision, "the log %q has revision %d, which is newer than revision %d of its database; merge its transactions, and delete it before the save",
-			log.getPath(), log.Revision, previous.Revision)
-	}
-	reason := t.checkLocks(log)
-	if reason == nil {
-		t.deleteEntry(log, api.ChangeDelete)
-	}
-	return reason
-}
-
-// isDatabaseLog reports whether sibling, which has the log suffix of a new database, is a log. The previous version may be empty,
-// corrupt or lost, so the signature of sibling also counts. DuckDB's log is identified by suffix alone.
-func (t *transaction) isDatabaseLog(databases *journalpb.Databases, sibling, previous *node, suffix string) bool {
-	if suffix == api.DuckDBLogSuffix {
-		return true
-	}
-	unclassifiedCount := len(t.unclassifiedContents)
-	if t.usesLogSuffix(databases, previous, suffix) {
-		return true
-	}
-	if len(t.unclassifiedContents) > unclassifiedCount || sibling.Size < api.DatabaseHeaderSize {
-		return false
-	}
-	if !containsHash(databases.OtherContentIds, sibling.ContentId) && !containsHash(databases.ContentIds, sibling.ContentId) {
-		t.unclassifiedContents = append(t.unclassifiedContents, t.getContent(sibling))
-	}
-	return containsHash(databases.SqliteLogContentIds, sibling.ContentId)
+	return newConflict(t.getPreviousRevision(file), "the log %q (revision %d) belongs to the replaced database and would corrupt the new one; merge its transactions, and delete it before the save",
+		log.getPath(), log.Revision)
 }
 
 // usesLogSuffix reports whether revision is a database whose log has suffix. If that is unknown, it extends t.unclassifiedContents.

@@ -52,7 +52,7 @@ type transaction struct {
 	sourceRefCount int
 	// lastDirectory serves consecutive operations that change no directory.
 	lastDirectory resolvedDirectory
-	// unclassifiedContents holds the contents for which deleteStaleLogs lacks a classification.
+	// unclassifiedContents holds the contents for which checkDatabaseLogs lacks a classification.
 	unclassifiedContents []*journalpb.Content
 	// missingPages holds the concatenated hashes of the absent pages that the commit names.
 	missingPages []byte

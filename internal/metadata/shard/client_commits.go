@@ -40,8 +40,6 @@ type Commit struct {
 	IsDatabaseByContentID map[block.Hash]bool
 	// DuckDBContentIDs lists the databases that are not SQLite's.
 	DuckDBContentIDs []block.Hash
-	// SQLiteLogContentIDs lists the contents that have the signature of a SQLite log.
-	SQLiteLogContentIDs []block.Hash
 }
 
 // Validate returns the *api.Problem with which a shard would refuse the form of the operations, or nil.
@@ -201,8 +199,7 @@ func (c *Commit) convertDatabases() *journalpb.Databases {
 	if c.KeepLogs {
 		return nil
 	}
-	databases := &journalpb.Databases{DuckdbContentIds: journalpb.PackHashes(c.DuckDBContentIDs), ClassifiesPreviousVersions: true}
-	databases.SqliteLogContentIds = journalpb.PackHashes(c.SQLiteLogContentIDs)
+	databases := &journalpb.Databases{DuckdbContentIds: journalpb.PackHashes(c.DuckDBContentIDs), RefusesStaleLogs: true}
 	for contentID, isDatabase := range c.IsDatabaseByContentID {
 		if isDatabase {
 			databases.ContentIds = append(databases.ContentIds, contentID[:]...)

@@ -538,7 +538,7 @@ type Commit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
 	Pins       *Pins                  `protobuf:"bytes,2,opt,name=pins,proto3" json:"pins,omitempty"`
-	// If present, the commit deletes the logs of the databases that it replaces.
+	// If present, the shard checks the logs of the databases that the commit replaces.
 	Databases     *Databases `protobuf:"bytes,3,opt,name=databases,proto3" json:"databases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -601,11 +601,13 @@ type Databases struct {
 	ContentIds       []byte                 `protobuf:"bytes,1,opt,name=content_ids,json=contentIds,proto3" json:"content_ids,omitempty"`
 	OtherContentIds  []byte                 `protobuf:"bytes,2,opt,name=other_content_ids,json=otherContentIds,proto3" json:"other_content_ids,omitempty"`    // Not databases.
 	DuckdbContentIds []byte                 `protobuf:"bytes,3,opt,name=duckdb_content_ids,json=duckdbContentIds,proto3" json:"duckdb_content_ids,omitempty"` // A subset of content_ids. The others are SQLite databases.
-	// Always set. A logged command without it classified only the new contents, and replays by that rule.
+	// Only version 2 set the next two fields.
 	ClassifiesPreviousVersions bool   `protobuf:"varint,4,opt,name=classifies_previous_versions,json=classifiesPreviousVersions,proto3" json:"classifies_previous_versions,omitempty"`
 	SqliteLogContentIds        []byte `protobuf:"bytes,5,opt,name=sqlite_log_content_ids,json=sqliteLogContentIds,proto3" json:"sqlite_log_content_ids,omitempty"` // A subset of other_content_ids.
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Always set. A command of version 2 lacks it, and deletes stale logs.
+	RefusesStaleLogs bool `protobuf:"varint,6,opt,name=refuses_stale_logs,json=refusesStaleLogs,proto3" json:"refuses_stale_logs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Databases) Reset() {
@@ -671,6 +673,13 @@ func (x *Databases) GetSqliteLogContentIds() []byte {
 		return x.SqliteLogContentIds
 	}
 	return nil
+}
+
+func (x *Databases) GetRefusesStaleLogs() bool {
+	if x != nil {
+		return x.RefusesStaleLogs
+	}
+	return false
 }
 
 // Operation is the compact form of api.Operation.
@@ -1788,14 +1797,15 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"operations\x18\x01 \x03(\v2\x1d.tessera.journal.v1.OperationR\n" +
 	"operations\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\x12;\n" +
-	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"\xfd\x01\n" +
+	"\tdatabases\x18\x03 \x01(\v2\x1d.tessera.journal.v1.DatabasesR\tdatabases\"\xab\x02\n" +
 	"\tDatabases\x12\x1f\n" +
 	"\vcontent_ids\x18\x01 \x01(\fR\n" +
 	"contentIds\x12*\n" +
 	"\x11other_content_ids\x18\x02 \x01(\fR\x0fotherContentIds\x12,\n" +
 	"\x12duckdb_content_ids\x18\x03 \x01(\fR\x10duckdbContentIds\x12@\n" +
 	"\x1cclassifies_previous_versions\x18\x04 \x01(\bR\x1aclassifiesPreviousVersions\x123\n" +
-	"\x16sqlite_log_content_ids\x18\x05 \x01(\fR\x13sqliteLogContentIds\"\xe1\x03\n" +
+	"\x16sqlite_log_content_ids\x18\x05 \x01(\fR\x13sqliteLogContentIds\x12,\n" +
+	"\x12refuses_stale_logs\x18\x06 \x01(\bR\x10refusesStaleLogs\"\xe1\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
