@@ -565,6 +565,33 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "404": {$ref: "#/components/responses/NotFound"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/undeletion:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: planUndeletion
+      tags: [Listings]
+      summary: List the operations that return a deleted entry with its descendants
+      description: >-
+        `seq` is the revision of the deletion minus 1. With `path` the entry returns to that path, and with `file_id`
+        to its former parent if that exists. A directory at the destination receives the entries that are still
+        deleted. Any other entry there is a conflict. Read all pages, and then commit the operations in order.
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/seq"
+        - $ref: "#/components/parameters/page_token"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/UndeletionPage"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/Conflict"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/history:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -1974,8 +2001,8 @@ components:
         keep_logs:
           description: >-
             States that the caller maintains the `-wal`, `-journal` and `.wal` files of databases. Otherwise a put,
-            copy, move or restore that replaces a SQLite or DuckDB database also deletes the earlier version's
-            logs, unless the commit writes them.
+            copy, move or restore that replaces a SQLite or DuckDB database conflicts with a log that is not
+            empty, unless the commit writes or deletes it.
           type: boolean
     FileResult:
       description: Identifies the revision that an operation produced.
@@ -2057,6 +2084,29 @@ components:
         history_id: {type: string}
         files: {type: array, items: {$ref: "#/components/schemas/FileInfo"}}
         next_page_token: {type: string}
+    UndeletionPage:
+      description: "One page of the plan that returns a deleted tree. All pages describe the same `seq`."
+      type: object
+      required: [seq, steps]
+      properties:
+        seq: {$ref: "#/components/schemas/Seq"}
+        next_page_token: {type: string}
+        steps: {type: array, items: {$ref: "#/components/schemas/UndeletionStep"}}
+        omitted_paths:
+          description: These stay deleted, because their name is in use or another version of their database or package exists.
+          type: array
+          items: {type: string}
+        earlier_deletion_count:
+          description: The number of entries that were already deleted from the directories of this page, and stay deleted.
+          type: integer
+    UndeletionStep:
+      description: "Returns one entry to `path`."
+      type: object
+      required: [path, kind, operation]
+      properties:
+        path: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        operation: {$ref: "#/components/schemas/Operation"}
     SeqResult:
       description: "The last `seq` committed at or before a time, or 0."
       type: object

@@ -36,7 +36,7 @@ type RestoreChange struct {
 
 	// operations are committed together, because they have the same base revision.
 	operations []api.Operation
-	// sourceID is the entry that a RestoreUndelete recreates.
+	// sourceID is the entry that a RestoreUndelete recreates. It is 0 if the server has already chosen between a restore and a copy.
 	sourceID api.FileID
 }
 
@@ -46,8 +46,8 @@ type RestorePlan struct {
 	Changes []RestoreChange `json:"changes"`
 	// Locks are those of other users that prevent changes.
 	Locks []api.Lock `json:"locks"`
-	// EarlierCount is the number of Changes that undo earlier commits of the same recursive deletion.
-	EarlierCount int `json:"earlier_count,omitempty"`
+	// EarlierDeletionCount is the number of entries that were deleted from an undeleted directory before it, and stay deleted.
+	EarlierDeletionCount int `json:"earlier_deletion_count,omitempty"`
 	// OmittedPaths stay deleted, because another version of the file, database or package exists.
 	OmittedPaths []string `json:"omitted_paths,omitempty"`
 
@@ -185,13 +185,9 @@ func (p *RestorePlan) compareEntries(past, current api.FileInfo, targetPath stri
 	})
 }
 
-func newUndeleteChange(past api.FileInfo, targetPath string, pastSeq api.Seq) RestoreChange {
-	operation := api.Operation{Op: api.OpRestore, Path: targetPath, SourceRevision: pastSeq, ConflictOf: past.ConflictOf}
-	return RestoreChange{Action: RestoreUndelete, Path: targetPath, Kind: past.Kind, operations: []api.Operation{operation}, sourceID: past.FileID}
-}
-
 func (p *RestorePlan) addUndeletion(past api.FileInfo, targetPath string) {
-	change := newUndeleteChange(past, targetPath, p.pastSeq)
+	operations := []api.Operation{{Op: api.OpRestore, Path: targetPath, SourceRevision: p.pastSeq, ConflictOf: past.ConflictOf}}
+	change := RestoreChange{Action: RestoreUndelete, Path: targetPath, Kind: past.Kind, operations: operations, sourceID: past.FileID}
 	// The path of an api.OpRestore selects both its source and its target.
 	if operation := &change.operations[0]; p.movedRoot.FileID != 0 {
 		operation.ParentID, operation.Path = p.movedRoot.FileID, strings.TrimPrefix(past.Path, p.movedRoot.Path+"/")
@@ -294,7 +290,7 @@ func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) err
 // convertUndeleteToCopy is for an entry that was moved out of the tree, and so cannot be undeleted.
 func (c *RestoreChange) convertUndeleteToCopy() (wasUndelete bool) {
 	operation := c.operations[0]
-	if c.Action != RestoreUndelete || operation.Op != api.OpRestore {
+	if c.sourceID == 0 || operation.Op != api.OpRestore {
 		return false
 	}
 	if c.Kind == api.KindDirectory {

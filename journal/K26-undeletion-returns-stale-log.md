@@ -7,3 +7,4 @@
   database.
 - **Test:** `TestRestoreLeavesUnrelatedEntries`, `TestUndeletionMixesNoVersions`.
 - **Cost:** If a device saves into a directory while it deletes it, the parts before that save stay in the Deleted listing.
+- **Later:** That code is gone. An undeletion [reverses exactly one commit](K24-deletion-in-several-commits.md).

@@ -6,3 +6,4 @@
 - **Fix:** The seq is the one before the last part.
 - **Test:** `TestRestoreLeavesUnrelatedEntries`.
 - **Cost:** None.
+- **Later:** That code is gone. An undeletion [reverses exactly one commit](K24-deletion-in-several-commits.md).

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -13,6 +14,13 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 )
+
+// restoreResult adds what stays deleted after an undeletion.
+type restoreResult struct {
+	client.TreeResult
+	OmittedPaths         []string `json:"omitted_paths,omitempty"`
+	EarlierDeletionCount int      `json:"earlier_deletion_count,omitempty"`
+}
 
 func init() {
 	var revision uint64
@@ -46,7 +54,11 @@ Repeat an interrupted command to complete it.`,
 		if err != nil {
 			return err
 		}
-		return printResult(result, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))
+		if plan.EarlierDeletionCount > 0 {
+			fmt.Fprintf(os.Stderr, "Entries that were deleted from it earlier are left out: %d. \"tessera ls --deleted\" lists them, and --time returns to a state that had them.\n",
+				plan.EarlierDeletionCount)
+		}
+		return printResult(restoreResult{result, plan.OmittedPaths, plan.EarlierDeletionCount}, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))
 	})
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and the locks that prevent them, and change nothing")
 	command.Flags().Uint64Var(&revision, "revision", 0, "`seq` to return to")
@@ -80,9 +92,6 @@ func summarizeRestorePlan(plan *client.RestorePlan) string {
 		counts[change.Action]++
 	}
 	summary := fmt.Sprintf("%d reverted, %d undeleted, %d deleted", counts[client.RestoreRevert], counts[client.RestoreUndelete], counts[client.RestoreDelete])
-	if plan.EarlierCount > 0 {
-		summary += fmt.Sprintf("; %d of them were deleted just before that seq", plan.EarlierCount)
-	}
 	if len(plan.OmittedPaths) > 0 {
 		summary += fmt.Sprintf("; %d left out because another version exists, such as %q", len(plan.OmittedPaths), plan.OmittedPaths[0])
 	}

@@ -15,7 +15,7 @@ import (
 
 func TestUndeletionAndConflicts(t *testing.T) {
 	f := startFixture(t, localcluster.Options{})
-	t.Run("a directory returns with its conflicts and earlier parts", f.testUndeletionOfParts)
+	t.Run("a directory returns with its conflicts, and earlier deletions are reported", f.testUndeletionOfParts)
 	t.Run("a reused path is merged or explained", f.testUndeletionAtReusedPath)
 	t.Run("a directory larger than one commit returns", f.testUndeletionOfLargeDirectory)
 	t.Run("a conflict shows its own files after a swap", f.testConflictAfterSwap)
@@ -42,8 +42,12 @@ func (f fixture) testUndeletionOfParts(t *testing.T) {
 		p.deleteRemoteEntry(path)
 	}
 	p.openTab("deleted")
-	p.activateControl("Restore edit")
-	p.waitForText("Restored edit.")
+	for _, path := range []string{"edit", "edit/audio"} {
+		p.activateControl("Restore " + path)
+		p.waitForText("Restored " + path + ". Entries that were deleted from it earlier stay in this list: 1.")
+	}
+	p.activateControl("Restore edit/audio/mix.txt")
+	p.waitForText("Restored edit/audio/mix.txt.")
 	require.Equal(t, "mix", p.readRemoteFile("edit/audio/mix.txt"))
 
 	p.deleteRemoteEntry("edit/cut.txt")
@@ -71,7 +75,7 @@ func (f fixture) testUndeletionAtReusedPath(t *testing.T) {
 	p.waitForText("Restored job.")
 	require.Equal(t, []string{"job/a", "job/b"}, p.listRemotePaths("job"))
 	p.activateControl("Restore notes.txt")
-	p.waitForText("Another file is now called notes.txt")
+	p.waitForText("Another entry is now called notes.txt")
 
 	p.moveRemoteFile(p.bob, "notes.txt", "renamed.txt", 0)
 	p.openTab("files")

@@ -27,7 +27,7 @@ func TestHistoryCommands(t *testing.T) {
 		"a listed time selects its revision":              historyFixture.testListedTime,
 		"an interrupted undeletion is completed":          historyFixture.testInterruptedUndeletion,
 		"a directory is undeleted after one of its files": historyFixture.testUndeletionAfterOneFile,
-		"a deletion in several commits is undone":         historyFixture.testUndeletionOfParts,
+		"earlier deletions stay and are reported":         historyFixture.testUndeletionOfParts,
 		"conflicts outlast an undeletion and a move":      historyFixture.testConflictsAreKept,
 		"the case of a name is restored":                  historyFixture.testCaseOnlyRename,
 		"a kept copy takes a deleted original's name":     historyFixture.testKeepCopyOfDeletedOriginal,
@@ -172,7 +172,11 @@ func (f historyFixture) testUndeletionOfParts() {
 	_, err := bob.WriteFile(f.t.Context(), f.namespace, "job/b", f.findFile("job/b").Revision, []byte("edited"))
 	require.NoError(f.t, err)
 	f.deleteEntries(f.Admin, "job/audio", "job")
-	f.runAsAdmin(0, "restore", f.formatRemote("job"))
+	require.Contains(f.t, f.runAsAdmin(0, "restore", f.formatRemote("job")), "earlier are left out: 3.")
+	f.requirePaths("job", "job/b")
+	for _, path := range []string{"job/a", "job/audio", "job/audio/c"} {
+		f.runAsAdmin(0, "restore", f.formatRemote(path))
+	}
 	f.requirePaths("job", "job/a", "job/b", "job/audio", "job/audio/c", "job/audio/d")
 	f.requireText("job/b", "edited")
 }

@@ -64,7 +64,7 @@ func TestRestoreLeavesUnrelatedEntries(t *testing.T) {
 			writeAsBob(f, "job/b")
 			f.deleteEntries(f.Admin, "job")
 			f.runAsAdmin(0, "restore", f.formatRemote("job"), "--device", identity.Device)
-			f.requirePaths("job", "job/a", "job/b")
+			f.requirePaths("job", "job/b")
 		},
 		"a replaced file is read by its own revision": func(f historyFixture) {
 			f.writeText("draft", "draft")

@@ -19,6 +19,7 @@ func testRoles(_ *testing.T, owner *device) {
 	id, prefix := owner.createNamespace()
 	content := []byte("content")
 	owner.createFile(prefix, "file", content)
+	owner.createFile(prefix, "directory/file", content)
 	editor, viewer, former := owner.createMember(prefix, "editor"), owner.createMember(prefix, "viewer"), owner.createMember(prefix, "owner")
 	owner.send("DELETE", prefix+"/members/"+former.user, nil).requireStatus(204)
 
@@ -26,7 +27,7 @@ func testRoles(_ *testing.T, owner *device) {
 	reads := []requestCase{{"POST", prefix + "/blocks/missing", query}, {"POST", prefix + "/blocks/fetch", query}}
 	for _, suffix := range []string{
 		"", "/members", "/files/file", "/files/file?revision=1", "/stat?path=file", "/block-list?path=file", "/children", "/tree",
-		"/deleted", "/history?path=file", "/seq?time=2030-01-01T00:00:00Z", "/journal", "/locks", "/conflicts",
+		"/deleted", "/history?path=file", "/seq?time=2030-01-01T00:00:00Z", "/journal", "/locks", "/conflicts", "/undeletion?path=directory",
 	} {
 		reads = append(reads, requestCase{"GET", prefix + suffix, nil})
 	}

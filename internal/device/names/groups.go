@@ -3,20 +3,15 @@ package names
 import (
 	"path"
 	"strings"
+
+	"github.com/tessera-drive/tessera/internal/base/companions"
 )
 
 // isSharedMemoryIndex reports whether name is the index of a SQLite write-ahead log, which SQLite rebuilds.
 func isSharedMemoryIndex(name string) bool { return strings.HasSuffix(path.Ext(name), "-shm") }
 
 // IsPackage reports whether a directory called name is one document, whose files are valid only together.
-func IsPackage(name string) bool {
-	switch getPackageExtension(name) {
-	case ".fcpbundle", ".fcpxmld", ".imovielibrary", ".logicx", ".band", ".photoslibrary", ".cocatalog", ".lrlibrary", ".lrcat-data",
-		".key", ".pages", ".numbers", ".rtfd", ".scriv", ".sparsebundle", ".xcodeproj", ".app", ".git", ".hg", ".svn", ".jj", ".bzr":
-		return true
-	}
-	return false
-}
+func IsPackage(name string) bool { return companions.IsPackageExtension(getPackageExtension(name)) }
 
 // getPackageExtension drops the label of a name such as ".git (conflict ana laptop 2027-01-08)".
 func getPackageExtension(name string) string {

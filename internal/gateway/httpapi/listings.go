@@ -20,6 +20,7 @@ func init() {
 	registerRead("/children", listingEndpoints.listChildren, "path", "file_id", "seq", "page_token", "limit")
 	registerRead("/tree", listingEndpoints.listTree, "path", "file_id", "seq", "page_token", "limit")
 	registerRead("/deleted", listingEndpoints.listDeleted, "page_token", "limit")
+	registerRead("/undeletion", listingEndpoints.planUndeletion, "path", "file_id", "seq", "page_token", "limit")
 	registerRead("/history", listingEndpoints.listHistory, "path", "file_id", "page_token", "limit")
 	registerRead("/conflicts", listingEndpoints.listConflicts, "page_token", "limit")
 	registerRead("/block-list", listingEndpoints.readBlockList, "path", "file_id", "revision", "offset")
@@ -106,6 +107,10 @@ func (h listingEndpoints) listTree(ctx context.Context, call readCall) (any, err
 
 func (h listingEndpoints) listDeleted(ctx context.Context, call readCall) (any, error) {
 	return h.shards.ListDeleted(ctx, call.scope, call.pagination)
+}
+
+func (h listingEndpoints) planUndeletion(ctx context.Context, call readCall) (any, error) {
+	return h.shards.PlanUndeletion(ctx, call.scope, call.selector, call.pagination)
 }
 
 func (h listingEndpoints) listHistory(ctx context.Context, call readCall) (any, error) {

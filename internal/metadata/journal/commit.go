@@ -42,6 +42,11 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 			return reason
 		}
 	}
+	if len(t.undeletedIDs) > 0 && t.shard.FormatVersion >= 3 {
+		if reason := t.indexFormerChildren(); reason != nil {
+			return reason
+		}
+	}
 	if commit.Databases == nil {
 		return nil
 	}

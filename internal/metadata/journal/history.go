@@ -128,14 +128,18 @@ func (v *view) findLastEvent(fileID uint64) *entry {
 		return nil
 	}
 	if deletionSeq := v.findDeletionSeq(revision); deletionSeq != 0 && !revision.IsDeleted {
-		deletion := v.getJournalEntry(deletionSeq)
-		revision = &node{
-			FileId: fileID, Revision: deletionSeq, Op: string(api.ChangeDelete), IsDeleted: true,
-			Kind: revision.Kind, ParentId: revision.ParentId, Name: revision.Name, Size: revision.Size,
-			User: deletion.GetUser(), Device: deletion.GetDevice(), TimeUnixNano: deletion.GetTimeUnixNano(),
-		}
+		revision = newImpliedTombstone(revision, deletionSeq, v.getJournalEntry(deletionSeq))
 	}
 	return v.withSeq(revision.Revision).locateNode(revision)
+}
+
+// newImpliedTombstone returns the successor of revision when the entry deletion, at deletionSeq, deletes an ancestor.
+func newImpliedTombstone(revision *node, deletionSeq uint64, deletion *wire.JournalEntry) *node {
+	return &node{
+		FileId: revision.FileId, Revision: deletionSeq, Op: string(api.ChangeDelete), IsDeleted: true,
+		Kind: revision.Kind, ParentId: revision.ParentId, Name: revision.Name, Size: revision.Size,
+		User: deletion.GetUser(), Device: deletion.GetDevice(), TimeUnixNano: deletion.GetTimeUnixNano(),
+	}
 }
 
 func (v *view) getJournalEntry(seq uint64) *wire.JournalEntry {

@@ -24,7 +24,7 @@ const (
 	prefixEntry          = 'J' // namespace, seq                              wire.JournalEntry
 	prefixConflict       = 'K' // namespace, file ID                          empty
 	prefixLock           = 'L' // namespace, file ID                          Lock
-	prefixDeletion       = 'M' // namespace, seq, file ID                     empty
+	prefixDeletion       = 'M' // namespace, seq, file ID                     empty, or formerChildren
 	prefixPagedContent   = 'N' // namespace, content ID                       PagedContent
 	prefixPageHeader     = 'O' // namespace, page hash                        PageHeader
 	prefixPageBlocks     = 'P' // namespace, page hash                        packed block list

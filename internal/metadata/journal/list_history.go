@@ -1,6 +1,10 @@
 package journal
 
 import (
+	"cmp"
+	"iter"
+	"strings"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
@@ -38,22 +42,42 @@ func (v *view) listDeleted(query *journalpb.Query, answer *journalpb.Answer) *re
 	if reason != nil {
 		return reason
 	}
-	upper := newKey(prefixDeletion, v.namespace, currentSeq)
-	if token.seq != 0 {
-		upper = append(newKey(prefixDeletion, v.namespace, token.seq), token.position...)
-	}
-	for key := range v.state.ScanReverse(newKey(prefixDeletion, v.namespace), upper) {
+	for deletion, position := range v.scanDeletions(token) {
 		if len(answer.Entries) == getLimit(query, api.MaxListLimit) {
 			answer.NextPageToken = token.String()
 			break
 		}
-		_, fileID := cutLastInteger(key)
-		if deletion := v.findLastEvent(fileID); deletion != nil {
-			appendFileInfo(answer, deletion, deletion.Op)
-			token = pageToken{seq: deletion.Revision, position: string(appendInteger(nil, fileID))}
-		}
+		appendFileInfo(answer, deletion, deletion.Op)
+		token = pageToken{seq: deletion.Revision, position: position}
 	}
 	return nil
+}
+
+// scanDeletions yields the deletions that follow token. A position is the file ID of a key, and for a former child also its folded name.
+func (v *view) scanDeletions(token pageToken) iter.Seq2[*entry, string] {
+	return func(yield func(*entry, string) bool) {
+		upper := append(newKey(prefixDeletion, v.namespace, cmp.Or(token.seq, currentSeq)), token.position...)
+		for key, value := range v.state.ScanReverse(newKey(prefixDeletion, v.namespace), upper) {
+			remainder, fileID := cutLastInteger(key)
+			_, deletionSeq := cutLastInteger(remainder)
+			position := string(appendInteger(nil, fileID))
+			if len(value) == 0 {
+				if deletion := v.findLastEvent(fileID); deletion != nil && !yield(deletion, position) {
+					return
+				}
+				continue
+			}
+			children, journalEntry := decodeFormerChildren(fileID, value), v.getJournalEntry(deletionSeq)
+			if lastName, isSameKey := strings.CutPrefix(token.position, position); isSameKey && deletionSeq == token.seq {
+				children.firstName = lastName + ""
+			}
+			for foldedName, child := range v.scanFormerChildren(children) {
+				if child != nil && !yield(v.withSeq(deletionSeq).locateNode(newImpliedTombstone(child, deletionSeq, journalEntry)), position+foldedName) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // listConflicts adds each conflict copy followed by its original. Each page describes the current state.

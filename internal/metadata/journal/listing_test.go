@@ -43,7 +43,7 @@ func TestHistoryAndDeletedListingFollowDeletedDirectories(t *testing.T) {
 
 	f.mustCommit(api.Operation{Op: api.OpRestore, Path: "d", SourceRevision: 2})
 	require.Equal(t, []string{"d@4"}, summarizeFiles(f.listTree(0, 10)))
-	require.Equal(t, []string{"delete h@2", "delete g@2"}, listDeleted())
+	require.Equal(t, []string{"delete d/f@3", "delete h@2", "delete g@2"}, listDeleted())
 }
 
 func TestFindSeqToleratesClockThatMovesBackward(t *testing.T) {

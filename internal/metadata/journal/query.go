@@ -72,6 +72,8 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 		return v.listDirectory(query, answer)
 	case journalpb.Query_LIST_DELETED:
 		return v.listDeleted(query, answer)
+	case journalpb.Query_PLAN_UNDELETION:
+		return v.planUndeletion(query, answer)
 	case journalpb.Query_LIST_HISTORY:
 		return v.listHistory(query, answer)
 	case journalpb.Query_LIST_LOCKS:

@@ -78,6 +78,7 @@ func (t *transaction) undeleteEntry(step *operation, source *entry) (*entry, *re
 		target.Incarnation++ // The former children stay deleted.
 		delete(t.movedSubtreeSeqs, target.FileId)
 	}
+	t.undeletedIDs = append(t.undeletedIDs, target.FileId)
 	target.IsDeleted, target.ConflictOf = false, step.ConflictOf
 	t.replaceContent(target.node, source.node)
 	t.finishRevision(target, getCreationOp(target.node))

@@ -54,6 +54,8 @@ type transaction struct {
 	lastDirectory resolvedDirectory
 	// unclassifiedContents holds the contents for which checkDatabaseLogs lacks a classification.
 	unclassifiedContents []*journalpb.Content
+	// undeletedIDs serves indexFormerChildren.
+	undeletedIDs []uint64
 	// missingPages holds the concatenated hashes of the absent pages that the commit names.
 	missingPages []byte
 }

@@ -13,10 +13,12 @@ const holdPollInterval = 50 * time.Millisecond
 type removalState struct {
 	// startTimes holds the time at which each node left its synced location.
 	startTimes map[*tree.Node]time.Time
+	// runByNode has a subset of those keys. openRuns holds, by top-level node, the run that the next deletion extends.
+	runByNode, openRuns map[*tree.Node]*deletionRun
 }
 
 func newRemovalState() removalState {
-	return removalState{startTimes: map[*tree.Node]time.Time{}}
+	return removalState{startTimes: map[*tree.Node]time.Time{}, runByNode: map[*tree.Node]*deletionRun{}, openRuns: map[*tree.Node]*deletionRun{}}
 }
 
 func (g *changeGuard) trackRemoval(node *tree.Node) {
@@ -24,13 +26,21 @@ func (g *changeGuard) trackRemoval(node *tree.Node) {
 	g.trackDestructiveChange(node)
 	if !node.IsDeletedLocally() && !node.IsMoved(tree.Local) {
 		delete(g.removals.startTimes, node)
+		if delete(g.removals.runByNode, node); len(g.removals.runByNode) == 0 {
+			clear(g.removals.openRuns)
+		} else if node.Local != nil && node.Synced == nil && node.Remote == nil {
+			delete(g.removals.openRuns, getTopLevelNode(node, tree.Local))
+		}
 	} else if _, isKnown := g.removals.startTimes[node]; !isKnown {
 		g.removals.startTimes[node] = g.config.Now()
+		if node.IsDeletedLocally() {
+			g.removals.extendRun(node)
+		}
 	}
 }
 
 func (g *changeGuard) isRemovalHeld(node *tree.Node) bool {
-	endTime := g.removals.startTimes[node].Add(g.config.RemovalDelay)
+	endTime := g.removals.getEndTime(node, g.config.RemovalDelay)
 	switch isHeldBySibling, isSiblingStopped := g.config.Siblings.checkDeletion(g.config.Namespace, node); {
 	case node.Local != nil:
 	case g.countHeldDeletions() > 0, isSiblingStopped:

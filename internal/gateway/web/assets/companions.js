@@ -9,12 +9,6 @@ export function getDatabasePath(path) {
   return rule ? path.slice(0, -rule[1].length) : path;
 }
 
-/** Returns the path of the file that the one at path accompanies, or path if there is none. */
-export function getPrimaryPath(path) {
-  const rule = COMPANION_RULES.find(([, companionSuffix]) => path.endsWith(companionSuffix));
-  return rule ? path.slice(0, -rule[1].length) + rule[0] : path;
-}
-
 async function findFile(namespace, path, revision) {
   const entry = await readNamespace(namespace, 'stat', {path, revision}).catch((error) => [400, 404, 410].includes(error.status) ? null : Promise.reject(error));
   return entry?.kind === 'file' ? entry : null;

@@ -5,8 +5,10 @@ import {createTable} from './table.js';
 import {undeleteEntry} from './undelete.js';
 
 async function restoreTree(namespace, deletion) {
-  const skippedCount = await undeleteEntry(namespace, deletion);
-  showNotification(`Restored ${deletion.path}${skippedCount ? `, except for entries that are elsewhere or whose names are in use: ${skippedCount}` : ''}.`);
+  const {omittedCount, earlierDeletionCount} = await undeleteEntry(namespace, deletion);
+  const omissions = omittedCount ? `, except for entries of which another version exists: ${omittedCount}` : '';
+  const earlierDeletions = earlierDeletionCount ? ` Entries that were deleted from it earlier stay in this list: ${earlierDeletionCount}.` : '';
+  showNotification(`Restored ${deletion.path}${omissions}.${earlierDeletions}`);
 }
 
 export function createDeletedView({namespace, canEdit}) {

@@ -47,6 +47,7 @@ const (
 	Query_FILTER_REFERENCED_BLOCKS Query_Type = 30
 	Query_LIST_LOST_BLOCKS         Query_Type = 31
 	Query_LIST_LOST_RANGES         Query_Type = 32
+	Query_PLAN_UNDELETION          Query_Type = 33
 )
 
 // Enum value maps for Query_Type.
@@ -75,6 +76,7 @@ var (
 		30: "FILTER_REFERENCED_BLOCKS",
 		31: "LIST_LOST_BLOCKS",
 		32: "LIST_LOST_RANGES",
+		33: "PLAN_UNDELETION",
 	}
 	Query_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -100,6 +102,7 @@ var (
 		"FILTER_REFERENCED_BLOCKS": 30,
 		"LIST_LOST_BLOCKS":         31,
 		"LIST_LOST_RANGES":         32,
+		"PLAN_UNDELETION":          33,
 	}
 )
 
@@ -323,13 +326,15 @@ type Answer struct {
 	BlockUses       []*BlockUse   `protobuf:"bytes,12,rep,name=block_uses,json=blockUses,proto3" json:"block_uses,omitempty"`
 	IsPageCommitted bool          `protobuf:"varint,13,opt,name=is_page_committed,json=isPageCommitted,proto3" json:"is_page_committed,omitempty"`
 	// For OPEN_FILE by a current path: the base revision that a write by that path must state.
-	PathRevision         uint64         `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
-	LastPurgeSeq         uint64         `protobuf:"varint,15,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // For GET_NAMESPACE; see Head.
-	AuditRecords         []*AuditRecord `protobuf:"bytes,16,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
-	FeedPosition         uint64         `protobuf:"varint,17,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`                        // For GET_NAMESPACE; see ShardState.
-	UnclassifiedContents []*Content     `protobuf:"bytes,29,rep,name=unclassified_contents,json=unclassifiedContents,proto3" json:"unclassified_contents,omitempty"` // For PREVIEW_COMMIT; see Databases.
-	LostRanges           []*LostRange   `protobuf:"bytes,30,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
-	NextLostRange        *LostRange     `protobuf:"bytes,31,opt,name=next_lost_range,json=nextLostRange,proto3" json:"next_lost_range,omitempty"` // Only file_id and offset are set.
+	PathRevision         uint64            `protobuf:"varint,14,opt,name=path_revision,json=pathRevision,proto3" json:"path_revision,omitempty"`
+	LastPurgeSeq         uint64            `protobuf:"varint,15,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // For GET_NAMESPACE; see Head.
+	AuditRecords         []*AuditRecord    `protobuf:"bytes,16,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	FeedPosition         uint64            `protobuf:"varint,17,opt,name=feed_position,json=feedPosition,proto3" json:"feed_position,omitempty"`                        // For GET_NAMESPACE; see ShardState.
+	UnclassifiedContents []*Content        `protobuf:"bytes,29,rep,name=unclassified_contents,json=unclassifiedContents,proto3" json:"unclassified_contents,omitempty"` // For PREVIEW_COMMIT; see Databases.
+	LostRanges           []*LostRange      `protobuf:"bytes,30,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
+	NextLostRange        *LostRange        `protobuf:"bytes,31,opt,name=next_lost_range,json=nextLostRange,proto3" json:"next_lost_range,omitempty"` // Only file_id and offset are set.
+	UndeletionSteps      []*UndeletionStep `protobuf:"bytes,32,rep,name=undeletion_steps,json=undeletionSteps,proto3" json:"undeletion_steps,omitempty"`
+	EarlierDeletionCount uint64            `protobuf:"varint,33,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -504,6 +509,81 @@ func (x *Answer) GetNextLostRange() *LostRange {
 	return nil
 }
 
+func (x *Answer) GetUndeletionSteps() []*UndeletionStep {
+	if x != nil {
+		return x.UndeletionSteps
+	}
+	return nil
+}
+
+func (x *Answer) GetEarlierDeletionCount() uint64 {
+	if x != nil {
+		return x.EarlierDeletionCount
+	}
+	return 0
+}
+
+// UndeletionStep is the compact form of api.UndeletionStep. An omitted entry has no operation.
+type UndeletionStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Kind          string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Operation     *Operation             `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeletionStep) Reset() {
+	*x = UndeletionStep{}
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeletionStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeletionStep) ProtoMessage() {}
+
+func (x *UndeletionStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeletionStep.ProtoReflect.Descriptor instead.
+func (*UndeletionStep) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UndeletionStep) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *UndeletionStep) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *UndeletionStep) GetOperation() *Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
 // Membership is a user's role in a namespace.
 type Membership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +599,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +611,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +624,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Membership) GetNamespace() uint64 {
@@ -601,7 +681,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +693,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +706,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Content) GetContentId() []byte {
@@ -665,7 +745,7 @@ type BlockUse struct {
 
 func (x *BlockUse) Reset() {
 	*x = BlockUse{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +757,7 @@ func (x *BlockUse) String() string {
 func (*BlockUse) ProtoMessage() {}
 
 func (x *BlockUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +770,7 @@ func (x *BlockUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockUse.ProtoReflect.Descriptor instead.
 func (*BlockUse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlockUse) GetNamespace() uint64 {
@@ -748,7 +828,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +840,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +853,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LostRange) GetFileId() uint64 {
@@ -808,7 +888,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xc5\a\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xda\a\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -829,7 +909,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
-	"\x06offset\x18\x1e \x01(\x04R\x06offset\"\xc0\x03\n" +
+	"\x06offset\x18\x1e \x01(\x04R\x06offset\"\xd5\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -855,7 +935,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x12LIST_AUDIT_RECORDS\x10\x13\x12\x1c\n" +
 	"\x18FILTER_REFERENCED_BLOCKS\x10\x1e\x12\x14\n" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
-	"\x10LIST_LOST_RANGES\x10 \"\xc6\a\n" +
+	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
+	"\x0fPLAN_UNDELETION\x10!\"\xcb\b\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -879,7 +960,13 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x15unclassified_contents\x18\x1d \x03(\v2\x1b.tessera.journal.v1.ContentR\x14unclassifiedContents\x12>\n" +
 	"\vlost_ranges\x18\x1e \x03(\v2\x1d.tessera.journal.v1.LostRangeR\n" +
 	"lostRanges\x12E\n" +
-	"\x0fnext_lost_range\x18\x1f \x01(\v2\x1d.tessera.journal.v1.LostRangeR\rnextLostRange\"\xb9\x01\n" +
+	"\x0fnext_lost_range\x18\x1f \x01(\v2\x1d.tessera.journal.v1.LostRangeR\rnextLostRange\x12M\n" +
+	"\x10undeletion_steps\x18  \x03(\v2\".tessera.journal.v1.UndeletionStepR\x0fundeletionSteps\x124\n" +
+	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\"u\n" +
+	"\x0eUndeletionStep\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12;\n" +
+	"\toperation\x18\x03 \x01(\v2\x1d.tessera.journal.v1.OperationR\toperation\"\xb9\x01\n" +
 	"\n" +
 	"Membership\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
@@ -919,43 +1006,47 @@ func file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_journal_journalpb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_journal_journalpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_metadata_journal_journalpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
-	(Query_Type)(0),      // 0: tessera.journal.v1.Query.Type
-	(*Query)(nil),        // 1: tessera.journal.v1.Query
-	(*Answer)(nil),       // 2: tessera.journal.v1.Answer
-	(*Membership)(nil),   // 3: tessera.journal.v1.Membership
-	(*Content)(nil),      // 4: tessera.journal.v1.Content
-	(*BlockUse)(nil),     // 5: tessera.journal.v1.BlockUse
-	(*LostRange)(nil),    // 6: tessera.journal.v1.LostRange
-	(*Command)(nil),      // 7: tessera.journal.v1.Command
-	(*Refusal)(nil),      // 8: tessera.journal.v1.Refusal
-	(*Lock)(nil),         // 9: tessera.journal.v1.Lock
-	(*Result)(nil),       // 10: tessera.journal.v1.Result
-	(*AuditRecord)(nil),  // 11: tessera.journal.v1.AuditRecord
-	(*Join)(nil),         // 12: tessera.journal.v1.Join
-	(*PagedContent)(nil), // 13: tessera.journal.v1.PagedContent
+	(Query_Type)(0),        // 0: tessera.journal.v1.Query.Type
+	(*Query)(nil),          // 1: tessera.journal.v1.Query
+	(*Answer)(nil),         // 2: tessera.journal.v1.Answer
+	(*UndeletionStep)(nil), // 3: tessera.journal.v1.UndeletionStep
+	(*Membership)(nil),     // 4: tessera.journal.v1.Membership
+	(*Content)(nil),        // 5: tessera.journal.v1.Content
+	(*BlockUse)(nil),       // 6: tessera.journal.v1.BlockUse
+	(*LostRange)(nil),      // 7: tessera.journal.v1.LostRange
+	(*Command)(nil),        // 8: tessera.journal.v1.Command
+	(*Refusal)(nil),        // 9: tessera.journal.v1.Refusal
+	(*Lock)(nil),           // 10: tessera.journal.v1.Lock
+	(*Result)(nil),         // 11: tessera.journal.v1.Result
+	(*AuditRecord)(nil),    // 12: tessera.journal.v1.AuditRecord
+	(*Operation)(nil),      // 13: tessera.journal.v1.Operation
+	(*Join)(nil),           // 14: tessera.journal.v1.Join
+	(*PagedContent)(nil),   // 15: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
-	7,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
-	8,  // 2: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	3,  // 3: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	4,  // 4: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	9,  // 5: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	10, // 6: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	5,  // 7: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	11, // 8: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	4,  // 9: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	6,  // 10: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	6,  // 11: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	12, // 12: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	13, // 13: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
+	9,  // 2: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	4,  // 3: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	5,  // 4: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	10, // 5: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	11, // 6: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	6,  // 7: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	12, // 8: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	5,  // 9: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	7,  // 10: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	7,  // 11: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	3,  // 12: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	13, // 13: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	14, // 14: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	15, // 15: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -971,7 +1062,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_journal_journalpb_query_proto_rawDesc), len(file_internal_metadata_journal_journalpb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

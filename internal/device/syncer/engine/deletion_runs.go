@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// maxDeletionRunLength bounds the wait of a deletion for later ones, in multiples of RemovalDelay.
+const maxDeletionRunLength = 100
+
+// deletionRun is a sequence of local deletions in one top-level directory, with no creation between them. They share
+// one delay, so that a slow recursive deletion becomes one operation, which an undeletion reverses whole.
+type deletionRun struct {
+	// nodes are in the order of their deletion. A node may exist again.
+	nodes []*tree.Node
+}
+
+// getTopLevelNode returns the child of the root directory that is, or has, node on side.
+func getTopLevelNode(node *tree.Node, side tree.Side) *tree.Node {
+	for parent := node.GetEntry(side).Parent; parent.ID != tree.RootID && parent.GetEntry(side) != nil; parent = parent.GetEntry(side).Parent {
+		node = parent
+	}
+	return node
+}
+
+// extendRun adds node, which is deleted locally.
+func (r *removalState) extendRun(node *tree.Node) {
+	root := getTopLevelNode(node, tree.Remote)
+	run := r.openRuns[root]
+	if run == nil || r.getLastDeletionTime(run).IsZero() {
+		run = &deletionRun{}
+	}
+	run.nodes = append(run.nodes, node)
+	r.openRuns[root], r.runByNode[node] = run, run
+}
+
+// getLastDeletionTime returns the zero time if run has no pending deletion.
+func (r *removalState) getLastDeletionTime(run *deletionRun) time.Time {
+	for ; len(run.nodes) > 0; run.nodes = run.nodes[:len(run.nodes)-1] {
+		if last := run.nodes[len(run.nodes)-1]; last.IsDeletedLocally() && r.runByNode[last] == run {
+			return r.startTimes[last]
+		}
+	}
+	return time.Time{}
+}
+
+// getEndTime returns the time at which the removal of node has waited for delay.
+func (r *removalState) getEndTime(node *tree.Node, delay time.Duration) time.Time {
+	startTime := r.startTimes[node]
+	if run := r.runByNode[node]; run != nil && node.IsDeletedLocally() {
+		delay += max(0, min(r.getLastDeletionTime(run).Sub(startTime), maxDeletionRunLength*delay))
+	}
+	return startTime.Add(delay)
+}
