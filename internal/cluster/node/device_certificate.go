@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -24,6 +25,7 @@ type deviceCertificate struct {
 	certificatePath, keyPath string
 	current                  atomic.Pointer[tls.Certificate]
 	isReloadFailing          atomic.Bool
+	hasLoadedFiles           bool
 }
 
 func newDeviceCertificate(config *Config, credentials *pki.Credentials) *deviceCertificate {
@@ -36,10 +38,17 @@ func (c *deviceCertificate) reload() error {
 	if c.certificatePath == "" {
 		return nil
 	}
-	certificate, err := tls.LoadX509KeyPair(c.certificatePath, c.keyPath)
+	chainPEM, chainError := os.ReadFile(c.certificatePath)
+	keyPEM, keyError := os.ReadFile(c.keyPath)
+	certificate, err := tls.X509KeyPair(chainPEM, keyPEM)
+	// The first pair has no alternative. If it is unusable, the next reload reports that.
+	if err = cmp.Or(chainError, keyError, err); err == nil && c.hasLoadedFiles {
+		err = checkRenewal(c.current.Load(), &certificate, chainPEM, time.Now())
+	}
 	if err != nil {
 		return fmt.Errorf("load --http-certificate and --http-key: %w", err)
 	}
+	c.hasLoadedFiles = true
 	c.current.Store(&certificate)
 	return nil
 }
@@ -72,9 +81,12 @@ func (c *deviceCertificate) registerMetrics(registry prometheus.Registerer) {
 	registry.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tessera_gateway_certificate_expiry_timestamp_seconds", Help: "Unix time at which the HTTPS certificate expires.",
-		}, func() float64 { return float64(c.current.Load().Leaf.NotAfter.Unix()) }),
+		}, func() float64 {
+			chain := parseRequiredChain(c.current.Load())
+			return float64(min(chain[0].NotAfter.Unix(), chain[len(chain)-1].NotAfter.Unix()))
+		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "tessera_gateway_certificate_reload_failing", Help: "1 if --http-certificate and --http-key are unreadable or do not match.",
+			Name: "tessera_gateway_certificate_reload_failing", Help: "1 if --http-certificate and --http-key are unreadable, invalid or do not match.",
 		}, func() float64 {
 			if c.isReloadFailing.Load() {
 				return 1
