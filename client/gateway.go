@@ -58,5 +58,14 @@ func (g *gateway) wrapError(err error) error {
 	if err == nil || api.GetCode(err) != "" {
 		return err
 	}
-	return fmt.Errorf("gateway %s: %w", g.baseURL, err)
+	return gatewayError{g.baseURL.String(), err}
 }
+
+// gatewayError is a failure to get a response from the gateway at baseURL.
+type gatewayError struct {
+	baseURL string
+	cause   error
+}
+
+func (e gatewayError) Error() string { return fmt.Sprintf("gateway %s: %v", e.baseURL, e.cause) }
+func (e gatewayError) Unwrap() error { return e.cause }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -103,7 +104,8 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 	}
 	var deadline time.Time
 	isOutcomeUnknown := false
-	for index, overloadCount, untrustedCount := 0, 0, 0; ; index++ {
+	certificateErrors := map[string]error{}
+	for index, overloadCount := 0, 0; ; index++ {
 		current := &attempt{client: c, call: &call, index: index}
 		queueTime := time.Now()
 		err := c.scheduleAttempt(ctx, &call, func(scheduled *flow.Request) error {
@@ -113,7 +115,7 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
-		if err == nil || ctx.Err() != nil || !c.shouldRetry(err, &untrustedCount) {
+		if err == nil || ctx.Err() != nil || !c.shouldRetry(err, certificateErrors) {
 			return err
 		}
 		if current.gateway != nil && current.gateway.isAtFault(err, index) {
@@ -138,7 +140,12 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		} else if call.isBulk() && api.GetCode(err) == "" && current.sendCount.Load() > 0 && !errors.Is(err, errUnresponsive) {
 			deadline = deadline.Add(time.Since(queueTime)) // The attempt was moving bytes, or waiting for others that were.
 		}
-		if !current.waitForRetry(ctx, deadline) {
+		if !current.waitForRetry(ctx, deadline.Add(call.getRetryExtension(err))) {
+			for _, certificateError := range certificateErrors {
+				if !isUntrusted(err) {
+					err = fmt.Errorf("%w; %w", err, certificateError)
+				}
+			}
 			if ctx.Err() != nil {
 				return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
 			}
@@ -219,13 +226,16 @@ func (c *Client) readProblem(response *http.Response, bodySize int) *api.Problem
 	return problem
 }
 
-// shouldRetry tolerates fewer untrusted certificates than there are gateways, so that a wrong CA fails without a delay.
-func (c *Client) shouldRetry(err error, untrustedCount *int) bool {
+// shouldRetry tolerates untrusted certificates until every gateway has shown one, so that a wrong CA fails without a delay.
+// certificateErrors holds, by URL, the gateways whose last failure was such a certificate.
+func (c *Client) shouldRetry(err error, certificateErrors map[string]error) bool {
+	failure, hasGateway := errors.AsType[gatewayError](err)
 	if !isUntrusted(err) {
+		delete(certificateErrors, failure.baseURL)
 		return isRetryable(err)
 	}
-	*untrustedCount++
-	return *untrustedCount < len(*c.baseURLs.Load())
+	certificateErrors[failure.baseURL] = err
+	return hasGateway && slices.ContainsFunc(*c.baseURLs.Load(), func(baseURL *url.URL) bool { return certificateErrors[baseURL.String()] == nil })
 }
 
 func isRetryable(err error) bool {

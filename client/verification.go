@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"net/http"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -11,7 +13,7 @@ import (
 const minVerificationRate = 2 << 20
 
 // addVerificationTime allows for the gateway's verification of the claims without an upload token, and of
-// pageCount pages. It sends nothing meanwhile, and a retry starts that work again.
+// pageCount pages. It sends nothing meanwhile.
 func (r *request) addVerificationTime(claims []api.BlockClaim, pageCount int) {
 	byteCount := int64(pageCount) * block.PageLength * batchSize
 	for _, claim := range claims {
@@ -20,4 +22,13 @@ func (r *request) addVerificationTime(claims []api.BlockClaim, pageCount int) {
 		}
 	}
 	r.verificationTime += time.Duration(byteCount/minVerificationRate) * time.Second
+}
+
+// getRetryExtension returns how much longer r is retried after err. After the timeout of a proxy, the gateway continues the verification.
+func (r *request) getRetryExtension(err error) time.Duration {
+	const statusCloudflareTimeout = 524
+	if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Status == http.StatusGatewayTimeout || problem.Status == statusCloudflareTimeout) {
+		return r.verificationTime
+	}
+	return 0
 }

@@ -41,7 +41,7 @@ type WatchHandler struct {
 // Watch delivers every entry after cursors exactly once, in journal order,
 // switching gateways as needed and retrying without a time limit. It returns
 // when ctx ends, the handler fails, the server refuses a cursor or the token, or
-// a certificate is untrusted and every other gateway has failed too.
+// the certificate of every gateway is untrusted.
 func (c *Client) Watch(ctx context.Context, cursors []api.Cursor, handler WatchHandler) error {
 	if len(cursors) == 0 {
 		return api.NewProblem(api.CodeInvalidRequest, "the watch has no cursor")
@@ -166,7 +166,8 @@ func (w *Watcher) takeAll() []*subscription {
 // Run delivers entries, and returns in the same cases as Watch. After it has returned, it may be called again.
 func (w *Watcher) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, w.wake)()
-	for failureCount, untrustedCount := 0, 0; ctx.Err() == nil; {
+	certificateErrors := map[string]error{}
+	for failureCount := 0; ctx.Err() == nil; {
 		if len(w.takeAll()) == 0 {
 			<-w.signal
 			continue
@@ -182,16 +183,19 @@ func (w *Watcher) Run(ctx context.Context) error {
 			return permanent.error
 		}
 		if time.Since(startTime) > 2*heartbeatTimeout {
-			failureCount, untrustedCount = 0, 0
+			failureCount = 0
+			clear(certificateErrors)
 		}
 		if err == nil || ctx.Err() != nil {
 			continue
 		}
-		if !w.client.shouldRetry(err, &untrustedCount) {
+		if target != nil {
+			err = target.wrapError(err)
+		}
+		if !w.client.shouldRetry(err, certificateErrors) {
 			return err
 		}
 		if target != nil {
-			err = target.wrapError(err)
 			w.client.avoidGateway(target, err)
 		}
 		w.reportConnection(err)
