@@ -12,4 +12,4 @@ for its record. The creation of a namespace is recorded.
 
 **Tests.** `TestRetryReturnsItsResultAfterTheStateChanged`.
 
-**Cost.** One more round trip for such refusals. The retry of a link that has ended since returns its ID and token, but not necessarily its file and expiry.
+**Cost.** One more round trip for such refusals. The retry of a link that has ended since lacked its file and expiry until [M27](M27-retry-of-revoked-link.md).

@@ -62,10 +62,15 @@ func (c *Client) CreateShareLink(ctx context.Context, actor Identity, request Sh
 	if isRetry := receipt.Salt != salt; !isRetry {
 		return link, token, nil
 	}
-	link.Path = cmp.Or(link.Path, sent.Path)
-	stored, err := c.queryShareLinks(ctx, &ShareLink{Namespace: link.Namespace, Id: link.Id})
-	if len(stored) > 0 { // Otherwise the link has ended, and its token opens nothing.
-		link.FileId, link.Path, link.LifetimeMs = stored[0].FileId, stored[0].Path, stored[0].LifetimeMs
+	original := receipt.ShareLink
+	if original == nil { // The receipt is older than version 3.
+		var stored []*ShareLink
+		if stored, err = c.queryShareLinks(ctx, &ShareLink{Namespace: link.Namespace, Id: link.Id}); len(stored) == 0 {
+			link.Path = cmp.Or(link.Path, sent.Path)
+			return link, token, err
+		}
+		original = stored[0]
 	}
-	return link, token, err
+	link.FileId, link.Path, link.LifetimeMs = original.FileId, original.Path, original.LifetimeMs
+	return link, token, nil
 }

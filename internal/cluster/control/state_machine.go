@@ -143,7 +143,12 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 			return err
 		}
 	}
-	accountVersion, err := accounts.ApplyCommand(batch, m.state.accountVersion, &command)
+	accountBatch := &kv.UndoBatch{ReadWriter: batch}
+	accountVersion, err := accounts.ApplyCommand(accountBatch, m.state.accountVersion, &command)
+	if err != nil && command.FormatVersion >= 3 {
+		accountBatch.UndoWrites()
+		return err
+	}
 	if accountVersion != m.state.accountVersion {
 		next := *m.state
 		next.accountVersion = accountVersion
@@ -156,6 +161,9 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 	receipt := &controlpb.Receipt{UnixMs: command.UnixMs, RequestDigest: command.RequestDigest, Salt: command.Salt}
 	if reservation := command.ReserveNamespace; reservation != nil {
 		receipt.NamespaceIdOffset = accounts.ReadNamespaceIDOffset(batch, reservation.Namespace)
+	}
+	if link := command.CreateShareLink; link != nil && command.FormatVersion >= 3 {
+		receipt.ShareLink = &controlpb.ShareLink{FileId: link.FileId, Path: link.Path, LifetimeMs: link.LifetimeMs}
 	}
 	if command.RequestId != "" {
 		records.Write(batch, prefixRequest+command.RequestId, receipt)

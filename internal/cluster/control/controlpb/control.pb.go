@@ -2110,8 +2110,10 @@ type Receipt struct {
 	Salt string `protobuf:"bytes,3,opt,name=salt,proto3" json:"salt,omitempty"`
 	// The id_offset of the first reservation of the command's namespace.
 	NamespaceIdOffset uint64 `protobuf:"varint,4,opt,name=namespace_id_offset,json=namespaceIdOffset,proto3" json:"namespace_id_offset,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The file_id, path and lifetime_ms of the link that a command of version 3 created.
+	ShareLink     *ShareLink `protobuf:"bytes,5,opt,name=share_link,json=shareLink,proto3" json:"share_link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -2170,6 +2172,13 @@ func (x *Receipt) GetNamespaceIdOffset() uint64 {
 		return x.NamespaceIdOffset
 	}
 	return 0
+}
+
+func (x *Receipt) GetShareLink() *ShareLink {
+	if x != nil {
+		return x.ShareLink
+	}
+	return nil
 }
 
 type Empty struct {
@@ -4360,12 +4369,14 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"DailyUsage\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\x03R\x03day\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x8d\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc8\x01\n" +
 	"\aReceipt\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\tR\rrequestDigest\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\tR\x04salt\x12.\n" +
-	"\x13namespace_id_offset\x18\x04 \x01(\x04R\x11namespaceIdOffset\"\a\n" +
+	"\x13namespace_id_offset\x18\x04 \x01(\x04R\x11namespaceIdOffset\x129\n" +
+	"\n" +
+	"share_link\x18\x05 \x01(\v2\x1a.tessera.control.ShareLinkR\tshareLink\"\a\n" +
 	"\x05Empty\"\xba\x01\n" +
 	"\bPosition\x12\x1d\n" +
 	"\n" +
@@ -4646,39 +4657,40 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	8,  // 25: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
 	53, // 26: tessera.control.Command.start_job:type_name -> tessera.control.Job
 	53, // 27: tessera.control.Command.update_job:type_name -> tessera.control.Job
-	7,  // 28: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	16, // 29: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	28, // 30: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	49, // 31: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
-	32, // 32: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	5,  // 33: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	24, // 34: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	27, // 35: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	27, // 36: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	50, // 37: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	40, // 38: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	41, // 39: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	42, // 40: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	23, // 41: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	33, // 42: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	38, // 43: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	39, // 44: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
-	31, // 45: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
-	23, // 46: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	54, // 47: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
-	55, // 48: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	18, // 49: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	2,  // 50: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	51, // 51: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	18, // 52: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	45, // 53: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	52, // 54: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	35, // 55: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	13, // 28: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
+	7,  // 29: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	16, // 30: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	28, // 31: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
+	49, // 32: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	32, // 33: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	5,  // 34: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	24, // 35: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	27, // 36: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	27, // 37: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	50, // 38: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	40, // 39: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	41, // 40: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	42, // 41: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	23, // 42: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	33, // 43: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	38, // 44: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	39, // 45: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	31, // 46: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
+	23, // 47: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
+	54, // 48: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	55, // 49: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	18, // 50: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	2,  // 51: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	51, // 52: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	18, // 53: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	45, // 54: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	52, // 55: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	35, // 56: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
