@@ -13,5 +13,14 @@ path limit.
 
 **Tests.** `TestOldPathsCountAgainstTheSizeOfACommit` and `TestOversizedEntryOfVersion1IsReadable`.
 
-**Cost.** An apply rule of version 2. Version 1 entries must replay as they did, so a log that already holds the fatal entry still needs enough memory to apply
-it, and a stored entry above 128 MiB is not rewritten.
+**Cost.** An apply rule of version 2.
+
+## A log that already holds the entry
+
+**Symptom.** Version 1 entries replay as they did, so the upgraded nodes ran out of memory too.
+
+**Fix.** Once the old paths of a version 1 commit exceed 128 MiB, its replay drops those that a read would omit. Its verdict and every answer are unchanged.
+
+**Test.** `TestReplayOfVersion1StoresNoOversizedOldPaths`.
+
+**Cost.** If version 1 had the memory to apply that entry on only some replicas, their stored entries differ. The comparison of replicas then replaces the minority.

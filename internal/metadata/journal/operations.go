@@ -112,6 +112,8 @@ func (t *transaction) moveEntry(step *operation, target *entry) *refusal {
 	t.finishRevision(target, api.ChangeMove).OldPath = oldPath
 	if !t.isVersion1 {
 		t.changeBytes += (&wire.Change{OldPath: oldPath}).SizeVT()
+	} else if t.oldPathBytes += len(oldPath); t.oldPathBytes > maxVersion1OldPathBytes {
+		omitLongOldPaths(&wire.JournalEntry{Changes: t.changes})
 	}
 	return nil
 }

@@ -186,6 +186,9 @@ func (v *view) readJournal(query *journalpb.Query, answer *journalpb.Answer) *re
 // old paths against MaxEntryBytes, so it may have stored entries that no message can hold.
 const maxVersion1EntryBytes = 4 * MaxEntryBytes
 
+// maxVersion1OldPathBytes bounds the memory of a replayed commit of version 1. Beyond it, the commit does not store the old paths that reads omit.
+const maxVersion1OldPathBytes = 128 << 20
+
 // omitLongOldPaths removes the old paths that exceed the path limits, in place. Devices apply moves by file ID.
 func omitLongOldPaths(journalEntry *wire.JournalEntry) {
 	for _, change := range journalEntry.Changes {

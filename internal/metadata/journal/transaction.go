@@ -22,6 +22,8 @@ type transaction struct {
 	// changes become the journal entry with the next seq.
 	changes     []*wire.Change
 	changeBytes int
+	// oldPathBytes is counted only for version 1, whose changeBytes exclude it.
+	oldPathBytes int
 	// changedDirectories may hold duplicates. Their subtree seqs are written
 	// last, so that operations compare bases with the state before the commit.
 	changedDirectories []*node
