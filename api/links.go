@@ -71,10 +71,12 @@ type ShareLinkList struct {
 
 // SharedFile is what a link reveals about an entry.
 type SharedFile struct {
-	Name string    `json:"name"`
-	Kind Kind      `json:"kind"`
-	Size int64     `json:"size"`
-	Time time.Time `json:"time,omitzero"`
+	// FileID lets later requests find the entry after a move within the link.
+	FileID FileID    `json:"file_id"`
+	Name   string    `json:"name"`
+	Kind   Kind      `json:"kind"`
+	Size   int64     `json:"size"`
+	Time   time.Time `json:"time,omitzero"`
 }
 
 // SharedListing is the reply to GET /v1/shared/{token}.

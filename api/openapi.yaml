@@ -685,6 +685,10 @@ paths:
         ID, a 64-bit seq and a JournalEntry of wire/wire.proto.
       parameters:
         - $ref: "#/components/parameters/cursor"
+        - name: Last-Event-ID
+          in: header
+          description: "The `id` of the last event from the same URL, after which the stream resumes. It gives 400 with more than 64 cursors."
+          schema: {type: string}
       responses:
         "200":
           description: OK
@@ -879,7 +883,9 @@ paths:
       tags: [Accounts]
       summary: Revoke a device
       description: >-
-        For that user and administrators. The device's watch streams end.
+        For that user and administrators. The device's watch streams end. Unless the device revokes itself, this also
+        revokes the share links and the same user's devices that it created or invited, directly or through others,
+        except the caller and what that created. 409 means that no administrator would keep a device, and changes nothing.
         503 can mean that the revocation is stored but not confirmed; see docs/operators/guarantees.md.
       responses:
         "204":
@@ -887,6 +893,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
   /v1/users/{user}/invitations:
     parameters:
@@ -1064,10 +1071,11 @@ paths:
       operationId: readSharedListing
       tags: [Share links]
       summary: Describe a shared file or list a shared directory
-      description: "`path` is relative to the shared directory."
+      description: "`path` is relative to the shared directory. A conflict copy beside its original is not listed."
       security: []
       parameters:
         - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/shared_file_id"
         - $ref: "#/components/parameters/page_token"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1090,6 +1098,7 @@ paths:
       security: []
       parameters:
         - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/shared_file_id"
         - $ref: "#/components/parameters/preview"
         - $ref: "#/components/parameters/range"
         - $ref: "#/components/parameters/if_range"
@@ -1469,6 +1478,11 @@ components:
       in: query
       description: "Takes precedence over `path`."
       schema: {$ref: "#/components/schemas/FileID"}
+    shared_file_id:
+      name: file_id
+      in: query
+      description: "Selects the entry if nothing is at `path`, as after a rename. It must be beneath the shared directory."
+      schema: {$ref: "#/components/schemas/FileID"}
     conflict_of:
       name: conflict_of
       in: query
@@ -1544,7 +1558,7 @@ components:
     if_match:
       name: If-Match
       in: header
-      description: The expected revision in double quotes.
+      description: The expected revision in double quotes, or a list of them.
       schema: {type: string}
     if_none_match:
       name: If-None-Match
@@ -2570,8 +2584,9 @@ components:
     SharedFile:
       description: What a link reveals about an entry.
       type: object
-      required: [name, kind, size]
+      required: [file_id, name, kind, size]
       properties:
+        file_id: {$ref: "#/components/schemas/FileID"}
         name: {type: string}
         kind: {$ref: "#/components/schemas/Kind"}
         size: {type: integer, format: int64}

@@ -9,4 +9,12 @@
   header.
 - **Test:** `TestSharedMediaContinuesAfterASave`.
 - **Cost:** One request for each seek.
-- **Remaining:** A rename within a shared directory still ends playback, and visitors still see conflict copies, as part of the directory's content.
+
+## Renames and conflict copies
+
+- **Symptom:** A rename within a shared directory still ended playback, and visitors saw conflict copies.
+- **Fix:** A link reveals each entry's file ID. The page sends it along, and the gateway uses it if nothing is at the path and the file is still beneath the link.
+  Listings omit a conflict copy whose original is in the same directory. One that is the only version stays listed.
+- **Rejected:** Selecting by file ID alone, which loses a file that is saved by deleting and creating it.
+- **Test:** `TestSharedMediaContinuesAfterARename`, `TestShareLinkAfterChanges`.
+- **Cost:** A page of a shared listing may be shorter than its limit. An omitted copy can still be read by its name.

@@ -15,8 +15,8 @@ import (
 )
 
 func init() {
-	registerSharedRead("", linkEndpoints.readSharedListing, "path", "page_token", "limit")
-	registerSharedRead("/content", linkEndpoints.getSharedFile, "path", "preview")
+	registerSharedRead("", linkEndpoints.readSharedListing, "path", "file_id", "page_token", "limit")
+	registerSharedRead("/content", linkEndpoints.getSharedFile, "path", "file_id", "preview")
 }
 
 // sharedCall is an anonymous read through a share link. Its scope is that of the link's creator.
@@ -68,17 +68,27 @@ func (h *Handler) checkFileIsShared(ctx context.Context, call *call, fileID api.
 	if err != nil || target.FileID == fileID {
 		return err
 	}
-	file, err := h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: fileID, Seq: namespace.Seq})
-	if err == nil && target.FileID != api.RootID && !strings.HasPrefix(file.Path, target.Path+"/") {
-		return accounts.ErrInvalidShareLink
-	}
+	_, err = h.statDescendant(ctx, call, target, shard.Selector{FileID: fileID, Seq: namespace.Seq})
 	return err
+}
+
+// statDescendant fails unless the selected entry is beneath target, which is as of the same seq.
+func (h *Handler) statDescendant(ctx context.Context, call *call, target api.FileInfo, selector shard.Selector) (api.FileInfo, error) {
+	file, err := h.shards.StatFile(ctx, call.scope, selector)
+	if err == nil && target.FileID != api.RootID && !strings.HasPrefix(file.Path, target.Path+"/") {
+		return api.FileInfo{}, accounts.ErrInvalidShareLink
+	}
+	return file, err
 }
 
 // resolveSharedCall reads at one seq, so that a concurrent move cannot put another entry at the link's path.
 func (h *Handler) resolveSharedCall(ctx context.Context, call *call) (*sharedCall, error) {
 	relativePath := call.query.Get("path")
 	if err := api.ValidatePath(relativePath); relativePath != "" && err != nil {
+		return nil, err
+	}
+	fileID, err := call.getUintParameter("file_id")
+	if err != nil {
 		return nil, err
 	}
 	link, namespace, err := h.authorizeShareLink(ctx, call)
@@ -88,8 +98,11 @@ func (h *Handler) resolveSharedCall(ctx context.Context, call *call) (*sharedCal
 	shared := &sharedCall{call: call, link: convertShareLink(link), seq: namespace.Seq}
 	shared.file, err = h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: shared.link.FileID, Seq: shared.seq})
 	shared.linkName = path.Base(cmp.Or(shared.file.Path, namespace.Name))
-	if err == nil && relativePath != "" {
-		shared.file, err = h.shards.StatFile(ctx, call.scope, shard.Selector{Path: path.Join(shared.file.Path, relativePath), Seq: shared.seq})
+	if target := shared.file; err == nil && relativePath != "" {
+		shared.file, err = h.shards.StatFile(ctx, call.scope, shard.Selector{Path: path.Join(target.Path, relativePath), Seq: shared.seq})
+		if api.GetCode(err) == api.CodeNotFound && fileID != 0 {
+			shared.file, err = h.statDescendant(ctx, call, target, shard.Selector{FileID: api.FileID(fileID), Seq: shared.seq})
+		}
 	}
 	return shared, err
 }
@@ -121,11 +134,32 @@ func (h linkEndpoints) readSharedListing(ctx context.Context, call *sharedCall) 
 	pageToken = shard.ReplacePageTokenSeq(pageToken, call.seq)
 	listing, err := h.shards.ListChildren(ctx, call.scope,
 		shard.Selector{FileID: call.file.FileID, Seq: call.seq}, shard.Pagination{Token: pageToken, Limit: limit})
-	for _, child := range listing.Files {
-		result.Children = append(result.Children, convertSharedFile(child))
+	if err == nil {
+		result.Children, err = h.selectListedChildren(ctx, call, listing.Files)
 	}
 	result.NextPageToken = h.signPageToken(call, listing.NextPageToken)
 	return call.writeResult(result, err)
+}
+
+// selectListedChildren omits each unresolved conflict copy whose original is in the same directory.
+func (h linkEndpoints) selectListedChildren(ctx context.Context, call *sharedCall, children []api.FileInfo) ([]api.SharedFile, error) {
+	listed, isChild := []api.SharedFile{}, map[api.FileID]bool{0: false}
+	for _, child := range children {
+		isChild[child.FileID] = true
+	}
+	for _, child := range children {
+		if _, isKnown := isChild[child.ConflictOf]; !isKnown {
+			original, err := h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: child.ConflictOf, Seq: call.seq})
+			if code := api.GetCode(err); err != nil && code != api.CodeNotFound && code != api.CodePurged {
+				return nil, err
+			}
+			isChild[child.ConflictOf] = original.ParentID == call.file.FileID
+		}
+		if child.ConflictOf == child.FileID || !isChild[child.ConflictOf] {
+			listed = append(listed, convertSharedFile(child))
+		}
+	}
+	return listed, nil
 }
 
 // signPageToken prefixes a non-empty pageToken with a MAC. A page token selects a seq, and a link
@@ -139,5 +173,5 @@ func (h linkEndpoints) signPageToken(call *sharedCall, pageToken string) string 
 
 func convertSharedFile(file api.FileInfo) api.SharedFile {
 	_, name := path.Split(file.Path)
-	return api.SharedFile{Name: name, Kind: file.Kind, Size: file.Size, Time: file.Time}
+	return api.SharedFile{FileID: file.FileID, Name: name, Kind: file.Kind, Size: file.Size, Time: file.Time}
 }

@@ -35,17 +35,16 @@ export function createLinksView({namespace}) {
   return {content: [table.element], refresh: table.refresh};
 }
 
-/** Reloads player at its position when file has been saved again. A link serves only the current revision, whose offsets differ. */
-function followRevisions(player, file, listingURL, formatPreviewURL) {
+/** Reloads player at its position when file has been saved again or renamed. A link serves only the current revision, whose offsets differ. */
+function followRevisions(player, file, formatListingURL, formatPreviewURL) {
   let position = 0;
-  let loadedTime = file.time;
   async function reloadIfChanged({type}) {
     if (type === 'seeking' || type === 'waiting') position = player.currentTime; // A failed read may skip to the end.
-    const current = await sendRequest('GET', listingURL).catch((error) => {
+    const current = await sendRequest('GET', formatListingURL(file)).catch((error) => {
       if (error.status === 404 && type === 'error') dispatchEvent(new Event('route-invalidated'));
     });
-    if (!current || current.file.time === loadedTime) return;
-    loadedTime = current.file.time;
+    if (!current || current.file.time === file.time) return;
+    file = current.file;
     container.replaceChildren(player); // An error has replaced it with a message.
     player.autoplay = !player.paused;
     player.src = formatPreviewURL(current.file);
@@ -71,12 +70,12 @@ export async function createSharedPage([token, ...names]) {
     createBrand(), createHeading(file.name || name), createHint(`Shared read-only until ${formatTime(expires_at)}`), path && createBreadcrumbs(rootRoute, name, path));
   if (file.kind === 'file') {
     // The fragment keeps the media cache from serving parts of an earlier revision.
-    const formatPreviewURL = ({time}) => `${formatURL(`${url}/content`, {path, preview: true})}#${time}`;
+    const formatPreviewURL = ({file_id, time}) => `${formatURL(`${url}/content`, {path, file_id, preview: true})}#${time}`;
     page.append(
       createElement('div.card', {}, createPreview(file.name, file.size, formatPreviewURL(file))),
-      createRow(createElement('a.button.primary', {href: formatURL(`${url}/content`, {path}), download: file.name}, `Download (${formatSize(file.size)})`)));
+      createRow(createElement('a.button.primary', {href: formatURL(`${url}/content`, {path, file_id: file.file_id}), download: file.name}, `Download (${formatSize(file.size)})`)));
     const player = page.querySelector('audio, video');
-    if (player) followRevisions(player, file, formatURL(url, {path}), formatPreviewURL);
+    if (player) followRevisions(player, file, ({file_id}) => formatURL(url, {path, file_id}), formatPreviewURL);
     return page;
   }
   const readPage = (paging) => sendRequest('GET', formatURL(url, {path, ...paging})).then((listing) => ({...listing, files: listing.children}));
