@@ -6,9 +6,10 @@
 
 **Cause.** An empty value was taken for an absent one, and a weak tag for a malformed one.
 
-**Fix.** Both get 412. A write with a list still gets 400 and changes nothing: a commit has one base, and choosing it from the current state would give a retry
-another request digest.
+**Fix.** Both get 412. A write with a list, which also got 400, passes all its revisions to the shard (`Operation.other_base_revisions`, version 3).
 
-**Tests.** `TestStandardRequestHeadersAreEvaluated`.
+**Rejected.** Choosing the base from the current state in the gateway, which would give a retry another request digest.
+
+**Tests.** `TestStandardRequestHeadersAreEvaluated`, `TestWriteEvaluatesAnIfMatchList`.
 
 **Cost.** None.

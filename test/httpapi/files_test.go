@@ -58,7 +58,7 @@ func testConditions(_ *testing.T, owner *device) {
 		owner.send(method, file, nil).requireProblem(428, "precondition_required")
 		owner.send(method, file, nil, "If-Match", "*").requireProblem(428, "precondition_required")
 		owner.send(method, file, nil, "If-None-Match", `"1"`).requireProblem(428, "precondition_required")
-		owner.send(method, file, nil, "If-Match", `"1", "2"`).requireProblem(400, "invalid_request")
+		owner.send(method, file, nil, "If-Match", `"1" "2"`).requireProblem(400, "invalid_request")
 	}
 	owner.requireHeadSeq(prefix, 2)
 }

@@ -71,6 +71,8 @@ type pinRound struct {
 	ctx     context.Context
 	request Request
 	tasks   errgroup.Group
+	// pinBlocks is chain.Client.Pin.
+	pinBlocks func(context.Context, []block.Ref, chain.PinMode) (chain.PinResult, error)
 
 	// queuedRefs is indexed by chain.PinMode.
 	queuedRefs [chain.PinAndScrub + 1]block.List
@@ -80,6 +82,8 @@ type pinRound struct {
 	hasSources bool
 	// isRenewal is set if an earlier round of the same attempt has verified the copies.
 	isRenewal bool
+	// verifiedBatches is that of verificationProgress.
+	verifiedBatches *sync.Map
 
 	mu struct {
 		sync.Mutex
@@ -92,9 +96,9 @@ type pinRound struct {
 }
 
 func (s *Service) newPinRound(ctx context.Context, request Request) *pinRound {
-	round := &pinRound{service: s, ctx: ctx, request: request}
+	round := &pinRound{service: s, ctx: ctx, request: request, pinBlocks: s.blocks.Pin}
 	round.tasks.SetLimit(maxParallelPins)
-	round.mu.epoch = chain.NoEpoch
+	round.mu.epoch, round.verifiedBatches = chain.NoEpoch, round.loadVerifiedBatches()
 	return round
 }
 
@@ -193,11 +197,27 @@ func (r *pinRound) pinRefs(refs block.List, mode chain.PinMode) {
 		batchLength = int(int64(len(refs)) * verifiedBatchBytes / refs.Size())
 	}
 	for batch := range slices.Chunk(refs, max(batchLength, 1)) {
-		result, err := r.service.blocks.Pin(r.ctx, batch, mode)
+		result, err := r.pinBatch(batch, mode)
 		if r.recordResult(result, err); err != nil {
 			return
 		}
 	}
+}
+
+// pinBatch verifies batch at most once in all attempts of a request.
+func (r *pinRound) pinBatch(batch block.List, mode chain.PinMode) (chain.PinResult, error) {
+	if mode != chain.PinVerified {
+		return r.pinBlocks(r.ctx, batch, mode)
+	}
+	batchHash := batch.PageHash()
+	if _, isVerified := r.verifiedBatches.Load(batchHash); isVerified {
+		mode = chain.PinFromMemory
+	}
+	result, err := r.pinBlocks(r.ctx, batch, mode)
+	if err == nil && len(result.Missing) == 0 {
+		r.verifiedBatches.Store(batchHash, nil)
+	}
+	return result, err
 }
 
 // waitForEpoch returns the lowest GC epoch once every block has three pinned
@@ -206,6 +226,7 @@ func (r *pinRound) pinRefs(refs block.List, mode chain.PinMode) {
 func (r *pinRound) waitForEpoch() (uint64, error) {
 	r.startQueuedPins()
 	_ = r.tasks.Wait() // Tasks report through recordResult.
+	r.storeVerifiedBatches()
 	result, err := r.getResult()
 	if err != nil || len(result.Missing) == 0 {
 		return result.Epoch, err

@@ -20,7 +20,7 @@ type Body struct {
 	Length int64
 }
 
-// PutFile commits body as the content of operation. If it is a database, the logs of the earlier version are deleted.
+// PutFile commits body as the content of operation. If it is a database, it conflicts with the logs of the earlier version.
 func (s *Service) PutFile(ctx context.Context, request Request, operation api.Operation, body Body) (api.FileResult, error) {
 	result, err := s.commitBody(ctx, request, operation, body)
 	if api.GetCode(err) == api.CodeMissingBlocks {
@@ -39,7 +39,7 @@ func (s *Service) commitBody(ctx context.Context, request Request, operation api
 	if body.Length >= 0 && body.Length <= min(uploadBatchBytes, int64(chunking.BlockSize/2)*block.PageLength) {
 		return s.commitSmallBody(ctx, request, operation, body, chunking)
 	}
-	commit := shard.Commit{IdempotencyKey: request.Scope.IdempotencyKey, Operations: []api.Operation{operation}}
+	commit := request.newCommit(operation)
 	_, err := s.shards.PreviewCommit(ctx, request.Scope, commit)
 	chunking = getRecordedChunking(err, chunking)
 	bufferSize := getUploadBufferSize(chunking)
@@ -112,7 +112,7 @@ func (s *Service) commitSmallBody(ctx context.Context, request Request, operatio
 	if err != nil {
 		return api.CommitResult{}, err
 	}
-	replay := shard.Commit{IdempotencyKey: request.Scope.IdempotencyKey, Operations: []api.Operation{operation}}
+	replay := request.newCommit(operation)
 	attached, refs := hashBlocks(parts)
 	for _, ref := range refs {
 		operation.Blocks = append(operation.Blocks, api.BlockClaim{Ref: ref})

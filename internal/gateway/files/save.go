@@ -84,7 +84,8 @@ func (s *Service) newSave(request Request, operations []api.Operation, attached 
 			return nil, err
 		}
 	}
-	commit := shard.Commit{IdempotencyKey: request.Scope.IdempotencyKey, Operations: operations, Pins: shard.Pins{IsProven: proofs.isProven}}
+	commit := request.newCommit(operations...)
+	commit.Pins.IsProven = proofs.isProven
 	if len(attached) > 0 {
 		if err := cmp.Or(commit.Validate(), refuseUnusedBlocks(operations, attached)); err != nil {
 			return nil, err

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -44,6 +46,12 @@ type Request struct {
 	// User is charged for buffers and owns upload tokens. It is empty for the visitor of a link.
 	User    string
 	Monitor Monitor
+	// OtherBaseRevisions is that of shard.Commit.
+	OtherBaseRevisions []api.Seq
+}
+
+func (r *Request) newCommit(operations ...api.Operation) shard.Commit {
+	return shard.Commit{IdempotencyKey: r.Scope.IdempotencyKey, Operations: operations, OtherBaseRevisions: r.OtherBaseRevisions}
 }
 
 // Control is the part of *control.Client that a Service uses.
@@ -65,6 +73,8 @@ type Service struct {
 	editors *editorCache
 	losses  lossReporter
 	metrics *metrics
+	// verifications holds the progress of interrupted requests.
+	verifications *lru.Cache[requestKey, verificationProgress]
 	// smallWrites times the writes of up to UnreservedBytes, as offsets from startTime.
 	smallWrites latency.RequestTimer
 	startTime   time.Time
@@ -75,7 +85,7 @@ type Service struct {
 // NewService returns a service that takes its large buffers from buffers. The caller closes it.
 func NewService(runtime *node.Runtime, controlClient Control, shards *shard.Client, buffers *admission.Budget) *Service {
 	s := &Service{runtime: runtime, control: controlClient, shards: shards, buffers: buffers, writes: newWriteLimiter(), editors: newEditorCache(), startTime: time.Now()}
-	s.blocks = chain.NewClient(runtime, controlClient)
+	s.blocks, s.verifications = chain.NewClient(runtime, controlClient), newVerificationCache()
 	// A gateway's own request rate is no measure of load, because gateways are added with devices.
 	s.blocks.SetPollInterval(func() time.Duration { return shards.GetRoundInterval() / pollsPerRound })
 	s.cache = blockcache.New(s.blocks.Read, func() int64 { return cacheSize.Get(runtime.Settings) })

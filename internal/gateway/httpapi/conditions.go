@@ -3,6 +3,8 @@ package httpapi
 import (
 	"math"
 	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -11,6 +13,12 @@ import (
 
 // unmatchedRevision is the base for an entity tag that no revision has.
 const unmatchedRevision api.Seq = math.MaxInt64
+
+var (
+	eTagPattern = regexp.MustCompile(`(?:W/)?"[^"]*"`)
+	// eTagListPattern allows empty elements, as RFC 9110 requires.
+	eTagListPattern = regexp.MustCompile(`^[ \t,]*(?:` + eTagPattern.String() + `[ \t]*(?:,[ \t,]*|$))+$`)
+)
 
 func formatETag(revision api.Seq) string {
 	return `"` + strconv.FormatUint(uint64(revision), 10) + `"`
@@ -21,27 +29,33 @@ func getETagLists(header http.Header) (ifMatch, ifNoneMatch string) {
 	return strings.Join(header.Values("If-Match"), ","), strings.Join(header.Values("If-None-Match"), ",")
 }
 
-// parseBaseRevision returns the base revision of a PUT or DELETE, or 0 to create a file.
-func parseBaseRevision(request *http.Request) (api.Seq, error) {
+// parseBaseRevisions returns the distinct base revisions that a PUT or DELETE accepts, or only 0 to create a file.
+func parseBaseRevisions(request *http.Request) ([]api.Seq, error) {
 	ifMatch, ifNoneMatch := getETagLists(request.Header)
 	switch {
 	case ifMatch != "" && ifNoneMatch != "":
-		return 0, api.NewProblem(api.CodeInvalidRequest, "the request has both If-Match and If-None-Match, expected one")
+		return nil, api.NewProblem(api.CodeInvalidRequest, "the request has both If-Match and If-None-Match, expected one")
 	case ifNoneMatch == "*" && request.Method == http.MethodPut:
-		return 0, nil
+		return []api.Seq{0}, nil
 	case ifMatch == "" || ifMatch == "*":
 		// "If-Match: *" would replace a revision that the author has not seen.
-		return 0, api.NewProblem(api.CodePreconditionRequired, `send If-Match: "REVISION" to change a file, or If-None-Match: * to create one`)
+		return nil, api.NewProblem(api.CodePreconditionRequired, `send If-Match: "REVISION" to change a file, or If-None-Match: * to create one`)
 	}
-	ifMatch, isWeak := strings.CutPrefix(ifMatch, "W/") // If-Match compares strongly, so a weak tag matches nothing.
-	tag := strings.Trim(ifMatch, `"`)
-	if len(tag) != len(ifMatch)-2 || ifMatch[0] != ifMatch[len(ifMatch)-1] || strings.Contains(tag, `"`) {
-		return 0, api.NewProblem(api.CodeInvalidRequest, `If-Match is %s, expected one revision in double quotes, such as "7"`, ifMatch)
+	if !eTagListPattern.MatchString(ifMatch) {
+		return nil, api.NewProblem(api.CodeInvalidRequest, `If-Match is %s, expected revisions in double quotes, such as "7"`, ifMatch)
 	}
-	if revision, err := strconv.ParseUint(tag, 10, 63); err == nil && !isWeak && revision > 0 && formatETag(api.Seq(revision)) == ifMatch {
-		return api.Seq(revision), nil
+	var revisions []api.Seq
+	for _, tag := range eTagPattern.FindAllString(ifMatch, -1) {
+		// If-Match compares strongly, so a weak tag matches nothing.
+		if revision, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 63); err == nil && revision > 0 && formatETag(api.Seq(revision)) == tag {
+			revisions = append(revisions, api.Seq(revision))
+		}
 	}
-	return unmatchedRevision, nil
+	if len(revisions) == 0 {
+		return []api.Seq{unmatchedRevision}, nil
+	}
+	slices.Sort(revisions)
+	return slices.Compact(revisions), nil
 }
 
 // containsETag reports whether a list of entity tags has etag or is "*".

@@ -15,19 +15,23 @@ func init() {
 }
 
 // parseFileOperation returns the operation that a PUT or DELETE of a file stands for.
-func (c *call) parseFileOperation(op api.Op) (operation api.Operation, err error) {
+func (c *call) parseFileOperation(op api.Op) (request files.Request, operation api.Operation, err error) {
 	operation.Op = op
-	if operation.Path, err = c.getFilePath(); err == nil {
-		operation.BaseRevision, err = parseBaseRevision(c.request)
+	if operation.Path, err = c.getFilePath(); err != nil {
+		return request, operation, err
 	}
-	if err == nil {
-		err = c.requireHistory(c.request.Header.Get(api.HeaderHistoryID))
+	bases, err := parseBaseRevisions(c.request)
+	if err != nil {
+		return request, operation, err
 	}
-	return operation, err
+	err = c.requireHistory(c.request.Header.Get(api.HeaderHistoryID))
+	request = c.newFileRequest()
+	operation.BaseRevision, request.OtherBaseRevisions = bases[0], bases[1:]
+	return request, operation, err
 }
 
 func (h fileEndpoints) putFile(ctx context.Context, call *call) error {
-	operation, err := call.parseFileOperation(api.OpPut)
+	request, operation, err := call.parseFileOperation(api.OpPut)
 	if err != nil {
 		return err
 	}
@@ -41,7 +45,7 @@ func (h fileEndpoints) putFile(ctx context.Context, call *call) error {
 		return err
 	}
 	operation.ConflictOf, operation.ParentID, operation.FileID = api.FileID(originalID), api.FileID(parentID), api.FileID(fileID)
-	result, err := h.files.PutFile(ctx, call.newFileRequest(), operation, files.Body{Reader: call, Length: call.request.ContentLength})
+	result, err := h.files.PutFile(ctx, request, operation, files.Body{Reader: call, Length: call.request.ContentLength})
 	if err != nil {
 		return err
 	}
@@ -53,11 +57,11 @@ func (h fileEndpoints) putFile(ctx context.Context, call *call) error {
 }
 
 func (h fileEndpoints) deleteFile(ctx context.Context, call *call) error {
-	operation, err := call.parseFileOperation(api.OpDelete)
+	request, operation, err := call.parseFileOperation(api.OpDelete)
 	if err != nil {
 		return err
 	}
-	result, err := h.files.Commit(ctx, call.newFileRequest(), api.CommitRequest{Operations: []api.Operation{operation}}, nil)
+	result, err := h.files.Commit(ctx, request, api.CommitRequest{Operations: []api.Operation{operation}}, nil)
 	if err != nil {
 		return err
 	}

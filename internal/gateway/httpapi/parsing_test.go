@@ -47,12 +47,12 @@ func FuzzParseRange(f *testing.F) {
 }
 
 func FuzzIfMatchNeverCreatesFile(f *testing.F) {
-	for _, seed := range []string{`"7"`, `"0"`, `""`, `""7`, `*`, `W/"7"`} {
+	for _, seed := range []string{`"7"`, `"0"`, `""`, `""7`, `*`, `W/"7"`, `"7", "0"`} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, header string) {
-		base, err := parseBaseRevision(&http.Request{Method: http.MethodPut, Header: http.Header{"If-Match": {header}}})
-		require.True(t, base > 0 || api.GetCode(err) != "")
+		bases, err := parseBaseRevisions(&http.Request{Method: http.MethodPut, Header: http.Header{"If-Match": {header}}})
+		require.True(t, len(bases) > 0 && bases[0] > 0 || api.GetCode(err) != "")
 	})
 }
 

@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -68,7 +69,7 @@ func (t *transaction) checkCommitLimits() *refusal {
 
 // executeOperation returns the target in its new state.
 func (t *transaction) executeOperation(step *operation) (*entry, *refusal) {
-	if step.ConflictOf > t.head.LastFileId || step.ConflictOf == rootID {
+	if step.ConflictOf > t.head.LastFileId || step.ConflictOf == rootID || t.isSkippedID(step.ConflictOf) {
 		return nil, newRefusal(api.CodeInvalidRequest, "conflict_of is %d, which is not the ID of an entry", step.ConflictOf)
 	}
 	target := t.findTarget(step)
@@ -97,6 +98,11 @@ func (t *transaction) executeOperation(step *operation) (*entry, *refusal) {
 		t.resolveConflict(target)
 	}
 	return target, nil
+}
+
+// isSkippedID reports whether a new history has skipped fileID, which may be 0. Version 2 accepted such an ID.
+func (t *transaction) isSkippedID(fileID uint64) bool {
+	return fileID != 0 && t.shard.FormatVersion >= 3 && t.getNode(fileID) == nil
 }
 
 func (t *transaction) findTarget(step *operation) *entry {
@@ -149,10 +155,13 @@ func (t *transaction) checkPreconditions(step *operation, target *entry) *refusa
 	if target.isDirectory() && (op == api.OpDelete || op == api.OpCheck) {
 		revision = max(revision, t.getLastChangeBeneath(target))
 	}
-	isCurrent := step.BaseRevision == revision
-	if target.isDirectory() {
-		isCurrent = revision <= step.BaseRevision && step.BaseRevision <= t.head.Seq
+	isCurrentBase := func(base uint64) bool {
+		if target.isDirectory() {
+			return revision <= base && base <= t.head.Seq
+		}
+		return base == revision
 	}
+	isCurrent := isCurrentBase(step.BaseRevision) || slices.ContainsFunc(step.OtherBaseRevisions, isCurrentBase)
 	// An entry that this commit created has revision 0, but a second creation must not replace it.
 	isRepeatedCreation := step.BaseRevision == 0 && step.FileId == 0 && !requiresTarget
 	if (!isCurrent || isRepeatedCreation) && !fault.IsDefectEnabled(fault.SkipBaseCheck) {

@@ -102,8 +102,8 @@ func (v *view) listConflicts(query *journalpb.Query, answer *journalpb.Answer) *
 		if original == nil {
 			original, op = v.findLastEvent(conflictCopy.ConflictOf), string(api.ChangeDelete)
 		}
-		if original == nil {
-			return newRefusal(api.CodeInternal, "the node of file ID %d is unreadable", conflictCopy.ConflictOf)
+		if original == nil { // See isSkippedID. The copy is listed like a conflict with a deletion.
+			original, op = conflictCopy, ""
 		}
 		conflictCopy, original = v.attributeConflict(conflictCopy, original)
 		appendFileInfo(answer, conflictCopy, "")

@@ -34,6 +34,8 @@ type Commit struct {
 	IdempotencyKey string
 	Operations     []api.Operation
 	Pins           Pins
+	// OtherBaseRevisions are accepted in place of the base revision of the first operation.
+	OtherBaseRevisions []api.Seq
 	// KeepLogs is api.CommitRequest.KeepLogs.
 	KeepLogs bool
 	// IsDatabaseByContentID classifies Preview.Unclassified. Until it does, the commit gives ErrStalePins.
@@ -174,6 +176,9 @@ func (p *Pins) addClaim(compact *journalpb.Pins, ref block.Ref) {
 
 func (c *Commit) newCommand(scope Scope) (*journalpb.Command, error) {
 	compact := c.convertOperations()
+	for _, base := range c.OtherBaseRevisions {
+		compact.Operations[0].OtherBaseRevisions = append(compact.Operations[0].OtherBaseRevisions, uint64(base))
+	}
 	pins := &journalpb.Pins{Epoch: c.Pins.Epoch, ContentIds: journalpb.PackHashes(c.Pins.ContentIDs), IsIncomplete: c.Pins.IsIncomplete}
 	for index := range c.Operations {
 		for _, claim := range c.Operations[index].Blocks {

@@ -1,0 +1,46 @@
+package files
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
+)
+
+type nopMonitor struct{ Monitor }
+
+func (nopMonitor) RecordProgress() {}
+
+func TestOnlyARetryContinuesAnInterruptedVerification(t *testing.T) {
+	service, refs := &Service{verifications: newVerificationCache()}, make(block.List, 40)
+	for index := range refs {
+		refs[index] = block.Ref{Hash: block.Hash{byte(index)}, Size: 4 << 20}
+	}
+	// runAttempt is canceled once it has verified maxCount blocks.
+	runAttempt := func(idempotencyKey string, maxCount int) (verified block.List) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		round, pinnedCount := service.newPinRound(ctx, Request{Scope: shard.Scope{IdempotencyKey: idempotencyKey}, Monitor: nopMonitor{}}), 0
+		round.pinBlocks = func(ctx context.Context, batch []block.Ref, mode chain.PinMode) (chain.PinResult, error) {
+			if pinnedCount += len(batch); len(verified) >= maxCount {
+				cancel()
+			} else if mode == chain.PinVerified {
+				verified = append(verified, batch...)
+			}
+			return chain.PinResult{}, ctx.Err()
+		}
+		round.addRefs(refs, chain.PinVerified)
+		_, err := round.waitForEpoch()
+		require.Equal(t, err == nil, pinnedCount == len(refs))
+		return verified
+	}
+	require.Equal(t, refs[:16], runAttempt("first", 16))
+	require.Equal(t, refs[:16], runAttempt("second", 16))
+	require.Equal(t, refs[16:32], runAttempt("first", 16))
+	require.Equal(t, refs[32:], runAttempt("first", 16))
+	require.Equal(t, refs, runAttempt("first", 40))
+}
