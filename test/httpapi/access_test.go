@@ -58,7 +58,7 @@ func testRoles(_ *testing.T, owner *device) {
 	owner.send("GET", "/v1/cluster", nil).requireProblem(403, "forbidden")
 	owner.send("POST", "/v1/users", object{"name": "another"}).requireProblem(403, "forbidden")
 	owner.send("POST", "/v1/users/admin/devices", object{"name": "another"}).requireProblem(403, "forbidden")
-	owner.requireHeadSeq(prefix, 1)
+	owner.requireHeadSeq(prefix, 2)
 	owner.requireAuditRecord("namespace.share", id)
 	owner.requireAuditRecord("namespace.unshare", id)
 }
