@@ -69,7 +69,7 @@ func (v *view) scanDeletions(token pageToken) iter.Seq2[*entry, string] {
 			}
 			children, journalEntry := decodeFormerChildren(fileID, value), v.getJournalEntry(deletionSeq)
 			if lastName, isSameKey := strings.CutPrefix(token.position, position); isSameKey && deletionSeq == token.seq {
-				children.firstName = lastName + ""
+				children.firstName = lastName + "\x01"
 			}
 			for foldedName, child := range v.scanFormerChildren(children) {
 				if child != nil && !yield(v.withSeq(deletionSeq).locateNode(newImpliedTombstone(child, deletionSeq, journalEntry)), position+foldedName) {
