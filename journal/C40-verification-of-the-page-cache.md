@@ -12,4 +12,6 @@
 
 **Failed attempt.** Opening the segment for each read lowered the modelled scrub rate to 38 MB/s. The direct descriptor is now cached beside the buffered one.
 
-**Cost.** Up to 512 more descriptors. The checksums that a commit verifies can still come from the cache.
+**Cost.** Up to 512 more descriptors.
+
+**Commits.** The first fix left the checksums of reused and uploaded-again blocks in the cache, so a commit could rest on three corrupt copies. They are now read from the device too (`TestReusedBlocksAreVerifiedOnTheDevice`). Each such block costs a disk read on three nodes.

@@ -10,4 +10,5 @@
 
 **Tests.** `TestUnreadableCopyCountsAfterARestartOnlyOnceItWasRead`.
 
-**Left.** A node keeps 4,096 marks. Further unreadable copies count after a restart until they are read.
+**More than 4,096 copies.** A node keeps that many marks, and further copies counted again. Each segment with unreadable records now also has an empty file that names the first and the last of them. A start flags that range, and reads it again in the background (`TestAnyNumberOfUnreadableCopiesStaysUncountedAfterARestart`).
+A durable flag in the index was rejected, because a full disk refuses the flush. The cost: intact copies within a range do not count until they have been read.

@@ -10,4 +10,5 @@
 
 **Tests.** `TestFullReclaimFailsWhileAnUnreadableSegmentKeepsCollectedBlocks`, `TestSegmentWithABadSectorIsRewrittenOnceEveryBlockHasItsCopies`.
 
-**Left.** Above 64 unreadable sectors in one segment without a summary, the node does not start, and is replaced like a dead one.
+**Many bad sectors.** Above 64 in one segment the scan gave up, to bound its time, and the node did not start. It now finds the end of each further run of bad sectors by exponential search (`TestStoreOpensWithAnyNumberOfUnreadableSectors`, `TestLongRunOfUnreadableSectorsCostsFewFailedReadsAndNoOtherBytes`).
+The search can skip readable records between two runs. They count as lost, and the segment is kept until every block has its copies.

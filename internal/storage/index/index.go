@@ -74,6 +74,8 @@ type Index struct {
 	partitions     []partitionTotals
 	segments       map[uint32]Segment
 	totals         Totals
+	// unreadableRanges is keyed by segment ID.
+	unreadableRanges map[uint32]unreadableRange
 
 	flushMutex, mergeMutex sync.Mutex
 	// manifestMutex guards the fields below, and is held to change runs.

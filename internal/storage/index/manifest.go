@@ -89,6 +89,7 @@ func Open(options Options) *Index {
 	x := &Index{
 		options: options, flushRequests: make(chan struct{}, 1),
 		partitions: make([]partitionTotals, options.PartitionCount), segments: map[uint32]Segment{},
+		unreadableRanges: map[uint32]unreadableRange{},
 	}
 	if _, err := options.FS.Stat(x.getManifestPath()); !errors.Is(err, fs.ErrNotExist) {
 		if err := x.loadManifest(); err != nil {

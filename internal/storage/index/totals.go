@@ -69,6 +69,9 @@ func (x *Index) countLocked(counted *Entry, sign int64) {
 	} else if counted.HasAnyFlag(FlagTrashed) {
 		x.totals.Trashed.Add(&counted.Hash, counted.Size, sign)
 	}
+	if counted.HasAnyFlag(FlagUnreadable) {
+		x.countUnreadableLocked(counted, sign)
+	}
 	segment := x.segments[counted.SegmentID]
 	segment.BlockCount += sign
 	segment.ByteCount += sign * int64(counted.Size)

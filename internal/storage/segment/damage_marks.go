@@ -48,9 +48,9 @@ type damageMarks struct {
 	current        Damage
 	detectionCount uint64
 
-	// syncMutex guards stored, the marks that have a file.
+	// syncMutex guards stored, the names of the damage and range marks that have a file.
 	syncMutex sync.Mutex
-	stored    map[block.Hash]bool
+	stored    map[string]bool
 }
 
 func (m *damageMarks) add(hash block.Hash) {
@@ -92,18 +92,29 @@ func (s *Store) syncDamageMarks() {
 	s.marks.syncMutex.Lock()
 	defer s.marks.syncMutex.Unlock()
 	s.removeDamageMarks(s.GetDamage(), (*index.Entry).IsLive)
-	current, hasNewFiles := s.GetDamage(), false
-	for hash := range current {
-		if !s.marks.stored[hash] && s.createMarkFile(damageMarkPrefix+hash.String()) == nil {
-			s.marks.stored[hash], hasNewFiles = true, true
+	names := s.listRangeMarkNames()
+	for hash := range s.GetDamage() {
+		names = append(names, damageMarkPrefix+hash.String())
+	}
+	obsolete, hasNewFiles, hasFailed := maps.Clone(s.marks.stored), false, false
+	for _, name := range names {
+		switch delete(obsolete, name); {
+		case s.marks.stored[name]:
+		case s.createMarkFile(name) == nil:
+			s.marks.stored[name], hasNewFiles = true, true
+		default:
+			hasFailed = true
 		}
 	}
 	if hasNewFiles {
 		_ = atomicfile.SyncDirectoryOn(s.options.FS, s.options.Directory) // A flush of the index fails with it.
 	}
-	maps.DeleteFunc(s.marks.stored, func(hash block.Hash, _ bool) bool {
-		return current[hash] == 0 && s.removeMarkFile(damageMarkPrefix+hash.String()) == nil
-	})
+	for name := range obsolete {
+		// A range mark stays until its successor exists.
+		if (!hasFailed || strings.HasPrefix(name, damageMarkPrefix)) && s.removeMarkFile(name) == nil {
+			delete(s.marks.stored, name)
+		}
+	}
 }
 
 func (s *Store) createMarkFile(name string) error {
@@ -132,8 +143,11 @@ func (s *Store) loadDamageMarks(hasSegments bool) error {
 		if text, isMark := strings.CutPrefix(name, damageMarkPrefix); isMark && hash.UnmarshalText([]byte(text)) == nil {
 			s.visitEntry(hash, func(found *index.Entry) { found.Flags |= index.FlagUnreadable })
 			s.marks.add(hash)
-			s.marks.stored[hash] = true
+			s.marks.stored[name] = true
 		}
+	}
+	if err := s.loadRangeMarks(names); err != nil {
+		return err
 	}
 	isNewlyEmpty := !hasSegments && !slices.Contains(names, emptyMarkName)
 	if isNewlyEmpty && s.options.WasUsed {
@@ -148,7 +162,7 @@ func (s *Store) loadDamageMarks(hasSegments bool) error {
 
 // noteLostRecords records that Open has found copies to be lost, without knowing which.
 func (s *Store) noteLostRecords() {
-	s.mayLackSegments = true
+	s.noteSuspicion()
 	s.marks.add(unknownBlocks)
 	s.syncDamageMarks()
 }

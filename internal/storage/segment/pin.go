@@ -56,8 +56,8 @@ func (s *Store) pinEntry(update func(block.Hash, func(*index.Entry)) error, ref 
 	return isPinned, unchecked, err
 }
 
-// PinVerified is Pin on the further condition that the stored copy passes its checksum, and that a restart would find it.
+// PinVerified is Pin on the further condition that the copy on the device passes its checksum, and that a restart would find it.
 func (s *Store) PinVerified(ref block.Ref, epoch uint64) bool {
 	// The pin comes last, so that the stamp is on the entry that exists after any quarantine.
-	return s.View(ref.Hash, func(Block) {}) == nil && s.verifyFileOf(ref.Hash) && s.Pin(ref, epoch)
+	return s.viewBlock(ref.Hash, s.files.readUncachedAt, func(Block) {}) == nil && s.verifyFileOf(ref.Hash) && s.Pin(ref, epoch)
 }

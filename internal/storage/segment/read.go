@@ -45,7 +45,11 @@ type readFunc func(buffer []byte, position location) error
 
 // View is Read without an allocation: the block's bytes are valid only until visit returns.
 func (s *Store) View(hash block.Hash, visit func(Block)) error {
-	stored, buffer, err := s.readBlock(hash, bufferpool.Get, s.files.readAt)
+	return s.viewBlock(hash, s.files.readAt, visit)
+}
+
+func (s *Store) viewBlock(hash block.Hash, readAt readFunc, visit func(Block)) error {
+	stored, buffer, err := s.readBlock(hash, bufferpool.Get, readAt)
 	if err == nil {
 		visit(stored)
 		bufferpool.Put(buffer)

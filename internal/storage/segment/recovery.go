@@ -66,7 +66,6 @@ func (s *Store) recoverSegments() (lastID uint32, err error) {
 		}
 		file.syncedSize.Store(s.index.GetSegment(file.id).IndexedSize)
 	}
-	s.mayLackSegments = s.mayLackSegments || lastID == 0
 	return lastID, nil
 }
 
@@ -139,6 +138,7 @@ func (s *Store) forgetSegments(sizes map[uint32]int64) error {
 
 // replaySegment adds the records of file that follow the index's last flush.
 func (s *Store) replaySegment(file *segmentFile) error {
+	s.noteSuspicion()
 	records, fileSize, err := s.loadRecords(file)
 	if err != nil {
 		return err
@@ -237,7 +237,7 @@ func (s *Store) rebuildSummary(scanned *segmentFile, fileSize int64) (summary, e
 }
 
 // noteSkippedBytes records a loss if file has anything but entries and padding. A last record
-// that the end of the file cuts short is usually a torn write, so it only raises a suspicion.
+// that the end of the file cuts short is usually a torn write, which the suspicion of every replay covers.
 func (s *Store) noteSkippedBytes(file io.ReaderAt, entries summary, fileSize int64) {
 	var end int64
 	for stored := range entries.iterateRecords(0) {
@@ -252,7 +252,6 @@ func (s *Store) noteSkippedBytes(file io.ReaderAt, entries summary, fileSize int
 	switch header, isValid := decodeHeader(tail, uint32(end)); {
 	case !slices.ContainsFunc(tail, func(value byte) bool { return value != 0 }):
 	case byteCount < headerSize || (isValid && end+headerSize+int64(header.Size) > fileSize):
-		s.mayLackSegments = true
 	default:
 		s.noteLostRecords()
 	}

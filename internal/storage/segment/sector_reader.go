@@ -2,16 +2,17 @@ package segment
 
 import (
 	"errors"
-	"fmt"
 	"io"
+	"sort"
 	"syscall"
 )
 
 const (
 	// sectorSize is the unit in which a read through the page cache fails.
 	sectorSize = 4 << 10
-	// maxUnreadableSectors bounds the failed reads of one scan, each of which can take seconds.
-	maxUnreadableSectors = 64
+	// A failed read can take seconds. After this many unreadable sectors, a scan searches for the end
+	// of each further run of them instead of trying every sector.
+	maxSingleSectorFailures = 64
 )
 
 // sectorReader substitutes zeros for sectors whose read fails with EIO, so that a scan skips
@@ -23,10 +24,12 @@ type sectorReader struct {
 	isUnreadable map[int64]bool
 }
 
-// ReadAt implements io.ReaderAt. It fails if more than maxUnreadableSectors are unreadable.
+// ReadAt implements io.ReaderAt.
 func (r *sectorReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if byteCount, err := r.file.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
-		return byteCount, err
+	if !r.isUnreadable[offset/sectorSize] {
+		if byteCount, err := r.file.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
+			return byteCount, err
+		}
 	}
 	length := int(min(int64(len(buffer)), max(r.fileSize-offset, 0)))
 	for start := 0; start < length; {
@@ -46,15 +49,33 @@ func (r *sectorReader) ReadAt(buffer []byte, offset int64) (int, error) {
 // readSector fills buffer from offset. The range must lie within one sector.
 func (r *sectorReader) readSector(buffer []byte, offset int64) error {
 	if index := offset / sectorSize; !r.isUnreadable[index] {
-		_, err := r.file.ReadAt(buffer, offset)
-		if !errors.Is(err, syscall.EIO) {
+		if _, err := r.file.ReadAt(buffer, offset); !errors.Is(err, syscall.EIO) {
 			return err
 		}
-		if len(r.isUnreadable) == maxUnreadableSectors {
-			return fmt.Errorf("more than %d sectors are unreadable: %w", maxUnreadableSectors, err)
+		end := index + 1
+		if len(r.isUnreadable) >= maxSingleSectorFailures {
+			end = r.findRunEnd(index)
 		}
-		r.isUnreadable[index] = true
+		for ; index < end; index++ {
+			r.isUnreadable[index] = true
+		}
 	}
 	clear(buffer)
 	return nil
+}
+
+// findRunEnd returns the index after the run of unreadable sectors that contains last, by exponential search.
+func (r *sectorReader) findRunEnd(last int64) int64 {
+	isAfterRun := func(index int64) bool {
+		if index*sectorSize >= r.fileSize {
+			return true
+		}
+		_, err := r.file.ReadAt(make([]byte, 1), index*sectorSize)
+		return !errors.Is(err, syscall.EIO)
+	}
+	step := int64(1)
+	for ; !isAfterRun(last + step); step *= 2 {
+		last += step
+	}
+	return last + 1 + int64(sort.Search(int(step-1), func(distance int) bool { return isAfterRun(last + 1 + int64(distance)) }))
 }

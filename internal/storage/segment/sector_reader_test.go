@@ -60,11 +60,3 @@ func TestUnreadableSectorLosesOnlyItsRecordsUntilItIsReadable(t *testing.T) {
 		requireReadable(t, openTestStore(t, disk), blocks, "sector at %d", start)
 	}
 }
-
-func TestOpenRefusesSegmentWithTooManyUnreadableSectors(t *testing.T) {
-	const limitBytes = maxUnreadableSectors * sectorSize
-	disk := writeUnsealedSegment(t, []Block{makeBlock(newRandom(1), limitBytes+sectorSize)})
-	require.NoError(t, openTestStore(t, unreadableRangeFS{disk, 0, limitBytes}).Close())
-	_, err := Open(newTestOptions(unreadableRangeFS{disk, 0, limitBytes + 1}))
-	require.ErrorIs(t, err, syscall.EIO)
-}

@@ -142,8 +142,7 @@ type Store struct {
 	quarantinedFileCount int64
 	lossMutex            sync.Mutex
 	directoryCheck       directoryCheck
-	// mayLackSegments is constant after Open.
-	mayLackSegments bool
+	mayLackSegments      atomic.Bool
 	// uncheckedFiles is the rest of the current round of CheckFiles.
 	uncheckedFiles []*segmentFile
 }
@@ -166,12 +165,13 @@ func Open(options Options) (*Store, error) {
 		mergeRequests:    make(chan struct{}, 1),
 		quarantineSignal: make(chan struct{}, 1),
 		trash:            trashSchedule{oldestTimes: map[placement.PartitionID]int64{}},
-		marks:            damageMarks{current: Damage{}, stored: map[block.Hash]bool{}},
+		marks:            damageMarks{current: Damage{}, stored: map[string]bool{}},
 		files:            newFileSet(options.FS, options.Directory),
 		space:            &spaceMonitor{filesystem: options.FS, directory: options.Directory, reservedBytes: options.ReservedBytes},
 		readSemaphore:    semaphore.NewWeighted(maxConcurrentReadBytes),
 		compactionSlot:   make(chan struct{}, 1),
 	}
+	store.loadClosedMark()
 	lastSegmentID, err := store.recoverSegments()
 	if err == nil {
 		err = store.loadDamageMarks(lastSegmentID > 0)
@@ -191,7 +191,9 @@ func (s *Store) Close() error {
 		s.writer.stop()
 		s.stopIndexWorkers()
 		s.indexWorkers.Wait()
-		_ = s.SyncIndex() // After a failure, the next Open replays more.
+		if s.SyncIndex() == nil { // After a failure, the next Open replays more.
+			s.saveClosedMark()
+		}
 		s.index.Close()
 		s.files.close()
 	})

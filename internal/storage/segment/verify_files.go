@@ -178,6 +178,3 @@ func (s *Store) removeRecordsBeyond(intactSizes map[uint32]int64, onRemoval func
 	}
 	return nil
 }
-
-// MayLackSegments reports whether Open found no segment, could not read all of one, or lacked one that a summary or the index names.
-func (s *Store) MayLackSegments() bool { return s.mayLackSegments }

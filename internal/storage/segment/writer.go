@@ -249,7 +249,7 @@ func (w *writer) createSegment() error {
 		err = filesystem.MkdirAll(directory, 0o700) // An operator may have deleted it.
 	}
 	if err == nil {
-		err = w.store.removeMarkFile(emptyMarkName)
+		err = errors.Join(w.store.removeMarkFile(emptyMarkName), w.store.removeMarkFile(closedMarkName))
 	}
 	if err == nil {
 		err = w.appender.open(filesystem, path)

@@ -64,6 +64,10 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	}
 	store.AcknowledgeDamage(damage)
 	sendReport(ctx, m.control.ReportSuspects, m.listInitialSuspects(store))
+	if ctx.Err() != nil {
+		return
+	}
+	store.AcknowledgeSuspicion()
 	sweeper := gc.NewSweeper(store, m.control.Map, time.Now)
 	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler, chainService.Fence.Raise)
 	service := repair.NewService(m.runtime, m.control, repair.Config{
@@ -85,6 +89,10 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	tasks.Go(func() { probe.Run(ctx, m.scheduler) })
 	tasks.Go(func() { scrubQueuedBlocks(ctx, &chainService.ScrubQueue, service.Replica) })
 	tasks.Go(func() { m.suspects.run(ctx, store) })
+	tasks.Go(func() {
+		// It fails only when ctx ends or the index is damaged, and both stop the node.
+		_ = store.RereadUnreadableCopies(ctx, func(byteCount int) error { return m.scheduler.Acquire(ctx, throttle.Repair, byteCount) })
+	})
 	service.Run(ctx)
 	tasks.Wait()
 }

@@ -115,7 +115,7 @@ func (r *suspectReporter) run(ctx context.Context, store *segment.Store) {
 	}
 }
 
-// listInitialSuspects returns this node's partitions if a used disk seems to have lost segments while the node was stopped.
+// listInitialSuspects returns this node's partitions if a used disk may have lost records while the node was stopped.
 func (m *maintenance) listInitialSuspects(store *segment.Store) (suspects []placement.PartitionID) {
 	if m.runtime.Disk.GetState().OpenedGeneration == 0 || !store.MayLackSegments() {
 		return nil
