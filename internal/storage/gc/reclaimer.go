@@ -69,6 +69,7 @@ func NewReclaimer(runtime *node.Runtime, sweeper *Sweeper, scheduler *throttle.S
 func (r *Reclaimer) Run(ctx context.Context) {
 	var lastDeadBytes int64
 	for lastTime := time.Now(); pacing.SleepUntilMultiple(ctx, urgentReclaimInterval) == nil; {
+		_ = r.sweeper.FollowHistory() // reclaimSpace reports a failure.
 		stats := r.sweeper.store.Stats()
 		isUrgent := stats.DeadBytes > lastDeadBytes && float64(stats.AvailableBytes) < lowSpaceFraction*float64(stats.DiskBytes)
 		if !isUrgent && time.Since(lastTime) < reclaimInterval {
@@ -93,6 +94,9 @@ func (r *Reclaimer) reclaimSpace(ctx context.Context, isQuick bool) (uint64, err
 	store := r.sweeper.store
 	// Restored metadata can reference trashed blocks, so suspension also preserves the trash.
 	if !r.sweeper.getMap().GCSuspended {
+		if err := r.sweeper.FollowHistory(); err != nil {
+			return 0, err
+		}
 		store.EmptyTrash(time.Now().Add(-trashPeriod.Get(r.runtime.Settings)))
 	}
 	admit := func(byteCount int) error { return r.scheduler.Acquire(ctx, throttle.Maintenance, byteCount) }

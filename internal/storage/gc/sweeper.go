@@ -147,6 +147,9 @@ func (s *Sweeper) Sweep(_ context.Context, scope *gcpb.Scope) (*gcpb.SweepRespon
 	}
 	s.markMutex.Lock()
 	defer s.markMutex.Unlock()
+	if err := s.store.SetHistory(scope.HistoryId); err != nil {
+		return nil, err
+	}
 	set := s.unmarked[partition]
 	if last := s.lastSweeps[partition]; set.historyID == "" && last.epoch >= scope.Epoch {
 		return &gcpb.SweepResponse{IsDeferred: last.isDeferred}, nil // The slice ran twice, or another cycle has swept.
@@ -195,7 +198,7 @@ func (s *Sweeper) trashBatch(partition placement.PartitionID, hashes []block.Has
 }
 
 // ListUnsweptPartitions returns the partitions whose blocks this node holds, or has handed off since epoch, without
-// a complete sweep of epoch or later. A restart restores trashed copies, and a crash dropped ones, also on a former holder.
+// a complete sweep of epoch or later. A crash can restore trashed and dropped copies, also on a former holder.
 func (s *Sweeper) ListUnsweptPartitions(epoch uint64) (partitions []uint32) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -210,6 +213,13 @@ func (s *Sweeper) ListUnsweptPartitions(epoch uint64) (partitions []uint32) {
 		}
 	}
 	return partitions
+}
+
+// FollowHistory restores the trash of another history. It waits for a sweep, which may still belong to that history.
+func (s *Sweeper) FollowHistory() error {
+	s.markMutex.Lock()
+	defer s.markMutex.Unlock()
+	return s.store.SetHistory(s.getMap().HistoryID)
 }
 
 // TrackRepair records that this node lists and copies other holders' blocks of partition until finish is called.

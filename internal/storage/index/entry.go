@@ -7,7 +7,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 )
 
-// Flags are the states of an entry that end with the process.
+// Flags are the states of an entry. All but FlagTrashed end with the process.
 type Flags uint32
 
 const (
@@ -30,7 +30,7 @@ type Entry struct {
 	Volatile
 }
 
-// Volatile is the part of an entry that is zero after Open.
+// Volatile is the part of an entry that is zero after Open, except for FlagTrashed and TrashTime.
 type Volatile struct {
 	Stamp uint32
 	Flags Flags
@@ -56,13 +56,16 @@ func (e *Entry) encode(buffer []byte) {
 	binary.LittleEndian.PutUint64(fields[16:], uint64(e.TrashTime))
 }
 
-func (e *Entry) decode(buffer []byte, keepsVolatile bool) {
+func (e *Entry) decode(buffer []byte, origin runOrigin) {
 	fields := buffer[block.HashSize:entrySize]
 	sizeAndFlags := binary.LittleEndian.Uint32(fields[8:])
 	e.Hash, e.Size, e.Volatile = block.Hash(buffer), sizeAndFlags&sizeMask, Volatile{}
 	e.SegmentID, e.Offset = binary.LittleEndian.Uint32(fields), binary.LittleEndian.Uint32(fields[4:])
-	if keepsVolatile {
-		e.Volatile = Volatile{binary.LittleEndian.Uint32(fields[12:]), Flags(sizeAndFlags &^ sizeMask), int64(binary.LittleEndian.Uint64(fields[16:]))}
+	switch flags, trashTime := Flags(sizeAndFlags&^sizeMask), int64(binary.LittleEndian.Uint64(fields[16:])); {
+	case origin == thisProcess:
+		e.Volatile = Volatile{binary.LittleEndian.Uint32(fields[12:]), flags, trashTime}
+	case origin == earlierProcess && flags&FlagTrashed != 0:
+		e.Flags, e.TrashTime = FlagTrashed, trashTime
 	}
 }
 

@@ -44,7 +44,7 @@ func (x *Index) Flush() error {
 func (x *Index) freezeMemtable() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if !x.isDirty {
+	if !x.isDirty && x.totals.Trashed.BlockCount == 0 {
 		return
 	}
 	x.frozen = &frozenState{memtable: x.memtable, checkpoint: checkpoint{segments: make([]segmentRow, 0, len(x.segments))}}
@@ -52,6 +52,12 @@ func (x *Index) freezeMemtable() {
 		if stored := x.partitions[id].stored; stored.BlockCount > 0 {
 			x.frozen.partitions = append(x.frozen.partitions, partitionRow{uint32(id), stored})
 		}
+		if totals := &x.partitions[id]; totals.hasTrash() {
+			x.frozen.held = append(x.frozen.held, partitionRow{uint32(id), totals.held})
+		}
+	}
+	if x.options.GetClock != nil {
+		x.frozen.clock = x.options.GetClock()
 	}
 	for id, state := range x.segments {
 		x.frozen.segments = append(x.frozen.segments, segmentRow{id, state})

@@ -11,7 +11,7 @@
 // The index is derived data and has no log: after a crash it is in the state of the last flush, and
 // if a file is missing or damaged Open returns an empty one. It needs no free space to open or to
 // take changes. Stamps and flags go to the runs like the rest of an entry, which bounds their
-// memory, but only the process that wrote a run decodes them.
+// memory, but a later process decodes only the trash state.
 package index
 
 import (
@@ -48,7 +48,9 @@ type Options struct {
 	PartitionCount int
 	// MemtableLength is the number of changes at which a flush is due. Zero selects 131,072.
 	MemtableLength int
-	Logger         *slog.Logger
+	// GetClock, if set, returns the current value of Entry.TrashTime. Each flush records it.
+	GetClock func() int64
+	Logger   *slog.Logger
 }
 
 // Index is safe for concurrent use. It starts no goroutine, and does no I/O under its mutex.

@@ -76,7 +76,9 @@ func TestIndexMatchesMapAndForgetsVolatileStateAtRestart(t *testing.T) {
 				requireContent(t, actual, expected)
 				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 				for hash, stored := range flushed {
-					stored.Volatile = Volatile{}
+					if stored.Stamp, stored.Flags = 0, stored.Flags&FlagTrashed; stored.Flags == 0 {
+						stored.TrashTime = 0
+					}
 					flushed[hash] = stored
 				}
 				actual, expected = openTestIndex(t, disk), maps.Clone(flushed)

@@ -21,7 +21,8 @@ const (
 	// ManifestName is the name of the manifest in Options.ManifestDirectory.
 	ManifestName = "index.manifest"
 	// The last byte is the format version.
-	manifestMagic = "TSI\x02"
+	manifestMagic         = "TSI\x03"
+	version2ManifestMagic = "TSI\x02"
 )
 
 type partitionRow struct {
@@ -38,12 +39,17 @@ type segmentRow struct {
 type checkpoint struct {
 	partitions []partitionRow
 	segments   []segmentRow
+	// held has a row for each partition with trash, which covers its other blocks.
+	held  []partitionRow
+	clock int64
 }
 
-// manifest is stored as its magic, the partition count, three counted tables and a checksum.
+// manifest is stored as its magic, the partition count, five counted tables, the clock and a checksum.
+// Version 2 has only the first three tables.
 type manifest struct {
 	partitionCount uint32
 	runs           []runHeader
+	version2RunIDs []uint64
 	checkpoint
 }
 
@@ -63,7 +69,8 @@ func readTable[Row any](input *bytes.Reader, rows *[]Row) error {
 
 func (m *manifest) encode() []byte {
 	buffer := binary.LittleEndian.AppendUint32([]byte(manifestMagic), m.partitionCount)
-	return appendChecksum(appendTable(appendTable(appendTable(buffer, m.runs), m.partitions), m.segments))
+	buffer = appendTable(appendTable(appendTable(buffer, m.runs), m.partitions), m.segments)
+	return appendChecksum(binary.LittleEndian.AppendUint64(appendTable(appendTable(buffer, m.held), m.version2RunIDs), uint64(m.clock)))
 }
 
 func appendChecksum(buffer []byte) []byte {
@@ -72,11 +79,23 @@ func appendChecksum(buffer []byte) []byte {
 
 func decodeManifest(encoded []byte) (*manifest, error) {
 	end := len(encoded) - 4
-	if end < 8 || string(encoded[:4]) != manifestMagic || crc32.Checksum(encoded[:end], castagnoliTable) != binary.LittleEndian.Uint32(encoded[end:]) {
+	if end < 8 || string(encoded[:4]) != manifestMagic && string(encoded[:4]) != version2ManifestMagic ||
+		crc32.Checksum(encoded[:end], castagnoliTable) != binary.LittleEndian.Uint32(encoded[end:]) {
 		return nil, fmt.Errorf("%s is damaged or has another format version", ManifestName)
 	}
 	result, input := &manifest{partitionCount: binary.LittleEndian.Uint32(encoded[4:])}, bytes.NewReader(encoded[8:end])
-	return result, errors.Join(readTable(input, &result.runs), readTable(input, &result.partitions), readTable(input, &result.segments))
+	err := errors.Join(readTable(input, &result.runs), readTable(input, &result.partitions), readTable(input, &result.segments))
+	if err == nil && string(encoded[:4]) == manifestMagic {
+		err = errors.Join(readTable(input, &result.held), readTable(input, &result.version2RunIDs), binary.Read(input, binary.LittleEndian, &result.clock))
+	}
+	return result, err
+}
+
+// GetFlushedClock returns the result of Options.GetClock at the last flush, also of an earlier process, or 0.
+func (x *Index) GetFlushedClock() int64 {
+	x.manifestMutex.Lock()
+	defer x.manifestMutex.Unlock()
+	return x.flushed.clock
 }
 
 func (x *Index) getManifestPath() string {
@@ -137,16 +156,24 @@ func (x *Index) loadManifest() error {
 			releaseRuns(runs)
 			return err
 		}
+		if !slices.Contains(loaded.version2RunIDs, header.ID) && bytes.HasPrefix(encoded, []byte(manifestMagic)) {
+			opened.origin = earlierProcess
+		}
 		runs = append(runs, acquireRuns([]*run{opened})...)
 	}
 	x.runs, x.flushed = runs, loaded.checkpoint
 	for _, row := range loaded.partitions {
 		x.partitions[row.ID] = partitionTotals{live: row.Stored, held: row.Stored, stored: row.Stored}
-		x.totals.Stored.BlockCount += row.Stored.BlockCount
-		x.totals.Stored.ByteCount += row.Stored.ByteCount
-		x.totals.Stored.Digest += row.Stored.Digest
+		x.totals.Stored.addSummary(row.Stored, 1)
+	}
+	for _, row := range loaded.held {
+		totals := &x.partitions[row.ID]
+		totals.live, totals.held = row.Stored, row.Stored
+		x.totals.Trashed.addSummary(totals.stored, 1)
+		x.totals.Trashed.addSummary(totals.held, -1)
 	}
 	x.totals.Live = x.totals.Stored
+	x.totals.Live.addSummary(x.totals.Trashed, -1)
 	for _, row := range loaded.segments {
 		x.segments[row.ID] = row.State
 		x.totals.SegmentBytes += row.State.Size - row.State.FreedBytes
@@ -164,6 +191,9 @@ func (x *Index) saveManifest() error {
 	saved := manifest{partitionCount: uint32(len(x.partitions)), checkpoint: x.flushed}
 	for _, listed := range x.runs {
 		saved.runs = append(saved.runs, listed.runHeader)
+		if listed.origin == version2Process {
+			saved.version2RunIDs = append(saved.version2RunIDs, listed.ID)
+		}
 	}
 	filesystem, temporaryPath := x.options.FS, x.getManifestPath()+".tmp"
 	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)

@@ -46,15 +46,24 @@ func (h runHeader) countPages() int { return int(h.EntryCount+entriesPerPage-1) 
 
 func (h runHeader) getFileSize() int64 { return int64(h.countPages())*(pageSize+8) + h.FilterSize }
 
+// runOrigin tells who wrote a run, and so which parts of Volatile are valid in it.
+type runOrigin uint8
+
+const (
+	// version2Process let blocks leave the trash without a record.
+	version2Process runOrigin = iota
+	earlierProcess
+	thisProcess
+)
+
 // run is an immutable file of entries in hash order.
 type run struct {
 	runHeader
 	file vfs.File
 	// fences holds the first 8 bytes of the first hash of each page.
-	fences []byte
-	filter filter
-	// keepsVolatile is set if this process wrote the run.
-	keepsVolatile  bool
+	fences         []byte
+	filter         filter
+	origin         runOrigin
 	referenceCount atomic.Int32
 }
 
@@ -70,7 +79,7 @@ func computePageChecksum(page []byte, runID uint64, number int) uint32 {
 
 // writeRun durably writes the entries that produce passes to add, at most maxEntryCount in hash order.
 func writeRun(filesystem vfs.FS, directory string, maxEntryCount int, produce func(add func(*Entry) error) error) (_ *run, err error) {
-	written := &run{runHeader: runHeader{ID: rand.Uint64()}, filter: make(filter, getFilterSize(maxEntryCount)), keepsVolatile: true}
+	written := &run{runHeader: runHeader{ID: rand.Uint64()}, filter: make(filter, getFilterSize(maxEntryCount)), origin: thisProcess}
 	path := filesystem.PathJoin(directory, written.getName())
 	file, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -178,7 +187,7 @@ func (r *run) find(result *Entry) (isFound bool, err error) {
 			return bytes.Compare(result.Hash[:], page[position*entrySize:][:block.HashSize])
 		})
 		if isFound {
-			result.decode(page[position*entrySize:], r.keepsVolatile)
+			result.decode(page[position*entrySize:], r.origin)
 			return true, nil
 		}
 	}

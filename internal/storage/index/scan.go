@@ -28,7 +28,7 @@ func newRunCursor(source *run, bounds Range) *cursor {
 		}
 		entries := decoded[:source.countEntriesInPage(number)]
 		for position := range entries {
-			entries[position].decode(pages[position*entrySize:], source.keepsVolatile)
+			entries[position].decode(pages[position*entrySize:], source.origin)
 		}
 		number, pages = number+1, pages[pageSize:]
 		return entries, nil

@@ -25,6 +25,12 @@ func (s *Summary) Add(hash *block.Hash, size uint32, sign int64) {
 	s.Digest += uint64(sign) * GetDigest(hash)
 }
 
+func (s *Summary) addSummary(other Summary, sign int64) {
+	s.BlockCount += sign * other.BlockCount
+	s.ByteCount += sign * other.ByteCount
+	s.Digest += uint64(sign) * other.Digest
+}
+
 // Segment is what the index keeps about one segment file.
 type Segment struct {
 	// BlockCount and ByteCount cover the entries that refer to the segment. The index maintains them.
@@ -51,6 +57,20 @@ type Totals struct {
 }
 
 type partitionTotals struct{ live, held, stored Summary }
+
+func (p *partitionTotals) hasTrash() bool { return p.held.BlockCount < p.stored.BlockCount }
+
+// ListPartitionsWithTrash returns the partitions that have entries with FlagTrashed.
+func (x *Index) ListPartitionsWithTrash() (ids []placement.PartitionID) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for id := range x.partitions {
+		if x.partitions[id].hasTrash() {
+			ids = append(ids, placement.PartitionID(id))
+		}
+	}
+	return ids
+}
 
 // countLocked adds (sign 1) or subtracts (sign -1) an entry in every total.
 func (x *Index) countLocked(counted *Entry, sign int64) {

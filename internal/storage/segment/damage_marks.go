@@ -71,6 +71,9 @@ func (s *Store) GetDamage() Damage {
 
 // AcknowledgeDamage forgets the lost copies of reported, which the control group has recorded.
 func (s *Store) AcknowledgeDamage(reported Damage) {
+	if len(reported) > 0 && s.hasUnsyncedRemovals.Load() && s.SyncIndex() != nil {
+		return // Only the marks keep a restart from counting the copies again.
+	}
 	s.removeDamageMarks(reported, func(found *index.Entry) bool { return !found.HasAnyFlag(index.FlagUnreadable) })
 	s.syncDamageMarks()
 }

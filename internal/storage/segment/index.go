@@ -168,8 +168,12 @@ func (s *Store) GetIndexStats() index.Stats { return s.index.GetStats() }
 func (s *Store) SyncIndex() error {
 	s.syncDamageMarks()
 	s.hasUnsyncedRemovals.Store(false)
+	restorationCount := s.trashMark.restorationCount.Load()
 	err := s.index.Flush()
-	if err != nil {
+	if err == nil {
+		s.saveTrashMark(restorationCount)
+		s.pruneSummaries()
+	} else {
 		s.hasUnsyncedRemovals.Store(true)
 		s.options.Logger.Warn("writing the block index failed; its changes stay in memory", "error", err)
 	}

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/tessera-drive/tessera/block"
@@ -17,7 +18,10 @@ func (s *Store) Pin(ref block.Ref, epoch uint64) bool {
 		if isIntact {
 			trusted = checked
 		}
-		isPinned, unchecked, _ := s.pinEntry(s.index.Update, ref, epoch, trusted)
+		isPinned, unchecked, err := s.pinEntry(s.index.Update, ref, epoch, trusted)
+		if errors.Is(err, errTrashMarked) {
+			isPinned, unchecked, _ = s.pinEntry(s.updateWithoutTrashMark, ref, epoch, trusted)
+		}
 		if unchecked == nil || unchecked == checked {
 			return isPinned
 		}
@@ -28,7 +32,7 @@ func (s *Store) Pin(ref block.Ref, epoch uint64) bool {
 // TryPin is Pin for a caller that must not block. It has no effect unless isDone.
 func (s *Store) TryPin(ref block.Ref, epoch uint64) (isPinned, isDone bool) {
 	isPinned, unchecked, err := s.pinEntry(s.index.TryUpdate, ref, epoch, nil)
-	return isPinned, unchecked == nil && !errors.Is(err, index.ErrWouldBlock)
+	return isPinned, unchecked == nil && !errors.Is(err, index.ErrWouldBlock) && !errors.Is(err, errTrashMarked)
 }
 
 // pinEntry returns the block's segment instead of a pin, unless that is trusted or was verified recently.
@@ -38,6 +42,7 @@ func (s *Store) pinEntry(update func(block.Hash, func(*index.Entry)) error, ref 
 	if s.directoryError.Load() != nil {
 		return false, nil, nil
 	}
+	var restorationError error
 	err = update(ref.Hash, func(found *index.Entry) {
 		if found.Size == 0 || found.Size != ref.Size || found.HasAnyFlag(index.FlagUnreadable) {
 			return
@@ -48,12 +53,15 @@ func (s *Store) pinEntry(update func(block.Hash, func(*index.Entry)) error, ref 
 		} else if isPinned = file == trusted || file.isRecentlyVerified(); !isPinned {
 			unchecked = file
 		}
+		if isPinned && found.HasAnyFlag(index.FlagTrashed) && !s.admitRestoration() {
+			isPinned, restorationError = false, errTrashMarked
+		}
 		if isPinned {
 			raiseStamp(found, epoch)
 			found.Flags, found.TrashTime = 0, 0
 		}
 	})
-	return isPinned, unchecked, err
+	return isPinned, unchecked, cmp.Or(err, restorationError)
 }
 
 // PinVerified is Pin on the further condition that the copy on the device passes its checksum, and that a restart would find it.

@@ -121,7 +121,7 @@ func (s *Store) readRecord(stored record, buffer []byte, readAt readFunc) (Block
 	kind, isReported := ErrCorrupt, false
 	isCurrent := s.visitRecord(stored, func(found *index.Entry) {
 		if isCertainlyCorrupt {
-			s.removeEntry(found)
+			s.quarantineEntry(found)
 		} else {
 			kind, isReported = ErrUnreadable, found.HasAnyFlag(index.FlagUnreadable)
 			found.Flags |= index.FlagUnreadable

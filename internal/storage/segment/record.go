@@ -19,7 +19,7 @@
 //  3. A segment is deleted only when no index entry refers to it.
 //  4. A record is replaced by a hole only when neither the index nor the summary on disk lists it.
 //
-// Stamps, trash and drop marks end with the process. A removal is durable from the next flush of the
+// Stamps and drop marks end with the process. Trash and removals are durable from the next flush of the
 // index. After a crash or a rebuild a removed block may be live again, which errs on the side of keeping data.
 package segment
 

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +13,21 @@ import (
 	"github.com/tessera-drive/tessera/internal/storage/index"
 )
 
-// processStart is the origin of trash times. They follow the monotonic clock, so a step of the wall clock empties no trash.
 var processStart = time.Now()
+
+// getTrashTime converts instant to the index's clock, which advances only while the store is open and
+// follows the monotonic clock. A wrong wall clock thus empties no trash.
+func (s *Store) getTrashTime(instant time.Time) int64 { return int64(instant.Sub(s.trashTimeOrigin)) }
+
+// loadTrash continues the clock and the trash of the index.
+func (s *Store) loadTrash() error {
+	s.trashTimeOrigin = s.options.GetTime().Add(-time.Duration(s.index.GetFlushedClock()))
+	err := s.loadTrashMark()
+	for _, partition := range s.index.ListPartitionsWithTrash() {
+		s.trash.add(partition, math.MinInt64)
+	}
+	return err
+}
 
 // trashSchedule lets EmptyTrash scan only the partitions that have expired blocks.
 type trashSchedule struct {
@@ -46,7 +60,7 @@ func (t *trashSchedule) takeExpired(cutoff int64) (partitions []placement.Partit
 // Trash moves to the trash each of hashes whose stamp is below belowEpoch, atomically with respect
 // to pins and writes, and returns their number. A trashed block stays readable until EmptyTrash.
 func (s *Store) Trash(hashes []block.Hash, belowEpoch uint64, now time.Time) (trashedCount int) {
-	trashTime := int64(now.Sub(processStart))
+	trashTime := s.getTrashTime(now)
 	for _, hash := range hashes {
 		s.visitEntry(hash, func(found *index.Entry) {
 			if info := getInfo(found); !info.IsTrashed && info.Stamp < belowEpoch {
@@ -60,11 +74,11 @@ func (s *Store) Trash(hashes []block.Hash, belowEpoch uint64, now time.Time) (tr
 }
 
 // EmptyTrash removes the blocks that were trashed at or before cutoff, and returns their number.
-// Compact and PunchHoles return their space.
+// Compact and PunchHoles return their space. Compact also makes the remaining trash and its age durable.
 func (s *Store) EmptyTrash(cutoff time.Time) (removedCount int) {
 	s.trashMutex.Lock()
 	defer s.trashMutex.Unlock()
-	cutoffTime := int64(cutoff.Sub(processStart))
+	cutoffTime := s.getTrashTime(cutoff)
 	for _, partition := range s.trash.takeExpired(cutoffTime) {
 		removeIfExpired := func(found *index.Entry) {
 			if found.HasAnyFlag(index.FlagTrashed) && found.TrashTime <= cutoffTime {
@@ -81,6 +95,9 @@ func (s *Store) EmptyTrash(cutoff time.Time) (removedCount int) {
 			}
 			return true
 		})
+	}
+	if s.index.GetTotals().Trashed.BlockCount > 0 {
+		s.hasUnsyncedRemovals.Store(true)
 	}
 	return removedCount
 }
@@ -111,11 +128,17 @@ func (s *Store) Quarantine(hash block.Hash) {
 	var quarantined record
 	s.visitEntry(hash, func(found *index.Entry) {
 		quarantined = getRecord(found)
-		s.removeEntry(found)
+		s.quarantineEntry(found)
 	})
 	if quarantined.Size != 0 {
 		s.reportDamage(quarantined, ErrCorrupt)
 	}
+}
+
+// quarantineEntry runs inside a visit.
+func (s *Store) quarantineEntry(found *index.Entry) {
+	s.corrupt.add(getRecord(found).location)
+	s.removeEntry(found)
 }
 
 func (s *Store) reportDamage(damaged record, err error) {

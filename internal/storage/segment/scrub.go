@@ -60,7 +60,7 @@ func (s *Store) scrubSpan(records []record, buffer []byte) (damagedCount int) {
 		if spanError != nil || err != nil {
 			found, err = s.readRecord(stored, recordBuffer, s.files.readUncachedAt)
 		}
-		if err == nil && block.Sum(found.Data) != stored.Hash && s.visitRecord(stored, s.removeEntry) {
+		if err == nil && block.Sum(found.Data) != stored.Hash && s.visitRecord(stored, s.quarantineEntry) {
 			err = ErrCorrupt
 			s.reportDamage(stored, err)
 		}

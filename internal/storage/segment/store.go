@@ -69,6 +69,8 @@ type Options struct {
 	WriteCacheSize int64
 	// CheckDirectory, if set, fails while a restart would not find Directory. The store then pins nothing.
 	CheckDirectory func() error
+	// GetTime is the clock of the times that Trash and EmptyTrash receive. Nil selects time.Now.
+	GetTime func() time.Time
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnDamage, if set, is called for each quarantined block. It must not block.
@@ -90,6 +92,9 @@ func (o *Options) applyDefaults() error {
 	}
 	if o.ReservedBytes == 0 {
 		o.ReservedBytes = 2 * o.SegmentSize
+	}
+	if o.GetTime == nil {
+		o.GetTime = time.Now
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -114,6 +119,7 @@ type Store struct {
 	space   *spaceMonitor
 	writer  *writer
 	marks   damageMarks
+	corrupt corruptRecords
 
 	mergeRequests       chan struct{}
 	quarantineSignal    chan struct{}
@@ -123,6 +129,8 @@ type Store struct {
 	// hasRebuildFlushFailed is used only during Open.
 	hasRebuildFlushFailed bool
 	trash                 trashSchedule
+	trashMark             trashMark
+	trashTimeOrigin       time.Time
 	// trashMutex makes EmptyTrash wait for a concurrent call, which has taken the expired partitions.
 	trashMutex sync.Mutex
 	// summaryMutex keeps a summary that predates a hole from being written after it.
@@ -157,11 +165,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	store := &Store{
-		options: options,
-		index: index.Open(index.Options{
-			FS: options.FS, ManifestDirectory: options.Directory, RunDirectory: options.IndexDirectory,
-			PartitionCount: options.PartitionCount, MemtableLength: options.IndexMemtableLength, Logger: options.Logger,
-		}),
+		options:          options,
 		mergeRequests:    make(chan struct{}, 1),
 		quarantineSignal: make(chan struct{}, 1),
 		trash:            trashSchedule{oldestTimes: map[placement.PartitionID]int64{}},
@@ -171,8 +175,17 @@ func Open(options Options) (*Store, error) {
 		readSemaphore:    semaphore.NewWeighted(maxConcurrentReadBytes),
 		compactionSlot:   make(chan struct{}, 1),
 	}
+	store.index = index.Open(index.Options{
+		FS: options.FS, ManifestDirectory: options.Directory, RunDirectory: options.IndexDirectory,
+		PartitionCount: options.PartitionCount, MemtableLength: options.IndexMemtableLength, Logger: options.Logger,
+		GetClock: func() int64 { return store.getTrashTime(options.GetTime()) },
+	})
 	store.loadClosedMark()
-	lastSegmentID, err := store.recoverSegments()
+	var lastSegmentID uint32
+	err := store.loadTrash()
+	if err == nil {
+		lastSegmentID, err = store.recoverSegments()
+	}
 	if err == nil {
 		err = store.loadDamageMarks(lastSegmentID > 0)
 	}

@@ -69,6 +69,7 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	}
 	store.AcknowledgeSuspicion()
 	sweeper := gc.NewSweeper(store, m.control.Map, time.Now)
+	_ = sweeper.FollowHistory() // The reclaimer retries.
 	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler, chainService.Fence.Raise)
 	service := repair.NewService(m.runtime, m.control, repair.Config{
 		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion,

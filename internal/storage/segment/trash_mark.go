@@ -1,0 +1,145 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/storage/index"
+)
+
+const trashMarkPrefix = "trash+"
+
+var errTrashMarked = errors.New("the trash mark must be removed before a block is restored")
+
+// trashMark is an empty file that exists only while no block has left the trash since the last flush
+// of the index. A pin does not wait for a flush, so without the mark Open restores all the trash.
+type trashMark struct {
+	// mutex guards name and the file.
+	mutex sync.Mutex
+	// name identifies the history in which the trashed blocks have no references.
+	name string
+	// mayExist is set before the file is created, and cleared once its removal is durable.
+	mayExist atomic.Bool
+	// restorationCount is raised under the index's mutex, before mayExist is read.
+	restorationCount atomic.Uint64
+}
+
+func formatTrashMarkName(historyID string) string {
+	digest := block.Sum([]byte(historyID))
+	return fmt.Sprintf("%s%x", trashMarkPrefix, digest[:16])
+}
+
+// loadTrashMark precedes every flush of the index.
+func (s *Store) loadTrashMark() error {
+	names, err := s.options.FS.List(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, trashMarkPrefix) })
+	if len(names) == 1 {
+		s.trashMark.name = names[0]
+		if s.trashMark.mayExist.Store(true); s.index.GetTotals().Trashed.BlockCount > 0 {
+			return nil
+		}
+		return s.removeTrashMarkLocked() // It may belong to an index that only a later Open can load.
+	}
+	for _, name := range names {
+		if err := s.removeMarkFile(name); err != nil {
+			return err
+		}
+	}
+	s.trashMark.name = formatTrashMarkName("")
+	// A process may have ended between the removal of the mark and its fsync.
+	s.trashMark.mayExist.Store(s.index.GetTotals().Trashed.BlockCount > 0)
+	return s.restoreAllTrash()
+}
+
+// saveTrashMark follows a flush that began after restorationCount was read.
+func (s *Store) saveTrashMark(restorationCount uint64) {
+	// Flushes must continue while SetHistory restores the trash.
+	if !s.trashMark.mutex.TryLock() {
+		return
+	}
+	defer s.trashMark.mutex.Unlock()
+	if s.index.GetTotals().Trashed.BlockCount == 0 {
+		_ = s.removeTrashMarkLocked() // Otherwise the next Open removes it.
+		return
+	}
+	if s.trashMark.mayExist.Store(true); s.trashMark.restorationCount.Load() != restorationCount {
+		return
+	}
+	if _, err := s.options.FS.Stat(s.options.FS.PathJoin(s.options.Directory, s.trashMark.name)); err != nil {
+		// The next flush repeats what fails.
+		_ = errors.Join(s.createMarkFile(s.trashMark.name), atomicfile.SyncDirectoryOn(s.options.FS, s.options.Directory))
+	}
+}
+
+func (s *Store) removeTrashMarkLocked() error {
+	if !s.trashMark.mayExist.Load() {
+		return nil
+	}
+	err := errors.Join(s.removeMarkFile(s.trashMark.name), atomicfile.SyncDirectoryOn(s.options.FS, s.options.Directory))
+	s.trashMark.mayExist.Store(err != nil)
+	return err
+}
+
+// admitRestoration runs inside a visit, and reports whether the block may leave the trash now.
+func (s *Store) admitRestoration() bool {
+	if s.trashMark.restorationCount.Add(1); s.trashMark.mayExist.Load() {
+		return false
+	}
+	s.hasUnsyncedRemovals.Store(true)
+	wait.SendSignal(s.quarantineSignal) // The flush renews the mark.
+	return true
+}
+
+// updateWithoutTrashMark is index.Update for a change that may restore a block.
+func (s *Store) updateWithoutTrashMark(hash block.Hash, change func(*index.Entry)) error {
+	s.trashMark.mutex.Lock()
+	defer s.trashMark.mutex.Unlock()
+	if err := s.removeTrashMarkLocked(); err != nil {
+		return err
+	}
+	return s.index.Update(hash, change)
+}
+
+// SetHistory restores the blocks that were trashed under another historyID, also by earlier processes.
+// Restored or recovered metadata may reference them. It must precede Trash and EmptyTrash.
+func (s *Store) SetHistory(historyID string) error {
+	s.trashMark.mutex.Lock()
+	defer s.trashMark.mutex.Unlock()
+	name := formatTrashMarkName(historyID)
+	if name == s.trashMark.name {
+		return nil
+	}
+	if err := s.removeTrashMarkLocked(); err != nil {
+		return err
+	}
+	s.trashMark.name = name
+	return s.restoreAllTrash()
+}
+
+func (s *Store) restoreAllTrash() error {
+	restoreEntry := func(found *index.Entry) {
+		s.trashMark.restorationCount.Add(1)
+		found.Flags, found.TrashTime = found.Flags&^index.FlagTrashed, 0
+	}
+	for _, partition := range s.index.ListPartitionsWithTrash() {
+		if err := s.index.Scan(s.GetRange(partition), func(listed *index.Entry) bool {
+			if listed.HasAnyFlag(index.FlagTrashed) {
+				s.visitEntry(listed.Hash, restoreEntry)
+			}
+			return true
+		}); err != nil {
+			return err
+		}
+	}
+	return s.index.GetError()
+}
