@@ -30,6 +30,8 @@ func (s *accessSource) WasRead(filePath string) bool  { return filePath == s.rea
 func (s *accessSource) IsUnread(filePath string) bool { return filePath == s.unreadPath }
 func (*accessSource) Close()                          {}
 
+func (s *accessSource) WasNeverRead(filePath string) bool { return s.IsUnread(filePath) }
+
 func (*accessSource) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
 	return filesystem
 }

@@ -98,12 +98,21 @@ func (a *AliasedFilesystem) MakeHardLink(oldPath, newPath string) error {
 
 // Rename implements Filesystem.
 func (a *AliasedFilesystem) Rename(oldPath, newPath string) error {
-	return a.inner.Rename(a.resolvePath(oldPath), a.resolvePath(newPath))
+	err := a.inner.Rename(a.resolvePath(oldPath), a.resolvePath(newPath))
+	if err == nil {
+		a.swapAliases(oldPath, newPath)
+	}
+	return err
 }
 
 // Exchange implements Filesystem.
 func (a *AliasedFilesystem) Exchange(stagedPath, targetPath string) error {
-	return a.inner.Exchange(a.resolvePath(stagedPath), a.resolvePath(targetPath))
+	a.restoreRealNames(stagedPath, targetPath)
+	err := a.inner.Exchange(a.resolvePath(stagedPath), a.resolvePath(targetPath))
+	if err == nil {
+		a.swapAliases(stagedPath, targetPath)
+	}
+	return err
 }
 
 // RemoveFile implements Filesystem.
@@ -113,7 +122,13 @@ func (a *AliasedFilesystem) RemoveFile(filePath string) error {
 
 // RemoveDirectory implements Filesystem.
 func (a *AliasedFilesystem) RemoveDirectory(directoryPath string) error {
-	return a.inner.RemoveDirectory(a.resolvePath(directoryPath))
+	err := a.inner.RemoveDirectory(a.resolvePath(directoryPath))
+	if err == nil {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.takeAliases(directoryPath)
+	}
+	return err
 }
 
 // SetModifiedTime implements Filesystem.

@@ -37,6 +37,8 @@ type Source interface {
 	IsComplete() bool
 	// IsUnread reports whether it is certain, without events, that the file at path has not been read since its last change.
 	IsUnread(path string) bool
+	// WasNeverRead is IsUnread since the creation of the file.
+	WasNeverRead(path string) bool
 	// WasRead reports whether it is certain, without events, that the file at path has been read since its last change.
 	WasRead(path string) bool
 }

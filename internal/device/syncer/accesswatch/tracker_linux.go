@@ -95,6 +95,10 @@ func (t *tracker) IsUnread(path string) bool {
 	return unix.Lstat(path, &file) == nil && unix.Statfs(path, &volume) == nil && volume.Flags&unix.ST_NOATIME == 0 && file.Atim.Nano() < file.Ctim.Nano()
 }
 
+func (t *tracker) WasNeverRead(path string) bool {
+	return localfs.FindUnreadIdentity(filepath.Join(t.root, path)) != 0
+}
+
 // WasRead also counts the reads of this process.
 func (t *tracker) WasRead(path string) bool {
 	var file unix.Stat_t

@@ -42,6 +42,8 @@ type accessLog struct {
 	writesBeforeRead map[*tree.Node]map[*tree.Node]bool
 	// movedDocuments indexes the documents by tree.Node.ReadPath.
 	movedDocuments map[string]*tree.Node
+	// storedPins are examined after the first scan, which finds those that have moved.
+	storedPins []pinnedMember
 	// isApplyingOwnEntry is set while a journal entry of this user, from any device, is applied.
 	isApplyingOwnEntry bool
 }
@@ -187,7 +189,7 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 		switch {
 		case event.Kind == readbase.Lost:
 			hasLostEvents = true
-			l.unpinBases()
+			l.unpinBases(l.listPinnedMembers())
 		case node == nil:
 			unresolved = append(unresolved, event)
 		case node.Kind != localfs.KindFile, event.Kind == readbase.AttributesChanged:
@@ -254,20 +256,43 @@ func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
 	}
 }
 
-// unpinBases follows a period without events. A document keeps its base only if it was saved before, or if all its files are unread.
-func (l *accessLog) unpinBases() {
+// pinnedMember is an entry of a pinned document, as it was before a period without events.
+type pinnedMember struct {
+	document, node *tree.Node
+	fingerprint    localfs.Fingerprint
+}
+
+// listPinnedMembers omits the documents that were already saved. They keep their base.
+func (l *accessLog) listPinnedMembers() (members []pinnedMember) {
 	l.flushModified()
 	for document := range l.trees.All() {
 		if !document.Base.IsPinned() || len(l.overwritten[document]) > 0 || document.Synced == nil {
 			continue
 		}
-		for _, member := range l.trees.ListSubtree(tree.Local, document) {
-			if member.Local == nil || member.Kind == localfs.KindFile && !l.isUnread(member) {
-				l.setBase(document, readbase.Current)
-				break
-			}
+		for _, node := range l.trees.ListSubtree(tree.Local, document) {
+			members = append(members, pinnedMember{document, node, node.Fingerprint})
 		}
 	}
+	return members
+}
+
+// unpinBases follows a period without events. A document keeps its base only if all its members are unread.
+func (l *accessLog) unpinBases(members []pinnedMember) {
+	for _, member := range members {
+		if member.document.Base.IsPinned() && !l.isStillUnread(member.node, member.fingerprint) {
+			l.setBase(member.document, readbase.Current)
+		}
+	}
+}
+
+func (l *accessLog) isStillUnread(node *tree.Node, earlier localfs.Fingerprint) bool {
+	switch {
+	case node.Local == nil || node.Kind != localfs.KindFile:
+		return node.Local != nil
+	case node.Fingerprint == earlier:
+		return l.isUnread(node)
+	}
+	return node.Fingerprint.Identity == earlier.Identity && l.isSyncedOnDisk(node) && l.isObserving() && l.source.WasNeverRead(node.GetPath(tree.Local))
 }
 
 // restoreBases runs at start-up, before the first scan.
@@ -278,7 +303,7 @@ func (l *accessLog) restoreBases() {
 			l.recordUse(node)
 		}
 	}
-	l.unpinBases()
+	l.storedPins = l.listPinnedMembers()
 }
 
 func (l *accessLog) isUnread(file *tree.Node) bool {
@@ -306,8 +331,10 @@ func (l *accessLog) recordLocalMove(node *tree.Node) {
 	}
 }
 
-// recordReadsOfNewFiles follows the first scan, which finds the files that restoreBases did not know.
-func (l *accessLog) recordReadsOfNewFiles() {
+// finishRestoringBases follows the first scan, which finds the new and moved files.
+func (l *accessLog) finishRestoringBases() {
+	l.unpinBases(l.storedPins)
+	l.storedPins = nil
 	for node := range l.trees.All() {
 		if node.Local != nil && node.Synced == nil && l.isObserving() && l.wasReadWithoutEvent(node) {
 			l.recordUse(node)

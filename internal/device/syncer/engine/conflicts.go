@@ -232,6 +232,9 @@ func (r *conflictResolver) keepLocal(node *tree.Node, members []*tree.Node) {
 
 // keepRemote executes planner.KeepRemote.
 func (r *conflictResolver) keepRemote(node *tree.Node, members []*tree.Node) {
+	if r.splitPackageSuccessor(node) {
+		return
+	}
 	if node.IsMoved(tree.Remote) && isBeneath(node.Synced.Parent, r.trees.Root()) {
 		r.accesses.recordReadPath(node, node.Synced.GetPath(tree.Local)) // The deletion may be part of a save.
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"path"
 	"slices"
 	"time"
 
@@ -27,10 +28,12 @@ func hasUnreadRevision(document *tree.Node) bool {
 
 // restoreReplacedDocument precedes the deletion of document. It reports whether it has canceled that, so that the two entries conflict.
 func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
-	if !hasUnreadRevision(document) || document.Remote.Parent.Local == nil {
+	if document.Remote.Parent.Local == nil {
 		return false
 	}
-	if successor := c.trees.FindChild(tree.Local, document.Remote.Location); successor != nil && successor.Kind == document.Kind {
+	successor := c.trees.FindChild(tree.Local, document.Remote.Location)
+	_, wasSaved := c.accesses.overwritten[document][document] // That save may have another name by now.
+	if hasUnreadRevision(document) && (wasSaved || successor != nil && successor.Kind == document.Kind) {
 		c.forgetLocalDeletions(c.trees.ListSubtree(tree.Remote, document))
 		return true
 	}
@@ -40,7 +43,7 @@ func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
 
 // recordBackupRename precedes the move of document. An entry that takes its path is then listed as its conflict.
 func (c *saveChecker) recordBackupRename(document *tree.Node) {
-	if hasUnreadRevision(document) && document.IsMoved(tree.Local) && document.Remote.Parent.Local != nil {
+	if document.IsMoved(tree.Local) && document.Remote.Parent.Local != nil {
 		c.recordUnreadDeparture(document)
 	}
 }
@@ -60,20 +63,32 @@ func (c *saveChecker) checkReplacedMembers(document *tree.Node, members []*tree.
 	return errStaleSave
 }
 
-func (c *saveChecker) recordUnreadDeparture(document *tree.Node) {
+func (c *saveChecker) recordUnreadDeparture(root *tree.Node) {
 	now := c.config.Now()
 	if now.Sub(c.lastDeletionTime) > maxRecreationDelay {
 		clear(c.unreadDeletions)
 	}
-	c.lastDeletionTime = now
-	c.unreadDeletions[document.Remote.GetPath(tree.Local)] = unreadDeletion{document.FileID, now}
+	for _, document := range c.trees.ListSubtree(tree.Remote, root) {
+		if hasUnreadRevision(document) {
+			c.lastDeletionTime = now
+			c.unreadDeletions[path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, document))] = unreadDeletion{document.FileID, now}
+		}
+	}
 }
 
-// linkRecreatedDocument precedes the commit of node. If the deletion was committed first, node is listed as its conflict.
-func (c *saveChecker) linkRecreatedDocument(node *tree.Node) {
-	if len(c.unreadDeletions) == 0 || node.Local == nil || node.ConflictOf != 0 || node.Synced != nil && !node.IsMoved(tree.Local) {
+// linkRecreatedDocument precedes the commit of root. Each of its entries is listed as the conflict of an unread document that has left its path.
+func (c *saveChecker) linkRecreatedDocument(root *tree.Node) {
+	if len(c.unreadDeletions) == 0 || root.Local == nil || root.Synced != nil && !root.IsMoved(tree.Local) {
 		return
 	}
+	for _, node := range c.trees.ListSubtree(tree.Local, root) {
+		if node.ConflictOf == 0 && !c.isBatched(node) {
+			c.linkRecreatedEntry(node)
+		}
+	}
+}
+
+func (c *saveChecker) linkRecreatedEntry(node *tree.Node) {
 	deletion := c.unreadDeletions[node.GetPath(tree.Local)]
 	if delete(c.unreadDeletions, node.GetPath(tree.Local)); deletion.fileID != node.FileID && c.config.Now().Sub(deletion.time) <= maxRecreationDelay {
 		node.ConflictOf = deletion.fileID

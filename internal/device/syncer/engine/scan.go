@@ -81,7 +81,7 @@ func (o *localObserver) scanChanges() error {
 		o.state.AreAllFilesReplaced = true
 	}
 	if !o.hasScanned {
-		o.accesses.recordReadsOfNewFiles()
+		o.accesses.finishRestoringBases()
 	}
 	if o.holds.isConfirmationPending {
 		o.holds.confirmLocalChanges()
