@@ -10,4 +10,6 @@
 
 **Test.** `TestSaveThatRemovesAnUnreadRevisionIsAConflictUnlessReloaded`.
 
+**Rejected or failed.** The first version also brought back the log that a checkpoint had deleted, in 2 of 500 seeds; see `TestCheckpointDeletesALogThatWasWrittenUnread`.
+
 **Cost.** None known.

@@ -23,6 +23,8 @@ type Event struct {
 	Kind              EventKind
 	DirectoryIdentity uint64
 	Name              string
+	// IsInPlace is set for a Written that kept the inode.
+	IsInPlace bool
 	// UnreadIdentity is set for a Read without an access, if the file that then had Name had never been read or mapped. It is that file's identity.
 	UnreadIdentity uint64
 }

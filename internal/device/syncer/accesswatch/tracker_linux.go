@@ -123,10 +123,10 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 	}
 	switch delete(t.undecided, file); {
 	case mask&writeMask != 0:
-		t.appendEvent(readbase.Written, file)
+		t.appendDetailedEvent(readbase.Event{Kind: readbase.Written, IsInPlace: mask&unix.IN_MODIFY != 0}, file)
 	case !isUndecided, hasNewAttributes && mask&unix.IN_CLOSE_WRITE != 0: // The latter is touch, which also sets the atime.
 	case mask&unix.IN_CLOSE != 0:
-		t.appendEventWithIdentity(readbase.Read, file, localfs.FindUnreadIdentity(filepath.Join(t.root, directoryPath, file.name)))
+		t.appendDetailedEvent(readbase.Event{Kind: readbase.Read, UnreadIdentity: localfs.FindUnreadIdentity(filepath.Join(t.root, directoryPath, file.name))}, file)
 	default:
 		t.appendEvent(readbase.Read, file)
 	}
@@ -157,11 +157,11 @@ func (t *tracker) recordRsyncBasis(temporary entry) {
 }
 
 func (t *tracker) appendEvent(kind readbase.EventKind, file entry) {
-	t.appendEventWithIdentity(kind, file, 0)
+	t.appendDetailedEvent(readbase.Event{Kind: kind}, file)
 }
 
-func (t *tracker) appendEventWithIdentity(kind readbase.EventKind, file entry, unreadIdentity uint64) {
-	event := readbase.Event{Kind: kind, DirectoryIdentity: file.directoryIdentity, Name: file.name, UnreadIdentity: unreadIdentity}
+func (t *tracker) appendDetailedEvent(event readbase.Event, file entry) {
+	event.DirectoryIdentity, event.Name = file.directoryIdentity, file.name
 	if len(t.events) >= maxEventCount {
 		t.discardEvents()
 	} else if len(t.events) == 0 || t.events[len(t.events)-1] != event {

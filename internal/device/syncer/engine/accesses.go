@@ -151,13 +151,17 @@ func (l *accessLog) setOverwritten(node *tree.Node, isOverwritten bool) {
 
 // forgetSyncedWrite keeps node overwritten if it has a further write that no scan has found.
 func (l *accessLog) forgetSyncedWrite(node *tree.Node) {
-	if len(l.overwritten) == 0 {
+	if len(l.overwritten) == 0 || !l.isOverwritten(node) || !isBeneath(node, l.trees.Root()) {
 		return
 	}
-	members := l.overwritten[findDocument(node)]
-	if _, isOverwritten := members[node]; isOverwritten && isBeneath(node, l.trees.Root()) && l.isSyncedOnDisk(node) {
-		delete(members, node)
+	if _, err := localfs.StatExpected(l.filesystem, node.GetPath(tree.Local), node.Fingerprint); err == nil {
+		delete(l.overwritten[findDocument(node)], node)
 	}
+}
+
+func (l *accessLog) isOverwritten(node *tree.Node) bool {
+	_, isOverwritten := l.overwritten[findDocument(node)][node]
+	return isOverwritten
 }
 
 // findFile falls back to the remote tree for a file that is absent between the steps of a save.
@@ -199,7 +203,7 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 		case event.Kind != readbase.Written:
 			l.onDescriptorEvent(node, event.Kind)
 		case findDocument(node).Base.IsPinned():
-			l.setOverwritten(node, !l.isSyncedOnDisk(node)) // Setting the mtime causes this event too.
+			l.setOverwritten(node, event.IsInPlace || !l.isSyncedOnDisk(node)) // A rename causes this event too.
 		}
 	}
 	if hasLostEvents {
@@ -372,7 +376,8 @@ func (l *accessLog) applyEventsUntilRename(location tree.Location) {
 	rename := readbase.Event{Kind: readbase.Written, DirectoryIdentity: location.Parent.GetWatchKey(), Name: location.Name}
 	l.unresolved = l.applyEvents(l.unresolved) // They are earlier, and may name a package that was just installed.
 	events := l.takeEvents()
-	splitIndex := slices.Index(events, rename) + 1 // After an earlier write, the rename would have been undone.
+	isWrite := func(event readbase.Event) bool { event.IsInPlace = false; return event == rename }
+	splitIndex := slices.IndexFunc(events, isWrite) + 1 // After an earlier write, the rename would have been undone.
 	for _, event := range l.applyEvents(events[:splitIndex]) {
 		if event.DirectoryIdentity != rename.DirectoryIdentity || event.Name != rename.Name {
 			l.unresolved = append(l.unresolved, event)

@@ -58,7 +58,7 @@ func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node
 	if err != nil {
 		return err
 	}
-	if node.IsDirectory() {
+	if node.IsDirectory() || r.isLocalDatabase(node) {
 		if err := r.usage.checkUnused(node); err != nil {
 			return fmt.Errorf(conflictWaitFormat, err)
 		}
@@ -177,7 +177,7 @@ func (r *conflictResolver) renameCollision(node, occupant *tree.Node) error {
 }
 
 func (r *conflictResolver) giveConflictName(node *tree.Node, cause string) error {
-	if node.IsDirectory() { // Its lock files would move away with it.
+	if node.IsDirectory() || r.isLocalDatabase(node) { // Lock files would move away, and a log would stay.
 		if err := r.usage.checkUnused(node); err != nil {
 			return fmt.Errorf(conflictWaitFormat, err)
 		}
@@ -293,6 +293,9 @@ func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.No
 	r.unsyncedDirectories[current.Parent] = struct{}{}
 	if err := r.saveState(); err != nil {
 		return err
+	}
+	if err := r.downloads.checkGroupReplaceable(members); err != nil { // A connection may have been opened during the fsync.
+		return fmt.Errorf(conflictWaitFormat, err)
 	}
 	// A companion beside another primary file is valid with that one, whatever the server knows it as.
 	onDisk = slices.DeleteFunc(onDisk, func(member *tree.Node) bool {

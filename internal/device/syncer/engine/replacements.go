@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -33,7 +34,7 @@ func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
 	}
 	successor := c.trees.FindChild(tree.Local, document.Remote.Location)
 	_, wasSaved := c.accesses.overwritten[document][document] // That save may have another name by now.
-	if hasUnreadRevision(document) && (wasSaved || successor != nil && successor.Kind == document.Kind) {
+	if hasUnreadRevision(document) && (wasSaved && !names.IsDatabaseLog(document.Remote.Name) || successor != nil && successor.Kind == document.Kind) {
 		c.forgetLocalDeletions(c.trees.ListSubtree(tree.Remote, document))
 		return true
 	}

@@ -56,6 +56,9 @@ func (c *saveChecker) checkFileSave(ctx context.Context, node *tree.Node) error 
 // checkSave returns errStaleSave if the changes of members would replace a revision
 // of document that their application has not read. Otherwise it makes them the base.
 func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
+	if err := c.checkLogs(document, members); err != nil {
+		return err
+	}
 	for _, member := range members {
 		if isStale, err := c.isStaleSave(ctx, document, member); err != nil {
 			return err

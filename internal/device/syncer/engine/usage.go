@@ -98,7 +98,7 @@ func (u *usageMonitor) checkEntryUnused(node *tree.Node, findLock func(tree.Loca
 	if lock, isLocked := findLock(node.Local.Location); isLocked {
 		return fmt.Errorf("%w, according to the lock file %q", staging.ErrInUse, lock.Name)
 	}
-	return nil
+	return u.checkOmittedLogs(node)
 }
 
 // isBeingProduced reports whether node was written here within RemovalDelay. A program that
