@@ -105,7 +105,30 @@ func (t *treeCopy) copyRoot(ctx context.Context) error {
 	if err := t.planTree(ctx, existing, t.planEntry); err != nil {
 		return err
 	}
-	return t.commitSteps(ctx, existing.FileID)
+	if err := t.commitSteps(ctx, existing.FileID); err != nil || !t.isMove || len(t.steps) == 0 {
+		return err
+	}
+	return t.verifyCopy(ctx, existing.FileID)
+}
+
+// verifyCopy advances destinationSeq, and fails unless the directory directoryID has every entry of the source then.
+// Other users may change it between the commits.
+func (t *treeCopy) verifyCopy(ctx context.Context, directoryID api.FileID) error {
+	namespace, err := t.client.GetNamespace(ctx, t.destination.Namespace)
+	if err != nil {
+		return err
+	}
+	t.destinationSeq, t.steps = namespace.Seq, nil
+	directory, err := t.client.Stat(ctx, namespace.ID, Query{FileID: directoryID, Seq: namespace.Seq})
+	if err == nil {
+		err = t.planTree(ctx, directory, t.planChildren)
+	}
+	for _, step := range t.steps {
+		if err == nil && step.source.FileID != 0 {
+			return api.NewProblem(api.CodeConflict, "the copy of %q was changed or deleted before the copy was complete", step.source.Path)
+		}
+	}
+	return err
 }
 
 // createDirectory copies the tree to a path that is unoccupied.
@@ -137,11 +160,18 @@ func (t *treeCopy) createDirectory(ctx context.Context) error {
 	if staging.FileID != 0 && directory.FileID != staging.FileID {
 		return api.NewProblem(api.CodeConflict, "%q was moved or deleted during the copy", stagingPath)
 	}
-	if err := t.commitSteps(ctx, directory.FileID); err != nil {
+	if err = t.commitSteps(ctx, directory.FileID); err == nil {
+		err = t.verifyCopy(ctx, directory.FileID)
+	}
+	if err != nil {
 		return fmt.Errorf("the partial copy is in %q, and repeating the request resumes it: %w", stagingPath, err)
 	}
 	rename := api.Operation{Op: api.OpMove, FileID: directory.FileID, BaseRevision: directory.Revision, Destination: t.destination.Path}
-	return t.commit(ctx, Commit{Operations: []api.Operation{rename}})
+	check := api.Operation{Op: api.OpCheck, FileID: directory.FileID, BaseRevision: t.destinationSeq}
+	if err = t.commit(ctx, Commit{Operations: []api.Operation{check, rename}}); err == nil {
+		t.result.OperationCount-- // The check changes nothing.
+	}
+	return err
 }
 
 // findRenameSeq returns the seq at which an earlier attempt of this move gave directory its final name, or 0.

@@ -83,3 +83,20 @@ func TestResumedMoveKeepsAFileThatWasMovedSeparately(t *testing.T) {
 	require.Len(t, f.runAsAdmin(0, "get", "archive:job/cut", "-"), 5)
 	require.Len(t, f.runAsAdmin(0, "get", "archive:job/next", "-"), 6)
 }
+
+func TestMoveKeepsItsSourceIfTheCopyLosesAFile(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	archive := f.CreateNamespace(f.Admin, "archive")
+	f.saveFile("job/mix", 0, 5)
+	ctx := client.WithTreeProgress(t.Context(), func(int, int) {
+		for file, err := range f.Admin.List(t.Context(), archive, client.Tree, client.Query{}) {
+			if require.NoError(t, err); file.Kind == api.KindFile {
+				f.runAsAdmin(0, "rm", "archive:"+file.Path)
+			}
+		}
+	})
+	_, err := f.Admin.Move(ctx, client.Location{Namespace: f.namespace, Path: "job"}, client.Location{Namespace: archive, Path: "job"})
+	require.Equal(t, api.CodeConflict, api.GetCode(err))
+	f.runAsAdmin(0, "mv", "project:job", "archive:job")
+	require.Len(t, f.runAsAdmin(0, "get", "archive:job/mix", "-"), 5)
+}
