@@ -10,4 +10,4 @@
 
 **Test.** `TestConflictCopyOfAPackageHasTheMembersThatItsDeviceExcludes`.
 
-**Cost.** Files beyond the operation limit of one commit are still not copied.
+**Large packages.** Files beyond the operation limit of one commit were still left out. Such a copy is now staged (J8); see `TestStagedPackagesKeepExcludedMembersAndConflictLinks`.

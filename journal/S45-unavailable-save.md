@@ -10,4 +10,9 @@
 
 **Test.** `TestUnavailableSaveDoesNotStopIncomingChanges`.
 
-**Cost.** The first attempt still delays incoming changes for the SDK's retry timeout.
+**The first attempt** still held incoming changes for the SDK's retry timeout. An attempt is now canceled when a journal entry has waited 2 s for it.
+Test: `TestIncomingChangeInterruptsAnUnansweredCommit`.
+
+**Rejected or failed.** Canceling only after a 503 failed the script, because the gateway takes 10 s to send one.
+
+**Cost.** The wait doubles with each consecutive cancellation, so that a slow commit completes. In a long outage with busy colleagues, some changes therefore still wait longer than 5 s.

@@ -47,12 +47,15 @@ type device struct {
 	namespace api.NamespaceID
 	root      string
 	process   *exec.Cmd
+	// registryParent keeps the processes of one test from searching the directories of another.
+	registryParent string
 	// prepareCommand, if set, adjusts each command of the device before it starts.
 	prepareCommand func(*exec.Cmd)
 }
 
 func (d *device) newCommand(arguments ...string) *exec.Cmd {
 	command := d.cluster.NewCommand(d.Token, arguments...)
+	command.Env = append(command.Env, "XDG_CACHE_HOME="+d.registryParent, "TMPDIR="+d.registryParent)
 	if d.prepareCommand != nil {
 		d.prepareCommand(command)
 	}
@@ -64,7 +67,7 @@ func createDevices(t *testing.T, cluster *testcluster.Cluster) (ana, ben *device
 		root, err := syncer.ResolvePath(filepath.Join(t.TempDir(), "root"))
 		require.NoError(t, err)
 		require.NoError(t, os.Mkdir(root, 0o755))
-		return &device{Device: cluster.CreateDevice(user, "laptop"), t: t, cluster: cluster, root: root}
+		return &device{Device: cluster.CreateDevice(user, "laptop"), t: t, cluster: cluster, root: root, registryParent: filepath.Dir(filepath.Dir(root))}
 	}
 	ana, ben = createDevice("ana"), createDevice("ben")
 	ana.namespace = cluster.CreateNamespace(ana.Client, "shared", "ben")

@@ -41,6 +41,8 @@ type device struct {
 	// intercept, if set, is called before each disk operation and request of the client.
 	intercept               func(operation, path string) error
 	isOffline, isUploadOnly bool
+	// maxPackageOperationCount is that of engine.Config.
+	maxPackageOperationCount int
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
 	// unreadPath is a file whose atime shows the next client that nothing has read it.
@@ -93,11 +95,12 @@ func (d *device) startClient() {
 	}
 	d.engine, err = engine.New(engine.Config{
 		Options: d.options, Namespace: d.world.namespace, RootID: d.rootID, Database: d.database, Logger: logger, Now: d.world.getTime,
-		Server:       interceptedServer{d.server, d},
-		Accesses:     d.accesses,
-		IsUploadOnly: d.isUploadOnly,
-		Siblings:     d.siblings,
-		Filesystem:   memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
+		Server:                   interceptedServer{d.server, d},
+		Accesses:                 d.accesses,
+		IsUploadOnly:             d.isUploadOnly,
+		Siblings:                 d.siblings,
+		Filesystem:               memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
+		MaxPackageOperationCount: d.maxPackageOperationCount,
 		StoreExclusions: func(excludedPaths []string) error {
 			err := d.interceptOperation("store exclusions", "")
 			if err == nil {

@@ -73,6 +73,12 @@ func Serve(ctx context.Context, directory string, handle func(Request) status.Re
 	}
 }
 
+// IsListening reports whether a client runs for directory, even one that is suspended.
+func IsListening(directory string) bool {
+	connection, err := net.Dial("unix", getSocketAddress(directory))
+	return err == nil && connection.Close() == nil
+}
+
 // Send sends request to the client of directory.
 func Send(directory string, request Request) (report status.Report, err error) {
 	connection, err := net.Dial("unix", getSocketAddress(directory))

@@ -60,6 +60,8 @@ type Info struct {
 	HasOtherLinks bool
 	// HasOtherOwner is set in Linux for an entry of another user, whose processes Filesystem.IsOpen may not see.
 	HasOtherOwner bool
+	// LinkCount is the number of names of a file, or 0 if it is unknown.
+	LinkCount uint32
 }
 
 // Fingerprint detects changes to an entry without reading it.

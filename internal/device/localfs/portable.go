@@ -35,6 +35,15 @@ func OpenRoot(directory string, hasWindowsNames bool) (Root, error) {
 	return wrapPortableRoot(portable)
 }
 
+// OpenRootForReading is OpenRoot without the probes of Traits, which write to the state directory.
+func OpenRootForReading(directory string) (Root, error) {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	return wrapPortableRoot(&portableRoot{root: root})
+}
+
 // portableRoot uses only os.Root, which confines paths but follows symlinks
 // within the root. Every method therefore checks the ancestors first.
 type portableRoot struct {
@@ -80,21 +89,32 @@ func (p *portableRoot) Traits() Traits { return p.traits }
 
 func (p *portableRoot) checkAncestors(paths ...string) error {
 	for _, entryPath := range paths {
-		for index, character := range entryPath {
-			if character != '/' {
-				continue
-			}
-			ancestor := entryPath[:index]
-			info, err := p.root.Lstat(ancestor)
-			if err != nil {
-				return err
-			}
-			if !info.IsDir() {
-				return &fs.PathError{Op: "open", Path: ancestor, Err: syscall.ENOTDIR}
-			}
+		if err := checkDirectories(p.root, entryPath, 0); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkDirectories checks the ancestors of entryPath that follow offset, where parent is open. Each is resolved once.
+func checkDirectories(parent *os.Root, entryPath string, offset int) error {
+	name, remainder, isAncestor := strings.Cut(entryPath[offset:], "/")
+	if !isAncestor {
+		return nil
+	}
+	info, err := parent.Lstat(name)
+	if err == nil && !info.IsDir() {
+		err = &fs.PathError{Op: "open", Path: entryPath[:offset+len(name)], Err: syscall.ENOTDIR}
+	}
+	if err != nil || !strings.Contains(remainder, "/") {
+		return err
+	}
+	child, err := parent.OpenRoot(name)
+	if err != nil {
+		return err
+	}
+	defer child.Close()
+	return checkDirectories(child, entryPath, offset+len(name)+1)
 }
 
 // checkKind fails with an error for which IsAbsent is true unless entryPath has the expected kind.

@@ -83,7 +83,7 @@ func statAt(directory int, name string) (Info, error) {
 	info.HasOtherOwner = int(stat.Uid) != userID
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		info.Kind, info.HasOtherLinks = KindFile, stat.Nlink > 1
+		info.Kind, info.HasOtherLinks, info.LinkCount = KindFile, stat.Nlink > 1, stat.Nlink
 	case unix.S_IFDIR:
 		info.Kind = KindDirectory
 	case unix.S_IFLNK:

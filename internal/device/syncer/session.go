@@ -37,6 +37,8 @@ type session struct {
 	watcher    *watcher.Watcher
 	marker     os.FileInfo // Of the process lock, which identifies the root.
 	reportTime time.Time
+	// historyID is that of the last registration.
+	historyID string
 }
 
 func (s *supervisor) runSession(ctx context.Context) (err error) {
@@ -59,6 +61,7 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 			s.logger.Warn("reads are not observed, so a save is based on the revision on disk", "error", err)
 		}
 	}
+	config.FindDestinations = newDestinationFinder(s.process, s.directory.Binding).findDestinations
 	config.StoreExclusions = func(excludedPaths []string) error {
 		s.directory.ExcludedPaths = slices.Compact(slices.Sorted(slices.Values(excludedPaths)))
 		return writeBinding(s.directory)
@@ -147,6 +150,7 @@ func (s *session) runStep(ctx context.Context) (idleTime time.Duration, err erro
 	idleTime, err = s.engine.RunStep(ctx)
 	if cursor, isValid := s.engine.GetCursor(); isValid {
 		s.stream.updateSubscriber(cursor, s.engine.Inbox)
+		s.updateRegistration(cursor.HistoryID)
 	} else {
 		s.stream.removeSubscriber(s.directory.Namespace)
 	}

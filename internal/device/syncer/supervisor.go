@@ -69,6 +69,7 @@ func newSupervisor(shared *process, directory Directory) *supervisor {
 		process: shared, directory: directory, logger: shared.config.Logger.With("directory", directory.Path),
 		stateFS: &localdb.StallingFS{FS: vfs.Default}, requests: make(chan request, maxQueuedRequests),
 	}
+	shared.rootPaths.Store(directory.Path, nil)
 	s.lastReport.Store(&status.Report{Namespace: directory.Namespace, State: status.Pending})
 	return s
 }

@@ -14,6 +14,7 @@ package syncer
 import (
 	"context"
 	"log/slog"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -88,4 +89,6 @@ type process struct {
 	stream   *stream
 	siblings *engine.Siblings
 	losses   lossPoller
+	// rootPaths has the paths of the directories as keys.
+	rootPaths sync.Map
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -132,6 +133,7 @@ func (c *Cluster) WaitUntilHealthy() {
 func (c *Cluster) NewCommand(token string, arguments ...string) *exec.Cmd {
 	command := localcluster.NewChildCommand(c.t.Context(), c.Executable, arguments...)
 	command.Env = append(os.Environ(), c.BuildClientEnvironment(token)...)
+	command.Env = append(command.Env, "XDG_CACHE_HOME="+filepath.Join(c.Directory, "cache"))
 	return command
 }
 

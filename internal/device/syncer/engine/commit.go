@@ -19,9 +19,10 @@ import (
 
 // A commit is sent at a quarter of the server's limits. The rest is room for a whole package.
 const (
-	preferredOperationCount = api.MaxOperationsPerCommit / 4
-	preferredRefCount       = api.MaxRefsPerCommit / 4
-	guardOperationCount     = 3
+	preferredOperationCount  = api.MaxOperationsPerCommit / 4
+	preferredRefCount        = api.MaxRefsPerCommit / 4
+	guardOperationCount      = 3
+	maxPackageOperationCount = api.MaxOperationsPerCommit - guardOperationCount
 )
 
 // commitBatch is the commit that a planning pass assembles.
@@ -31,19 +32,30 @@ type commitBatch struct {
 	refCount int
 	// halvingCount is the number of commits that a proxy has refused as too large.
 	halvingCount int
+	// isClosed means that the effects change the nodes from which further operations would be planned.
+	isClosed bool
 }
 
 func (b *commitBatch) isFull() bool {
-	return len(b.commit.Operations) > (preferredOperationCount-1)>>b.halvingCount || b.refCount > (preferredRefCount-1)>>b.halvingCount
+	return b.isClosed || len(b.commit.Operations) > (preferredOperationCount-1)>>b.halvingCount || b.refCount > (preferredRefCount-1)>>b.halvingCount
+}
+
+func (b *commitBatch) hasRoom(operationCount, refCount int) bool {
+	return len(b.commit.Operations)+operationCount <= maxPackageOperationCount && (b.refCount == 0 || b.refCount+refCount <= api.MaxRefsPerCommit)
+}
+
+// addStagingOperation appends an operation on a staging directory. It has no effect on node, which only its refusal delays.
+func (b *commitBatch) addStagingOperation(operation api.Operation, node *tree.Node) error {
+	return b.addOperation(planner.UploadPackage, node, operation, nil)
 }
 
 // addOperation appends the operation after which node has the base synced.
 func (b *commitBatch) addOperation(kind planner.Kind, node *tree.Node, operation api.Operation, synced *tree.Entry) error {
 	refCount := len(operation.Blocks) + len(operation.Pages)
-	if len(b.commit.Operations) >= api.MaxOperationsPerCommit-guardOperationCount || b.refCount > 0 && b.refCount+refCount > api.MaxRefsPerCommit {
+	if !b.hasRoom(1, refCount) {
 		return errPostponed
 	}
-	if node.HasFlag(tree.UnsentConflict) && kind != planner.DeleteRemote {
+	if node.HasFlag(tree.UnsentConflict) && synced != nil {
 		operation.ConflictOf = node.ConflictOf
 	}
 	if b.actions == nil {
@@ -98,15 +110,20 @@ func getRemoteAddress(location tree.Location) (parentID api.FileID, path string)
 // committer assembles commits, sends them and applies their results.
 type committer struct {
 	*syncedDirectory
-	holds *changeGuard
-	jobs  *jobScheduler
+	destinations *destinationTracker
+	jobs         *jobScheduler
 
 	batch commitBatch
 	// probeTimeout is positive while commits are unavailable. It limits how long one keeps the engine from applying remote changes.
 	probeTimeout time.Duration
+	// interruptionCount doubles the time for which journal entries wait for a commit, so that a slow one completes in the end.
+	interruptionCount int
 }
 
 const initialProbeTimeout = 2 * time.Second
+
+// errInterrupted ends an attempt for whose outcome journal entries have waited too long.
+var errInterrupted = api.NewProblem(api.CodeUnavailable, "the commit had no reply while changes from the server were waiting")
 
 // errCommitCanceled wraps a failure that cancelCommit has made final.
 var errCommitCanceled = errors.New("the commit is canceled")
@@ -118,10 +135,14 @@ func (c *committer) getBaseRevision(node *tree.Node) api.Seq {
 	return node.Revision
 }
 
-func (c *committer) batchPut(node *tree.Node, version *tree.Entry, uploaded upload) error {
+func newPutOperation(version *tree.Entry, uploaded upload) api.Operation {
 	operation := api.Operation{Op: api.OpPut, Blocks: uploaded.content.Blocks, Pages: uploaded.content.Pages}
 	operation.ModifiedTime, operation.IsExecutable = time.Unix(0, version.ModifiedTime).UTC(), version.IsExecutable
-	if err := c.batchVersion(node, version, operation); err != nil {
+	return operation
+}
+
+func (c *committer) batchPut(node *tree.Node, version *tree.Entry, uploaded upload) error {
+	if err := c.batchVersion(node, version, newPutOperation(version, uploaded)); err != nil {
 		return err
 	}
 	c.batch.commit.AttachedBlocks = append(c.batch.commit.AttachedBlocks, uploaded.attachedBlocks...)
@@ -130,9 +151,13 @@ func (c *committer) batchPut(node *tree.Node, version *tree.Entry, uploaded uplo
 
 // batchVersion addresses operation, which creates or replaces the remote entry of node with version.
 func (c *committer) batchVersion(node *tree.Node, version *tree.Entry, operation api.Operation) error {
-	if node.Remote == nil {
+	switch {
+	case node.Remote == nil:
 		operation.ParentID, operation.Path = getRemoteAddress(version.Location)
-	} else {
+	case c.batch.actions[node] == planner.MoveRemote:
+		operation.FileID, operation.BaseRevision = node.FileID, node.Revision
+		return c.batch.addOperation(planner.MoveRemote, node, operation, version)
+	default:
 		operation.FileID, operation.BaseRevision, version = node.FileID, node.Revision, node.Synced.WithContent(version.Content)
 	}
 	return c.batch.addOperation(planner.Upload, node, operation, version)
@@ -155,7 +180,7 @@ func (c *committer) batchMove(kind planner.Kind, node *tree.Node, destination tr
 
 // batchDeletion checks once more that node is absent from a directory that is itself intact.
 func (c *committer) batchDeletion(node *tree.Node) error {
-	if err := c.holds.checkDeletable(node); err != nil {
+	if err := c.destinations.checkDeletable(node); err != nil {
 		return err
 	}
 	location := node.Remote.Location
@@ -215,14 +240,24 @@ func (c *committer) sendCommit(ctx context.Context, commit *statedb.PendingCommi
 }
 
 func (c *committer) attemptCommit(ctx context.Context, request client.Commit) (api.CommitResult, error) {
-	attemptContext := ctx
+	attemptContext, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	delay := initialProbeTimeout << c.interruptionCount
+	c.watchEntries(c.state.Cursor, func() { time.AfterFunc(delay, func() { interrupt(errInterrupted) }) })
+	defer c.watchEntries(0, nil)
 	if c.probeTimeout > 0 {
 		var cancel context.CancelFunc
-		attemptContext, cancel = context.WithTimeout(ctx, c.probeTimeout)
+		attemptContext, cancel = context.WithTimeout(attemptContext, c.probeTimeout)
 		defer cancel()
 	}
 	result, err := c.config.Server.Commit(attemptContext, c.config.Namespace, request)
+	isInterrupted := err != nil && errors.Is(context.Cause(attemptContext), errInterrupted) && (api.GetCode(err) == "" || errors.Is(err, context.Canceled) || errors.Is(err, errInterrupted))
+	if c.interruptionCount++; !isInterrupted {
+		c.interruptionCount = 0
+	}
 	switch {
+	case isInterrupted:
+		err = errInterrupted
 	case api.GetCode(err) == api.CodeUnavailable:
 		c.probeTimeout = initialProbeTimeout
 	case err != nil && api.GetCode(err) == "" && attemptContext.Err() != nil && ctx.Err() == nil:
@@ -269,6 +304,14 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 		return
 	}
 	c.queue.pushNode(node)
+	isOfOtherEntry := operation.FileID != 0 && operation.FileID != node.FileID
+	if isOfOtherEntry && operation.Op == api.OpMove {
+		c.adoptStagedPackage(node, c.trees.FindByFileID(operation.FileID), effect.Synced.Location)
+		return
+	}
+	if isOfOtherEntry || effect.Synced == nil && operation.Op != api.OpDelete {
+		return // See addStagingOperation.
+	}
 	if owner := c.trees.FindByFileID(result.FileID); owner != nil && owner != node {
 		return // The other device moved a known directory there; the planner sees a name collision.
 	}
@@ -307,7 +350,7 @@ func (c *committer) handleRefusal(commit *statedb.PendingCommit, problem *api.Pr
 			c.jobs.forgetNode(node)
 			c.jobs.missingBlocks[node] = problem.MissingBlocks
 			fallthrough
-		case problem.Code == api.CodeConflict, problem.Code == api.CodeIdempotencyKeyReused: // See cancelCommit.
+		case problem.Code == api.CodeConflict, problem.Code == api.CodeIdempotencyKeyReused, problem == errInterrupted: // See cancelCommit.
 			c.queue.delayNode(node, delayBrief, problem.Error(), c.config.Now())
 		default:
 			c.handleFailure(node, problem)

@@ -14,6 +14,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	directory := e.syncedDirectory
 	e.usage = &usageMonitor{syncedDirectory: directory, writers: newWriterState(), lastUses: map[*tree.Node]usage{}}
 	e.holds = newChangeGuard(directory)
+	e.destinations = &destinationTracker{syncedDirectory: directory, holds: e.holds, searches: map[*tree.Node]*destinationSearch{}, retryTime: never}
 	e.permissions = &permissionKeeper{syncedDirectory: directory, readOnlyIdentities: map[*tree.Node]uint64{}}
 	e.selection = &pathSelection{syncedDirectory: directory}
 	e.jobs = newJobScheduler(directory, e.usage, e.holds)
@@ -28,7 +29,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 		unreadDeletions: map[string]unreadDeletion{},
 	}
 	e.disk = &diskWriter{syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
-	e.commits = &committer{syncedDirectory: directory, holds: e.holds, jobs: e.jobs}
+	e.commits = &committer{syncedDirectory: directory, destinations: e.destinations, jobs: e.jobs}
 	e.journal = &journalFollower{syncedDirectory: directory, permissions: e.permissions, selection: e.selection, commits: e.commits}
 	e.downloads = &packageDownloader{
 		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, jobs: e.jobs, copies: e.copies,
@@ -54,6 +55,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	directory.isBusy, directory.advanceMembers = conditions{e.executor}.IsBusy, e.executor.advanceMembers
 	directory.isBatched = func(node *tree.Node) bool { return e.commits.batch.actions[node] != planner.None }
 	e.accesses.onUnpin, e.accesses.onDescriptorEvent = e.copies.releaseOwnCopy, e.usage.handleDescriptorEvent
+	e.scanner.GetPresenceTime = func() int64 { return e.state.PresenceTime }
 	e.scanner.OnDirectory, e.scanner.OnProgress = e.local.watchDirectory, e.local.saveScanProgress
 }
 
@@ -73,7 +75,10 @@ func (e *Engine) VerifyLocalTree() error { return e.local.verifyLocalTree() }
 func (e *Engine) RejectHeldChanges() error { return e.holds.rejectHeldChanges() }
 
 // ConfirmDeletions lets the held changes, and the deletions caused by a mount change, proceed.
-func (e *Engine) ConfirmDeletions() { e.holds.confirmDeletions() }
+func (e *Engine) ConfirmDeletions() {
+	e.holds.confirmDeletions()
+	e.destinations.confirmSearches()
+}
 
 // RestoreDeletions cancels all uncommitted local deletions, so the entries are downloaded again.
 func (e *Engine) RestoreDeletions() { e.holds.restoreDeletions() }

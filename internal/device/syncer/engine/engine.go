@@ -82,6 +82,8 @@ type Config struct {
 	StartJob func(job func())
 	// MaxConcurrentFsyncs bounds the goroutines that a step or job starts for fsyncs, and waits for. With 0 the engine is deterministic.
 	MaxConcurrentFsyncs int
+	// MaxPackageOperationCount, if not 0, lowers the size from which a package is staged on the server, so that a simulation reaches it.
+	MaxPackageOperationCount int
 	// WatchDirectory, if set, is called before a directory is listed.
 	WatchDirectory func(path string, identity uint64)
 	// IsWatched, if set, reports whether the owner requests a scan of each change.
@@ -98,30 +100,34 @@ type Config struct {
 	StoreOnlyPaths func(onlyPaths []string) error
 	// Siblings is shared by the engines of one process, or nil if there is one engine.
 	Siblings *Siblings
+	// FindDestinations, if set, runs in a job. It searches the directories that other processes sync with the
+	// history historyID, and returns the uncommitted entries by the identity of their departure. It fails only when ctx ends.
+	FindDestinations func(ctx context.Context, historyID string, departures []scanner.Departure) (map[uint64]Destination, error)
 }
 
 // Engine syncs one directory by running its components in turn. Except for those of Inbox, its methods belong to one goroutine.
 type Engine struct {
 	*syncedDirectory
-	usage       *usageMonitor
-	holds       *changeGuard
-	permissions *permissionKeeper
-	selection   *pathSelection
-	jobs        *jobScheduler
-	restoration *restoreDetector
-	copies      *copyRegistry
-	aliases     *aliasTable
-	saves       *saveChecker
-	disk        *diskWriter
-	commits     *committer
-	journal     *journalFollower
-	downloads   *packageDownloader
-	conflicts   *conflictResolver
-	uploads     *uploader
-	rules       *ruleLoader
-	executor    *executor
-	local       *localObserver
-	reporter    *reporter
+	usage        *usageMonitor
+	holds        *changeGuard
+	destinations *destinationTracker
+	permissions  *permissionKeeper
+	selection    *pathSelection
+	jobs         *jobScheduler
+	restoration  *restoreDetector
+	copies       *copyRegistry
+	aliases      *aliasTable
+	saves        *saveChecker
+	disk         *diskWriter
+	commits      *committer
+	journal      *journalFollower
+	downloads    *packageDownloader
+	conflicts    *conflictResolver
+	uploads      *uploader
+	rules        *ruleLoader
+	executor     *executor
+	local        *localObserver
+	reporter     *reporter
 }
 
 // New loads the state and returns an engine whose first step scans the whole directory.
@@ -187,7 +193,8 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.executor.renamedFiles.trackNode(node)
 	e.accesses.trackNode(node)
 	setMembership(e.mountPoints, node, node.Local != nil && node.HasFlag(tree.MountPoint))
-	e.config.Siblings.trackNode(e.config.Namespace, node, e.config.Now)
+	e.config.Siblings.trackNode(e.config.Namespace, node, e.config.Now, e.scanner.DescribeDeparture)
+	e.destinations.trackNode(node)
 }
 
 func setMembership(set map[*tree.Node]struct{}, node *tree.Node, isMember bool) {
@@ -229,12 +236,14 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	}
 	e.selection.dropReplacedExclusions() // After a crash they would hide what is about to be downloaded.
 	e.executor.planActions(ctx)
+	e.uploads.deleteAbandonedPackages()
 	e.holds.reportMassChange()
 	if err := e.permissions.updateLockedPermissions(); err != nil {
 		return 0, err
 	}
 	e.permissions.applyPendingModes()
 	e.jobs.launchBatchedJobs(ctx)
+	e.destinations.launchSearch(ctx)
 	if e.state.Commit = e.commits.batch.takeCommit(); e.state.Commit != nil {
 		return 0, e.saveState() // The next step sends it.
 	}
@@ -257,7 +266,7 @@ func (e *Engine) releaseIdleResources() {
 
 // IsSettled reports whether no work remains that will complete without an outside event.
 func (e *Engine) IsSettled() bool {
-	if len(e.jobs.running) > 0 || e.hasChanges() || e.config.Siblings.mayNeedAnswer(e.config.Namespace) {
+	if len(e.jobs.running) > 0 || e.destinations.isRunning || e.hasChanges() || e.config.Siblings.mayNeedAnswer(e.config.Namespace) {
 		return false
 	}
 	if e.local.pauseError != nil || e.remote.offlineError != nil {

@@ -19,6 +19,9 @@ type Inbox struct {
 	changes     scanner.Changes
 	delivery    delivery
 	completions []func() // At most one per running job.
+	// deliveredSeq is that of the last delivered entry. onNewEntry, if set, is called when it exceeds appliedSeq.
+	deliveredSeq, appliedSeq api.Seq
+	onNewEntry               func()
 }
 
 // delivery is what the watch stream has reported since the last step.
@@ -50,7 +53,9 @@ func (i *Inbox) RequestScan(path string, isRecursive bool) {
 // DeliverEntries passes entries from the watch stream. Repeated and missing entries are harmless.
 func (i *Inbox) DeliverEntries(entries []api.JournalEntry) {
 	i.postEvent(func() {
+		defer i.reportNewEntry()
 		for _, entry := range entries {
+			i.deliveredSeq = entry.Seq
 			if i.delivery.changeCount += 1 + len(entry.Changes); i.delivery.changeCount > maxBufferedChanges {
 				i.delivery.needsJournalRead = true
 				return
@@ -58,6 +63,21 @@ func (i *Inbox) DeliverEntries(entries []api.JournalEntry) {
 			i.delivery.entries = append(i.delivery.entries, entry)
 		}
 	})
+}
+
+// watchEntries arranges one call of onNewEntry, as soon as an entry after appliedSeq has been delivered. Nil withdraws it.
+func (i *Inbox) watchEntries(appliedSeq api.Seq, onNewEntry func()) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.appliedSeq, i.onNewEntry = appliedSeq, onNewEntry
+	i.reportNewEntry()
+}
+
+func (i *Inbox) reportNewEntry() {
+	if i.onNewEntry != nil && i.deliveredSeq > i.appliedSeq {
+		i.onNewEntry()
+		i.onNewEntry = nil
+	}
 }
 
 // ReportReconnection makes the engine read the journal and retry failed transfers at once.

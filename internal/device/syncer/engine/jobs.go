@@ -108,6 +108,8 @@ type jobScheduler struct {
 	observations     map[*tree.Node]observation
 	missingBlocks    map[*tree.Node][]block.Hash // From a refused commit.
 	comparisons      map[*tree.Node]comparison
+	// retainedDownloads stay staged while their nodes are in sync; see stageCrossings.
+	retainedDownloads map[*tree.Node]struct{}
 	// standaloneUploads need no other file in their commit; see batchSupersededUpload.
 	standaloneUploads map[*tree.Node]bool
 	// overwrittenUploads were ended by a write to their file, so the next attempt reads a snapshot.
@@ -122,7 +124,7 @@ func newJobScheduler(directory *syncedDirectory, usage *usageMonitor, holds *cha
 		uploads: map[*tree.Node]upload{}, staged: map[*tree.Node]stagedFile{}, observations: map[*tree.Node]observation{},
 		overwrittenUploads: map[*tree.Node]bool{},
 		comparisons:        map[*tree.Node]comparison{}, standaloneUploads: map[*tree.Node]bool{}, cancellations: map[*tree.Node]context.CancelFunc{},
-		missingBlocks: map[*tree.Node][]block.Hash{},
+		missingBlocks: map[*tree.Node][]block.Hash{}, retainedDownloads: map[*tree.Node]struct{}{},
 	}
 }
 
@@ -156,7 +158,9 @@ func (s *jobScheduler) findStagedPath(node *tree.Node, version *tree.Entry) stri
 
 func (s *jobScheduler) forgetNode(node *tree.Node) {
 	delete(s.uploads, node)
-	delete(s.staged, node)
+	if _, isRetained := s.retainedDownloads[node]; !isRetained {
+		delete(s.staged, node)
+	}
 	delete(s.observations, node)
 	delete(s.missingBlocks, node)
 	delete(s.comparisons, node)
@@ -357,6 +361,7 @@ func isRoundedTime(stored, exact int64) bool {
 func (s *jobScheduler) removeLeftoverDownloads() {
 	s.mayHaveLeftovers = false
 	clear(s.staged)
+	clear(s.retainedDownloads)
 	for _, area := range s.listStagingAreas() {
 		if err := area.RemoveDownloads(); err != nil {
 			s.config.Logger.Warn("cannot remove temporary files", "error", err)

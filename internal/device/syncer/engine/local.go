@@ -313,26 +313,6 @@ func (w *diskWriter) hasOnlyAttributes(filePath string) bool {
 	return names.LacksResourceFork(header[:count])
 }
 
-// vacateForSuccessor renames the deleted directory around leftover, which unsynced entries keep on disk,
-// if the server has given its name to a file or a moved directory. A new directory takes it over instead.
-func (w *diskWriter) vacateForSuccessor(leftover *tree.Node) {
-	for leftover.Local.Parent.Remote == nil {
-		leftover = leftover.Local.Parent
-	}
-	isPending := func(node *tree.Node) bool {
-		return !node.IsDirectory() || node.Remote != nil || node.Local != node.Synced
-	}
-	for successor := range w.trees.FindOccupants(tree.Remote, leftover.Local.Location) {
-		if (!successor.IsDirectory() || successor.Local != nil) && !w.isExcluded(successor) && !slices.ContainsFunc(w.trees.ListSubtree(tree.Local, leftover), isPending) {
-			formatName := func(attempt int) string { return names.FormatRecoveredName(leftover.Local.Name, attempt) }
-			location := w.findFreeLocation(leftover.Local.Parent, formatName)
-			w.excludeInCopy(leftover, location)
-			_ = w.vacateName(leftover, location) // The retry of the removal repeats it.
-			return
-		}
-	}
-}
-
 // removeExcludedDescendants precedes the move of a directory, after which they would look like files that the user
 // has excluded and keeps. One that cannot be removed at once is kept in that way.
 func (w *diskWriter) removeExcludedDescendants(directory *tree.Node) error {

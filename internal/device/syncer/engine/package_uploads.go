@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -45,13 +47,15 @@ type uploader struct {
 	suspendedBatch commitBatch
 	// overwritten holds the roots whose upload a save has interrupted. Their uploads read snapshots.
 	overwritten map[*tree.Node]struct{}
+	// mayHaveStagedPackages is set until deleteAbandonedPackages has run.
+	mayHaveStagedPackages bool
 }
 
 func newUploader(directory *syncedDirectory, holds *changeGuard, jobs *jobScheduler, saves *saveChecker, commits *committer) *uploader {
 	return &uploader{
 		syncedDirectory: directory, holds: holds, jobs: jobs, saves: saves, commits: commits,
 		uploads: map[*tree.Node]*packageUpload{}, reserved: map[*tree.Node]struct{}{},
-		overwritten: map[*tree.Node]struct{}{},
+		overwritten: map[*tree.Node]struct{}{}, mayHaveStagedPackages: true,
 	}
 }
 
@@ -73,7 +77,9 @@ func (u *uploader) startPackageUpload(ctx context.Context, root *tree.Node, memb
 		return errPostponed
 	}
 	u.planned, u.suspendedBatch, u.commits.batch = started, u.commits.batch, commitBatch{}
-	u.batchPackage(ctx, root, members)
+	if !u.needsStaging(root, members) {
+		u.batchPackage(ctx, root, members)
+	}
 	started.batch, u.commits.batch = u.commits.batch, u.suspendedBatch
 	u.planned, u.suspendedBatch = nil, commitBatch{}
 
@@ -209,7 +215,7 @@ func (u *uploader) uploadPackage(ctx context.Context, root *tree.Node, members [
 	if slices.ContainsFunc(members, u.isChangeRecent) {
 		return errPostponed // The application may be about to write the next file of the same save.
 	}
-	if err := u.checkScanned(root); err != nil {
+	if err := cmp.Or(u.checkScanned(root), u.commits.destinations.requestSearch(members)); err != nil {
 		return err
 	}
 	if err := u.saves.checkSave(ctx, root, members); err != nil {
@@ -225,13 +231,29 @@ func (u *uploader) uploadPackage(ctx context.Context, root *tree.Node, members [
 	if len(unsent) > 0 {
 		return u.startPackageUpload(ctx, root, members, unsent)
 	}
+	if u.needsStaging(root, members) {
+		return u.stagePackage(ctx, root)
+	}
+	if !u.commits.batch.hasRoom(u.measureSave(root, members)) {
+		return errPostponed
+	}
 	u.batchPackage(ctx, root, members)
 	return nil
+}
+
+func (u *uploader) needsStaging(root *tree.Node, members []*tree.Node) bool {
+	operationCount, refCount := u.measureSave(root, members)
+	return root.IsDirectory() && (operationCount > cmp.Or(u.config.MaxPackageOperationCount, maxPackageOperationCount) || refCount > api.MaxRefsPerCommit)
 }
 
 func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []*tree.Node) {
 	operationCount := len(u.commits.batch.commit.Operations)
 	u.advanceMembers(ctx, members)
+	for _, member := range members {
+		if u.commits.batch.actions[member] == planner.MoveRemote && member.Local.Content != member.Synced.Content && member.Remote.Content == member.Synced.Content && isBeneath(member, root) {
+			u.handleFailure(member, u.uploadNode(ctx, member)) // The planner gives a node one operation per commit.
+		}
+	}
 	// An operation on the primary file of a group is its own guard.
 	needsGuard := root.IsDirectory() || root.Local != nil && root.Remote != nil && u.commits.batch.actions[root] == planner.None
 	if needsGuard && len(u.commits.batch.commit.Operations) > operationCount {
@@ -242,18 +264,17 @@ func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []
 
 // copyExcludedMembers makes the new conflict copy root whole on the server, with the files of the original that this device leaves out.
 func (u *uploader) copyExcludedMembers(root *tree.Node) {
-	original := u.trees.FindByFileID(root.ConflictOf)
-	if root.Remote != nil || !root.IsDirectory() || original == nil || original.Remote == nil || u.isExcluded(original) {
+	if root.Remote != nil {
 		return
 	}
 	parentID, copyPath := getRemoteAddress(root.Local.Location)
-	for _, member := range u.trees.ListSubtree(tree.Remote, original)[1:] {
-		relativePath := getRelativePath(tree.Remote, original, member)
-		hasRoom := len(u.commits.batch.commit.Operations) < api.MaxOperationsPerCommit-guardOperationCount
-		if !member.IsDirectory() && u.isExcluded(member) && hasRoom && u.isPathFree(root, relativePath) {
-			operation := api.Operation{Op: api.OpCopy, ParentID: parentID, Path: copyPath + "/" + relativePath, SourceFileID: member.FileID, SourceRevision: member.Revision}
-			u.commits.batch.appendOperation(operation, u.trees.Root(), nil)
+	excluded := u.listExcludedMembers(root)
+	for _, relativePath := range slices.Sorted(maps.Keys(excluded)) {
+		operation := api.Operation{Op: api.OpMkdir, ParentID: parentID, Path: copyPath + "/" + relativePath}
+		if member := excluded[relativePath]; !member.IsDirectory() {
+			operation.Op, operation.SourceFileID, operation.SourceRevision = api.OpCopy, member.FileID, member.Revision
 		}
+		u.commits.batch.appendOperation(operation, u.trees.Root(), nil)
 	}
 }
 

@@ -54,8 +54,12 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 			d.permissions.recordModeChange(member, member.Local.IsExecutable)
 		}
 	}
+	crossings := d.listCrossings(root, members)
+	if len(crossings) > 0 {
+		delete(d.versions, root) // They are those of the newest version.
+	}
 	version := d.selectPackageVersion(root, d.trees.ListSubtree(tree.Remote, root), false)
-	if err := d.stageMembers(ctx, version); err != nil {
+	if err := cmp.Or(d.stageMembers(ctx, version), d.stageCrossings(ctx, crossings)); err != nil {
 		return err
 	}
 	var current staging.Snapshot
@@ -68,6 +72,9 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 		}
 	}
 	delete(d.versions, root)
+	if len(crossings) > 0 {
+		return d.applyCrossings(ctx, crossings, members)
+	}
 	err = d.installPackage(root, version, current)
 	if errors.Is(err, errCannotAssemble) || errors.Is(err, staging.ErrCannotLink) {
 		d.advanceMembers(ctx, members)

@@ -32,9 +32,9 @@ func (c conditions) IsBusy(node *tree.Node) bool {
 func (c conditions) GetBatchedAction(node *tree.Node) planner.Kind {
 	return c.commits.batch.actions[node]
 }
-func (c conditions) HasFailedRemoval(node *tree.Node) bool { return c.isBlocked(node) }
-func (c conditions) IsRemovalHeld(node *tree.Node) bool    { return c.holds.isRemovalHeld(node) }
-func (c conditions) IsExcluded(node *tree.Node) bool       { return c.isExcluded(node) }
+func (c conditions) HasOmittedEntries(node *tree.Node) bool { return c.scanner.HasOmittedEntries(node) }
+func (c conditions) IsRemovalHeld(node *tree.Node) bool     { return c.holds.isRemovalHeld(node) }
+func (c conditions) IsExcluded(node *tree.Node) bool        { return c.isExcluded(node) }
 
 // executor takes nodes from the queue, and hands the planner's actions to the other components.
 type executor struct {
@@ -178,6 +178,10 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		x.rebindNode(node, action.Other)
 	case planner.KeepLocal:
 		x.conflicts.keepLocal(node, action.Members)
+	case planner.RecreateDirectory:
+		delete(x.queue.delays, node)
+		x.trees.SetFileID(node, 0)
+		x.trees.SetSynced(node, nil)
 	case planner.KeepRemote:
 		x.conflicts.keepRemote(node, action.Members)
 	case planner.Hash:

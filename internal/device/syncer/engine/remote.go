@@ -246,6 +246,7 @@ func (f *journalFollower) applyFileState(file api.FileInfo) error {
 	f.state.CursorTime = max(f.state.CursorTime, localfs.ConvertTime(file.Time))
 	f.trees.SetRemote(node, entry)
 	f.queue.cancelDelay(node)
+	f.retryKeptDirectories(location)
 	return nil
 }
 

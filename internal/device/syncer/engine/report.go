@@ -97,6 +97,12 @@ func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 			return
 		}
 	}
+	if blocked := r.findBlockedRemoval(node); blocked != nil && blocked != node {
+		if blocked.IsInSync() { // Otherwise it has an item of its own.
+			addItem(&report.Blocked, &report.BlockedCount, blocked, r.queue.delays[blocked].reason)
+		}
+		return
+	}
 	reason := "changed on the server"
 	switch pending := r.queue.delays[node]; {
 	case pending != nil && pending.class == delayBlocked:

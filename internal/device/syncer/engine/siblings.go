@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
 // Siblings orders a move between two synced directories of one process: the source
-// commits a deletion only after the destination has committed the entry with that identity.
+// commits a deletion only after the destination has committed the entry with that identity or stamp.
 // All methods accept a nil receiver.
 type Siblings struct {
 	mutex   sync.Mutex
@@ -23,13 +25,16 @@ type sibling struct {
 	// identities are all that each uncommitted local entry has had. Hard links share one, so they are counted.
 	identities     map[*tree.Node][]uint64
 	identityCounts map[uint64]int
-	deletions      map[*tree.Node]*siblingQuery
+	// stamps are those of the uncommitted local files.
+	stamps      map[*tree.Node]scanner.Stamp
+	stampCounts map[scanner.Stamp]int
+	deletions   map[*tree.Node]*siblingQuery
 }
 
 // siblingQuery asks the other engines to look for a locally deleted entry.
 type siblingQuery struct {
-	identity uint64
-	time     time.Time
+	scanner.Departure
+	time time.Time
 	// answers has each engine that has scanned since time, with the path at which it omits the entry, or "".
 	answers map[api.NamespaceID]string
 }
@@ -57,6 +62,7 @@ func (s *Siblings) withSibling(namespace api.NamespaceID, action func(*sibling))
 func (s *Siblings) startEngine(namespace api.NamespaceID) {
 	s.withSibling(namespace, func(own *sibling) {
 		*own = sibling{identities: map[*tree.Node][]uint64{}, identityCounts: map[uint64]int{}, deletions: map[*tree.Node]*siblingQuery{}}
+		own.stamps, own.stampCounts = map[*tree.Node]scanner.Stamp{}, map[scanner.Stamp]int{}
 	})
 }
 
@@ -90,29 +96,30 @@ func (s *Siblings) mayNeedAnswer(namespace api.NamespaceID) (isAwaited bool) {
 }
 
 // answerQueries follows that scan.
-func (s *Siblings) answerQueries(namespace api.NamespaceID, queries []*siblingQuery, findOmittedPaths func(identities []uint64) map[uint64]string) {
+func (s *Siblings) answerQueries(namespace api.NamespaceID, queries []*siblingQuery, findOmittedPaths func([]scanner.Departure) map[uint64]string) {
 	if s.withSibling(namespace, func(own *sibling) { own.hasScanned = true }); len(queries) == 0 {
 		return
 	}
-	identities := make([]uint64, len(queries))
+	departures := make([]scanner.Departure, len(queries))
 	for index, query := range queries {
-		identities[index] = query.identity
+		departures[index] = query.Departure
 	}
-	omittedPaths := findOmittedPaths(identities)
+	omittedPaths := findOmittedPaths(departures)
 	s.withSibling(namespace, func(*sibling) {
 		for _, query := range queries {
-			query.answers[namespace] = omittedPaths[query.identity]
+			query.answers[namespace] = omittedPaths[query.Identity]
 		}
 	})
 }
 
-func (s *Siblings) trackNode(namespace api.NamespaceID, node *tree.Node, now func() time.Time) {
+func (s *Siblings) trackNode(namespace api.NamespaceID, node *tree.Node, now func() time.Time, describeDeparture func(*tree.Node) scanner.Departure) {
 	s.withSibling(namespace, func(own *sibling) {
+		own.trackStamp(node)
 		identity := node.Fingerprint.Identity
 		if !node.IsDeletedLocally() {
 			delete(own.deletions, node)
 		} else if own.deletions[node] == nil && !own.isStopped {
-			own.deletions[node] = &siblingQuery{identity, now(), map[api.NamespaceID]string{}}
+			own.deletions[node] = &siblingQuery{describeDeparture(node), now(), map[api.NamespaceID]string{}}
 		}
 		if node.Local == nil || !node.Local.DiffersFrom(node.Synced) {
 			for _, former := range own.identities[node] {
@@ -128,6 +135,24 @@ func (s *Siblings) trackNode(namespace api.NamespaceID, node *tree.Node, now fun
 	})
 }
 
+func (s *sibling) trackStamp(node *tree.Node) {
+	if stamp, isTracked := s.stamps[node]; isTracked {
+		if s.stampCounts[stamp]--; s.stampCounts[stamp] == 0 {
+			delete(s.stampCounts, stamp)
+		}
+		delete(s.stamps, node)
+	}
+	if node.Kind == localfs.KindFile && node.Local != nil && node.Local.DiffersFrom(node.Synced) {
+		s.stamps[node] = scanner.Stamp{Size: node.Local.Size, ModifiedTime: node.Local.ModifiedTime}
+		s.stampCounts[s.stamps[node]]++
+	}
+}
+
+func (s *sibling) hasUncommittedEntry(departure scanner.Departure) bool {
+	return s.identityCounts[departure.Identity] > 0 || len(s.stamps) > 0 && departure.Stamp != scanner.Stamp{} &&
+		slices.ContainsFunc(departure.Stamp.ListRoundings(), func(stamp scanner.Stamp) bool { return s.stampCounts[stamp] > 0 })
+}
+
 // checkDeletion reports whether another engine may hold the entry of node uncommitted, and whether that engine is stopped.
 func (s *Siblings) checkDeletion(namespace api.NamespaceID, node *tree.Node) (isHeld, isHolderStopped bool) {
 	s.withSibling(namespace, func(own *sibling) {
@@ -136,7 +161,7 @@ func (s *Siblings) checkDeletion(namespace api.NamespaceID, node *tree.Node) (is
 			if other == own || query == nil {
 				continue
 			}
-			if _, isAnswered := query.answers[otherNamespace]; !isAnswered && !other.isStopped || other.identityCounts[query.identity] > 0 {
+			if _, isAnswered := query.answers[otherNamespace]; !isAnswered && !other.isStopped || other.hasUncommittedEntry(query.Departure) {
 				isHeld, isHolderStopped = true, isHolderStopped || other.isStopped
 			}
 		}

@@ -26,6 +26,8 @@ const (
 	Rebind Kind = "rebind"
 	// KeepLocal cancels the remote deletion of Members, which are then created again on the server.
 	KeepLocal Kind = "keep local"
+	// RecreateDirectory makes a new directory of Node, which the server has deleted and omitted entries have kept on disk.
+	RecreateDirectory Kind = "recreate directory"
 	// KeepRemote cancels the local deletion of Members, which are then downloaded again.
 	KeepRemote Kind = "keep remote"
 )
@@ -104,8 +106,8 @@ type Conditions interface {
 	GetBatchedAction(node *tree.Node) Kind
 	// IsExcluded reports whether the remote entry of node must not be on this device.
 	IsExcluded(node *tree.Node) bool
-	// HasFailedRemoval reports whether the last attempt to remove the local directory node found an unsynced entry.
-	HasFailedRemoval(node *tree.Node) bool
+	// HasOmittedEntries reports whether the last scan of the local directory node found an entry that is not synced.
+	HasOmittedEntries(node *tree.Node) bool
 	// IsRemovalHeld reports whether it is too early to believe that node has left its synced location.
 	IsRemovalHeld(node *tree.Node) bool
 	// HasStagedChange reports whether a DropCacheChange has refused changed, the local or remote entry of node.

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/tessera-drive/tessera/internal/device/conflict"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -24,7 +26,9 @@ func (p *Planner) decideRemotelyDeleted(node *tree.Node) Action {
 // decideLocalRemoval waits until a directory is empty. A child that stays cancels the deletion itself.
 func (p *Planner) decideLocalRemoval(node *tree.Node) Action {
 	if children := p.trees.ListChildren(tree.Local, node); len(children) > 0 {
-		return Action{Kind: awaitDescendant, Node: node, Other: children[0]}
+		// A child that is in sync is in no queue, so a kept directory must not hide it.
+		index := slices.IndexFunc(children, func(child *tree.Node) bool { return !p.isKeptDirectory(child) || !p.isSubtreeBusy(child) })
+		return Action{Kind: awaitDescendant, Node: node, Other: children[max(index, 0)]}
 	}
 	return Action{Kind: DeleteLocal, Node: node}
 }

@@ -47,6 +47,9 @@ func (p *Planner) decideWithPackage(node *tree.Node) Action {
 		packageAction := p.decidePackage(root)
 		if decision = packageAction.Kind; decision != None && decision != Wait {
 			p.packages[root] = Wait // One attempt per pass.
+			if decision == UploadPackage {
+				p.packages[packageAction.Node] = Wait
+			}
 			return packageAction
 		}
 		p.packages[root] = decision
@@ -69,7 +72,62 @@ func (p *Planner) needsLocation(root *tree.Node) bool {
 
 // decidePackage returns None if the members are to be planned one by one.
 func (p *Planner) decidePackage(root *tree.Node) Action {
-	changes := p.findPackageChanges(root)
+	if reused := p.findReusedDirectory(root); reused != nil {
+		return Action{Kind: RecreateDirectory, Node: reused}
+	}
+	if successor := p.findSuccessor(root); successor != nil {
+		if action := p.decideNode(successor); action.Kind == Rebind || action.Kind == Wait {
+			return action
+		}
+	}
+	action := p.decideChanges(root, p.findPackageChanges(root))
+	if action.Kind != UploadPackage {
+		return action
+	}
+	for _, other := range listPrecedingPackages(root, action.Members) {
+		if !p.conditions.IsBusy(other) && p.needsLocation(other) {
+			continue
+		}
+		if preceding := p.decideChanges(other, p.findPackageChanges(other)); preceding.Kind == UploadPackage && p.packages[other] != Wait && !p.conditions.IsBusy(other) {
+			return preceding
+		} else if preceding.Kind == UploadPackage || preceding.Kind == Wait {
+			return Action{Kind: Wait, Node: root}
+		}
+	}
+	return action
+}
+
+// findSuccessor returns the new directory with which the server has replaced the package root, or nil. The two then sync as versions of one package.
+func (p *Planner) findSuccessor(root *tree.Node) *tree.Node {
+	if root.Local == nil || root.Local != root.Synced || root.Remote != nil {
+		return nil
+	}
+	if successor := p.trees.FindChild(tree.Remote, root.Local.Location); successor != nil && successor.IsDirectory() && successor.Local == nil && successor.Synced == nil {
+		return successor
+	}
+	return nil
+}
+
+// listPrecedingPackages returns the packages whose saves commit the moves between them and root.
+// That is the source, which would otherwise lack a file, unless the destination is new and would be a fragment.
+func listPrecedingPackages(root *tree.Node, members []*tree.Node) (packages []*tree.Node) {
+	for _, member := range members {
+		source, destination := FindPackage(tree.Remote, member), FindPackage(tree.Local, member)
+		if !member.IsMoved(tree.Local) || source == nil || destination == nil {
+			continue
+		}
+		first := source
+		if destination.Remote == nil {
+			first = destination
+		}
+		if first != root && FindPackage(tree.Local, first) == first && !slices.Contains(packages, first) {
+			packages = append(packages, first)
+		}
+	}
+	return packages
+}
+
+func (p *Planner) decideChanges(root *tree.Node, changes packageChanges) Action {
 	action := Action{Node: root, Members: changes.members}
 	switch isConcurrent := changes.isLocal && changes.isRemote; {
 	case slices.ContainsFunc(changes.members, p.isMemberUnsettled):
@@ -80,7 +138,7 @@ func (p *Planner) decidePackage(root *tree.Node) Action {
 				return cacheAction
 			}
 		}
-	case isConcurrent || changes.crossesBoundary:
+	case isConcurrent || changes.hasConcurrentArrival || changes.crossesBoundary && changes.isRemote && root.Remote == nil:
 	case changes.isRemote && root.Remote == nil:
 		action.Kind = DeletePackage
 	case changes.isLocal && root.Local != nil:
@@ -96,11 +154,6 @@ func (p *Planner) isMemberUnsettled(member *tree.Node) bool {
 	return p.conditions.IsBusy(member) || hasLeft && p.conditions.IsRemovalHeld(member) || isPreparation(p.decideNode(member).Kind)
 }
 
-// isKeptDirectory reports whether the remote deletion of node is applied as far as it can be. It is then no pending change of its package.
-func (p *Planner) isKeptDirectory(node *tree.Node) bool {
-	return p.isLeftoverDirectory(node) && slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), p.conditions.HasFailedRemoval)
-}
-
 // packageChanges describes how a package differs between the trees.
 type packageChanges struct {
 	// members are the nodes that are not in sync, the package directory included.
@@ -108,6 +161,8 @@ type packageChanges struct {
 	isLocal, isRemote bool
 	// crossesBoundary is set if an entry moves into or out of the package.
 	crossesBoundary bool
+	// hasConcurrentArrival is set if one side has changed an entry that the other has moved in.
+	hasConcurrentArrival bool
 }
 
 func (p *Planner) findPackageChanges(root *tree.Node) (changes packageChanges) {
@@ -131,6 +186,7 @@ func (p *Planner) findPackageChanges(root *tree.Node) (changes packageChanges) {
 		isMovedInLocally, isMovedInRemotely := isMovedIn(tree.Local, node), isMovedIn(tree.Remote, node)
 		changes.isLocal = changes.isLocal || node.Local.DiffersFrom(node.Synced) && !isMovedInRemotely
 		changes.isRemote = changes.isRemote || node.Remote.DiffersFrom(node.Synced) && !isMovedInLocally
+		changes.hasConcurrentArrival = changes.hasConcurrentArrival || isMovedInLocally && node.Remote != node.Synced || isMovedInRemotely && node.Local != node.Synced
 		changes.crossesBoundary = changes.crossesBoundary || isMovedInLocally || isMovedInRemotely ||
 			node.Local != nil && node.Remote != nil && (sideCounts[node] == 1 || p.conditions.IsExcluded(node))
 	}

@@ -12,11 +12,11 @@ import (
 
 type fixedConditions struct{ isHeld, isExcluded bool }
 
-func (fixedConditions) IsBusy(*tree.Node) bool           { return false }
-func (fixedConditions) GetBatchedAction(*tree.Node) Kind { return None }
-func (c fixedConditions) IsExcluded(*tree.Node) bool     { return c.isExcluded }
-func (fixedConditions) HasFailedRemoval(*tree.Node) bool { return false }
-func (c fixedConditions) IsRemovalHeld(*tree.Node) bool  { return c.isHeld }
+func (fixedConditions) IsBusy(*tree.Node) bool            { return false }
+func (fixedConditions) GetBatchedAction(*tree.Node) Kind  { return None }
+func (c fixedConditions) IsExcluded(*tree.Node) bool      { return c.isExcluded }
+func (fixedConditions) HasOmittedEntries(*tree.Node) bool { return false }
+func (c fixedConditions) IsRemovalHeld(*tree.Node) bool   { return c.isHeld }
 
 func (fixedConditions) HasStagedChange(*tree.Node, *tree.Entry) bool { return false }
 

@@ -146,9 +146,10 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 	fingerprint := entry.info.Fingerprint()
 	s.trackIdentity(node, entry.info)
 	if entry.info.HasOtherLinks {
-		s.LinkedFiles[node] = struct{}{}
+		s.LinkedFiles[node], s.linkCounts[fingerprint.Identity] = struct{}{}, entry.info.LinkCount
 	} else {
 		delete(s.LinkedFiles, node)
+		delete(s.linkCounts, fingerprint.Identity)
 	}
 	var content tree.Content
 	switch isUnchanged := node.Fingerprint == fingerprint; {

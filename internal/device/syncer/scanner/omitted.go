@@ -1,8 +1,10 @@
 package scanner
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -56,6 +58,9 @@ func (s *Scanner) readHeader(filePath string) (header names.DatabaseHeader) {
 	return header
 }
 
+// HasOmittedEntries reports whether the last scan of parent left out any entry.
+func (s *Scanner) HasOmittedEntries(parent *tree.Node) bool { return len(s.problems[parent]) > 0 }
+
 // isInTransit reports whether info is a synced node, which may be nil, that has another path on the
 // server. Rules do not apply to its local path, which may be one step of a series of moves.
 func isInTransit(node *tree.Node, localPath string, info localfs.Info) bool {
@@ -84,7 +89,7 @@ func (s *Scanner) FindOmittedPath(node *tree.Node) string {
 		isSearched = err == nil && info.Identity == identity && s.isOmitted(foundPath, info)
 	}
 	if !isSearched || s.hasStaleUnreadablePath() {
-		s.FindOmittedPaths([]uint64{identity})
+		s.FindOmittedPaths([]Departure{s.describeIdentity(identity)})
 	}
 	return s.omittedPaths[identity]
 }
@@ -94,31 +99,42 @@ func (s *Scanner) isOmitted(entryPath string, info localfs.Info) bool {
 	return !s.IsSyncable(entryPath, info) || path.Dir(entryPath) != "." && s.isOmitted(path.Dir(entryPath), localfs.Info{Name: path.Base(path.Dir(entryPath)), Kind: localfs.KindDirectory})
 }
 
-// FindOmittedPaths searches the entries that scans omit for identities, and for the vanished nodes. The result is valid until the next scan.
-func (s *Scanner) FindOmittedPaths(identities []uint64) map[uint64]string {
-	s.omittedPaths, s.unreadablePaths = map[uint64]string{}, s.listUnlistedDirectories()
-	for _, identity := range slices.AppendSeq(slices.Clip(identities), maps.Keys(s.vanished)) {
-		s.omittedPaths[identity] = ""
+// FindOmittedPaths searches the entries that scans omit for departures, and for the vanished nodes.
+// The result is indexed by identity, and valid until the next scan.
+func (s *Scanner) FindOmittedPaths(departures []Departure) map[uint64]string {
+	s.omittedPaths, s.unreadablePaths, departures = map[uint64]string{}, s.listUnlistedDirectories(), slices.Clip(departures)
+	for identity := range s.vanished {
+		departures = append(departures, s.describeIdentity(identity))
 	}
+	for _, departure := range departures {
+		s.omittedPaths[departure.Identity] = ""
+	}
+	index := NewDepartureIndex(departures)
 	for _, entryPath := range slices.Sorted(maps.Keys(maps.Collect(s.listOmittedEntries()))) {
 		if info, err := s.filesystem.Stat(entryPath); err == nil && !s.IsSyncable(entryPath, info) {
-			s.searchSubtree(entryPath, info)
+			s.searchSubtree(index, entryPath, info, 0)
 		}
 	}
 	return s.omittedPaths
 }
 
-func (s *Scanner) searchSubtree(entryPath string, info localfs.Info) {
-	if _, isVanished := s.omittedPaths[info.Identity]; isVanished {
-		s.omittedPaths[info.Identity] = entryPath
+// searchSubtree takes 0 as ancestorChangeTime for an entry whose parent is synced.
+func (s *Scanner) searchSubtree(index DepartureIndex, entryPath string, info localfs.Info, ancestorChangeTime int64) {
+	for departure := range index.ListMatches(info) {
+		if departure.IsMove(info, cmp.Or(ancestorChangeTime, math.MaxInt64)) {
+			s.omittedPaths[departure.Identity] = entryPath
+		}
 	}
 	if info.Kind == localfs.KindDirectory && path.Base(entryPath) != names.StateDirectory {
 		entries, err := s.filesystem.ReadDirectory(entryPath)
 		if err != nil {
 			s.unreadablePaths = append(s.unreadablePaths, entryPath)
 		}
+		if listed, err := s.filesystem.Stat(entryPath); err == nil { // An entry may have arrived since info was read.
+			info = listed
+		}
 		for _, entry := range entries {
-			s.searchSubtree(entryPath+"/"+entry.Name, entry)
+			s.searchSubtree(index, entryPath+"/"+entry.Name, entry, max(ancestorChangeTime, info.ChangeTime))
 		}
 	}
 }

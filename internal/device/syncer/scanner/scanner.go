@@ -41,12 +41,16 @@ type Scanner struct {
 	HasUnknownMounts bool
 	// AddExclusion adds an excluded path to Rules.
 	AddExclusion func(excludedPath string)
+	// GetPresenceTime returns a time, in Unix nanoseconds, at which no entry that is now deleted locally had left.
+	GetPresenceTime func() int64
 	// LinkedFiles holds the files that had other hard links when they were last scanned. The caller removes those that are gone.
 	LinkedFiles map[*tree.Node]struct{}
 
 	filesystem localfs.Filesystem
 	trees      *tree.Tree
 	vanished   map[uint64]*tree.Node // By identity.
+	// linkCounts has the last scanned number of names of each file that had several, by identity.
+	linkCounts map[uint64]uint32
 	// problems holds the entries that scans omit, by parent and name.
 	problems map[*tree.Node]map[string]error
 	// omittedPaths caches the results of FindOmittedPath, by identity.
@@ -82,6 +86,7 @@ type Result struct {
 func New(filesystem localfs.Filesystem, trees *tree.Tree) *Scanner {
 	scanner := &Scanner{filesystem: filesystem, trees: trees, vanished: map[uint64]*tree.Node{}, problems: map[*tree.Node]map[string]error{}}
 	scanner.OnProgress, scanner.LinkedFiles = func(Result) {}, map[*tree.Node]struct{}{}
+	scanner.GetPresenceTime, scanner.linkCounts = func() int64 { return 0 }, map[uint64]uint32{}
 	scanner.excludedDescendants, scanner.verifiedMounts = map[uint64][]string{}, map[*tree.Node]mount{}
 	for node := range trees.All() {
 		if node.IsDeletedLocally() {
@@ -110,6 +115,11 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 
 // ForgetVanished frees the memory of move detection. The caller has no uncommitted deletion.
 func (s *Scanner) ForgetVanished() {
+	for identity, node := range s.vanished {
+		if node.Local == nil || node.Fingerprint.Identity != identity {
+			delete(s.linkCounts, identity)
+		}
+	}
 	if len(s.vanished) > 0 {
 		s.vanished, s.omittedPaths = map[uint64]*tree.Node{}, nil
 	}

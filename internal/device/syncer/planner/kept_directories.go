@@ -1,0 +1,43 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+func isNewEntry(node *tree.Node) bool { return node.Synced == nil && node.Remote == nil }
+
+// isRemovedDirectory reports whether the server has deleted the unchanged local directory node, or moved it to an excluded path.
+func (p *Planner) isRemovedDirectory(node *tree.Node) bool {
+	return node.IsDirectory() && node.Local != nil && node.Local == node.Synced && (node.Remote == nil || p.conditions.IsExcluded(node))
+}
+
+// isKeptDirectory reports whether the removal of node is applied as far as omitted entries allow. It is then no pending change of its package.
+func (p *Planner) isKeptDirectory(node *tree.Node) bool {
+	return p.isEmptiedDirectory(node) && slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), p.conditions.HasOmittedEntries)
+}
+
+// isEmptiedDirectory reports whether every synced entry of the subtree node is a removed directory.
+func (p *Planner) isEmptiedDirectory(node *tree.Node) bool {
+	return p.isRemovedDirectory(node) &&
+		!slices.ContainsFunc(p.trees.ListChildren(tree.Local, node), func(child *tree.Node) bool { return !isNewEntry(child) && !p.isEmptiedDirectory(child) })
+}
+
+func (p *Planner) isSubtreeBusy(node *tree.Node) bool {
+	return slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), p.conditions.IsBusy)
+}
+
+// findReusedDirectory returns a deleted and kept directory of the package root into which an application has saved, or nil.
+// Had the directory been removed, the application would have created it.
+func (p *Planner) findReusedDirectory(root *tree.Node) *tree.Node {
+	if root.Remote == nil {
+		return nil
+	}
+	for _, node := range p.trees.ListSubtree(tree.Local, root) {
+		if node.Remote == nil && p.isKeptDirectory(node) && slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), isNewEntry) {
+			return node
+		}
+	}
+	return nil
+}

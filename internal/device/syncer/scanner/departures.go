@@ -1,0 +1,109 @@
+package scanner
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// Departure describes a locally deleted entry, so that it can be recognized wherever it has moved.
+type Departure struct {
+	Identity, Device uint64
+	// Stamp is zero unless the entry is a file.
+	Stamp   Stamp
+	mountID uint64
+	// linkCount is 0 unless the file had several names.
+	linkCount uint32
+	// presenceTime is when the entry had not yet left, in Unix nanoseconds.
+	presenceTime int64
+}
+
+// Stamp is what a move to another volume keeps of a file.
+type Stamp struct{ Size, ModifiedTime int64 }
+
+const maxTimeGranularity = 2 * time.Second
+
+// ListRoundings returns s, and what volumes with coarser timestamps make of it.
+func (s Stamp) ListRoundings() []Stamp {
+	roundings := []Stamp{s}
+	for _, granularity := range [...]time.Duration{maxTimeGranularity, time.Second, 10 * time.Millisecond, time.Microsecond, 100 * time.Nanosecond} {
+		if remainder := s.ModifiedTime % int64(granularity); remainder != 0 {
+			roundings = append(roundings, Stamp{s.Size, s.ModifiedTime - remainder}, Stamp{s.Size, s.ModifiedTime - remainder + int64(granularity)})
+		}
+	}
+	return roundings
+}
+
+// getBucket differs by at most 1 between a stamp and its roundings.
+func (s Stamp) getBucket(offset int64) Stamp {
+	return Stamp{s.Size, s.ModifiedTime/int64(maxTimeGranularity) + offset}
+}
+
+// DescribeDeparture takes a node that is deleted locally.
+func (s *Scanner) DescribeDeparture(node *tree.Node) Departure {
+	departure := s.describeIdentity(node.Fingerprint.Identity)
+	volume := node.Remote.Parent
+	for volume.Local == nil && volume.Remote != nil {
+		volume = volume.Remote.Parent
+	}
+	for departure.Device = volume.Device; volume.ID != tree.RootID && volume.Local != nil && !volume.HasFlag(tree.MountPoint); {
+		volume = volume.Local.Parent
+	}
+	departure.mountID = s.verifiedMounts[volume].id
+	if node.Kind == localfs.KindFile {
+		departure.Stamp = Stamp{node.Synced.Size, node.Synced.ModifiedTime}
+	}
+	return departure
+}
+
+func (s *Scanner) describeIdentity(identity uint64) Departure {
+	return Departure{Identity: identity, linkCount: s.linkCounts[identity], presenceTime: s.GetPresenceTime()}
+}
+
+// IsMove reports whether info, which matches d and is never uploaded, may come from a move. Otherwise it is an older link or a copy.
+// ancestorChangeTime is the latest ctime of the directories that a move to it would have changed.
+func (d Departure) IsMove(info localfs.Info, ancestorChangeTime int64) bool {
+	if info.Identity != d.Identity {
+		return info.HasWeakIdentity || max(ancestorChangeTime, info.ChangeTime) >= d.presenceTime
+	}
+	return info.LinkCount >= d.linkCount && (info.HasWeakIdentity || ancestorChangeTime >= d.presenceTime)
+}
+
+// DepartureIndex finds the departures that an entry on disk may continue.
+type DepartureIndex struct {
+	byIdentity map[uint64]Departure
+	byBucket   map[Stamp][]Departure
+}
+
+// NewDepartureIndex indexes departures.
+func NewDepartureIndex(departures []Departure) DepartureIndex {
+	index := DepartureIndex{map[uint64]Departure{}, map[Stamp][]Departure{}}
+	for _, departure := range departures {
+		if index.byIdentity[departure.Identity] = departure; departure.Stamp != (Stamp{}) {
+			bucket := departure.Stamp.getBucket(0)
+			index.byBucket[bucket] = append(index.byBucket[bucket], departure)
+		}
+	}
+	return index
+}
+
+// ListMatches yields the departures that have the identity of info, or its size and mtime on another mount, which no rename reaches.
+func (x DepartureIndex) ListMatches(info localfs.Info) iter.Seq[Departure] {
+	return func(yield func(Departure) bool) {
+		if departure, isFound := x.byIdentity[info.Identity]; isFound && (departure.Device == 0 || departure.Device == info.Device) && !yield(departure) {
+			return
+		}
+		stamp := Stamp{info.Size, info.ModifiedTime}
+		for offset := int64(-1); offset <= 1 && info.Kind == localfs.KindFile; offset++ {
+			for _, departure := range x.byBucket[stamp.getBucket(offset)] {
+				mayBeMove := info.HasWeakIdentity || info.Device != departure.Device || info.MountID != departure.mountID
+				if mayBeMove && slices.Contains(departure.Stamp.ListRoundings(), stamp) && !yield(departure) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# J8: some saves of a package were not atomic
+
+**Found by.** A review of the manual's limits.
+
+**Symptom.** A package of 4,500 files took two commits. A move across its boundary synced entry by entry.
+
+**Cause.** A commit has at most 4,096 operations, and the planner gave up on packages with such moves.
+
+**Fix.** A larger save is built on the server in an ignored directory, from uploads and copies, and one commit puts that in the place of the package. Moves across the boundary, and the edit of a moved member, are part of the one commit. A receiver turns such a move into a copy and a deletion, and exchanges the package as usual.
+
+**Test.** `TestPackageSaveIsAtomic`, `TestPackageBeyondTheCommitLimitAppearsWhole`, and two seeded simulations that stage most saves. Those found six faults in the first version of the fix. The script now counts the commits that change the package path, for a creation and a rewrite.
+
+**Rejected or failed.** A marker file around several commits leaves a mixture on the server if the device never returns. A higher operation limit only moves the threshold.
+
+**Cost.** After a staged save the package and its members have new file IDs. Their earlier history, locks and share links stay with the deleted version. A moved entry is copied once on each receiver.
+
+**Open.** Without hard links, or if a moved entry has ignored files or a concurrent edit, a receiver still renames the files one by one, once all are downloaded and none is open. Assembling the package there means copying all unchanged media for each save.
