@@ -21,10 +21,11 @@ func TestMovesBetweenSyncedDirectories(t *testing.T) {
 			archive.useOtherVolume()
 			testMoveToAStoppedProcess(t, films, archive)
 		},
-		"other user":                testMoveToAnotherUsersNamespace,
-		"ignored path":              testMoveToAnIgnoredPathOfAnotherProcess,
-		"one process, other volume": testMoveToAnotherVolumeOfOneProcess,
-		"older links and copies":    testOlderLinksAndCopiesDelayNoDeletion,
+		"other user":                         testMoveToAnotherUsersNamespace,
+		"ignored path":                       testMoveToAnIgnoredPathOfAnotherProcess,
+		"one process, other volume":          testMoveToAnotherVolumeOfOneProcess,
+		"copy of an upload without an mtime": testCopyOfAFileWithoutAnMtimeDelaysNoDeletion,
+		"older links and copies":             testOlderLinksAndCopiesDelayNoDeletion,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -113,4 +114,14 @@ func testOlderLinksAndCopiesDelayNoDeletion(t *testing.T, films, archive *device
 	films.runShell("touch cache/new '" + archive.root + "/cache/new'; rm clip notes")
 	films.waitForState(status.Synced)
 	require.ElementsMatch(t, []string{".tesseraignore", "copy", "job", "job/master"}, films.listRemotePaths())
+}
+
+func testCopyOfAFileWithoutAnMtimeDelaysNoDeletion(t *testing.T, films, archive *device) {
+	archive.useOtherVolume()
+	_, err := archive.WriteFile(t.Context(), archive.namespace, "logo", 0, []byte("logo"))
+	require.NoError(t, err)
+	archive.startSync()
+	archive.waitForFile("logo")
+	films.syncScript("cp -p '" + archive.root + "/logo' .")
+	films.syncScript("rm logo")
 }

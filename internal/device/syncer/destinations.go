@@ -164,6 +164,9 @@ func (d *otherDirectory) isCommitted(ctx context.Context, entryPath string, info
 	if file, isFound := d.listRemoteDirectory(ctx, path.Dir(entryPath))[api.FoldName(path.Base(entryPath))]; isFound {
 		stamp := scanner.Stamp{Size: file.Size, ModifiedTime: localfs.ConvertTime(file.ModifiedTime)}
 		hasSameKind := (file.Kind == api.KindDirectory) == (info.Kind == localfs.KindDirectory)
+		if file.ModifiedTime.IsZero() { // As after an upload in a browser. Each device has then chosen an mtime.
+			stamp.ModifiedTime = info.ModifiedTime
+		}
 		if hasSameKind && (info.Kind != localfs.KindFile || slices.Contains(stamp.ListRoundings(), scanner.Stamp{Size: info.Size, ModifiedTime: info.ModifiedTime})) {
 			return true
 		}

@@ -15,7 +15,7 @@ type Departure struct {
 	// Stamp is zero unless the entry is a file.
 	Stamp   Stamp
 	mountID uint64
-	// linkCount is 0 unless the file had several names.
+	// linkCount is 0 if the entry left before the first scan.
 	linkCount uint32
 	// presenceTime is when the entry had not yet left, in Unix nanoseconds.
 	presenceTime int64
@@ -69,7 +69,10 @@ func (d Departure) IsMove(info localfs.Info, ancestorChangeTime int64) bool {
 	if info.Identity != d.Identity {
 		return info.HasWeakIdentity || max(ancestorChangeTime, info.ChangeTime) >= d.presenceTime
 	}
-	return info.LinkCount >= d.linkCount && (info.HasWeakIdentity || ancestorChangeTime >= d.presenceTime)
+	if info.LinkCount == 0 || d.linkCount > 0 { // The count does not depend on the clock of a file server.
+		return info.LinkCount == 0 || info.LinkCount >= d.linkCount
+	}
+	return info.HasWeakIdentity || ancestorChangeTime >= d.presenceTime
 }
 
 // DepartureIndex finds the departures that an entry on disk may continue.

@@ -49,8 +49,9 @@ type Scanner struct {
 	filesystem localfs.Filesystem
 	trees      *tree.Tree
 	vanished   map[uint64]*tree.Node // By identity.
-	// linkCounts has the last scanned number of names of each file that had several, by identity.
+	// linkCounts has the last scanned number of names of each file that has several or has vanished, by identity.
 	linkCounts map[uint64]uint32
+	hasScanned bool
 	// problems holds the entries that scans omit, by parent and name.
 	problems map[*tree.Node]map[string]error
 	// omittedPaths caches the results of FindOmittedPath, by identity.
@@ -110,6 +111,7 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 	s.followDirectoryMoves()
 	s.attachArrivals()
 	s.flagOverwrittenFiles()
+	s.hasScanned = true
 	return s.result, nil
 }
 
@@ -374,6 +376,9 @@ func (s *Scanner) detachSubtree(node *tree.Node, isIgnored bool) {
 			continue
 		}
 		s.vanished[descendant.Fingerprint.Identity] = descendant
+		if identity := descendant.Fingerprint.Identity; s.hasScanned {
+			s.linkCounts[identity] = max(1, s.linkCounts[identity])
+		}
 		delete(s.omittedPaths, descendant.Fingerprint.Identity)
 		if descendant.Synced == nil || descendant.Local.Content != descendant.Synced.Content {
 			descendant.Fingerprint.Stamp = 0 // A stamp that remains vouches for the synced content.
