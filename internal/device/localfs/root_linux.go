@@ -44,7 +44,19 @@ func (l *linuxRoot) runInParent(operationName, entryPath string, operation func(
 	return nil
 }
 
+// resolveParent needs one system call where the kernel has openat2. After any failure of that, walkToParent decides.
 func resolveParent(directory int, entryPath string, operation func(parent int, name string) error) error {
+	if parentPath, name := path.Split(entryPath); parentPath != "" && fs.ValidPath(entryPath) {
+		how := unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_BENEATH}
+		if parent, err := unix.Openat2(directory, parentPath, &how); err == nil {
+			defer unix.Close(parent)
+			return operation(parent, name)
+		}
+	}
+	return walkToParent(directory, entryPath, operation)
+}
+
+func walkToParent(directory int, entryPath string, operation func(parent int, name string) error) error {
 	name, remainder, hasRemainder := strings.Cut(entryPath, "/")
 	if name == ".." || name == "" {
 		return fs.ErrInvalid
@@ -57,7 +69,7 @@ func resolveParent(directory int, entryPath string, operation func(parent int, n
 		return err
 	}
 	defer unix.Close(child)
-	return resolveParent(child, remainder, operation)
+	return walkToParent(child, remainder, operation)
 }
 
 func computeIdentity(stat *unix.Statx_t) uint64 {
@@ -123,6 +135,14 @@ func (l *linuxRoot) ReadDirectory(directoryPath string) ([]Info, error) {
 	}
 	defer directory.Close()
 	return statEntries(directory.File, func(name string) (Info, error) { return statAt(directory.descriptor, name) })
+}
+
+func (l *linuxRoot) SyncDirectory(directoryPath string) error {
+	directory, err := l.openFile(directoryPath, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.File.Sync(), directory.Close())
 }
 
 // Open passes O_NONBLOCK so that it does not block on a pipe that has replaced the file.
