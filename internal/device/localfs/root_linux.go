@@ -142,7 +142,7 @@ func (l *linuxRoot) SyncDirectory(directoryPath string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.File.Sync(), directory.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // Open passes O_NONBLOCK so that it does not block on a pipe that has replaced the file.
