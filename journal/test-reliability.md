@@ -76,3 +76,6 @@ Seed 1551: a rebind gave a directory to another node and lost its pending fsync.
 
 Seeds 1902 and 4717: the client put an entry in a directory whose remote move it had not yet applied, at a local path that is excluded, and crashed. The next scan ignored the entry, which later passed for a user's.
 A scan now includes an entry that the server has at an included path beneath such a directory.
+
+An independent check found that wider assertion weaker: it still passed with all P6 reporting disabled. The checker was what was wrong.
+A `future_cursor` refusal within one history means that the journal lost a delivered entry, so the load generator now reports it as P6, and the original assertion is back.

@@ -74,12 +74,6 @@ func TestDeliberateDefectIsDetected(t *testing.T) {
 			}
 			outcome, err := chaos.Run(t.Context(), options)
 			require.NoError(t, err)
-			if _, isReported := outcome.Violations[string(testCase.expected)]; !isReported && testCase.defect == fault.SkipRestartRecovery {
-				// The replicas diverge, so the final journal can come from one that kept the lost entries.
-				// The loss must then show in the cursors of the devices that had received them.
-				require.Regexp(t, "is beyond the end of the journal", outcome.Violations[string(history.TotalOrder)].Examples, outcome.FormatText())
-				return
-			}
 			require.Contains(t, outcome.Violations, string(testCase.expected), outcome.FormatText())
 		})
 	}

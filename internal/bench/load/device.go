@@ -98,7 +98,11 @@ func (d *device) startWatch() <-chan struct{} {
 			},
 		})
 		if ctx.Err() == nil {
-			d.namespace.recordViolation(history.TotalOrder, "the watch of device %s ended at cursor %d: %v", d.id, d.getCursor(), err)
+			promise := history.TotalOrder
+			if api.GetCode(err) == api.CodeFutureCursor { // The journal has lost an entry that this device received.
+				promise = history.DurableCommit
+			}
+			d.namespace.recordViolation(promise, "the watch of device %s ended at cursor %d: %v", d.id, d.getCursor(), err)
 			d.hasWatchFailed.Store(true)
 		}
 	})
