@@ -1,13 +1,27 @@
 # J5: a restore or forced recovery undoes revocations
 
-The manual recorded this limit. A stolen token worked again after a forced recovery from a replica that had missed its revocation.
+The manual recorded this limit. A stolen token worked again after a restore, or after a forced recovery from a replica that had missed its revocation.
 
-**Cause.** The revocation was only in the lost entries. Gateways and metadata nodes had it among their last 4,096 account changes, and dropped those with the old history.
+**Cause.** The revocation was only in the lost entries.
 
-**Fix, in part.** The recovery reads those changes from all running nodes first, and repeats every revoked device and every disabled or demoted user once the control group is back.
-It finds them in the map. A killed node of a young cluster had that only in its Raft log, so nodes now flush their state when the gateways change.
+**Fix, in two parts.**
 
-**Still open.** A restore has no running node to ask. Removed members, revoked links and purges are in no other node's memory. A coordinator that crashes between the two steps
-repeats nothing. Closing these needs a second durable copy of revocations outside the metadata nodes, which was not attempted.
+1. A forced recovery reads the last 4,096 account changes from all running nodes, and [applies their revocations with the new membership](R17-revoked-token-works-during-recovery.md).
+   It finds the gateways in the map. A killed node of a young cluster had that only in its Raft log, so nodes flush their state when the gateways change.
+2. Every gateway stores the revoked devices, users, links and memberships in a file, and revokes them again in each new history. A starting gateway does so before it serves.
+   Each record names one grant: an ID, or the time at which a user was enabled, promoted or added. Access that is given again is another grant, so a late or repeated replay cannot remove it.
 
-**Test.** `TestForcedRecoveryKeepsTheRevocationsThatAGatewayHasSeen`. **Cost.** Up to 4,096 commands in a recovery.
+| Option | Why not |
+|---|---|
+| A restore revokes every token | No device could resubmit the files that the restore lost |
+| Replay a copy of the audit log | It does not show which events a shard's state already has |
+| Identify a grant by its account version | Versions repeat in a new history |
+| Keep the copy on storage nodes | They may not change accounts, and a revocation would have to wait for them |
+
+**Still open.** No copy survives if every gateway loses its disk too; the variant `gateways-lost` of the script shows that. A lowered role is not repeated, because raising it again leaves no record.
+A purge is not repeated, because a late replay would erase revisions that were saved in the new history. The last administrator and a namespace's last owner keep their access.
+After a forced recovery, a link or membership works until a gateway has repeated its revocation.
+
+**Tests.** `TestForcedRecoveryKeepsTheRevocationsThatAGatewayHasSeen`, `TestRestoreKeepsTheRevocationsThatAGatewayHasStored`, `TestForcedRecoveryKeepsMemberRemovalsAndInterruptionsOfAccess`.
+
+**Cost.** A file of up to 100,000 records of each kind on every gateway, and fields in version 3. A revocation waits up to 0.5 s for those writes.

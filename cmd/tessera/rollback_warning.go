@@ -29,6 +29,7 @@ func warnOfUndoneChanges(period string, includesControlGroup, includesShards boo
   purged files                         tessera log NAMESPACE:PATH
 `)
 	}
+	fmt.Fprintln(os.Stderr, "Gateways that kept their data directories repeat the revocations of devices, users, links and members themselves.")
 }
 
 // warnOfUndoneRecovery calls warnOfUndoneChanges for a forced recovery of groups.

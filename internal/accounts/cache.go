@@ -14,7 +14,8 @@ import (
 
 // accountCache is a gateway's copy of every user and of every device that is not revoked.
 type accountCache struct {
-	clock *clock.Clock
+	clock      *clock.Clock
+	onGrantEnd func(Grant)
 	// nextExpiryUnixMs is at most the first expiry that NotifyExpiredSessions has not reported. Client.applyMutex guards its changes.
 	nextExpiryUnixMs atomic.Int64
 
@@ -42,6 +43,7 @@ func (a *accountCache) applyDelta(delta *controlpb.AccountDelta, isNewHistory bo
 	}
 	var revocations []Revocation
 	for _, change := range delta.Changes {
+		a.reportEndedGrantsLocked(change)
 		if user := change.User; user.GetChangedAt() > a.version {
 			previous := a.users[user.Name]
 			a.users[user.Name] = user

@@ -42,16 +42,14 @@ func (c *Client) ReadRecentRevocations(ctx context.Context, clusterMap *clusterm
 		})
 	}
 	for _, user := range users {
-		update := &controlpb.UserUpdate{Name: user.Name}
+		update := &controlpb.UserUpdate{Name: user.Name, EnabledUnixMs: user.EnabledUnixMs, PromotedUnixMs: user.PromotedUnixMs}
 		if user.IsDisabled {
 			update.IsDisabled = new(true)
 		}
 		if !user.IsAdministrator {
 			update.IsAdministrator = new(false)
 		}
-		if user.IsDisabled || !user.IsAdministrator {
-			commands = append(commands, &controlpb.Command{UpdateUser: update})
-		}
+		commands = append(commands, &controlpb.Command{UpdateUser: update})
 	}
 	return commands
 }

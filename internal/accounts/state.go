@@ -21,6 +21,8 @@ type accountWriter struct {
 	unixMs  int64
 	// isVersion1 makes an entry of version 1 apply exactly as it did in that version.
 	isVersion1 bool
+	// grantUnixMs is unixMs, or 0 in an entry before version 3.
+	grantUnixMs int64
 }
 
 var dailyDeviceLimit = dailyLimit{"devices", 2 * api.MaxDevicesPerUser}
@@ -31,6 +33,9 @@ func ReadVersion(stored kv.Reader) uint64 { return records.ReadCounter(stored, k
 // ApplyCommand applies the account parts of command to a state at version. It returns the new version, also with an error.
 func ApplyCommand(batch kv.ReadWriter, version uint64, command *controlpb.Command) (uint64, error) {
 	writer := accountWriter{batch: batch, version: version, unixMs: command.UnixMs, isVersion1: command.FormatVersion < 2}
+	if command.FormatVersion >= 3 {
+		writer.grantUnixMs = command.UnixMs
+	}
 	err := writer.applyCommand(command)
 	return writer.version, err
 }
@@ -140,10 +145,16 @@ func (w *accountWriter) updateUser(update *controlpb.UserUpdate) error {
 	}
 	// Marking the return of access also covers a user who lost it in version 1.
 	if !w.isVersion1 && wasDisabled && !user.IsDisabled {
-		user.EnabledAt = w.version + 1
+		user.EnabledAt, user.EnabledUnixMs = w.version+1, w.grantUnixMs
 	}
 	if !w.isVersion1 && !wasAdministrator && user.IsAdministrator {
-		user.PromotedAt = w.version + 1
+		user.PromotedAt, user.PromotedUnixMs = w.version+1, w.grantUnixMs
+	}
+	if update.EnabledUnixMs > user.EnabledUnixMs {
+		user.EnabledAt, user.EnabledUnixMs = w.version+1, update.EnabledUnixMs
+	}
+	if update.PromotedUnixMs > user.PromotedUnixMs {
+		user.PromotedAt, user.PromotedUnixMs = w.version+1, update.PromotedUnixMs
 	}
 	w.writeUser(user)
 	return nil

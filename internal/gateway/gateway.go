@@ -1,4 +1,4 @@
-// Package gateway runs the process to which devices connect. A gateway is stateless: it
+// Package gateway runs the process to which devices connect. A gateway owns no data: it
 // authenticates devices from the control group's cached accounts, moves blocks to
 // and from storage nodes, and forwards commits and reads to journal shards.
 package gateway
@@ -20,6 +20,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/files"
 	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
+	"github.com/tessera-drive/tessera/internal/gateway/revocations"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -46,6 +47,8 @@ type Gateway struct {
 	probes   []*shardProbe // by shard
 	listener *httpstream.Listener
 
+	revocations *revocations.Log
+
 	gate    *admission.Gate
 	buffers *admission.Budget
 	// These are when the gateway last had no room for more devices, and shared an outage. They and backoff belong to updateChannels.
@@ -66,6 +69,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	group.Go(func() error { return g.reach.run(backendContext) })
 	group.Go(func() error { return g.channels.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
+	group.Go(func() error { return g.revocations.Run(backendContext) })
 	if runtime.TicketKeys != nil {
 		distributor := newTicketKeyDistributor(runtime)
 		group.Go(func() error { return distributor.runRotation(backendContext, g.control) })
@@ -74,6 +78,9 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		defer stopBackends()
 		return g.serveDevices(ctx, func(ctx context.Context) error {
 			if err := g.control.WaitReady(ctx); err != nil {
+				return err
+			}
+			if err := g.revocations.WaitUntilRepeated(ctx); err != nil {
 				return err
 			}
 			return g.startFeeds(ctx, backendContext, group)
@@ -103,12 +110,13 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 		clusterMap := g.control.Map()
 		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID}
 	})
+	g.revocations = revocations.NewLog(runtime, g.control, g.control.Accounts, g.shards)
 	g.reach = newReachMonitor(runtime, g.control, shardPool)
 	g.files = files.NewService(runtime, g.control, g.shards, g.buffers)
 	g.hub = g.newHub(ctx)
 	registerer := prometheus.WrapRegistererWithPrefix("tessera_gateway_", runtime.Metrics)
 	g.handler = httpapi.NewHandler(httpapi.Config{
-		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: g.shards, Files: g.files, Hub: g.hub,
+		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: g.shards, Files: g.files, Hub: g.hub, Revocations: g.revocations,
 		Gate: g.gate, Buffers: g.buffers, CheckStorage: g.reach.checkStorage, IsIsolated: g.isIsolated, IsInStorm: g.listener.IsInStorm,
 	})
 	g.channels = g.handler.Channels()

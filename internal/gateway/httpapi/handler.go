@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
+	"github.com/tessera-drive/tessera/internal/gateway/revocations"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Hub     *fanout.Hub
 	Gate    *admission.Gate
 	Buffers *admission.Budget
+	// Revocations receives each revocation before it is acknowledged.
+	Revocations *revocations.Log
 	// CheckStorage returns the problem that sends a request to another gateway, or nil.
 	CheckStorage func() error
 	// IsInStorm reports that many devices are still connecting.
@@ -51,6 +54,7 @@ type Handler struct {
 	checkStorage func() error
 	isIsolated   func(shardIndex int) bool
 
+	revocations *revocations.Log
 	maintenance *maintenance
 	gate        *admission.Gate
 	buffers     *admission.Budget
@@ -63,7 +67,7 @@ func NewHandler(config Config) *Handler {
 	h := &Handler{
 		runtime: config.Runtime, control: config.Control, accounts: config.Control.Accounts,
 		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics),
-		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated,
+		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
 		gate:        config.Gate, buffers: config.Buffers, listings: admission.NewLane(), members: newKnownMembers(),
 	}

@@ -135,10 +135,14 @@ func (h namespaceEndpoints) removeMember(ctx context.Context, call *call) error 
 	if _, err := h.accounts.GetUser(ctx, user); err != nil {
 		return err
 	}
-	if err := h.shards.RemoveCurrentMember(ctx, call.scope, user); err != nil {
+	joinUnixNano, wasMember, err := h.shards.RemoveCurrentMember(ctx, call.scope, user)
+	if err != nil {
 		return err
 	}
 	h.files.ForgetEditor(call.scope.Namespace, user)
+	if wasMember {
+		h.revocations.AddGrant(ctx, accounts.Grant{Kind: accounts.GrantMembership, Namespace: uint64(call.scope.Namespace), User: user, StartUnixNano: joinUnixNano})
+	}
 	h.flushAuditOutbox(ctx, call)
 	return call.writeNoContent()
 }

@@ -88,6 +88,7 @@ func (h linkEndpoints) revokeShareLink(ctx context.Context, call *call) error {
 	if err := h.accounts.RevokeShareLink(ctx, call.identity, namespace, linkID, call.getIdempotencyKey()); err != nil {
 		return err
 	}
+	h.revocations.AddGrant(ctx, accounts.Grant{Kind: accounts.GrantLink, Namespace: uint64(namespace.ID), ID: linkID})
 	return call.writeNoContent()
 }
 

@@ -64,6 +64,7 @@ func (h accountEndpoints) updateUser(ctx context.Context, call *call) error {
 		return err
 	}
 	if request.IsDisabled != nil && *request.IsDisabled || request.IsAdministrator != nil && !*request.IsAdministrator {
+		h.revocations.WaitUntilStored(ctx)
 		if err := h.accounts.ConfirmAccountChanges(ctx, accounts.Revocation{User: name}); err != nil {
 			return err
 		}
@@ -134,6 +135,7 @@ func (h accountEndpoints) revokeDevice(ctx context.Context, call *call) error {
 	if err := h.accounts.RevokeDevice(ctx, call.identity, user, revocation.DeviceID); err != nil {
 		return err
 	}
+	h.revocations.AddGrant(ctx, accounts.Grant{Kind: accounts.GrantDerived, User: user, ID: revocation.DeviceID, RevokerID: call.identity.DeviceID})
 	if err := h.accounts.ConfirmAccountChanges(ctx, revocation); err != nil {
 		return err
 	}

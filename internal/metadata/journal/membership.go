@@ -73,6 +73,10 @@ func (t *transaction) executeSetMember(member *journalpb.SetMember) *refusal {
 		role = cmp.Or(t.getRole(member.User), role)
 		t.result.Role = string(role)
 	}
+	if member.ReportsRemovedJoin && role == "" && t.getRole(member.User) != "" {
+		stored, _ := t.state.Get(newJoinKey(member.User, t.namespace))
+		t.result.RemovedJoin = decodeRecord[journalpb.Join](stored)
+	}
 	return t.setMember(member.User, role)
 }
 

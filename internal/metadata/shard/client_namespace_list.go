@@ -44,6 +44,17 @@ func (c *Client) ListAvailableNamespaces(ctx context.Context, user string, isUnr
 	})
 }
 
+// FindJoinTime returns when user joined namespace, or 0 if that was in format version 1.
+func (c *Client) FindJoinTime(ctx context.Context, namespace api.NamespaceID, user string) (unixNano int64, isMember bool, err error) {
+	answer, err := c.queryInHistory(ctx, c.GetShard(namespace), &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user})
+	for _, membership := range answer.GetMemberships() {
+		if api.NamespaceID(membership.Namespace) == namespace {
+			return membership.Join.GetTimeUnixNano(), true, nil
+		}
+	}
+	return 0, false, err
+}
+
 func (c *Client) listShardNamespaces(ctx context.Context, shard int, user string) ([]api.Namespace, error) {
 	query := &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user}
 	answer, err := c.queryInHistory(ctx, shard, query)

@@ -102,7 +102,8 @@ func (c *Client) SetMember(ctx context.Context, scope Scope, user string, role a
 	if role == "" {
 		return api.NewProblem(api.CodeInvalidRequest, "role is empty, expected owner, editor or viewer")
 	}
-	return c.changeMember(ctx, scope, user, role, false)
+	_, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: user, Role: string(role)})
+	return err
 }
 
 // SetExpectedMember is SetMember that gives api.CodeInvalidState unless user has expectedRole, which may be api.NoRole.
@@ -132,20 +133,22 @@ func (c *Client) AddMember(ctx context.Context, scope Scope, user string, role a
 // RemoveMember ends the membership of user, if any. An owner may remove anyone
 // but the last owner, and other members may remove themselves.
 func (c *Client) RemoveMember(ctx context.Context, scope Scope, user string) error {
-	return c.changeMember(ctx, scope, user, "", false)
+	_, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: user})
+	return err
 }
 
 // RemoveCurrentMember is RemoveMember that adds an audit record only if user is a member.
-func (c *Client) RemoveCurrentMember(ctx context.Context, scope Scope, user string) error {
-	return c.changeMember(ctx, scope, user, "", true)
+// It returns what FindJoinTime gave before the removal.
+func (c *Client) RemoveCurrentMember(ctx context.Context, scope Scope, user string) (joinUnixNano int64, wasMember bool, err error) {
+	result, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: user, OmitsRedundantAudit: true, ReportsRemovedJoin: true})
+	return result.GetRemovedJoin().GetTimeUnixNano(), result.GetRemovedJoin() != nil, err
 }
 
-func (c *Client) changeMember(ctx context.Context, scope Scope, user string, role api.Role, omitsRedundantAudit bool) error {
+func (c *Client) changeMember(ctx context.Context, scope Scope, member *journalpb.SetMember) (*journalpb.Result, error) {
 	command := scope.newCommand(scope.IdempotencyKey)
-	command.RequestDigest = computeRequestDigest([]byte("member:" + string(role) + ":" + user))
-	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), OmitsRedundantAudit: omitsRedundantAudit}}
-	_, err := c.executeInNamespace(ctx, command)
-	return err
+	command.RequestDigest = computeRequestDigest([]byte("member:" + member.Role + ":" + member.User))
+	command.Action = &journalpb.Command_SetMember{SetMember: member}
+	return c.executeInNamespace(ctx, command)
 }
 
 // ListMembers returns the members, ordered by user.

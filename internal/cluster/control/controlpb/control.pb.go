@@ -950,9 +950,12 @@ type User struct {
 	// The account version at which the user last became an administrator. Older invitations of other users are invalid.
 	PromotedAt uint64 `protobuf:"varint,7,opt,name=promoted_at,json=promotedAt,proto3" json:"promoted_at,omitempty"`
 	// Set by the first sign-in with OpenID Connect.
-	OidcIdentity  *OIDCIdentity `protobuf:"bytes,8,opt,name=oidc_identity,json=oidcIdentity,proto3" json:"oidc_identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OidcIdentity *OIDCIdentity `protobuf:"bytes,8,opt,name=oidc_identity,json=oidcIdentity,proto3" json:"oidc_identity,omitempty"`
+	// The times of enabled_at and promoted_at, from version 3 on. Unlike account versions, they do not repeat in another history.
+	EnabledUnixMs  int64 `protobuf:"varint,9,opt,name=enabled_unix_ms,json=enabledUnixMs,proto3" json:"enabled_unix_ms,omitempty"`
+	PromotedUnixMs int64 `protobuf:"varint,10,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *User) Reset() {
@@ -1039,6 +1042,20 @@ func (x *User) GetOidcIdentity() *OIDCIdentity {
 		return x.OidcIdentity
 	}
 	return nil
+}
+
+func (x *User) GetEnabledUnixMs() int64 {
+	if x != nil {
+		return x.EnabledUnixMs
+	}
+	return 0
+}
+
+func (x *User) GetPromotedUnixMs() int64 {
+	if x != nil {
+		return x.PromotedUnixMs
+	}
+	return 0
 }
 
 // OIDCIdentity holds the claims iss and sub of an ID token.
@@ -1584,8 +1601,11 @@ type UserUpdate struct {
 	IsAdministrator     *bool                  `protobuf:"varint,2,opt,name=is_administrator,json=isAdministrator,proto3,oneof" json:"is_administrator,omitempty"`
 	IsDisabled          *bool                  `protobuf:"varint,3,opt,name=is_disabled,json=isDisabled,proto3,oneof" json:"is_disabled,omitempty"`
 	UnlinksOidcIdentity bool                   `protobuf:"varint,4,opt,name=unlinks_oidc_identity,json=unlinksOidcIdentity,proto3" json:"unlinks_oidc_identity,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A forced recovery sets these to the values of User that a node has seen. A later one shows a lost interruption of access.
+	EnabledUnixMs  int64 `protobuf:"varint,5,opt,name=enabled_unix_ms,json=enabledUnixMs,proto3" json:"enabled_unix_ms,omitempty"`
+	PromotedUnixMs int64 `protobuf:"varint,6,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UserUpdate) Reset() {
@@ -1644,6 +1664,20 @@ func (x *UserUpdate) GetUnlinksOidcIdentity() bool {
 		return x.UnlinksOidcIdentity
 	}
 	return false
+}
+
+func (x *UserUpdate) GetEnabledUnixMs() int64 {
+	if x != nil {
+		return x.EnabledUnixMs
+	}
+	return 0
+}
+
+func (x *UserUpdate) GetPromotedUnixMs() int64 {
+	if x != nil {
+		return x.PromotedUnixMs
+	}
+	return 0
 }
 
 type AuditEvent struct {
@@ -4251,7 +4285,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\bdelta_id\x18\x01 \x01(\x06R\adeltaId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb1\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x83\x03\n" +
 	"\x04User\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x12\n" +
@@ -4264,7 +4298,10 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"enabled_at\x18\x06 \x01(\x04R\tenabledAt\x12\x1f\n" +
 	"\vpromoted_at\x18\a \x01(\x04R\n" +
 	"promotedAt\x12B\n" +
-	"\roidc_identity\x18\b \x01(\v2\x1d.tessera.control.OIDCIdentityR\foidcIdentity\"@\n" +
+	"\roidc_identity\x18\b \x01(\v2\x1d.tessera.control.OIDCIdentityR\foidcIdentity\x12&\n" +
+	"\x0fenabled_unix_ms\x18\t \x01(\x03R\renabledUnixMs\x12(\n" +
+	"\x10promoted_unix_ms\x18\n" +
+	" \x01(\x03R\x0epromotedUnixMs\"@\n" +
 	"\fOIDCIdentity\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"\xed\x01\n" +
@@ -4312,14 +4349,16 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
 	"\achanges\x18\x03 \x03(\v2\x1e.tessera.control.AccountChangeR\achanges\x12\x19\n" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12'\n" +
-	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\xcf\x01\n" +
+	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\xa1\x02\n" +
 	"\n" +
 	"UserUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x10is_administrator\x18\x02 \x01(\bH\x00R\x0fisAdministrator\x88\x01\x01\x12$\n" +
 	"\vis_disabled\x18\x03 \x01(\bH\x01R\n" +
 	"isDisabled\x88\x01\x01\x122\n" +
-	"\x15unlinks_oidc_identity\x18\x04 \x01(\bR\x13unlinksOidcIdentityB\x13\n" +
+	"\x15unlinks_oidc_identity\x18\x04 \x01(\bR\x13unlinksOidcIdentity\x12&\n" +
+	"\x0fenabled_unix_ms\x18\x05 \x01(\x03R\renabledUnixMs\x12(\n" +
+	"\x10promoted_unix_ms\x18\x06 \x01(\x03R\x0epromotedUnixMsB\x13\n" +
 	"\x11_is_administratorB\x0e\n" +
 	"\f_is_disabled\"\xc0\x01\n" +
 	"\n" +

@@ -945,6 +945,16 @@ func (m *User) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PromotedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedUnixMs))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.EnabledUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnabledUnixMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.OidcIdentity != nil {
 		size, err := m.OidcIdentity.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1498,6 +1508,16 @@ func (m *UserUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PromotedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedUnixMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.EnabledUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnabledUnixMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UnlinksOidcIdentity {
 		i--
@@ -4402,6 +4422,12 @@ func (m *User) SizeVT() (n int) {
 		l = m.OidcIdentity.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EnabledUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnabledUnixMs))
+	}
+	if m.PromotedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PromotedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4618,6 +4644,12 @@ func (m *UserUpdate) SizeVT() (n int) {
 	}
 	if m.UnlinksOidcIdentity {
 		n += 2
+	}
+	if m.EnabledUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnabledUnixMs))
+	}
+	if m.PromotedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PromotedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8269,6 +8301,44 @@ func (m *User) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnabledUnixMs", wireType)
+			}
+			m.EnabledUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnabledUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedUnixMs", wireType)
+			}
+			m.PromotedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromotedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9662,6 +9732,44 @@ func (m *UserUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnlinksOidcIdentity = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnabledUnixMs", wireType)
+			}
+			m.EnabledUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnabledUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedUnixMs", wireType)
+			}
+			m.PromotedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromotedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18676,6 +18784,44 @@ func (m *User) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnabledUnixMs", wireType)
+			}
+			m.EnabledUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnabledUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedUnixMs", wireType)
+			}
+			m.PromotedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromotedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20108,6 +20254,44 @@ func (m *UserUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnlinksOidcIdentity = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnabledUnixMs", wireType)
+			}
+			m.EnabledUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnabledUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromotedUnixMs", wireType)
+			}
+			m.PromotedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PromotedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

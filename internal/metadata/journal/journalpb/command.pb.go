@@ -942,6 +942,7 @@ type SetMember struct {
 	KeepsExistingRole   bool                   `protobuf:"varint,3,opt,name=keeps_existing_role,json=keepsExistingRole,proto3" json:"keeps_existing_role,omitempty"`       // role then applies only to a user who is not a member.
 	ExpectedRole        *string                `protobuf:"bytes,4,opt,name=expected_role,json=expectedRole,proto3,oneof" json:"expected_role,omitempty"`                   // If set, the user's current role must equal it. Empty means no member.
 	OmitsRedundantAudit bool                   `protobuf:"varint,5,opt,name=omits_redundant_audit,json=omitsRedundantAudit,proto3" json:"omits_redundant_audit,omitempty"` // The removal of a non-member then has no audit record.
+	ReportsRemovedJoin  bool                   `protobuf:"varint,6,opt,name=reports_removed_join,json=reportsRemovedJoin,proto3" json:"reports_removed_join,omitempty"`    // Added in version 3.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1007,6 +1008,13 @@ func (x *SetMember) GetExpectedRole() string {
 func (x *SetMember) GetOmitsRedundantAudit() bool {
 	if x != nil {
 		return x.OmitsRedundantAudit
+	}
+	return false
+}
+
+func (x *SetMember) GetReportsRemovedJoin() bool {
+	if x != nil {
+		return x.ReportsRemovedJoin
 	}
 	return false
 }
@@ -1488,9 +1496,10 @@ type Result struct {
 	FileIds       []uint64 `protobuf:"varint,3,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
 	Revisions     []uint64 `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
 	Lock          *Lock    `protobuf:"bytes,5,opt,name=lock,proto3" json:"lock,omitempty"`
-	HasMore       bool     `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // ExpirePages reached its limit.
-	Role          string   `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                       // The member's role after a SetMember with keeps_existing_role.
-	Path          string   `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                       // The last path of a file that was purged by its ID.
+	HasMore       bool     `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`            // ExpirePages reached its limit.
+	Role          string   `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                  // The member's role after a SetMember with keeps_existing_role.
+	Path          string   `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                  // The last path of a file that was purged by its ID.
+	RemovedJoin   *Join    `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"` // The membership that a SetMember with reports_removed_join has ended.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1579,6 +1588,13 @@ func (x *Result) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *Result) GetRemovedJoin() *Join {
+	if x != nil {
+		return x.RemovedJoin
+	}
+	return nil
 }
 
 // Refusal is the compact form of api.Problem.
@@ -1839,13 +1855,14 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"%\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xd3\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x85\x02\n" +
 	"\tSetMember\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12.\n" +
 	"\x13keeps_existing_role\x18\x03 \x01(\bR\x11keepsExistingRole\x12(\n" +
 	"\rexpected_role\x18\x04 \x01(\tH\x00R\fexpectedRole\x88\x01\x01\x122\n" +
-	"\x15omits_redundant_audit\x18\x05 \x01(\bR\x13omitsRedundantAuditB\x10\n" +
+	"\x15omits_redundant_audit\x18\x05 \x01(\bR\x13omitsRedundantAudit\x120\n" +
+	"\x14reports_removed_join\x18\x06 \x01(\bR\x12reportsRemovedJoinB\x10\n" +
 	"\x0e_expected_role\":\n" +
 	"\vAcquireLock\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
@@ -1874,7 +1891,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x125\n" +
 	"\acommand\x18\x03 \x01(\v2\x1b.tessera.journal.v1.CommandR\acommand\x122\n" +
-	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\"\xfb\x01\n" +
+	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\"\xb8\x02\n" +
 	"\x06Result\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x19\n" +
@@ -1883,7 +1900,8 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x04lock\x18\x05 \x01(\v2\x18.tessera.journal.v1.LockR\x04lock\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x12\x12\n" +
 	"\x04role\x18\a \x01(\tR\x04role\x12\x12\n" +
-	"\x04path\x18\b \x01(\tR\x04path\"\x9c\x03\n" +
+	"\x04path\x18\b \x01(\tR\x04path\x12;\n" +
+	"\fremoved_join\x18\t \x01(\v2\x18.tessera.journal.v1.JoinR\vremovedJoin\"\x9c\x03\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12.\n" +
@@ -1940,6 +1958,7 @@ var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*History)(nil),            // 22: tessera.journal.v1.History
 	(*Attributes)(nil),         // 23: tessera.journal.v1.Attributes
 	(*Lock)(nil),               // 24: tessera.journal.v1.Lock
+	(*Join)(nil),               // 25: tessera.journal.v1.Join
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -1966,15 +1985,16 @@ var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	19, // 21: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
 	20, // 22: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
 	24, // 23: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	24, // 24: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	2,  // 25: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
-	19, // 26: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	2,  // 27: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 24: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
+	24, // 25: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 26: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	19, // 27: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 28: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }

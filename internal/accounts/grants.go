@@ -1,0 +1,122 @@
+package accounts
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// GrantKind says which fields of a Grant are set. Its values are stored.
+type GrantKind string
+
+// The kinds of Grant.
+const (
+	GrantDevice        GrantKind = "device"        // User, ID
+	GrantSession       GrantKind = "session"       // User, ID
+	GrantDerived       GrantKind = "derived"       // User, ID, RevokerID: the devices and links that device ID has created
+	GrantEnabled       GrantKind = "enabled"       // User, StartUnixNano
+	GrantAdministrator GrantKind = "administrator" // User, StartUnixNano
+	GrantLink          GrantKind = "link"          // Namespace, ID
+	GrantMembership    GrantKind = "membership"    // Namespace, User, StartUnixNano
+)
+
+// Grant identifies one period of access. Access that is given again is another Grant,
+// so the revocation of a Grant can be repeated at any time, in any history.
+type Grant struct {
+	Kind          GrantKind `json:"kind"`
+	Namespace     uint64    `json:"namespace,omitempty"`
+	User          string    `json:"user,omitempty"`
+	ID            string    `json:"id,omitempty"`
+	RevokerID     string    `json:"revoker_id,omitempty"`
+	StartUnixNano int64     `json:"start_unix_nano,omitempty"`
+}
+
+func newEnabledGrant(user *User) Grant {
+	return Grant{Kind: GrantEnabled, User: user.Name, StartUnixNano: cmp.Or(user.EnabledUnixMs, user.CreatedUnixMs) * int64(time.Millisecond)}
+}
+
+func newAdministratorGrant(user *User) Grant {
+	return Grant{Kind: GrantAdministrator, User: user.Name, StartUnixNano: cmp.Or(user.PromotedUnixMs, user.CreatedUnixMs) * int64(time.Millisecond)}
+}
+
+// OnGrantEnd sets the callback for each revoked device and each disabled or demoted user that this gateway sees.
+// It must precede Run. The callback must not block or call the client. Gateways only.
+func (c *Client) OnGrantEnd(callback func(Grant)) { c.cache.onGrantEnd = callback }
+
+// reportEndedGrantsLocked precedes the application of change.
+func (a *accountCache) reportEndedGrantsLocked(change *controlpb.AccountChange) {
+	if a.onGrantEnd == nil || getChangeVersion(change) <= a.version {
+		return
+	}
+	if user := change.User; user != nil {
+		if user.IsDisabled {
+			a.onGrantEnd(newEnabledGrant(user))
+		}
+		// A delta has only the last of several changes.
+		previous := cmp.Or(a.users[user.Name], user)
+		if newEnabledGrant(previous) != newEnabledGrant(user) {
+			a.onGrantEnd(newEnabledGrant(previous))
+		}
+		if previous.IsAdministrator && (!user.IsAdministrator || newAdministratorGrant(previous) != newAdministratorGrant(user)) {
+			a.onGrantEnd(newAdministratorGrant(previous))
+		}
+	}
+	if device := change.Device; device.GetIsRevoked() {
+		grant := Grant{Kind: GrantDevice, User: device.User, ID: device.Id}
+		if device.ExpiresUnixMs != 0 {
+			grant.Kind = GrantSession
+		}
+		a.onGrantEnd(grant)
+	}
+}
+
+// RepeatRevocation revokes grant if it is in effect. The account cache must be current. The error has
+// code FailedPrecondition if the revocation would lock out the last administrator. Gateways only.
+func (c *Client) RepeatRevocation(ctx context.Context, grant Grant) error {
+	command := c.buildRevocation(grant)
+	if command == nil {
+		return nil
+	}
+	command.AuditEvent.Detail = strings.TrimSpace(command.AuditEvent.Detail + " repeated in a new history")
+	_, err := c.executeCommand(ctx, command)
+	if code := rpc.GetCode(err); code == rpc.NotFound || code == rpc.PermissionDenied && grant.Kind == GrantDerived {
+		return nil
+	}
+	return err
+}
+
+// buildRevocation returns nil if the account cache shows that grant is not in effect.
+func (c *Client) buildRevocation(grant Grant) *controlpb.Command {
+	if grant.Kind == GrantLink {
+		return &controlpb.Command{
+			RevokeShareLink: &ShareLink{Namespace: grant.Namespace, Id: grant.ID},
+			AuditEvent:      &AuditEvent{Action: "link.revoke", Target: api.NamespaceID(grant.Namespace).String(), Detail: "id=" + grant.ID},
+		}
+	}
+	isGranted := func(device *Device) bool { return device.Id == grant.ID }
+	switch user, exists := c.cache.findUser(grant.User); {
+	case !exists:
+	case grant.Kind == GrantDerived || slices.ContainsFunc(c.cache.listUserDevices(user.Name), isGranted):
+		return &controlpb.Command{
+			RevokeDevice: &Device{User: user.Name, Id: grant.ID},
+			AuditEvent:   &AuditEvent{DeviceId: grant.RevokerID, Action: "device.revoke", Target: user.Name + "/" + grant.ID},
+		}
+	case !user.IsDisabled && grant == newEnabledGrant(user):
+		return &controlpb.Command{
+			UpdateUser: &controlpb.UserUpdate{Name: user.Name, IsDisabled: new(true)},
+			AuditEvent: &AuditEvent{Action: "user.update", Target: user.Name, Detail: "disabled=true"},
+		}
+	case user.IsAdministrator && grant == newAdministratorGrant(user):
+		return &controlpb.Command{
+			UpdateUser: &controlpb.UserUpdate{Name: user.Name, IsAdministrator: new(false)},
+			AuditEvent: &AuditEvent{Action: "user.update", Target: user.Name, Detail: "administrator=false"},
+		}
+	}
+	return nil
+}
