@@ -206,6 +206,7 @@ func (c *committer) sendPendingCommit(ctx context.Context) error {
 	}
 	result, err := c.sendCommit(ctx, commit)
 	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && (isRefusalOfOperations(problem) || errors.Is(err, errCommitCanceled)) {
+		c.recordRefusedSaves(commit, problem)
 		c.handleRefusal(commit, problem)
 	} else if err != nil {
 		return err

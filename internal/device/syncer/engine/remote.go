@@ -196,7 +196,11 @@ func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change)
 			// A new revision wins over the deletion even if its data is the same; see tree.OverwrittenByMove.
 			node.SetFlag(tree.RewrittenRemotely, true)
 		}
-		return f.applyFileState(api.FileInfo{FileState: change.FileState, Revision: entry.Seq, User: entry.User, Device: entry.Device, Time: entry.Time})
+		file := api.FileInfo{FileState: change.FileState, Revision: entry.Seq, User: entry.User, Device: entry.Device, Time: entry.Time}
+		if entry.Device == f.remote.identity.Device && (change.Op == api.ChangeCreate || change.Op == api.ChangeUpdate) {
+			return f.applyOwnChange(file)
+		}
+		return f.applyFileState(file)
 	case api.ChangeDelete, api.ChangePurge:
 		if node := f.trees.FindByFileID(change.FileID); node != nil && node.Remote != nil && node.ID != tree.RootID {
 			for _, descendant := range slices.Backward(f.trees.ListSubtree(tree.Remote, node)) {

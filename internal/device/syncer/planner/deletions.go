@@ -60,7 +60,7 @@ func (p *Planner) decideSubtreeDeletion(node *tree.Node) Action {
 		switch {
 		case descendant.Local != nil:
 			return Action{Kind: awaitDescendant, Node: node, Other: descendant}
-		case !descendant.IsDirectory() && (names.IsSystemMetadata(descendant.Remote.Name) || names.IsDeviceLocalLock(descendant.GetPath(tree.Remote))):
+		case !descendant.IsDirectory() && names.IsDisposable(descendant.GetPath(tree.Remote), descendant.Remote.Size):
 			// No device downloads it, and it holds no data.
 		case resolveNode(descendant) == conflict.KeepRemote:
 			return p.cancelDeletion(KeepRemote, node)

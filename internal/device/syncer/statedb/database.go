@@ -13,6 +13,7 @@
 //	"d" file ID           time of the deletion, and the versions before it
 //	"p" hash of a path    Vacancy
 //	"u" hash of a path    read base of the document that has left it
+//	"r" node ID           base revision and versions of saves that were refused without a record
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -62,6 +63,7 @@ const (
 	deletionPrefix      = 'd'
 	vacancyPrefix       = 'p'
 	vacatedBasePrefix   = 'u'
+	refusedSavePrefix   = 'r'
 )
 
 // ErrCorrupt means that the database is damaged. The state can be rebuilt from the disk and the server.
