@@ -75,7 +75,7 @@ func removeNode(ctx context.Context, sdk *client.Client, nodeID string, force bo
 	if err != nil {
 		return 0, err
 	}
-	if !isUp(node) || node.AssignmentCount == 0 {
+	if !isUp(node) || countRemainingAssignments(node) == 0 {
 		return node.AssignmentCount, sdk.RemoveNode(ctx, nodeID, force)
 	}
 	if err := sdk.SetNodeDraining(ctx, nodeID, true); err != nil {

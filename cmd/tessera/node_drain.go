@@ -22,6 +22,15 @@ const (
 
 func isUp(node api.Node) bool { return node.State == placement.Up.String() }
 
+// countRemainingAssignments counts the blocks of a live node without assignments as one. After a
+// restore, a node can hold blocks of partitions that the table does not assign to it.
+func countRemainingAssignments(node api.Node) int {
+	if isUp(node) && node.BlockCount > 0 {
+		return max(node.AssignmentCount, 1)
+	}
+	return node.AssignmentCount
+}
+
 // getNode returns the current state of a node. A status that the control group did not confirm can
 // predate this command's own change, so it is read again.
 func getNode(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
@@ -76,7 +85,7 @@ func waitUntilEmpty(ctx context.Context, sdk *client.Client, nodeID string) (api
 		} else if node.AssignmentCount > 0 && time.Since(upTime) >= outageTimeout {
 			return 0, fmt.Errorf("node %s is %s with %d partitions or groups left; start it or remove it", nodeID, node.State, node.AssignmentCount)
 		}
-		return node.AssignmentCount, nil
+		return countRemainingAssignments(node), nil
 	})
 }
 
@@ -85,7 +94,7 @@ func waitUntilEmpty(ctx context.Context, sdk *client.Client, nodeID string) (api
 func waitUntilReplaced(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
 	return watchDrain(ctx, sdk, nodeID, func(node api.Node) (int, error) {
 		if isUp(node) || node.Role != clustermap.RoleStorage {
-			return node.AssignmentCount, nil
+			return countRemainingAssignments(node), nil
 		}
 		partitions, err := sdk.ListPartitions(ctx)
 		count := 0

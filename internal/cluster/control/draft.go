@@ -18,6 +18,8 @@ type draft struct {
 	clustermap.Map
 	now   time.Time
 	space placement.Space
+	// reports holds the latest heartbeat of each node.
+	reports map[string]*controlpb.NodeReport
 	// rejoined holds the nodes that restarted or came back up in this version.
 	rejoined map[string]bool
 	// See placement.Input for lostDisks and imported.

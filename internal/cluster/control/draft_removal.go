@@ -56,8 +56,18 @@ func (d *draft) removeNode(request *controlpb.RemoveUpdate) error {
 		return rpc.Errorf(rpc.FailedPrecondition,
 			"node %q may hold the last copy of blocks in %d partitions; start it, wait for repair, or force the removal", nodeID, count)
 	}
+	if !d.Losses.IsEmpty() && d.mayHoldBlocks(node) && !request.Force {
+		return rpc.Errorf(rpc.FailedPrecondition,
+			"node %q may hold the last copy of lost or unchecked blocks; let it run until it is empty, wait for the check, or force the removal", nodeID)
+	}
 	d.updateNode(nodeID, func(node *clustermap.Node) { node.State, node.Fault = placement.Removed, "" })
 	return nil
+}
+
+// mayHoldBlocks does not consult the table, which lists no block of an imported disk, nor those that moved after a restored backup.
+func (d *draft) mayHoldBlocks(node *clustermap.Node) bool {
+	stats := d.reports[node.ID].GetStats()
+	return node.Role == clustermap.RoleStorage && (!node.IsUp() || stats == nil || stats.IsOpening || stats.BlockCount > 0)
 }
 
 // importNode reverses the removal of a storage node. The node drains, so it only hands off its blocks.
@@ -106,13 +116,13 @@ func (d *draft) countRequiredDomains(role string) int {
 	return placement.MemberCount
 }
 
-// countPartitionsAtRisk counts the partitions that have not merged nodeID, and either are incomplete
-// or have no member whose copy is verified, and those of nodeID that may lack a block.
+// countPartitionsAtRisk counts the partitions that have not merged nodeID, and either have no member whose
+// copy is verified or at most one copy, which repair may yet find corrupt. It adds those of nodeID that may lack a block.
 func (d *draft) countPartitionsAtRisk(nodeID string) int {
 	count := 0
 	for _, partition := range d.Table {
 		isUnmerged := slices.Contains(partition.ListUnreachable(d.getPlannedLiveness), nodeID)
-		if (isUnmerged && (partition.IsIncomplete(d.getPlannedLiveness) || d.CountUp(partition.Complete) == 0)) ||
+		if (isUnmerged && (partition.CountCopies(d.getPlannedLiveness) <= 1 || d.CountUp(partition.Complete) == 0)) ||
 			(partition.IsHolder(nodeID) && d.Losses.Suspects[partition.ID] != 0) {
 			count++
 		}

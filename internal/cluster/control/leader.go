@@ -154,7 +154,8 @@ func (l *leader) commitFailures(base *clustermap.Map) (*clustermap.Map, *draft, 
 	}
 	next := newDraft(base, l.service.Clock.Now())
 	next.changedRoles[clustermap.RoleStorage] = failures.changedRoles[clustermap.RoleStorage] || l.isPlanDue()
-	next.space = measureSpace(base, l.detector.listReports().ByNode)
+	next.reports = l.detector.listReports().ByNode
+	next.space = measureSpace(base, next.reports)
 	for _, node := range changes {
 		next.putNode(node)
 	}

@@ -23,7 +23,7 @@ import (
 
 const (
 	checkInterval = time.Second
-	// maxIdleProbeInterval separates the reads that find the failure of a disk without other I/O.
+	// maxIdleProbeInterval separates the probes that find the failure of a disk without other I/O.
 	maxIdleProbeInterval = 10 * time.Second
 	probeFileName        = "probe.tmp"
 	// probeSize random bytes are too many for a filesystem to store in its cached metadata.
@@ -33,6 +33,9 @@ const (
 	// recoveryProbeCount consecutive probes must succeed before heartbeats resume, each within
 	// half of FailureTimeout, so that a disk that completes an occasional fsync does not flap.
 	recoveryProbeCount = 3
+	// A filesystem with its own cache can answer the reads of a probe while other reads hang. So each failure
+	// within relapseTimeoutCount times FailureTimeout of a recovery multiplies the required probes, up to a limit.
+	relapseTimeoutCount, relapseFactor, maxRecoveryProbeCount = 5, 4, 900
 )
 
 // FailureTimeout applies to storage and metadata nodes.
@@ -87,6 +90,7 @@ func (w *Watchdog) Run(ctx context.Context, getErrors func() (openError, writeEr
 	var pendingProbe chan probeResult
 	var probeError, openError, writeError error
 	workingTime, probeTime, isFailed, successCount := time.Now(), time.Now(), false, 0
+	recoveryTime, requiredCount := time.Time{}, recoveryProbeCount
 	for pacing.SleepUntilMultiple(ctx, checkInterval) == nil {
 		timeout := FailureTimeout.Get(w.runtime.Settings)
 		select {
@@ -103,7 +107,7 @@ func (w *Watchdog) Run(ctx context.Context, getErrors func() (openError, writeEr
 		if pendingProbe == nil {
 			isSuspect := w.filesystem.hasFailedCall.Swap(false) || isFailed || writeError != nil || probeError != nil
 			if isSuspect || (timeout > 0 && time.Since(probeTime) >= min(timeout, maxIdleProbeInterval)) {
-				pendingProbe, probeTime = w.startProbe(isSuspect), time.Now()
+				pendingProbe, probeTime = w.startProbe(), time.Now()
 			}
 		}
 		err := errors.Join(openError, probeError)
@@ -115,10 +119,17 @@ func (w *Watchdog) Run(ctx context.Context, getErrors func() (openError, writeEr
 			if !isFailed {
 				w.heartbeats.SetHeartbeatsSuspended(true) // The log may be on the same disk.
 				w.runtime.Logger.Error("the disk has failed; heartbeats are suspended until it works", "error", err, "blocked_for", callAge)
+				requiredCount = min(requiredCount*relapseFactor, maxRecoveryProbeCount)
+				// A call from before the recovery belongs to the previous failure.
+				if upTime := time.Since(recoveryTime); upTime > relapseTimeoutCount*timeout || upTime < callAge {
+					requiredCount = recoveryProbeCount
+				}
 			}
 			isFailed, successCount = true, 0
-		} else if timeout <= 0 || successCount >= recoveryProbeCount {
-			isFailed = false
+		} else if timeout <= 0 || successCount >= requiredCount {
+			if isFailed {
+				isFailed, recoveryTime = false, time.Now()
+			}
 			w.heartbeats.SetHeartbeatsSuspended(false)
 		}
 	}
@@ -130,26 +141,25 @@ func isDiskFailure(err error) bool {
 }
 
 // startProbe runs checkDisk on a goroutine for which nothing waits, because it may never return.
-func (w *Watchdog) startProbe(isSuspect bool) chan probeResult {
+func (w *Watchdog) startProbe() chan probeResult {
 	results, startTime := make(chan probeResult, 1), time.Now()
 	go func() {
-		err := w.checkDisk(isSuspect)
+		err := w.checkDisk()
 		results <- probeResult{err: err, duration: time.Since(startTime)}
 	}()
 	return results
 }
 
-// checkDisk reads the identity file, and runs ProbeDisk if that fails or isSuspect is set. ProbeDisk
+// checkDisk reads the identity file, and runs ProbeDisk, whose fsync no cache can answer. ProbeDisk
 // decides, because one bad sector is no failed disk, unless the disk has no space for it.
-func (w *Watchdog) checkDisk(isSuspect bool) (err error) {
+func (w *Watchdog) checkDisk() error {
 	readError := w.readUncached(w.filesystem.PathJoin(w.runtime.DataDirectory, node.IdentityFileName), make([]byte, 1))
 	if errors.Is(readError, fs.ErrNotExist) || errors.Is(readError, io.EOF) {
 		readError = nil
 	}
-	if isSuspect || readError != nil {
-		if err = w.ProbeDisk(); err != nil && !isDiskFailure(err) {
-			err = readError
-		}
+	err := w.ProbeDisk()
+	if err != nil && !isDiskFailure(err) {
+		err = readError
 	}
 	w.isUnreadable.Store(err != nil && readError != nil)
 	return err

@@ -59,6 +59,7 @@ func (p *memberPlanner) planMembers() {
 	p.runStep(NearlyFullFill, false, p.evacuateMember)
 	p.runStep(reliefFillLimit, false, p.evacuateMember)
 	p.shedPartitions()
+	p.relieveFullMembers()
 	p.runStep(balanceFillLimit, false, func(index int) {
 		if p.isPrimary(index) {
 			p.moveToPreferredNode(index, p.table[index].FormerMembers) // A former member may still hold most blocks.
@@ -113,16 +114,19 @@ func (p *memberPlanner) advanceMove(index int) {
 	isUnusable := target.isLeaving() || target.IsFull || target.IsOverdue || p.computePeakFill(target, 0) > repairFillLimit ||
 		p.sharesDomain(p.finalSets[index], target)
 	isNeedless := source.isEligible() && source.isMeasured && p.computeFinalFill(source, 1) <= balanceFillLimit && p.improvesPlacement(index, target, source)
-	// A full member cannot reconcile, and only moves give it space.
-	isReconciling := slices.ContainsFunc(partition.Members, func(nodeID string) bool {
-		return p.byID[nodeID].isWritable() && !slices.Contains(partition.Reconciled, nodeID)
-	})
 	switch {
 	case isUnusable || isNeedless:
 		p.cancelMove(index)
-	case partition.Move.IsCopied && target.IsUp() && !p.input.hasRestarted(target.ID) && !isReconciling:
+	case partition.Move.IsCopied && target.IsUp() && !p.input.hasRestarted(target.ID) && !p.isReconciling(partition):
 		p.switchMembers(index)
 	}
+}
+
+// isReconciling ignores a full member: it cannot reconcile, and only moves give it space.
+func (p *memberPlanner) isReconciling(partition *Partition) bool {
+	return slices.ContainsFunc(partition.Members, func(nodeID string) bool {
+		return p.byID[nodeID].isWritable() && !slices.Contains(partition.Reconciled, nodeID)
+	})
 }
 
 // hasFailed reports whether a member must be replaced without a move.
