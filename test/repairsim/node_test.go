@@ -60,7 +60,7 @@ func (n *storageNode) crash(next *vfs.MemFS) {
 		n.world.requireNoError(n.store.Close())
 	}
 	store, err := segment.Open(segment.Options{
-		FS: next, Directory: segmentDirectory, PartitionCount: n.world.partitionCount, SegmentSize: 1024, GetTime: n.world.getTime,
+		FS: next, Directory: segmentDirectory, PartitionCount: n.world.partitionCount, SegmentSize: 1024, GetTime: n.world.getTime, DisablesEarlyFlushes: true,
 		OnDamage: func(hash block.Hash) {
 			if n.running != nil {
 				n.running.Sweeper.ReportDamage(hash)

@@ -198,6 +198,9 @@ func (s *Store) startIndexWorkers() {
 	s.indexWorkers.Go(func() { serve(s.index.GetFlushRequests(), s.SyncIndex) })
 	// Without a flush, a crash would make a corrupt copy count again.
 	s.indexWorkers.Go(func() {
+		if s.options.DisablesEarlyFlushes {
+			return
+		}
 		serve(s.quarantineSignal, func() error {
 			defer wait.SleepUntil(ctx, time.Now().Add(quarantineSyncInterval))
 			if s.syncDamageMarks(); !s.hasUnsyncedRemovals.Load() {

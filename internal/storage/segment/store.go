@@ -69,6 +69,9 @@ type Options struct {
 	WriteCacheSize int64
 	// CheckDirectory, if set, fails while a restart would not find Directory. The store then pins nothing.
 	CheckDirectory func() error
+	// DisablesEarlyFlushes leaves quarantines and restored trash to the next SyncIndex, so that no
+	// goroutine decides what survives a crash in a deterministic simulation.
+	DisablesEarlyFlushes bool
 	// GetTime is the clock of the times that Trash and EmptyTrash receive. Nil selects time.Now.
 	GetTime func() time.Time
 	// Logger may be nil.
