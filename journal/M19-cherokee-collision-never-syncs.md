@@ -6,6 +6,6 @@
 
 **Cause.** The attempted fix of M17 merged the spellings on the server, but not on devices.
 
-**Fix.** [That change was undone](M17-cherokee-names.md).
+**Fix.** [That change was undone](M17-cherokee-names.md). The later fix changes both.
 
-**Tests.** The reproduction script M19.
+**Tests.** `TestCherokeeNamesThatDifferByCaseBothSync`.

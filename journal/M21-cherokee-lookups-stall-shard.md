@@ -8,4 +8,4 @@
 
 **Fix.** [That change was undone](M17-cherokee-names.md).
 
-**Tests.** The reproduction script M21.
+**Tests.** `TestCreationOfACherokeeNameScansNothing`.

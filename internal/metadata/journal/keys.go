@@ -36,6 +36,7 @@ const (
 	prefixAuditRecord    = 'V' // record number                               AuditRecord
 	prefixChildCounts    = 'W' // namespace, directory ID, incarnation        childCounts, as varints
 	prefixPurgedBlock    = 'X' // namespace, block hash                       empty; without the hash: the next page hash of the sweep
+	prefixSpelling       = 'Y' // namespace, directory ID, incarnation, name by cherokee.CompleteFolding  last spelling
 	prefixLostBlock      = 'Z' // block hash                                  packed block reference
 )
 

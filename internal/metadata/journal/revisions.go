@@ -70,6 +70,11 @@ func (t *transaction) linkEntry(target, parent *entry, name string) *refusal {
 	if target.getPathLength().exceedsLimit(maxPathLength) {
 		return convertValidationError(api.ValidatePath(target.getPath()))
 	}
+	if t.needsSpellingKey(target) {
+		if reason := t.reserveSpelling(target); reason != nil {
+			return reason
+		}
+	}
 	link := &journalpb.Link{FileId: target.FileId, StartSeq: t.getNextSeq()}
 	t.buffer.setRecord(newLinkKey(prefixLink, t.namespace, parent.node, api.FoldName(name)), link)
 	return nil

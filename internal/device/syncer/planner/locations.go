@@ -118,6 +118,7 @@ func (p *Planner) findOccupant(side tree.Side, location tree.Location, excluded 
 		case occupant == excluded:
 		case name == location.Name:
 			return occupant
+		case excluded != nil && tree.IsCherokeePair(occupant, excluded):
 		case best == nil || name < best.GetEntry(side).Name:
 			best = occupant
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/cherokee"
 )
 
 var nameSeed = maphash.MakeSeed()
@@ -15,7 +16,16 @@ var nameSeed = maphash.MakeSeed()
 type nameKey uint32
 
 func computeNameKey(name string) nameKey {
-	return nameKey(maphash.String(nameSeed, api.FoldName(name)))
+	return nameKey(maphash.String(nameSeed, foldName(name)))
+}
+
+// foldName returns the key under which a new name collides.
+func foldName(name string) string { return cherokee.CompleteFolding(api.FoldName(name)) }
+
+// IsCherokeePair reports whether two nodes have colliding remote names, which servers before version 3 accepted.
+func IsCherokeePair(left, right *Node) bool {
+	return left.Remote != nil && right.Remote != nil && left.Remote.Parent == right.Remote.Parent &&
+		foldName(left.Remote.Name) == foldName(right.Remote.Name) && api.FoldName(left.Remote.Name) != api.FoldName(right.Remote.Name)
 }
 
 // childIndex is a multimap of the nodes that have a local or remote entry in one
@@ -97,7 +107,7 @@ func (t *Tree) FindOccupants(side Side, location Location) iter.Seq[*Node] {
 		yieldMatch := func(id NodeID) bool {
 			entry := t.nodes[id].GetEntry(side)
 			isMatch := entry != nil && entry.Parent == location.Parent &&
-				(entry.Name == location.Name || api.FoldName(entry.Name) == api.FoldName(location.Name))
+				(entry.Name == location.Name || foldName(entry.Name) == foldName(location.Name))
 			return !isMatch || yield(t.nodes[id])
 		}
 		key := computeNameKey(location.Name)
