@@ -57,6 +57,8 @@ type RestorePlan struct {
 	pastSeq, currentSeq api.Seq
 	restorations        []RestoreChange
 	trees               treePair
+	// checksLogs is set for an undeletion, which leaves existing logs as they are. Other plans include them, possibly in another commit.
+	checksLogs bool
 	// movedRoot is the past state of the restored directory if that now has another path.
 	movedRoot api.FileInfo
 }
@@ -252,8 +254,8 @@ func (r *restoreRun) commitBatch(ctx context.Context, batch []RestoreChange) err
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		commit := Commit{HistoryID: r.plan.historyID, KeepLogs: true} // The plan includes the logs, possibly in another commit.
-		var changeIndexes []int                                       // Of each operation.
+		commit := Commit{HistoryID: r.plan.historyID, KeepLogs: !r.plan.checksLogs}
+		var changeIndexes []int // Of each operation.
 		for index, change := range batch {
 			for _, operation := range change.operations {
 				commit.Operations, changeIndexes = append(commit.Operations, operation), append(changeIndexes, index)

@@ -36,10 +36,9 @@ func (c *Client) PlanUndelete(ctx context.Context, namespaceID api.NamespaceID, 
 		return nil, notDeletedError
 	case last.seq == 0:
 		return nil, api.NewProblem(api.CodeNotFound, "namespace %q has no deleted entry at %q", namespace.Name, entryPath)
-	case last.entry.Kind != api.KindDirectory:
-		return c.planRestoreOf(ctx, namespace, last.entry, Location{namespaceID, entryPath, last.seq - 1})
 	}
 	plan := c.newRestorePlan(namespace, last.seq-1)
+	plan.checksLogs = true
 	switch err := plan.readUndeletion(ctx, entryPath); {
 	case err != nil:
 		return nil, err

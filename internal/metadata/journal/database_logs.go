@@ -52,15 +52,18 @@ func (t *transaction) checkLog(databases *journalpb.Databases, step *operation, 
 	}
 	// Without a previous database, the log of a new one was uploaded first.
 	previous := t.findPreviousDatabase(file, log)
+	isNewOrUnchanged := previous == nil || bytes.Equal(previous.ContentId, file.ContentId)
+	// An undeleted database fits only the log that it had.
+	isUndeletion := databases.RefusesStaleLogs && api.Op(step.Op) == api.OpRestore && step.BaseRevision == 0
 	switch {
-	case previous == nil || bytes.Equal(previous.ContentId, file.ContentId) || t.hasSourceLog(step, file, log, suffix) || !t.usesLogSuffix(databases, file.node, suffix):
+	case isNewOrUnchanged && !isUndeletion || t.hasSourceLog(step, file, log, suffix) || !t.usesLogSuffix(databases, file.node, suffix):
 		return nil
 	case !databases.RefusesStaleLogs:
 		return t.deleteStaleLog(databases, log, previous, suffix)
 	case log.Size == 0:
 		return nil
 	}
-	return newConflict(t.getPreviousRevision(file), "the log %q (revision %d) belongs to the replaced database and would corrupt the new one; merge its transactions, and delete it before the save",
+	return newConflict(t.getPreviousRevision(file), "the log %q (revision %d) belongs to another version of the database and would corrupt this one; merge its transactions, and delete it before the save",
 		log.getPath(), log.Revision)
 }
 

@@ -62,6 +62,9 @@ func (v *view) planUndeletion(query *journalpb.Query, answer *journalpb.Answer) 
 		walk.entries = walk.entries[:limit]
 		answer.NextPageToken = pageToken{seq: current.seq, position: getRelativePath(walk.entries[limit-1], root)}.String()
 	}
+	if root.Kind == kindFile {
+		walk.entries = append(walk.entries, planner.planCompanions(root)...)
+	}
 	answer.Seq = current.seq
 	for _, source := range walk.entries {
 		destination := planner.planEntry(source)
@@ -95,6 +98,23 @@ func (p *undeletionPlanner) planRoot(root *entry, followsParent bool) *refusal {
 	}
 	p.planOperation(root, destination)
 	return nil
+}
+
+// planCompanions returns the files that were valid only with root and whose names are free. It leaves all others as they are.
+func (p *undeletionPlanner) planCompanions(root *entry) (sources []*entry) {
+	rootDestination := p.destinationByID[root.FileId]
+	for _, name := range companions.ListCompanionNames(root.Name) {
+		source := p.past.findChild(root.parent, name)
+		if source == nil || source.Kind != kindFile {
+			continue
+		}
+		destination := &undeletionDestination{path: path.Join(path.Dir(rootDestination.path), source.Name), isInFormerParent: rootDestination.isInFormerParent}
+		if p.current.findByPath(rootEntry, destination.path) == nil {
+			p.planOperation(source, destination)
+			sources = append(sources, source)
+		}
+	}
+	return sources
 }
 
 // planEntry returns the destination of source, which is in the tree of planRoot.
