@@ -140,9 +140,9 @@ func (c *Client) runAccountGossip(ctx context.Context) error {
 	return nil
 }
 
-// runGossipRound takes gossipInterval. It does not reset the cache age, because the peers may be equally stale.
-func (c *Client) runGossipRound(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, gossipInterval)
+// runGossipRound takes at least gossipInterval. It does not reset the cache age, because the peers may be equally stale.
+func (c *Client) runGossipRound(parentContext context.Context) {
+	ctx, cancel := context.WithTimeout(parentContext, gossipInterval)
 	defer cancel()
 	startTime, position, hasAnswered := time.Now(), c.GetPosition(), map[string]bool{}
 	var reads sync.WaitGroup
@@ -161,6 +161,6 @@ func (c *Client) runGossipRound(ctx context.Context) {
 		})
 	}
 	reads.Wait()
-	c.renewLeaseFromGossip(startTime, hasAnswered)
+	c.renewLeaseFromGossip(parentContext, startTime, hasAnswered)
 	<-ctx.Done()
 }

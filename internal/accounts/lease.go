@@ -2,8 +2,8 @@ package accounts
 
 import (
 	"context"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -14,13 +14,14 @@ import (
 
 // A gateway may use its cached accounts for leaseDuration from the start of a read that must have returned
 // every acknowledged revocation: a linearizable read of the control group, or a gossip round that a majority
-// of one shard's voters answered. ConfirmAccountChanges guarantees the latter. See journal/revocation.md.
+// of one live shard's voters answered. ConfirmAccountChanges guarantees the latter. See journal/revocation.md.
 const (
 	// leaseDuration is below the 5 s within which an acknowledged revocation applies.
 	leaseDuration      = 4 * time.Second
 	leaseRenewalPeriod = time.Second
 	// leaseGossipDelay is the age of the lease at which gossip starts to renew it.
-	leaseGossipDelay = 2 * time.Second
+	leaseGossipDelay  = 2 * time.Second
+	shardProbeTimeout = time.Second
 	// maxFailedRenewals is the number of gossip rounds for which requests wait after the lease has expired.
 	// Counting rounds excludes the time that this process was paused.
 	maxFailedRenewals = 4
@@ -50,6 +51,7 @@ func (l accountLease) isValid() bool { return l.getAge() < leaseDuration }
 type leaseHolder struct {
 	observable.Value[accountLease]
 	updateMutex sync.Mutex
+	probeShard  atomic.Pointer[func(ctx context.Context, shardIndex int) bool]
 }
 
 func (h *leaseHolder) renew(startTime time.Time) {
@@ -95,16 +97,39 @@ func (c *Client) renewLeaseFromControlGroup(ctx context.Context) {
 }
 
 // renewLeaseFromGossip records a gossip round that began at startTime and that the nodes in hasAnswered answered.
-func (c *Client) renewLeaseFromGossip(startTime time.Time, hasAnswered map[string]bool) {
-	groups := c.control.Map().Groups
-	hasQuorum := len(groups) > clustermap.ControlGroupID && slices.ContainsFunc(groups[clustermap.ControlGroupID+1:], func(shard clustermap.Group) bool {
-		return 2*countMembersIn(shard.Voters, hasAnswered) > len(shard.Voters)
-	})
-	if hasQuorum && c.hasLoaded.Load() {
+func (c *Client) renewLeaseFromGossip(ctx context.Context, startTime time.Time, hasAnswered map[string]bool) {
+	if c.hasLoaded.Load() && c.hasLiveShardMajority(ctx, hasAnswered) {
 		c.lease.renew(startTime)
 	} else {
 		c.lease.recordFailedRenewal()
 	}
+}
+
+// SetShardProbe sets the function that reports whether a shard answers a linearizable read. A gateway calls it before it serves.
+func (c *Client) SetShardProbe(probe func(ctx context.Context, shardIndex int) bool) {
+	c.lease.probeShard.Store(&probe)
+}
+
+// hasLiveShardMajority reports whether hasAnswered has a majority of the voters of a shard that has a quorum.
+// The voters in an old map may all have been replaced, and would then lack acknowledged revocations.
+func (c *Client) hasLiveShardMajority(ctx context.Context, hasAnswered map[string]bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, shardProbeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	var isLive atomic.Bool
+	for groupID, group := range c.control.Map().Groups {
+		if groupID == clustermap.ControlGroupID || 2*countMembersIn(group.Voters, hasAnswered) <= len(group.Voters) {
+			continue
+		}
+		probes.Go(func() {
+			if probe := c.lease.probeShard.Load(); probe == nil || (*probe)(ctx, groupID-clustermap.ControlGroupID-1) {
+				isLive.Store(true)
+				cancel()
+			}
+		})
+	}
+	probes.Wait()
+	return isLive.Load()
 }
 
 func countMembersIn(nodeIDs []string, set map[string]bool) (count int) {

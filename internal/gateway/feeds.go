@@ -77,6 +77,7 @@ func (g *Gateway) newHub(ctx context.Context) *fanout.Hub {
 func (g *Gateway) startFeeds(ctx, feedContext context.Context, group *errgroup.Group) error {
 	shardCount := g.shards.ShardCount()
 	g.hub.SetShardCount(shardCount)
+	g.control.Accounts.SetShardProbe(func(ctx context.Context, shardIndex int) bool { return probeShard(ctx, g.shards, shardIndex) })
 	group.Go(func() error {
 		g.hub.Run()
 		return nil

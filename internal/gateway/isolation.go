@@ -39,8 +39,7 @@ func (p *shardProbe) run(ctx context.Context, shards *shard.Client, shardIndex i
 		case <-p.requests:
 		}
 		p.setStartTime(time.Now())
-		// The ID selects the shard, and the expected refusal counts as an answer.
-		_, _ = shards.GetNamespace(ctx, shard.Scope{Namespace: api.NamespaceID(shardIndex)})
+		probeShard(ctx, shards, shardIndex)
 		p.setStartTime(time.Time{})
 	}
 }
@@ -49,4 +48,10 @@ func (p *shardProbe) setStartTime(startTime time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.startTime = startTime
+}
+
+// probeShard reports whether a shard answers a linearizable read. The namespace ID selects the shard, and the expected refusal is the answer.
+func probeShard(ctx context.Context, shards *shard.Client, shardIndex int) bool {
+	_, err := shards.GetNamespace(ctx, shard.Scope{Namespace: api.NamespaceID(shardIndex)})
+	return api.GetCode(err) == api.CodeNamespaceNotFound
 }

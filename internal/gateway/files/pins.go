@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,7 +24,8 @@ const (
 	// carriedVerificationBytes of the blocks that a commit carries over are verified before it is acknowledged.
 	carriedVerificationBytes = 16 << 20
 	// maxPinAttempts is reached only if GC cycles overtake one save repeatedly.
-	maxPinAttempts = 16
+	maxPinAttempts    = 16
+	mapRefreshTimeout = 500 * time.Millisecond
 )
 
 // proofSet holds the blocks whose bytes the caller has sent, in this request or
@@ -250,9 +252,10 @@ func (s *Service) retryStalePins(ctx context.Context, attempt func() error) erro
 			return err
 		}
 		s.metrics.fenceRetryCount.Inc()
-		if _, err := s.control.Refresh(ctx); err != nil {
-			return err
-		}
+		// Only a raised GC fence needs a newer map. A changed source does not, and must not need the control group.
+		refreshContext, cancel := context.WithTimeout(ctx, mapRefreshTimeout)
+		_, _ = s.control.Refresh(refreshContext)
+		cancel()
 	}
 }
 
