@@ -27,14 +27,11 @@ func startFixture(t *testing.T) fixture {
 	return fixture{testcluster.Start(t, options), provider}
 }
 
-// overrideSetting changes a setting until the test ends. It calls every gateway, because a change
-// reaches the other gateways asynchronously.
+// overrideSetting changes a setting until the test ends. It calls the gateway that user agents do not use.
 func (f fixture) overrideSetting(t *testing.T, key, value string) {
 	assignSetting := func(value string) {
-		for _, gateway := range f.Gateways {
-			_, err := f.Connect(f.AdminToken, gateway).UpdateSettings(context.Background(), map[string]string{key: value})
-			require.NoError(t, err)
-		}
+		_, err := f.Connect(f.AdminToken, f.Gateways[1]).UpdateSettings(context.Background(), map[string]string{key: value})
+		require.NoError(t, err)
 	}
 	assignSetting(value)
 	t.Cleanup(func() { assignSetting("") })

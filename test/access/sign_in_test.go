@@ -48,10 +48,8 @@ func (f fixture) startSession(t *testing.T, user string) (*userAgent, *http.Cook
 }
 
 func (f fixture) updateUser(t *testing.T, user string, update api.UpdateUserRequest) {
-	for _, gateway := range f.Gateways {
-		_, err := f.Connect(f.AdminToken, gateway).UpdateUser(t.Context(), user, update)
-		require.NoError(t, err)
-	}
+	_, err := f.Connect(f.AdminToken, f.Gateways[1]).UpdateUser(t.Context(), user, update)
+	require.NoError(t, err)
 }
 
 func (f fixture) testConcurrentRedemption(t *testing.T) {

@@ -77,19 +77,21 @@ func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.Histor
 	if err != nil {
 		return "", err
 	}
-	for _, gateway := range first.ListNodes(clustermap.RoleGateway) {
-		for c.Map().IsUp(gateway.ID) {
-			var reports controlpb.NodeReports
-			if err := c.router.Call(ctx, GroupID, methodListNodeReports, &controlpb.Empty{}, &reports); err != nil {
-				return "", err
-			}
-			if reports.ByNode[gateway.ID].GetMapVersion() >= first.Version {
-				break
-			}
+	return first.HistoryID, c.WaitForGateways(ctx, first)
+}
+
+// WaitForGateways returns once every gateway that is up has reported expected, or a later map.
+func (c *Client) WaitForGateways(ctx context.Context, expected *clustermap.Map) error {
+	var reports controlpb.NodeReports
+	for _, gateway := range expected.ListNodes(clustermap.RoleGateway) {
+		for gateway.ID != c.runtime.NodeID && c.Map().IsUp(gateway.ID) && reports.ByNode[gateway.ID].GetMapVersion() < expected.Version {
 			wait.SleepUntil(ctx, time.Now().Add(minHeartbeatInterval))
+			if err := c.router.Call(ctx, GroupID, methodListNodeReports, &controlpb.Empty{}, &reports); err != nil {
+				return err
+			}
 		}
 	}
-	return first.HistoryID, nil
+	return nil
 }
 
 // generateID returns 80 random bits as 16 characters.

@@ -75,6 +75,13 @@ func (h clusterEndpoints) updateSettings(ctx context.Context, call *call) error 
 	if err := h.control.UpdateSettings(ctx, values, events...); err != nil {
 		return err
 	}
+	updated, err := h.control.Refresh(ctx)
+	if err == nil {
+		err = h.control.WaitForGateways(ctx, updated)
+	}
+	if err != nil {
+		return api.NewProblem(api.CodeUnavailable, "the settings are stored, but not every gateway has confirmed them: %v", err)
+	}
 	return h.listSettings(ctx, call)
 }
 
