@@ -6,4 +6,6 @@
 
 **Cause.** The gateway's own HTTP/1.1 paths.
 
-**Fix.** Made earlier: those paths were removed, and `net/http` serves every request. This was checked by reading only.
+**Fix.** Made earlier: those paths were removed, and `net/http` serves every request.
+
+**Tests.** `TestIdleConnectionThatSendsOneByteIsReplacedAtTheLimit` and `TestRequestOnAReusedConnectionEndsWithItsClient`, which fail on release 596f63c.

@@ -4,3 +4,4 @@
 - **Symptom:** It did not fail over.
 - **Fixed earlier:** The time in which an attempt moves bytes no longer counts against the retry timeout ([slow-links.md](slow-links.md)).
 - **Verified by:** The reproduction script: saved after 99 s.
+- **Test:** `TestUploadThatOutlastsTheRetryTimeoutFailsOver`, which fails on release 596f63c.

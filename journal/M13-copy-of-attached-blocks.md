@@ -9,4 +9,4 @@
 **Fix.** Made earlier, as a side effect: `runAttempt` pins once more if a source's blocks are missing, and the write has finished by then. In the original
 reproduction 0 of 20 commits are refused.
 
-**Tests.** `test/repro/M13-copy-of-attached-blocks-is-refused`.
+**Tests.** `TestCommitCopiesAFileWhoseBlocksItCarries`, which fails on release 596f63c.

@@ -26,6 +26,8 @@ The short chaos run now enforces P7, less the longest scheduling delay of the te
 
 `TestRevocationIsNotAcknowledgedWhileAPartitionedShardAcceptsTheDevice` failed once at 69d6f50, at a load average of 325 on 32 cores: a gateway had no answer from its shard for 2 s, and refused a save with 503.
 The logs show stalls and no election. CPU starvation is the likely cause, but is not proven: 40 further runs at load averages of 100 to 300 passed. The test is unchanged.
+Two later runs of that topology saved continuously through both partitions: all 2,196 saves succeeded, the slowest in 40 ms. Pausing the gateway for 2.5 s, or delaying the voters' fsyncs by as much,
+gave no 503 either. Pausing the shard's voters for 2.5 s gave exactly that 503 in both runs. So it is the intended answer to a shard whose processes do not run, and the partitions do not cause it.
 
 The `skip-restart-recovery` case of `TestDeliberateDefectIsDetected` failed once at 44978c6. The checker reported 163 violations, but none of P6.
 That defect makes replicas diverge, so the final journal was probably read from one that had kept the lost entries. Without a P6 violation, the case now requires a cursor beyond the end of the journal, which shows the same loss.
