@@ -135,31 +135,11 @@ func (h linkEndpoints) readSharedListing(ctx context.Context, call *sharedCall) 
 	listing, err := h.shards.ListChildren(ctx, call.scope,
 		shard.Selector{FileID: call.file.FileID, Seq: call.seq}, shard.Pagination{Token: pageToken, Limit: limit})
 	if err == nil {
-		result.Children, err = h.selectListedChildren(ctx, call, listing.Files)
+		page := sharedPage{call: call, shards: h.shards, isComplete: pageToken == "" && listing.NextPageToken == ""}
+		result.Children, err = page.selectListedChildren(ctx, listing.Files)
 	}
 	result.NextPageToken = h.signPageToken(call, listing.NextPageToken)
 	return call.writeResult(result, err)
-}
-
-// selectListedChildren omits each unresolved conflict copy whose original is in the same directory.
-func (h linkEndpoints) selectListedChildren(ctx context.Context, call *sharedCall, children []api.FileInfo) ([]api.SharedFile, error) {
-	listed, isChild := []api.SharedFile{}, map[api.FileID]bool{0: false}
-	for _, child := range children {
-		isChild[child.FileID] = true
-	}
-	for _, child := range children {
-		if _, isKnown := isChild[child.ConflictOf]; !isKnown {
-			original, err := h.shards.StatFile(ctx, call.scope, shard.Selector{FileID: child.ConflictOf, Seq: call.seq})
-			if code := api.GetCode(err); err != nil && code != api.CodeNotFound && code != api.CodePurged {
-				return nil, err
-			}
-			isChild[child.ConflictOf] = original.ParentID == call.file.FileID
-		}
-		if child.ConflictOf == child.FileID || !isChild[child.ConflictOf] {
-			listed = append(listed, convertSharedFile(child))
-		}
-	}
-	return listed, nil
 }
 
 // signPageToken prefixes a non-empty pageToken with a MAC. A page token selects a seq, and a link

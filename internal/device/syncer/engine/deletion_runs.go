@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -45,11 +47,35 @@ func (r *removalState) getLastDeletionTime(run *deletionRun) time.Time {
 	return time.Time{}
 }
 
-// getEndTime returns the time at which the removal of node has waited for delay.
-func (r *removalState) getEndTime(node *tree.Node, delay time.Duration) time.Time {
-	startTime := r.startTimes[node]
-	if run := r.runByNode[node]; run != nil && node.IsDeletedLocally() {
-		delay += max(0, min(r.getLastDeletionTime(run).Sub(startTime), maxDeletionRunLength*delay))
+func hasUncommittedContent(node *tree.Node) bool {
+	return node.Local != nil && !node.IsDirectory() && !node.NeedsHash() && (node.Synced == nil || !node.Local.HasSameData(node.Synced.Content))
+}
+
+func (r *removalState) trackWrite(node *tree.Node) {
+	if root := r.packageByWrittenFile[node]; root != nil {
+		delete(r.packageByWrittenFile, node)
+		if r.writtenCounts[root]--; r.writtenCounts[root] == 0 {
+			delete(r.writtenCounts, root)
+		}
+	}
+	if hasUncommittedContent(node) {
+		if root := planner.FindPackage(tree.Local, node); root != nil {
+			r.packageByWrittenFile[node] = root
+			r.writtenCounts[root]++
+		}
+	}
+}
+
+// isPartOfSave reports whether the package or group of deleted has new content, which is committed only with that deletion.
+func (g *changeGuard) isPartOfSave(deleted *tree.Node) bool {
+	return g.removals.writtenCounts[planner.FindPackage(tree.Remote, deleted)] > 0 || slices.ContainsFunc(planner.FindGroup(g.trees, deleted), hasUncommittedContent)
+}
+
+// getRemovalEndTime returns the time at which the removal of node has waited long enough.
+func (g *changeGuard) getRemovalEndTime(node *tree.Node) time.Time {
+	startTime, delay := g.removals.startTimes[node], g.config.RemovalDelay
+	if run := g.removals.runByNode[node]; run != nil && node.IsDeletedLocally() && !g.isPartOfSave(node) {
+		delay += max(0, min(g.removals.getLastDeletionTime(run).Sub(startTime), maxDeletionRunLength*delay))
 	}
 	return startTime.Add(delay)
 }

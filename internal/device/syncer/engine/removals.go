@@ -15,15 +15,22 @@ type removalState struct {
 	startTimes map[*tree.Node]time.Time
 	// runByNode has a subset of those keys. openRuns holds, by top-level node, the run that the next deletion extends.
 	runByNode, openRuns map[*tree.Node]*deletionRun
+	// packageByWrittenFile holds the members of packages that have uncommitted content. writtenCounts counts them by package.
+	packageByWrittenFile map[*tree.Node]*tree.Node
+	writtenCounts        map[*tree.Node]int
 }
 
 func newRemovalState() removalState {
-	return removalState{startTimes: map[*tree.Node]time.Time{}, runByNode: map[*tree.Node]*deletionRun{}, openRuns: map[*tree.Node]*deletionRun{}}
+	return removalState{
+		startTimes: map[*tree.Node]time.Time{}, runByNode: map[*tree.Node]*deletionRun{}, openRuns: map[*tree.Node]*deletionRun{},
+		packageByWrittenFile: map[*tree.Node]*tree.Node{}, writtenCounts: map[*tree.Node]int{},
+	}
 }
 
 func (g *changeGuard) trackRemoval(node *tree.Node) {
 	node.SetFlag(tree.RewrittenRemotely, node.HasFlag(tree.RewrittenRemotely) && node.IsDeletedLocally())
 	g.trackDestructiveChange(node)
+	g.removals.trackWrite(node)
 	if !node.IsDeletedLocally() && !node.IsMoved(tree.Local) {
 		delete(g.removals.startTimes, node)
 		if delete(g.removals.runByNode, node); len(g.removals.runByNode) == 0 {
@@ -40,7 +47,7 @@ func (g *changeGuard) trackRemoval(node *tree.Node) {
 }
 
 func (g *changeGuard) isRemovalHeld(node *tree.Node) bool {
-	endTime := g.removals.getEndTime(node, g.config.RemovalDelay)
+	endTime := g.getRemovalEndTime(node)
 	switch isHeldBySibling, isSiblingStopped := g.config.Siblings.checkDeletion(g.config.Namespace, node); {
 	case node.Local != nil:
 	case g.countHeldDeletions() > 0, isSiblingStopped:

@@ -90,7 +90,10 @@ async function putFiles(uploads, request, attempt = 1) {
     return request.puts.some((put) => put.parameters.conflict_of) ? 'conflict' : 'saved';
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
-    if (['conflict', 'locked'].includes(error.code)) return null;
+    if (['conflict', 'locked'].includes(error.code)) {
+      upload.lastRefusal = error.message;
+      return null;
+    }
     if (error.code === 'missing_blocks' && attempt < MAX_SAVE_ATTEMPTS) {
       for (const member of uploads) delete member.preparedContent; // Garbage collection has removed uploaded blocks.
       return putFiles(uploads, request, attempt + 1);
@@ -185,5 +188,5 @@ export async function saveFiles(uploads, chooseReplacement) {
   } finally {
     if (!uploads[0].unansweredRequest) for (const member of uploads) delete member.preparedContent;
   }
-  throw new Error(`The server refused the name ${MAX_SAVE_ATTEMPTS} times, because other changes conflict with it.`);
+  throw new Error(`The server refused the name ${MAX_SAVE_ATTEMPTS} times, because other changes conflict with it: ${uploads[0].lastRefusal}`);
 }

@@ -46,6 +46,7 @@
  * @property {(byteCount: number) => void} onProgress
  * @property {Content} [preparedContent]
  * @property {SaveRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.
+ * @property {string} [lastRefusal] The reason for the last conflict or lock.
  */
 
 /**
