@@ -9,7 +9,7 @@ import (
 
 // RunGC runs one garbage collection cycle, compaction included. It requires an administrator.
 func (c *Client) RunGC(ctx context.Context, options api.GCRequest) (api.GCReport, error) {
-	return callJSON[api.GCReport](ctx, c, request{method: http.MethodPost, path: "/v1/gc/runs", isLongRunning: true}, options)
+	return callJSON[api.GCReport](ctx, c, request{method: http.MethodPost, path: "/v1/gc/runs", isLongRunning: true, waitsForJob: true}, options)
 }
 
 // ResumeGC ends the suspension of garbage collection that follows a restore or a forced recovery.
@@ -21,5 +21,5 @@ func (c *Client) ResumeGC(ctx context.Context) error {
 
 // RunFsck checks every referenced block against the disks. It requires an administrator.
 func (c *Client) RunFsck(ctx context.Context, options api.FsckRequest) (api.FsckReport, error) {
-	return callJSON[api.FsckReport](ctx, c, request{method: http.MethodPost, path: "/v1/fsck", isLongRunning: true}, options)
+	return callJSON[api.FsckReport](ctx, c, request{method: http.MethodPost, path: "/v1/fsck", isLongRunning: true, waitsForJob: true}, options)
 }

@@ -48,6 +48,8 @@ type request struct {
 	idempotencyKey string
 	// isLongRunning disables progressTimeout, for operations such as a GC cycle.
 	isLongRunning bool
+	// waitsForJob makes the time for which an attempt waits not count toward the retry timeout.
+	waitsForJob bool
 	// responseSize is set where the response may be large.
 	responseSize int64
 	// verificationTime extends the timeouts of a retry. The first attempt keeps its own, to leave a failed gateway soon.
@@ -135,10 +137,11 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 			// A final 429 would tell the caller that nothing changed.
 			err = api.NewProblem(api.CodeUnavailable, "an earlier attempt may have been applied, and its retry was refused: %v", err)
 		}
-		if index == 0 {
+		hasWaitedForJob := call.waitsForJob && current.sendCount.Load() > 0
+		if index == 0 || hasWaitedForJob && time.Since(queueTime) >= c.retryTimeout && api.GetCode(err) != api.CodeUnavailable {
 			deadline = time.Now().Add(c.retryTimeout)
-		} else if call.isBulk() && api.GetCode(err) == "" && current.sendCount.Load() > 0 && !errors.Is(err, errUnresponsive) {
-			deadline = deadline.Add(time.Since(queueTime)) // The attempt was moving bytes, or waiting for others that were.
+		} else if hasWaitedForJob || call.isBulk() && api.GetCode(err) == "" && current.sendCount.Load() > 0 && !errors.Is(err, errUnresponsive) {
+			deadline = deadline.Add(time.Since(queueTime)) // The attempt was moving bytes, or waiting for others that were, or for its job.
 		}
 		if !current.waitForRetry(ctx, deadline.Add(call.getRetryExtension(err))) {
 			for _, certificateError := range certificateErrors {

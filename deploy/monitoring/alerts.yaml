@@ -69,6 +69,20 @@ groups:
         annotations:
           summary: "At the present growth, saves are refused in {{ $value | humanizeDuration }}."
           manual: docs/operators/runbook.md#nearly-full-cluster
+      - alert: TesseraSavesRefused
+        expr: max(tessera_cluster_alarms{kind="unwritable"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Saves fail, because partitions have writable nodes in fewer than three domains."
+          manual: docs/operators/runbook.md#full-cluster
+      - alert: TesseraClusterAlarm
+        expr: max by (kind) (tessera_cluster_alarms{kind!~"unwritable|lost_blocks|last_copy|incomplete|unplaced|map_change_failed|missing_voter|nearly_full"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has the alarm {{ $labels.kind }}. The cluster status has the reason."
+          manual: docs/operators/cluster.md#status
       - alert: TesseraRebalanceStalled
         expr: max(tessera_cluster_rebalance_partitions) > 0 and on () sum(increase(tessera_repair_copied_bytes_total[1h])) == 0
         for: 1h

@@ -63,3 +63,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, kind: fsck, job_id: stalled}
             exp_annotations: {summary: "The fsck job stalled has finished no partition for a day.", manual: "docs/operators/repair.md#jobs"}
+  - name: refused saves are critical, and an alarm without a rule of its own is a warning
+    interval: 1m
+    input_series:
+      - {series: 'tessera_cluster_alarms{kind="unwritable"}', values: 1x20}
+      - {series: 'tessera_cluster_alarms{kind="node_fault"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TesseraSavesRefused
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Saves fail, because partitions have writable nodes in fewer than three domains.", manual: "docs/operators/runbook.md#full-cluster"}
+      - {eval_time: 2m, alertname: TesseraClusterAlarm, exp_alerts: []}
+      - eval_time: 16m
+        alertname: TesseraClusterAlarm
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: node_fault}
+            exp_annotations: {summary: The cluster has the alarm node_fault. The cluster status has the reason., manual: "docs/operators/cluster.md#status"}

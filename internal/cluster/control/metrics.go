@@ -25,7 +25,7 @@ var (
 	capacityGauge      = describeGauge("capacity_bytes", "Disk capacity of the storage nodes that are up.")
 	fillGauge          = describeGauge("disk_fill_ratio", "Used share of the capacity of each storage node that is up.", "node")
 	writableGauge      = describeGauge("writable_bytes", "New content whose three copies fit in distinct failure domains.")
-	untilFullGauge     = describeGauge("until_full_seconds", "Estimated time until saves are refused, or +Inf without measured growth.")
+	untilFullGauge     = describeGauge("until_full_seconds", "Estimated time until saves are refused: 0 if they are, or +Inf without measured growth.")
 	movingGauge        = describeGauge("rebalance_partitions", "Partitions that are being copied to an incoming holder.")
 	movingBytesGauge   = describeGauge("rebalance_pending_bytes", "Bytes that the incoming holders have yet to copy.")
 	pendingBlocksGauge = describeGauge("repair_pending_blocks", "Blocks that repair has yet to copy.")
@@ -96,7 +96,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(usedGauge, float64(cluster.Capacity.UsedBytes))
 	sendGauge(capacityGauge, float64(cluster.Capacity.CapacityBytes))
 	sendGauge(writableGauge, float64(cluster.Capacity.WritableBytes))
-	sendGauge(untilFullGauge, cmp.Or(cluster.Capacity.SecondsUntilFull, math.Inf(1)))
+	if cluster.Capacity.WritableBytes == 0 && alarmCounts[api.AlarmDiskFull] > 0 {
+		sendGauge(untilFullGauge, 0)
+	} else {
+		sendGauge(untilFullGauge, cmp.Or(cluster.Capacity.SecondsUntilFull, math.Inf(1)))
+	}
 	sendGauge(movingGauge, float64(cluster.Rebalance.MovingPartitions))
 	sendGauge(movingBytesGauge, float64(cluster.Rebalance.PendingBytes))
 }

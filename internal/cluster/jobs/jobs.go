@@ -54,8 +54,8 @@ func findJob(jobs []*controlpb.Job, id string) (*controlpb.Job, error) {
 	return jobs[index], nil
 }
 
-// Wait returns the job with id once it has succeeded. A job that ended otherwise gives api.CodeInvalidState,
-// which clients do not retry: the same idempotency key would name the same job.
+// Wait returns the job with id once it has succeeded. A job that ended otherwise is returned with
+// api.CodeInvalidState, which clients do not retry.
 func Wait(ctx context.Context, controlClient Control, id string) (*controlpb.Job, error) {
 	for version := uint64(0); ; {
 		list, err := controlClient.ListJobs(ctx, version, id)
@@ -70,9 +70,9 @@ func Wait(ctx context.Context, controlClient Control, id string) (*controlpb.Job
 		case api.JobSucceeded:
 			return job, nil
 		case api.JobCancelled:
-			return nil, api.NewProblem(api.CodeInvalidState, "job %s was cancelled", id)
+			return job, api.NewProblem(api.CodeInvalidState, "job %s was cancelled", id)
 		case api.JobFailed:
-			return nil, api.NewProblem(api.CodeInvalidState, "job %s failed: %s", id, job.Error)
+			return job, api.NewProblem(api.CodeInvalidState, "job %s failed: %s", id, job.Error)
 		}
 		version = list.Version
 	}

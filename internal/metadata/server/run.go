@@ -128,8 +128,11 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 		return err
 	}
 	s.runtime.AdvanceDiskGeneration()
-	s.runtime.SetReady(true)
-	defer s.runtime.SetReady(false)
+	var readiness sync.WaitGroup
+	defer readiness.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readiness.Go(func() { s.reportReadiness(ctx) })
 	if err := s.controlClient.WaitReady(ctx); err != nil {
 		return err
 	}

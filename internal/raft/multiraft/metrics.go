@@ -35,22 +35,32 @@ func registerMetrics(registerer prometheus.Registerer, host *Host) (*metrics, er
 		register(counter)
 		return counter
 	}
-	addReplicaGauge := func(name, help string, matches func(Status) bool) {
-		register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() (count float64) {
-			for _, status := range host.ListStatuses() {
-				if matches(status) {
-					count++
-				}
+	countReplicas := func(matches func(Status) bool) (count float64) {
+		for _, status := range host.ListStatuses() {
+			if matches(status) {
+				count++
 			}
-			return count
-		}))
+		}
+		return count
+	}
+	addGauge := func(name, help string, getValue func() float64) {
+		register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, getValue))
+	}
+	addReplicaGauge := func(name, help string, matches func(Status) bool) {
+		addGauge(name, help, func() float64 { return countReplicas(matches) })
 	}
 	addReplicaGauge("serving_replicas", "Replicas that answer reads.", Status.IsServing)
 	addReplicaGauge("leader_replicas", "Groups led by this node.", func(status Status) bool { return status.Role == RoleLeader })
 	addReplicaGauge("leaderless_replicas", "Replicas that know no leader.", func(status Status) bool {
 		return status.Leader.NodeID == "" && len(status.Members) > 0
 	})
-	addReplicaGauge("alarmed_replicas", "Replicas with a state hash mismatch or failed storage.", func(status Status) bool { return status.Alarm != "" })
+	addGauge("alarmed_replicas", "Replicas with a state hash mismatch or failed storage. At least 1 if the storage does not open.", func() float64 {
+		count := countReplicas(func(status Status) bool { return status.Alarm != "" })
+		if host.GetStorageStatus().Failure != "" {
+			return max(count, 1)
+		}
+		return count
+	})
 	registered := &metrics{
 		appliedEntries:        addCounter("applied_entries_total", "Log entries applied."),
 		sentBatches:           addCounter("sent_batches_total", "Message batches sent to other nodes."),

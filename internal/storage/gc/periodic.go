@@ -20,7 +20,7 @@ const (
 
 // RunPeriodically starts a cycle every gc.interval while isLeader reports true, until ctx ends.
 func (c Collector) RunPeriodically(ctx context.Context, runtime *node.Runtime, jobControl jobs.Control, isLeader func() bool) {
-	var retryTime time.Time
+	var retryTime, cancellationTime time.Time
 	for wait.Sleep(ctx, scheduleInterval) == nil {
 		clusterMap := c.Control.Map()
 		interval, gracePeriod := cycleInterval.Get(runtime.Settings), GracePeriod.Get(runtime.Settings)
@@ -28,10 +28,15 @@ func (c Collector) RunPeriodically(ctx context.Context, runtime *node.Runtime, j
 		if !retryTime.IsZero() {
 			isDue = time.Now().After(retryTime)
 		}
+		isDue = isDue && time.Since(cancellationTime) >= interval
 		if !isDue || interval == 0 || len(clusterMap.Table) == 0 || clusterMap.GCSuspended || !isLeader() {
 			continue
 		}
 		job, err := runPeriodicJob(ctx, jobControl, gracePeriod)
+		if api.JobState(job.GetState()) == api.JobCancelled {
+			retryTime, cancellationTime = time.Time{}, time.Now()
+			continue
+		}
 		if err != nil {
 			retryTime = time.Now().Add(min(interval, retryDelay))
 			runtime.Logger.Warn("GC cycle aborted", "error", err)

@@ -161,6 +161,14 @@ func (s *Store) Count(id placement.PartitionID) int { return int(s.index.Summari
 // takes none, and the next Open rebuilds the index.
 func (s *Store) GetIndexError() error { return s.index.GetError() }
 
+// GetFlushError returns the error of the latest SyncIndex, or nil.
+func (s *Store) GetFlushError() error {
+	if err := s.flushError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // GetIndexStats describes the index.
 func (s *Store) GetIndexStats() index.Stats { return s.index.GetStats() }
 
@@ -170,7 +178,7 @@ func (s *Store) SyncIndex() error {
 	s.hasUnsyncedRemovals.Store(false)
 	restorationCount := s.trashMark.restorationCount.Load()
 	err := s.index.Flush()
-	if err == nil {
+	if s.flushError.Store(&err); err == nil {
 		s.saveTrashMark(restorationCount)
 		s.pruneSummaries()
 	} else {

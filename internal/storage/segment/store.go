@@ -129,6 +129,7 @@ type Store struct {
 	indexWorkers        sync.WaitGroup
 	stopIndexWorkers    context.CancelFunc
 	hasUnsyncedRemovals atomic.Bool
+	flushError          atomic.Pointer[error]
 	// hasRebuildFlushFailed is used only during Open.
 	hasRebuildFlushFailed bool
 	trash                 trashSchedule

@@ -55,10 +55,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 		return err
 	}
 	background := newMaintenance(runtime, controlClient)
-	var indexDirectory string
-	if runtime.IndexDirectory != "" {
-		indexDirectory = runtime.FS.PathJoin(runtime.IndexDirectory, runtime.ClusterID+"-"+runtime.NodeID)
-	}
+	indexDirectory := selectIndexDirectory(runtime, controlClient)
 	store, err := openStore(ctx, status, segment.Options{
 		FS:                 runtime.FS,
 		Directory:          runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName),
@@ -84,6 +81,9 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 		return err
 	}
 	defer store.Close()
+	if indexDirectory != "" {
+		reportIndexFailures(controlClient, store)
+	}
 	runtime.AdvanceDiskGeneration()
 	guard := chain.NewGuard(runtime.NodeID, controlClient)
 	service := chain.RegisterService(runtime, guard, store)
