@@ -6,11 +6,11 @@
 - **Failed attempt:** The command and the browser each guessed which earlier deletions belonged to it: those of the same device, back to a pause of a minute.
   That caused [K26](K26-undeletion-returns-stale-log.md), [K30](K30-undeletion-mixes-directories.md) and [K32](K32-device-undeletion.md), and the exemptions for those caused
   [K33](K33-dotted-directory.md) and [K34](K34-package-member-deletion.md). The journal does not record intent, so no rule over it is right.
-- **Fix:** Sync no longer splits the deletion. Deletions in one top-level directory share their delay until something is created there, so the directory is deleted in one
+- **Fix:** Sync no longer splits the deletion. Deletions in one top-level directory share their delay, so the directory is deleted in one
   operation. An undeletion reverses exactly one commit, and reports how many entries had been deleted from the tree before. The shard computes the plan (`GET undeletion`),
   and the command and the browser only commit it.
 - **Rejected:** Going back to the last save without a time limit, which returns files that were deleted on purpose months before.
 - **Test:** `TestSlowRecursiveDeletionIsOneCommit`, `TestContinuousDeletionsAreCommitted`, `TestUndeletionReversesOneCommitAndReportsTheRest`. Cases of `TestHistoryCommands`,
   `TestRestoreLeavesUnrelatedEntries` and `TestUndeletionAndConflicts` asserted the guess for separate deletions, and now assert the exact state.
 - **Cost:** While deletions continue, each waits for up to 100 times `--delete-delay`. A recursive deletion is still split by a longer run, a pause above `--delete-delay`,
-  a creation in its top-level directory, or an earlier client. The undeletion then reports the other parts, and `--time` returns them all.
+  a creation in the tree that is being deleted, or an earlier client. The undeletion then reports the other parts, and `--time` returns them all.

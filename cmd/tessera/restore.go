@@ -55,7 +55,7 @@ Repeat an interrupted command to complete it.`,
 			return err
 		}
 		if plan.EarlierDeletionCount > 0 {
-			fmt.Fprintf(os.Stderr, "Entries that were deleted from it earlier are left out: %d. \"tessera ls --deleted\" lists them, and --time returns to a state that had them.\n",
+			fmt.Fprintf(os.Stderr, "Files or whole directories that were deleted from it earlier are left out: %d. \"tessera ls --deleted\" lists them, and --time returns to a state that had them.\n",
 				plan.EarlierDeletionCount)
 		}
 		return printResult(restoreResult{result, plan.OmittedPaths, plan.EarlierDeletionCount}, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))

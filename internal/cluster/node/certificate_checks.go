@@ -32,13 +32,16 @@ func checkRenewal(previous, renewed *tls.Certificate, chainPEM []byte, now time.
 	if undecodedCount > 0 || bytes.HasPrefix(bytes.TrimSpace(remainder), []byte("-")) {
 		return errors.New("the file has a truncated or malformed PEM block")
 	}
+	hasIssuer := false
 	for _, encoded := range renewed.Certificate {
-		if _, err := x509.ParseCertificate(encoded); err != nil {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
 			return err
 		}
+		hasIssuer = hasIssuer || bytes.Equal(certificate.RawSubject, renewed.Leaf.RawIssuer)
 	}
-	if len(renewed.Certificate) == 1 && len(parseRequiredChain(previous)) > 1 && bytes.Equal(previous.Leaf.RawIssuer, renewed.Leaf.RawIssuer) {
-		return fmt.Errorf("the file lacks the intermediate certificate %q", renewed.Leaf.Issuer)
+	if !hasIssuer && len(parseRequiredChain(previous)) > 1 {
+		return fmt.Errorf("the file lacks the certificate of the issuer %q; append it, even if it is a root", renewed.Leaf.Issuer)
 	}
 	for _, certificate := range parseRequiredChain(renewed) {
 		if now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {

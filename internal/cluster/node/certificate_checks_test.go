@@ -38,12 +38,14 @@ func TestUnusableRenewalKeepsThePreviousCertificate(t *testing.T) {
 	leaf, intermediate := issueCertificate("leaf", "intermediate", -1), issueCertificate("intermediate", "root", -1)
 	require.NoError(t, installChain(leaf+intermediate))
 	for name, chain := range map[string]string{
-		"truncated block":      leaf + intermediate[:len(intermediate)/2],
-		"truncated first line": leaf + intermediate[:3],
-		"no intermediate":      leaf,
-		"expired leaf":         issueCertificate("leaf", "intermediate", -40) + intermediate,
-		"future leaf":          issueCertificate("leaf", "intermediate", 1) + intermediate,
-		"expired intermediate": leaf + issueCertificate("intermediate", "root", -40),
+		"truncated block":       leaf + intermediate[:len(intermediate)/2],
+		"truncated first line":  leaf + intermediate[:3],
+		"no intermediate":       leaf,
+		"no new intermediate":   issueCertificate("leaf", "successor", -1),
+		"previous intermediate": issueCertificate("leaf", "successor", -1) + intermediate,
+		"expired leaf":          issueCertificate("leaf", "intermediate", -40) + intermediate,
+		"future leaf":           issueCertificate("leaf", "intermediate", 1) + intermediate,
+		"expired intermediate":  leaf + issueCertificate("intermediate", "root", -40),
 	} {
 		previous := certificate.current.Load()
 		assert.Error(t, installChain(chain), name)

@@ -2,7 +2,9 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
@@ -19,11 +21,11 @@ func (t *transaction) checkDatabaseLogs(commit *journalpb.Commit) *refusal {
 			continue
 		}
 		file := t.findByID(t.result.FileIds[index])
-		if file == nil || file.Kind != kindFile || file.Size < api.DatabaseHeaderSize {
+		if file == nil || file.Kind != kindFile {
 			continue
 		}
 		for _, suffix := range api.DatabaseLogSuffixes {
-			if reason := t.checkLog(commit.Databases, step, file, suffix); reason != nil {
+			if reason := cmp.Or(t.checkLog(commit.Databases, step, file, suffix), t.checkUndeletedLog(commit.Databases, step, file, suffix)); reason != nil {
 				reason.OperationIndex = new(uint32(index))
 				return reason
 			}
@@ -46,6 +48,9 @@ func containsHash(hashes, expected []byte) bool {
 
 // checkLog conflicts if file is a database that replaces other content, and the commit leaves its log with suffix as it is.
 func (t *transaction) checkLog(databases *journalpb.Databases, step *operation, file *entry, suffix string) *refusal {
+	if file.Size < api.DatabaseHeaderSize {
+		return nil
+	}
 	log := t.findChild(file.parent, file.Name+suffix)
 	if log == nil || log.Kind != kindFile || log.Revision == t.getNextSeq() {
 		return nil
@@ -54,9 +59,8 @@ func (t *transaction) checkLog(databases *journalpb.Databases, step *operation, 
 	previous := t.findPreviousDatabase(file, log)
 	isNewOrUnchanged := previous == nil || bytes.Equal(previous.ContentId, file.ContentId)
 	// An undeleted database fits only the log that it had.
-	isUndeletion := databases.RefusesStaleLogs && api.Op(step.Op) == api.OpRestore && step.BaseRevision == 0
 	switch {
-	case isNewOrUnchanged && !isUndeletion || t.hasSourceLog(step, file, log, suffix) || !t.usesLogSuffix(databases, file.node, suffix):
+	case isNewOrUnchanged && !isCheckedUndeletion(databases, step) || t.hasSourceLog(step, file, log, suffix) || !t.usesLogSuffix(databases, file.node, suffix):
 		return nil
 	case !databases.RefusesStaleLogs:
 		return t.deleteStaleLog(databases, log, previous, suffix)
@@ -65,6 +69,28 @@ func (t *transaction) checkLog(databases *journalpb.Databases, step *operation, 
 	}
 	return newConflict(t.getPreviousRevision(file), "the log %q (revision %d) belongs to another version of the database and would corrupt this one; merge its transactions, and delete it before the save",
 		log.getPath(), log.Revision)
+}
+
+func isCheckedUndeletion(databases *journalpb.Databases, step *operation) bool {
+	return databases.RefusesStaleLogs && api.Op(step.Op) == api.OpRestore && step.BaseRevision == 0
+}
+
+// checkUndeletedLog conflicts if step undeletes log, whose name ends with suffix, beside a database that has changed since.
+func (t *transaction) checkUndeletedLog(databases *journalpb.Databases, step *operation, log *entry, suffix string) *refusal {
+	databaseName, hasSuffix := strings.CutSuffix(log.Name, suffix)
+	if !hasSuffix || log.Size == 0 || !isCheckedUndeletion(databases, step) {
+		return nil
+	}
+	database := t.findChild(log.parent, databaseName)
+	source, _ := t.findRestoreSource(step, log)
+	if database == nil || database.Kind != kindFile || source == nil {
+		return nil
+	}
+	past := t.getCommittedView().withSeq(step.SourceRevision)
+	if hasSameContent(past.findChild(source.parent, databaseName), database) || !t.usesLogSuffix(databases, database.node, suffix) {
+		return nil
+	}
+	return newConflict(0, "the log %q belongs to another version of the database %q and would corrupt the current one", log.getPath(), database.Name)
 }
 
 // usesLogSuffix reports whether revision is a database whose log has suffix. If that is unknown, it extends t.unclassifiedContents.

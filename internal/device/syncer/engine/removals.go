@@ -36,7 +36,7 @@ func (g *changeGuard) trackRemoval(node *tree.Node) {
 		if delete(g.removals.runByNode, node); len(g.removals.runByNode) == 0 {
 			clear(g.removals.openRuns)
 		} else if node.Local != nil && node.Synced == nil && node.Remote == nil {
-			delete(g.removals.openRuns, getTopLevelNode(node, tree.Local))
+			g.removals.trackCreation(node)
 		}
 	} else if _, isKnown := g.removals.startTimes[node]; !isKnown {
 		g.removals.startTimes[node] = g.config.Now()
