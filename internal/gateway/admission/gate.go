@@ -54,6 +54,8 @@ type Config struct {
 	// IsDeliveryLate reports that journal entries or heartbeats wait for CPU time. They have a deadline and
 	// requests do not, but the Go scheduler has no priorities, so the gate then runs few requests.
 	IsDeliveryLate func() bool
+	// AreFeedsLate reports that journal entries are slow to reach this gateway. It may be nil.
+	AreFeedsLate func() bool
 }
 
 // Gate admits requests within their tenants' shares and the cluster's current capacity.
@@ -191,6 +193,9 @@ func (g *Gate) computeLimitLocked(now time.Time) int {
 	g.window.advanceTime(now, g.config.GetTargetLatency())
 	if g.config.IsDeliveryLate() {
 		return lateConcurrency
+	}
+	if g.config.AreFeedsLate != nil && g.config.AreFeedsLate() {
+		return g.window.getSustainedLimit()
 	}
 	return g.window.getLimit()
 }

@@ -38,6 +38,15 @@ func (w *window) advanceTime(now time.Time, targetLatency time.Duration) {
 
 func (w *window) getLimit() int { return max(minConcurrency, slices.Max(w.completionCounts[:])) }
 
+// getSustainedLimit omits the room for bursts that getLimit has. Many gateways together overload a shard with it.
+func (w *window) getSustainedLimit() int {
+	totalCount := 0
+	for _, count := range w.completionCounts[1:] {
+		totalCount += count
+	}
+	return max(lateConcurrency, totalCount/(intervalCount-1))
+}
+
 func (w *window) getRunningCount() (count int) {
 	for _, runningCount := range w.runningCounts {
 		count += runningCount

@@ -35,6 +35,9 @@ const (
 	maxPageReads         = 256
 	maxPageReadsPerTopic = 8
 	maxHeadReads         = 256
+	// A feed is late when it has missed a confirmation.
+	maxFeedLag    = 2 * shard.ConfirmationInterval
+	feedLagMemory = 5 * time.Second
 	// Coefficients of getCoalescingInterval.
 	intervalPerSubscriber   = 400 * time.Microsecond
 	maxSubscriberInterval   = 200 * time.Millisecond
@@ -82,6 +85,7 @@ type Hub struct {
 	pageReads sync.WaitGroup
 	holds     entryHolds
 
+	feedLagTime                              atomic.Pointer[time.Time]
 	deliveriesPerSecond                      atomic.Int64
 	openCount, pageTimeoutCount              atomic.Uint64
 	streamCount, ringBytes                   atomic.Int64
@@ -113,6 +117,25 @@ func (h *Hub) getFeeds() []*feed { return *h.feeds.Load() }
 // IsLate reports whether a worker is behind with its heartbeats, which means that it lacks CPU time.
 func (h *Hub) IsLate() bool { return slices.ContainsFunc(h.workers, (*worker).isLate) }
 
+// AreFeedsLate reports whether a feed has missed a confirmation within feedLagMemory.
+func (h *Hub) AreFeedsLate() bool {
+	lagTime := h.feedLagTime.Load()
+	return lagTime != nil && time.Since(*lagTime) < feedLagMemory
+}
+
+// checkFeeds ends the streams of stale feeds, and records late ones. Beyond FeedTimeout a feed
+// does not count as late, because fewer requests would not help a shard without a quorum.
+func (h *Hub) checkFeeds(now time.Time) {
+	for _, feed := range h.getFeeds() {
+		if feed.isStale(now) {
+			feed.visitSubscribers(func(stream *Stream) { stream.Close(errStaleFeed) })
+		}
+		if age := now.Sub(*feed.confirmationTime.Load()); age > maxFeedLag && age <= h.config.FeedTimeout {
+			h.feedLagTime.Store(&now)
+		}
+	}
+}
+
 // Run delivers entries and heartbeats until the hub's context ends.
 func (h *Hub) Run() {
 	var workers sync.WaitGroup
@@ -136,11 +159,7 @@ func (h *Hub) Run() {
 				feed.expireTopics()
 			}
 		case <-feedCheck:
-			for _, feed := range h.getFeeds() {
-				if feed.isStale(time.Now()) {
-					feed.visitSubscribers(func(stream *Stream) { stream.Close(errStaleFeed) })
-				}
-			}
+			h.checkFeeds(time.Now())
 		}
 	}
 }
