@@ -104,6 +104,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 		GetMaxRequests:   func() int64 { return int64(MaxRequests.Get(runtime.Settings)) },
 		GetTargetLatency: func() time.Duration { return max(TargetLatency.Get(runtime.Settings), time.Millisecond) },
 		IsDeliveryLate:   func() bool { return g.hub.IsLate() || g.channels.IsLate() },
+		AreFeedsLate:     func() bool { return g.hub.AreFeedsLate() },
 	})
 	shardPool := runtime.NewPool()
 	g.shards = shard.NewClient(shardPool, g.control.Router(), func() shard.Cluster {
