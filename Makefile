@@ -34,7 +34,7 @@ test-clusters:
 
 # Requires chromium on PATH.
 test-browser:
-	go test -tags browser -count 1 ./test/browser
+	go test -tags browser -timeout 60m -count 1 ./test/browser
 
 # Prints the outcome of each expected failure. Requires Python 3.11.
 test-open-bugs:
