@@ -1,0 +1,41 @@
+# C27, J12: deliveries fell behind under overload
+
+**Found by** an independent test at four times the peak, and by the project's own benchmarks.
+
+**Symptom.** Connected devices saw revisions after up to 39 s. The simulated devices shared the servers' cores, so the servers' part was unknown.
+
+## Separating the servers' part
+
+The runs below use a tenth of `peak` (7,800 devices) at four times its rate. The servers share three cores, and the devices have six others.
+Other work ran on the machine at a lower priority. A first attempt without that priority was useless: the devices started their own saves 6 s late.
+
+With two gateways, neither 596f63c nor 04f48c7 had a late delivery (slowest 1.5 and 1.1 s, one run each). That suggested that only the devices had been starved, which was wrong.
+With twelve gateways on the same cores, 04f48c7 failed.
+
+## Cause
+
+Each gateway's gate always admitted 128 requests, and otherwise as many as had completed in its best recent interval. Both leave room for bursts, and that room
+grows with the number of gateways. A trace showed a gate at 128 or more throughout, while its feeds were up to 3 s old. The gate slowed down only for the gateway's own late writes.
+At 3 s the gateway closes the shard's streams, and the devices then had to subscribe again at overloaded shards.
+
+## Fix
+
+For 5 s after any feed has missed a confirmation, the gate admits the mean of its recent completions per interval, and at least 32.
+A feed that is older than 3 s does not count, so a shard without a quorum does not slow the others for long.
+
+| 12 gateways, 30 s, seeds 301 to 303, alternating | Late deliveries | Slowest, s | Acknowledged saves/s |
+|---|---|---|---|
+| 04f48c7 | 12,299; 3,874; 717 | 15.9; 16.4; 10.8 | 974; 613; 887 |
+| With the fix | 0; 0; 0 | 3.4; 1.8; 2.2 | 933; 1,025; 1,066 |
+
+With all five metadata nodes on one core and six times the rate, one run each: 5 late deliveries and 5.7 s before, none and 2.5 s after.
+
+**A failed attempt** limited the gate to 32 only while most feeds were late. It left 87 late deliveries in the first set-up and 355 in the second, one run each.
+The feeds are late in turn, so the signal was mostly off, and the full load returned at once.
+
+**Tests.** `TestManyGatesWithLateFeedsBoundTheQueueOfTheirBackend` fails without the lower limit. `TestFeedsAreLateAfterADelayButNotThroughoutAnOutage` covers the signal, and `test/repro/C27-overload-delays-deliveries` real processes.
+
+**Cost.** In the second set-up, 2,436 saves/s instead of 2,880. A metadata failover also lowers the limit. At a tenth of `failover`, one run each, the save p99 was 246 ms against 206, without errors. That cost is not measured at full size.
+
+**What remains.** Mass reconnection (also W3) was measured only at a tenth: slowest delivery 2.8 s on 596f63c and 3.0 s on 04f48c7, one run each. The latter had 353 failed requests, and the former none.
+A feed that misses three confirmations still leaves a slow leader for followers that may be slower.
