@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"path"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
@@ -37,7 +38,7 @@ func planCompanions(ctx context.Context, sdk *client.Client, namespace api.Names
 				return nil, err
 			} else if source.FileID != 0 {
 				operations = append(operations, api.Operation{Op: api.OpCopy, Path: targetPath, BaseRevision: target.Revision, SourceFileID: source.FileID})
-			} else if target.FileID != 0 {
+			} else if isLog := strings.HasPrefix(targetPath, conflict.Original.Path); target.FileID != 0 && isLog { // A shapefile always needs its companions.
 				operations = append(operations, api.NewDeleteOperation(target, target.Revision))
 			}
 		}

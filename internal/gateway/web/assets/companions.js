@@ -34,7 +34,8 @@ export async function planCompanions(namespace, copy, original) {
     const getCompanionPath = (file) => formatCompanionPath(file, rule);
     const [source, target] = await Promise.all([copy, original].map((file) => file && findFile(namespace, getCompanionPath(file))));
     const replacement = original && source && {op: 'copy', path: getCompanionPath(original), base_revision: target?.revision ?? 0, source_file_id: source.file_id};
-    return [replacement || (target && createOperation('delete', target)), source && createOperation('delete', source)];
+    const isLog = !rule[0]; // A shapefile always needs its companions.
+    return [replacement || (isLog && target && createOperation('delete', target)), source && createOperation('delete', source)];
   }));
   return operationLists.flat().filter(Boolean);
 }
