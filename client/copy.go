@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"slices"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 )
 
 // Copy copies the file or directory tree at source to destination.Path.
@@ -92,7 +95,7 @@ func (t *treeCopy) copyRoot(ctx context.Context) error {
 		return err
 	case t.root.Kind != api.KindDirectory:
 		if t.isMove && isSameEntry(t.root, existing) {
-			return nil
+			return t.claimFile(ctx, existing)
 		}
 		t.addStep(t.root, api.Operation{Path: t.destination.Path, BaseRevision: t.destination.Seq})
 		return t.commitSteps(ctx, 0)
@@ -201,39 +204,23 @@ func (t *treeCopy) isOwned(existing api.FileInfo) bool {
 	return existing.User == t.user && existing.Revision <= t.ownedSeq
 }
 
-// isReplaceable reports whether file may replace existing. Outside a staging directory, existing must be a copy of an earlier revision of file.
-func (t *treeCopy) isReplaceable(ctx context.Context, file, existing api.FileInfo) (bool, error) {
-	if isOwned := t.isOwned(existing); !isOwned || t.stagingID != 0 {
-		return isOwned, nil
-	}
-	for revision, err := range t.client.List(ctx, t.source.Namespace, History, Query{FileID: file.FileID}) {
-		if err != nil || isSameEntry(revision, existing) {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
-
 // planTree calls planRoot with the two roots, while their listings are open.
-func (t *treeCopy) planTree(ctx context.Context, existing api.FileInfo, planRoot func(ctx context.Context, file, existing api.FileInfo, relativePath string) error) error {
+func (t *treeCopy) planTree(ctx context.Context, existing api.FileInfo, planRoot func(file, existing api.FileInfo, relativePath string) error) error {
 	t.trees = treePair{t.client.openTree(ctx, t.source.Namespace, t.root, t.source.Seq), t.client.openTree(ctx, t.destination.Namespace, existing, t.destinationSeq)}
 	defer t.trees.close()
-	return planRoot(ctx, t.root, existing, "")
+	return planRoot(t.root, existing, "")
 }
 
 // planEntry adds the steps that copy file over existing, which is zero if absent.
-func (t *treeCopy) planEntry(ctx context.Context, file, existing api.FileInfo, relativePath string) error {
+func (t *treeCopy) planEntry(file, existing api.FileInfo, relativePath string) error {
 	switch {
 	case existing.FileID == 0:
 		t.addStep(file, api.Operation{Path: relativePath})
 	case file.Kind == api.KindDirectory && existing.Kind == api.KindDirectory, isSameEntry(file, existing):
+	case t.isOwned(existing):
+		t.addDeletion(existing)
+		return t.planEntry(file, api.FileInfo{}, relativePath)
 	default:
-		if isReplaceable, err := t.isReplaceable(ctx, file, existing); err != nil {
-			return err
-		} else if isReplaceable {
-			t.addDeletion(existing)
-			return t.planEntry(ctx, file, api.FileInfo{}, relativePath)
-		}
 		conflict := api.NewProblem(api.CodeConflict, "%q exists with revision %d, and differs from %q", existing.Path, existing.Revision, file.Path)
 		conflict.CurrentRevision = &existing.Revision
 		return conflict
@@ -241,21 +228,43 @@ func (t *treeCopy) planEntry(ctx context.Context, file, existing api.FileInfo, r
 	if file.Kind != api.KindDirectory {
 		return nil
 	}
-	return t.planChildren(ctx, file, existing, relativePath)
+	return t.planChildren(file, existing, relativePath)
 }
 
-func (t *treeCopy) planChildren(ctx context.Context, directory, existing api.FileInfo, relativePath string) error {
-	return t.trees.forEachChild(directory, existing, func(child, existingChild api.FileInfo) error {
+func (t *treeCopy) planChildren(directory, existing api.FileInfo, relativePath string) error {
+	var lostEntries []api.FileInfo // The source has lost these since the earlier attempt.
+	isInSource := map[string]bool{}
+	err := t.trees.forEachChild(directory, existing, func(child, existingChild api.FileInfo) error {
 		// The staging directory is listed if the destination is within the source.
 		if child.FileID != 0 && (t.source.Namespace != t.destination.Namespace || child.FileID != t.stagingID) {
-			return t.planEntry(ctx, child, existingChild, path.Join(relativePath, path.Base(child.Path)))
+			isInSource[path.Base(child.Path)] = true
+			return t.planEntry(child, existingChild, path.Join(relativePath, path.Base(child.Path)))
 		}
-		// The source has lost it since the earlier attempt. Once the copy had its final name, a user may have deleted the source as a duplicate.
-		if existingChild.FileID != 0 && t.stagingID != 0 && t.isOwned(existingChild) {
-			t.addDeletion(existingChild)
+		if existingChild.FileID != 0 && t.isOwned(existingChild) {
+			lostEntries = append(lostEntries, existingChild)
 		}
 		return nil
 	})
+	// Once the copy had its final name, a user may have deleted a source as a duplicate. Only an obsolete part of a package or database is then deleted.
+	for _, entry := range lostEntries {
+		if t.stagingID != 0 || isInPackage(directory.Path) || isInSource[companions.GetPrimaryName(path.Base(entry.Path))] {
+			t.addDeletion(entry)
+		}
+	}
+	return err
+}
+
+func isInPackage(directoryPath string) bool {
+	return slices.ContainsFunc(strings.Split(directoryPath, "/"), func(name string) bool { return companions.IsPackageExtension(strings.ToLower(path.Ext(name))) })
+}
+
+// claimFile gives the equal destination of a moved file a new revision, so that an unfinished move of its directory no longer owns it.
+func (t *treeCopy) claimFile(ctx context.Context, file api.FileInfo) error {
+	var commit Commit
+	for _, name := range [...]string{t.getStagingName(), path.Base(file.Path)} {
+		commit.Operations = append(commit.Operations, api.Operation{Op: api.OpMove, FileID: file.FileID, BaseRevision: file.Revision, DestinationParentID: file.ParentID, Destination: name})
+	}
+	return t.commit(ctx, commit)
 }
 
 func (t *treeCopy) addDeletion(existing api.FileInfo) {

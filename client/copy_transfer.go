@@ -41,6 +41,7 @@ func (t *treeCopy) commitSteps(ctx context.Context, parentID api.FileID) error {
 func (t *treeCopy) commitBatch(ctx context.Context, steps []copyStep) error {
 	commit, err := t.prepareCommit(ctx, steps)
 	if err == nil {
+		commit.KeepLogs = t.ownedSeq != 0 // The steps include the logs, possibly in another commit.
 		err = t.commit(ctx, commit)
 	}
 	if api.GetCode(err) != api.CodeTooLarge || len(steps) == 1 {

@@ -15,7 +15,7 @@ import (
 // An entry that both have changed stays as it is, and so does the last copy of what deviceID has not written. It fails if deviceID has committed nothing since the restored state.
 func (p *RestorePlan) LimitToDevice(ctx context.Context, deviceID string) error {
 	others, hasCommitted := changedPaths{entries: map[string]bool{}, ancestors: map[string]bool{}}, false
-	written := newDeviceWrites()
+	written := newDeviceWrites(deviceID)
 	for cursor := (api.Cursor{Namespace: p.namespace, Seq: p.pastSeq, HistoryID: p.historyID}); cursor.Seq < p.currentSeq; {
 		page, err := p.client.ReadJournal(ctx, cursor, api.DefaultListLimit)
 		if err != nil {

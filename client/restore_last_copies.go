@@ -21,10 +21,17 @@ type deviceWrites struct {
 	contentIDs map[api.FileID]block.Hash
 	// isWrittenByOthers holds the files whose restoration would not return their content.
 	isWrittenByOthers map[api.FileID]bool
+	// isWrittenSize holds the sizes that the device has written, and hasDeletedSource the contents that findDeletedSources has found.
+	isWrittenSize    map[int64]bool
+	hasDeletedSource map[block.Hash]bool
+	deviceID         string
 }
 
-func newDeviceWrites() deviceWrites {
-	return deviceWrites{map[api.FileID]bool{}, map[block.Hash]api.FileID{}, map[api.FileID]block.Hash{}, map[api.FileID]bool{}}
+func newDeviceWrites(deviceID string) deviceWrites {
+	return deviceWrites{
+		isCreated: map[api.FileID]bool{}, sourceIDs: map[block.Hash]api.FileID{}, contentIDs: map[api.FileID]block.Hash{},
+		isWrittenByOthers: map[api.FileID]bool{}, isWrittenSize: map[int64]bool{}, hasDeletedSource: map[block.Hash]bool{}, deviceID: deviceID,
+	}
 }
 
 func (w deviceWrites) addChanges(changes []api.Change, isByDevice bool) {
@@ -35,7 +42,7 @@ func (w deviceWrites) addChanges(changes []api.Change, isByDevice bool) {
 		}
 		if _, isKnown := w.sourceIDs[change.ContentID]; !isKnown && change.Size > 0 {
 			if w.sourceIDs[change.ContentID] = change.FileID; isByDevice && isWrite {
-				w.sourceIDs[change.ContentID] = 0
+				w.sourceIDs[change.ContentID], w.isWrittenSize[change.Size] = 0, true
 			}
 		}
 		if isWrite {
@@ -57,6 +64,11 @@ func (p *RestorePlan) keepLastCopies(ctx context.Context, written deviceWrites) 
 			isRemoved[file.FileID] = true
 		}
 	}
+	if len(isRemoved) > 0 {
+		if err := p.findDeletedSources(ctx, written); err != nil {
+			return err
+		}
+	}
 	// requiredIDs are the files that the plan must restore for each change to be safe. It never restores 0.
 	requiredIDs := make([][]api.FileID, len(p.Changes))
 	for index, files := range removedFiles {
@@ -66,6 +78,9 @@ func (p *RestorePlan) keepLastCopies(ctx context.Context, written deviceWrites) 
 			}
 			sourceID := written.sourceIDs[file.ContentID]
 			if sourceID == 0 {
+				if written.hasDeletedSource[file.ContentID] {
+					requiredIDs[index] = append(requiredIDs[index], 0)
+				}
 				continue
 			}
 			if !isRemoved[sourceID] {
@@ -110,13 +125,7 @@ func (p *RestorePlan) listRemovedFiles(ctx context.Context, change RestoreChange
 func (p *RestorePlan) dropUnsafeChanges(requiredIDs [][]api.FileID) {
 	for previousCount := -1; previousCount != len(p.Changes); {
 		previousCount = len(p.Changes)
-		isRestored := map[api.FileID]bool{}
-		for _, change := range p.Changes {
-			operation := change.operations[0]
-			if isRestored[change.sourceID], isRestored[operation.SourceFileID] = true, true; operation.Op == api.OpRestore {
-				isRestored[operation.FileID] = true
-			}
-		}
+		isRestored := p.findRestoredIDs()
 		keptCount := 0
 		for index, change := range p.Changes {
 			if slices.ContainsFunc(requiredIDs[index], func(fileID api.FileID) bool { return fileID == 0 || !isRestored[fileID] }) {
@@ -128,4 +137,15 @@ func (p *RestorePlan) dropUnsafeChanges(requiredIDs [][]api.FileID) {
 		}
 		p.Changes = p.Changes[:keptCount]
 	}
+}
+
+func (p *RestorePlan) findRestoredIDs() map[api.FileID]bool {
+	isRestored := map[api.FileID]bool{}
+	for _, change := range p.Changes {
+		operation := change.operations[0]
+		if isRestored[change.sourceID], isRestored[operation.SourceFileID] = true, true; operation.Op == api.OpRestore {
+			isRestored[operation.FileID] = true
+		}
+	}
+	return isRestored
 }

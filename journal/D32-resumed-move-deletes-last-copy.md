@@ -8,6 +8,8 @@
 
 **Fix.** Only a staging directory loses entries. Elsewhere a file is replaced only by a later revision of its own source.
 
+K40 corrects this rule.
+
 **Test.** `TestResumedMoveKeepsAFileThatWasMovedSeparately`. `TestMoveThatCopiedButDidNotDeleteResumes` asserted the deletion, and now asserts that the file stays.
 
 **Cost.** An entry that is deleted or renamed in the source between the attempts stays in the destination.

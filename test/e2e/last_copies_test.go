@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +39,19 @@ func TestDeviceRestoreKeepsLastCopies(t *testing.T) {
 		},
 		"directory from outside": func(f historyFixture) map[string]string {
 			f.moveEntry("outside/day", "job/day", 0)
-			return map[string]string{"job/day/mix": "mix"}
+			return map[string]string{"job/day/mix": f.namespace.String()}
+		},
+		"copy and deletion": func(f historyFixture) map[string]string {
+			f.runAsAdmin(0, "cp", f.formatRemote("outside/day/mix"), f.formatRemote("job/mix"))
+			f.deleteEntries(f.Admin, "outside")
+			return map[string]string{"job/mix": f.namespace.String()}
+		},
+		"other namespace": func(f historyFixture) map[string]string {
+			ingest := cluster.CreateNamespace(cluster.Admin, "ingest", "bob")
+			_, err := bob.WriteFile(t.Context(), ingest, "take", 0, []byte("take"))
+			require.NoError(f.t, err)
+			f.runAsAdmin(0, "mv", "ingest:take", f.formatRemote("job/take"))
+			return map[string]string{"job/take": "take"}
 		},
 		"kept copy": func(f historyFixture) map[string]string {
 			writeAsBob(f, "job/draft", "by bob")
@@ -49,7 +62,7 @@ func TestDeviceRestoreKeepsLastCopies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := historyFixture{&fixture{Cluster: cluster, t: t, namespace: cluster.CreateNamespace(cluster.Admin, "history", "bob")}}
-			f.writeText("outside/day/mix", "mix")
+			f.writeText("outside/day/mix", f.namespace.String()) // A deletion of equal content in another case would count as a move.
 			f.writeText("job/notes", "notes")
 			revision := f.writeText("job/inbox/cut", "cut")
 			f.writeText("job/notes", "damaged")
@@ -99,4 +112,29 @@ func TestMoveKeepsItsSourceIfTheCopyLosesAFile(t *testing.T) {
 	require.Equal(t, api.CodeConflict, api.GetCode(err))
 	f.runAsAdmin(0, "mv", "project:job", "archive:job")
 	require.Len(t, f.runAsAdmin(0, "get", "archive:job/mix", "-"), 5)
+}
+
+func TestResumedMoveTakesWholeNewVersions(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	archive := f.CreateNamespace(f.Admin, "archive")
+	for _, name := range []string{"cut", "shots.db", "shots.db-wal", "talk.key/first"} {
+		f.saveFile("job/"+name, 0, 5)
+	}
+	const databaseHeader = "SQLite format 3\x00"
+	historyFixture{f}.writeText("job/open.db", databaseHeader+strings.Repeat("1", 100))
+	f.saveFile("job/open.db-wal", 0, 5)
+	copiedSeq := f.getSeq()
+	_, err := f.Admin.Save(t.Context(), f.namespace, client.SaveRequest{
+		Path: "job/open.db", BaseRevision: copiedSeq - 1, Source: strings.NewReader(databaseHeader + strings.Repeat("2", 100)), Size: 116, KeepLogs: true,
+	})
+	require.NoError(t, err)
+	historyFixture{f}.deleteEntries(f.Admin, "job/cut", "job/shots.db-wal", "job/talk.key/first")
+	f.saveFile("job/cut", 0, 6)
+	f.saveFile("job/talk.key/second", 0, 6)
+	_, err = f.Admin.Move(t.Context(), client.Location{Namespace: f.namespace, Path: "job", Seq: copiedSeq}, client.Location{Namespace: archive, Path: "job"})
+	require.Equal(t, api.CodeConflict, api.GetCode(err))
+	f.runAsAdmin(0, "mv", "project:job", "archive:job")
+	f.namespace = archive
+	historyFixture{f}.requirePaths("job", "job/cut", "job/open.db", "job/open.db-wal", "job/shots.db", "job/talk.key", "job/talk.key/second")
+	require.Len(t, f.runAsAdmin(0, "get", "archive:job/cut", "-"), 6)
 }
