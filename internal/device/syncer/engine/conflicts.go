@@ -83,10 +83,12 @@ func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node
 	}
 	recordWinner, err := r.exchangeWithWinner(node, winner, location)
 	if err != nil {
-		if conflictCopy != nil {
-			r.forgetLocalDeletions(r.trees.ListSubtree(tree.Remote, conflictCopy)) // No user has deleted it.
-		}
 		return err
+	}
+	if conflictCopy != nil {
+		for _, member := range r.trees.ListSubtree(tree.Remote, conflictCopy) {
+			r.trees.SetSynced(member, member.Remote)
+		}
 	}
 	if conflictCopy == nil {
 		conflictCopy = r.trees.AddNode(node.Kind)
@@ -158,6 +160,12 @@ func (r *conflictResolver) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Loca
 		return nil, r.copies.findConflictLocation(node.Local.Location), nil // Someone is working on the copy.
 	}
 	location := ownCopy.Local.Location
+	for _, member := range members {
+		r.trees.SetSynced(member, nil) // Until its next version is in place, its absence is no deletion, even after a crash.
+	}
+	if err := r.saveStateDurably(); err != nil {
+		return nil, tree.Location{}, err
+	}
 	if err := r.getStagingArea(location.Parent).RemoveEntry(ownCopy.GetPath(tree.Local), snapshot); err != nil {
 		return nil, tree.Location{}, err
 	}

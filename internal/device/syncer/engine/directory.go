@@ -65,7 +65,7 @@ func (d *syncedDirectory) isExcluded(node *tree.Node) bool {
 	remotePath := node.GetPath(tree.Remote)
 	isExcluded := d.scanner.IsIgnored(remotePath, node.IsDirectory()) || d.validateLocalPath(remotePath) != nil
 	isExcluded = isExcluded || d.config.IsUploadOnly && node.Local == nil
-	return isExcluded && (node.Local == nil || node.GetPath(tree.Local) != remotePath)
+	return isExcluded && !node.IsAtRemotePath()
 }
 
 const maxLoggedFailures = 100

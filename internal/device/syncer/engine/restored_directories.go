@@ -33,7 +33,7 @@ func (r *restoreDetector) restoreNewerEntries(ctx context.Context) error {
 	}
 	for _, directory := range listSortedNodes(missing) {
 		backupTime, isFound := r.findBackupTime(directory)
-		if !isFound {
+		if !isFound || backupTime >= r.watchEndTime { // A deletion that no run saw may precede the commit of its entry.
 			continue
 		}
 		newest := slices.MaxFunc(missing[directory], func(left, right *tree.Node) int { return cmp.Compare(left.Revision, right.Revision) })
@@ -71,10 +71,10 @@ func (r *restoreDetector) holdReturnedEntries(isRestored bool) {
 	r.state.ReturnedEntries = returned
 }
 
-// isCopiedAfter reports whether node got an earlier mtime after backupTime. Otherwise a rename may explain the ctime of its directory.
+// isCopiedAfter reports whether node got an earlier mtime after backupTime and after the previous run. Otherwise a rename may explain the ctime of its directory.
 func (r *restoreDetector) isCopiedAfter(node *tree.Node, backupTime int64) bool {
 	info, err := r.config.Filesystem.Stat(node.GetPath(tree.Local))
-	return err == nil && info.ChangeTime > max(backupTime, info.ModifiedTime)
+	return err == nil && info.ChangeTime > max(backupTime, info.ModifiedTime) && info.ChangeTime >= r.watchEndTime
 }
 
 // hasNewerVersion reports whether the local subtree root, which is bound for remotePath, has a file that is newer than the one that left its path.

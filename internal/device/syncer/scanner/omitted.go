@@ -63,8 +63,8 @@ func (s *Scanner) HasOmittedEntries(parent *tree.Node) bool { return len(s.probl
 
 // isInTransit reports whether info is a synced node, which may be nil, that has another path on the
 // server. Rules do not apply to its local path, which may be one step of a series of moves.
-func isInTransit(node *tree.Node, localPath string, info localfs.Info) bool {
-	return node != nil && node.Synced != nil && node.Fingerprint.Identity == info.Identity && (node.Remote == nil || node.GetPath(tree.Remote) != localPath)
+func isInTransit(node *tree.Node, info localfs.Info) bool {
+	return node != nil && node.Synced != nil && node.Fingerprint.Identity == info.Identity && !node.IsAtRemotePath()
 }
 
 // isIncludedAfterRemoteMove reports whether the server has entry at an included path, to which the pending move of an

@@ -257,7 +257,7 @@ func (s *Scanner) scanEntry(parent directory, info localfs.Info, child *tree.Nod
 	if child != nil && child.Remote != nil { // In the middle of a swap, isIgnored may resolve path to the other directory.
 		isIgnored = s.IsIgnored
 	}
-	if !isIgnored(path, isDirectory) || isInTransit(child, path, info) || s.isIncludedAfterRemoteMove(arrival{parent, info}) {
+	if !isIgnored(path, isDirectory) || isInTransit(child, info) || s.isIncludedAfterRemoteMove(arrival{parent, info}) {
 		problem = s.validateEntry(path, info)
 	}
 	isSyncable := problem == nil
