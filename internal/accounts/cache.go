@@ -14,8 +14,8 @@ import (
 
 // accountCache is a gateway's copy of every user and of every device that is not revoked.
 type accountCache struct {
-	clock      *clock.Clock
-	onGrantEnd func(Grant)
+	clock         *clock.Clock
+	revokedGrants GrantSet
 	// nextExpiryUnixMs is at most the first expiry that NotifyExpiredSessions has not reported. Client.applyMutex guards its changes.
 	nextExpiryUnixMs atomic.Int64
 
@@ -27,6 +27,8 @@ type accountCache struct {
 	devicesByUser map[string][]*Device
 	// operatorCandidates holds the creation time, by ID, of each device of AdministratorName that is named OperatorDeviceName.
 	operatorCandidates map[string]int64
+	// The records are those of historyID. They may lack the revocation of revokedGrants until that equals repeatedHistoryID.
+	historyID, repeatedHistoryID string
 }
 
 // applyDelta applies delta, which may be nil, and returns the revocations in it.
@@ -79,8 +81,12 @@ func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool
 	if user == nil || user.IsDisabled || a.isSessionExpired(device) {
 		return Identity{}, false
 	}
+	if a.isRevocationPendingLocked(newDeviceGrant(device)) || a.isRevocationPendingLocked(newEnabledGrant(user)) {
+		return Identity{}, false
+	}
+	isAdministrator := user.IsAdministrator && !a.isRevocationPendingLocked(newAdministratorGrant(user))
 	return Identity{
-		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: user.IsAdministrator, IsOperator: a.isOperatorLocked(device.Id),
+		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: isAdministrator, IsOperator: a.isOperatorLocked(device.Id),
 		ExpiresUnixMs: device.ExpiresUnixMs,
 	}, true
 }

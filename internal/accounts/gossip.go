@@ -77,6 +77,9 @@ func (c *Client) applyAccountDeltaLocked(historyID string, delta *controlpb.Acco
 			wait.SendSignal(c.revocationMissed)
 			return
 		}
+		if isNewHistory {
+			c.cache.setHistory(historyID)
+		}
 		c.notifyRevocationsLocked(c.cache.applyDelta(delta, isNewHistory))
 		if delta.GetBaseVersion() > recent.version {
 			c.requiredVersion.Store(max(c.requiredVersion.Load(), delta.Version))

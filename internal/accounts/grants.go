@@ -45,34 +45,60 @@ func newAdministratorGrant(user *User) Grant {
 	return Grant{Kind: GrantAdministrator, User: user.Name, StartUnixNano: cmp.Or(user.PromotedUnixMs, user.CreatedUnixMs) * int64(time.Millisecond)}
 }
 
-// OnGrantEnd sets the callback for each revoked device and each disabled or demoted user that this gateway sees.
-// It must precede Run. The callback must not block or call the client. Gateways only.
-func (c *Client) OnGrantEnd(callback func(Grant)) { c.cache.onGrantEnd = callback }
+func newDeviceGrant(device *Device) Grant {
+	if device.ExpiresUnixMs != 0 {
+		return Grant{Kind: GrantSession, User: device.User, ID: device.Id}
+	}
+	return Grant{Kind: GrantDevice, User: device.User, ID: device.Id}
+}
+
+// GrantSet holds revoked grants across histories. Its methods must not block or call the Client.
+type GrantSet interface {
+	InsertGrant(grant Grant)
+	ContainsGrant(grant Grant) bool
+}
+
+// TrackRevocations inserts each revoked device and each disabled or demoted user that this gateway sees into revokedGrants.
+// In each history, Authenticate refuses those grants until MarkRepeated. It must precede Run. Gateways only.
+func (c *Client) TrackRevocations(revokedGrants GrantSet) { c.cache.revokedGrants = revokedGrants }
+
+// MarkRepeated records that the account cache has the repeated revocations of historyID.
+func (c *Client) MarkRepeated(historyID string) {
+	c.cache.mutex.Lock()
+	defer c.cache.mutex.Unlock()
+	c.cache.repeatedHistoryID = historyID
+}
+
+func (a *accountCache) setHistory(historyID string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.historyID = historyID
+}
+
+func (a *accountCache) isRevocationPendingLocked(grant Grant) bool {
+	return a.historyID != a.repeatedHistoryID && a.revokedGrants != nil && a.revokedGrants.ContainsGrant(grant)
+}
 
 // reportEndedGrantsLocked precedes the application of change.
 func (a *accountCache) reportEndedGrantsLocked(change *controlpb.AccountChange) {
-	if a.onGrantEnd == nil || getChangeVersion(change) <= a.version {
+	if a.revokedGrants == nil || getChangeVersion(change) <= a.version {
 		return
 	}
 	if user := change.User; user != nil {
 		if user.IsDisabled {
-			a.onGrantEnd(newEnabledGrant(user))
+			a.revokedGrants.InsertGrant(newEnabledGrant(user))
 		}
 		// A delta has only the last of several changes.
 		previous := cmp.Or(a.users[user.Name], user)
 		if newEnabledGrant(previous) != newEnabledGrant(user) {
-			a.onGrantEnd(newEnabledGrant(previous))
+			a.revokedGrants.InsertGrant(newEnabledGrant(previous))
 		}
 		if previous.IsAdministrator && (!user.IsAdministrator || newAdministratorGrant(previous) != newAdministratorGrant(user)) {
-			a.onGrantEnd(newAdministratorGrant(previous))
+			a.revokedGrants.InsertGrant(newAdministratorGrant(previous))
 		}
 	}
 	if device := change.Device; device.GetIsRevoked() {
-		grant := Grant{Kind: GrantDevice, User: device.User, ID: device.Id}
-		if device.ExpiresUnixMs != 0 {
-			grant.Kind = GrantSession
-		}
-		a.onGrantEnd(grant)
+		a.revokedGrants.InsertGrant(newDeviceGrant(device))
 	}
 }
 

@@ -60,7 +60,7 @@ func NewLog(runtime *node.Runtime, control Control, accountsClient *accounts.Cli
 	}
 	l.flushedVersion.Store(l.store.getVersion())
 	l.progress.Store(nothingRepeated)
-	accountsClient.OnGrantEnd(func(grant accounts.Grant) { l.addRecord(record{Revoked: grant}) })
+	accountsClient.TrackRevocations(l)
 	rpc.HandleUnary(runtime.Server, methodAddGrant, func(ctx context.Context, encoded *rpc.Bytes) (rpc.Bytes, error) {
 		var received record
 		if err := json.Unmarshal(*encoded, &received); err != nil {
@@ -87,6 +87,12 @@ func (l *Log) Run(ctx context.Context) error {
 		}
 	})
 }
+
+// InsertGrant implements accounts.GrantSet.
+func (l *Log) InsertGrant(grant accounts.Grant) { l.addRecord(record{Revoked: grant}) }
+
+// ContainsGrant implements accounts.GrantSet.
+func (l *Log) ContainsGrant(grant accounts.Grant) bool { return l.store.containsGrant(grant) }
 
 func (l *Log) addRecord(added record) {
 	l.store.addRecord(added)

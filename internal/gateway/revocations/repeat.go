@@ -69,6 +69,7 @@ func (l *Log) repeatRevocations(ctx context.Context, historyID string) {
 		if l.repeatInControlGroup(ctx, grants); ctx.Err() != nil {
 			return
 		}
+		l.accounts.MarkRepeated(historyID)
 		l.progress.Store(controlGroupRepeated)
 		var shards sync.WaitGroup
 		for _, memberships := range membershipsByShard {
@@ -79,6 +80,7 @@ func (l *Log) repeatRevocations(ctx context.Context, historyID string) {
 		}
 		l.addRecord(record{RepeatedHistoryID: historyID})
 	}
+	l.accounts.MarkRepeated(historyID)
 	l.progress.Store(shardsRepeated)
 }
 

@@ -76,6 +76,12 @@ func (s *store) addRecord(added record) {
 	s.version++
 }
 
+func (s *store) containsGrant(grant accounts.Grant) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isRevoked[grant]
+}
+
 func (s *store) getVersion() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
