@@ -30,6 +30,8 @@ type WitnessReports struct {
 	KnowsGateways bool
 	// AbsentGateways did not answer.
 	AbsentGateways []*clustermap.Node
+	// AbsentStorageDomains holds the distinct failure domains of the storage nodes that did not answer.
+	AbsentStorageDomains []string
 }
 
 // ReadWitnessReports asks every node in the map of survey.
@@ -51,6 +53,9 @@ func (c *Client) ReadWitnessReports(ctx context.Context, survey *Survey) Witness
 			defer mutex.Unlock()
 			if err != nil && witness.Role == clustermap.RoleGateway {
 				reports.AbsentGateways = append(reports.AbsentGateways, witness)
+			}
+			if err != nil && witness.Role == clustermap.RoleStorage && !slices.Contains(reports.AbsentStorageDomains, witness.Domain) {
+				reports.AbsentStorageDomains = append(reports.AbsentStorageDomains, witness.Domain)
 			}
 			maps.Copy(reports.ReachedAddressesByNode, report.ReachedAddressesByNode)
 			reports.addCounters(report.Counters)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -113,6 +114,11 @@ func checkAbsentNodes(ctx context.Context, survey *control.Survey, witnesses con
 	}
 	if len(survey.AbsentAddresses) > 0 && len(witnesses.AbsentGateways) > 0 || len(absent[addressUnreachable]) > 0 && !witnesses.KnowsGateways {
 		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v and a gateway may be running behind a network partition; %s", survey.AbsentAddresses, advice)
+	}
+	// A gateway may have joined behind the partition. Its saves need storage nodes there.
+	if len(survey.AbsentAddresses) > 0 && len(witnesses.AbsentStorageDomains) >= placement.MemberCount {
+		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v and storage nodes in %d domains may be running behind a network partition; %s",
+			survey.AbsentAddresses, len(witnesses.AbsentStorageDomains), advice)
 	}
 	return nil
 }
