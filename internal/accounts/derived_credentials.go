@@ -32,9 +32,8 @@ func (w *accountWriter) recordOrigins(user, recordKey, creatorID string) {
 }
 
 // revokeDerivedCredentials revokes what derives from the device of user with deviceID, and counts that in event.
-// It spares the acting device and what derives from that, so signing out revokes nothing else.
-func (w *accountWriter) revokeDerivedCredentials(user, deviceID string, event *AuditEvent) (hasRevoked bool, err error) {
-	actorID := event.GetDeviceId()
+// It spares the device with actorID and what derives from that, so signing out revokes nothing else.
+func (w *accountWriter) revokeDerivedCredentials(user, deviceID, actorID string, event *AuditEvent) (hasRevoked bool, err error) {
 	if w.isVersion1 || actorID == "" || actorID == deviceID {
 		return false, nil
 	}

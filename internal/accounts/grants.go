@@ -111,7 +111,7 @@ func (c *Client) RepeatRevocation(ctx context.Context, grant Grant) error {
 	}
 	command.AuditEvent.Detail = strings.TrimSpace(command.AuditEvent.Detail + " repeated in a new history")
 	_, err := c.executeCommand(ctx, command)
-	if code := rpc.GetCode(err); code == rpc.NotFound || code == rpc.PermissionDenied && grant.Kind == GrantDerived {
+	if rpc.GetCode(err) == rpc.NotFound {
 		return nil
 	}
 	return err
@@ -130,8 +130,8 @@ func (c *Client) buildRevocation(grant Grant) *controlpb.Command {
 	case !exists:
 	case grant.Kind == GrantDerived || slices.ContainsFunc(c.cache.listUserDevices(user.Name), isGranted):
 		return &controlpb.Command{
-			RevokeDevice: &Device{User: user.Name, Id: grant.ID},
-			AuditEvent:   &AuditEvent{DeviceId: grant.RevokerID, Action: "device.revoke", Target: user.Name + "/" + grant.ID},
+			RevokeDevice: &Device{User: user.Name, Id: grant.ID}, OriginalRevokerId: grant.RevokerID,
+			AuditEvent: &AuditEvent{Action: "device.revoke", Target: user.Name + "/" + grant.ID},
 		}
 	case !user.IsDisabled && grant == newEnabledGrant(user):
 		return &controlpb.Command{

@@ -182,7 +182,7 @@ func (w *accountWriter) applyRevocation(command *controlpb.Command) error {
 	if err := w.revokeDevice(user, deviceID); err != nil {
 		return err
 	}
-	hasRevokedOthers, err := w.revokeDerivedCredentials(user, deviceID, command.AuditEvent)
+	hasRevokedOthers, err := w.revokeDerivedCredentials(user, deviceID, cmp.Or(command.OriginalRevokerId, command.AuditEvent.GetDeviceId()), command.AuditEvent)
 	if wasRevoked && !hasRevokedOthers {
 		command.AuditEvent = nil // The first revocation has recorded it.
 	}

@@ -1,12 +1,16 @@
 package backup_test
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -37,7 +41,7 @@ func TestRestoreKeepsTheRevocationsThatAGatewayHasStored(t *testing.T) {
 	transferred := f.CreateNamespace(f.alice.Client, "transferred")
 	f.requireExitCode(0, f.AdminToken, "cluster", "backup", f.backupPath)
 
-	require.NoError(t, f.alice.RevokeDevice(ctx, "alice", stolen.ID))
+	require.NoError(t, f.CreateDevice("alice", "replacement").RevokeDevice(ctx, "alice", stolen.ID))
 	require.NoError(t, f.alice.RevokeShareLink(ctx, f.namespace, revokedLink.ID))
 	require.NoError(t, f.alice.RemoveMember(ctx, f.namespace, "dan"))
 	require.NoError(t, f.alice.SetMember(ctx, transferred, "eve", api.RoleOwner))
@@ -45,7 +49,7 @@ func TestRestoreKeepsTheRevocationsThatAGatewayHasStored(t *testing.T) {
 	updateUser("bob", api.UpdateUserRequest{IsDisabled: new(true)})
 	updateUser("olga", api.UpdateUserRequest{IsAdministrator: new(false)})
 
-	for range 2 {
+	for restoreIndex := range 3 {
 		f.emptyMetadataNodes()
 		f.restoreCluster()
 		_, err = stolen.ListNamespaces(ctx)
@@ -70,6 +74,14 @@ func TestRestoreKeepsTheRevocationsThatAGatewayHasStored(t *testing.T) {
 		_, err = addedAgain.GetNamespace(ctx, f.namespace)
 		require.NoError(t, err)
 		_, err = f.alice.GetNamespace(ctx, transferred)
-		require.NoError(t, err, "the only owner must stay")
+		require.NoError(t, err, "the only owner must stay, also in the next history")
+		testcluster.WaitUntil(t, "the gateway has stored the refusal", func() bool {
+			content, _ := os.ReadFile(filepath.Join(f.ListNodes(node.RoleGateway)[0].DataDirectory, "revocations"))
+			return restoreIndex > 0 || strings.Contains(string(content), "retained")
+		})
+		require.NoError(t, f.alice.SetMember(ctx, transferred, "eve", api.RoleOwner))
+		if restoreIndex == 1 {
+			f.requireExitCode(0, f.AdminToken, "cluster", "backup", f.backupPath)
+		}
 	}
 }

@@ -109,6 +109,8 @@ func (l *Log) revokeGrants(ctx context.Context, grants []accounts.Grant, revoke 
 				err := revoke(ctx, grant)
 				if rpc.GetCode(err) == rpc.FailedPrecondition || api.GetCode(err) == api.CodeInvalidState {
 					l.runtime.Logger.Warn("a revocation of an earlier history was not repeated", "grant", grant, "error", err)
+					l.addRecord(record{Retained: grant})
+					l.WaitUntilStored(ctx)
 					return nil
 				}
 				return err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -15,6 +16,8 @@ import (
 // record is one line of the file. It has one of its fields.
 type record struct {
 	Revoked accounts.Grant `json:"revoked,omitzero"`
+	// Retained is a grant that stays in effect, because the repetition of its revocation was refused.
+	Retained accounts.Grant `json:"retained,omitzero"`
 	// RepeatedHistoryID names the history in which all earlier revocations are in effect.
 	RepeatedHistoryID string `json:"repeated_history_id,omitempty"`
 }
@@ -61,6 +64,9 @@ func (s *store) addRecord(added record) {
 	switch grant := &added.Revoked; {
 	case added.RepeatedHistoryID != "":
 		s.repeatedHistoryID = added.RepeatedHistoryID
+	case added.Retained.Kind != "":
+		delete(s.isRevoked, added.Retained)
+		s.grantsByKind[added.Retained.Kind] = slices.DeleteFunc(s.grantsByKind[added.Retained.Kind], func(stored accounts.Grant) bool { return stored == added.Retained })
 	case s.isRevoked[*grant]:
 		return
 	default:

@@ -1819,10 +1819,12 @@ type Command struct {
 	// Takes the position of map_delta.
 	DeltaFragment *DeltaFragment `protobuf:"bytes,40,opt,name=delta_fragment,json=deltaFragment,proto3" json:"delta_fragment,omitempty"`
 	// A command with one of these has no other part but audit_event.
-	StartJob      *Job `protobuf:"bytes,50,opt,name=start_job,json=startJob,proto3" json:"start_job,omitempty"`
-	UpdateJob     *Job `protobuf:"bytes,51,opt,name=update_job,json=updateJob,proto3" json:"update_job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartJob  *Job `protobuf:"bytes,50,opt,name=start_job,json=startJob,proto3" json:"start_job,omitempty"`
+	UpdateJob *Job `protobuf:"bytes,51,opt,name=update_job,json=updateJob,proto3" json:"update_job,omitempty"`
+	// Added in version 3: the device that first requested a repeated revoke_device. It need not exist any more.
+	OriginalRevokerId string `protobuf:"bytes,52,opt,name=original_revoker_id,json=originalRevokerId,proto3" json:"original_revoker_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -2007,6 +2009,13 @@ func (x *Command) GetUpdateJob() *Job {
 		return x.UpdateJob
 	}
 	return nil
+}
+
+func (x *Command) GetOriginalRevokerId() string {
+	if x != nil {
+		return x.OriginalRevokerId
+	}
+	return ""
 }
 
 // NamespaceReservation counts a new namespace against the limit of its creator.
@@ -4370,7 +4379,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\b \x01(\fR\x02id\"\xf6\t\n" +
+	"\x02id\x18\b \x01(\fR\x02id\"\xa6\n" +
+	"\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x126\n" +
@@ -4399,7 +4409,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0edelta_fragment\x18( \x01(\v2\x1e.tessera.control.DeltaFragmentR\rdeltaFragment\x121\n" +
 	"\tstart_job\x182 \x01(\v2\x14.tessera.control.JobR\bstartJob\x123\n" +
 	"\n" +
-	"update_job\x183 \x01(\v2\x14.tessera.control.JobR\tupdateJob\"\x82\x01\n" +
+	"update_job\x183 \x01(\v2\x14.tessera.control.JobR\tupdateJob\x12.\n" +
+	"\x13original_revoker_id\x184 \x01(\tR\x11originalRevokerId\"\x82\x01\n" +
 	"\x14NamespaceReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x1b\n" +
