@@ -18,4 +18,4 @@ The control leader copies it into the map. It also raises the history number to 
 **Tests.** `TestUpgradeSeparatesTwoRestoresOfOneBackup`, `TestNodeWithoutAControlReplicaDerivesItsLineageFromAShard`.
 
 **Cost.** A field in the applied state of version 3. Two derived lineages have no order, so a disk from an earlier restore by 0.1.0 stays isolated, with an alarm, until the operator empties it.
-So does one that missed a forced recovery by 0.1.0 in a restored cluster. A node that has only tombstones at the upgrade moves them aside, with an alarm.
+A node that has only tombstones at the upgrade moves them aside, with an alarm.

@@ -60,6 +60,23 @@ func storeAuditEvent(batch kv.ReadWriter, command *controlpb.Command, event *Aud
 	}
 }
 
+// ListHistoriesSinceRestore returns the history IDs that the last restore and the later forced recoveries have audited.
+func ListHistoriesSinceRestore(stored kv.Reader) (historyIDs []string) {
+	for _, encoded := range stored.ScanReverse([]byte(prefixAuditEvent), kv.PrefixEnd([]byte(prefixAuditEvent))) {
+		var event AuditEvent
+		if event.UnmarshalVT(encoded) != nil {
+			continue
+		}
+		switch event.Action {
+		case "cluster.restore":
+			return append(historyIDs, event.Target)
+		case "cluster.new_history", "cluster.force_recover":
+			historyIDs = append(historyIDs, event.Target)
+		}
+	}
+	return historyIDs
+}
+
 func (s queryService) listAudit(ctx context.Context, query *controlpb.AuditQuery) (*controlpb.AuditPage, error) {
 	if err := s.replica.ReadIndex(ctx); err != nil {
 		return nil, err

@@ -63,6 +63,8 @@ type Map struct {
 	GroupEpochs []uint64
 	// Lineage is the group.Lineage of the cluster's replicas.
 	Lineage uint64
+	// AncestorLineages are those that a node derives if it missed a forced recovery between a restore of format version 1 and the upgrade.
+	AncestorLineages []uint64
 	// GCEpoch starts at 1.
 	GCEpoch uint64
 	// GCEpochTime is the leader's wall time when GCEpoch was assigned.

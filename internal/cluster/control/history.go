@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/control/records"
@@ -53,10 +54,18 @@ func (d *draft) getClockVersion() uint64 {
 
 // adoptLineage records the lineage that the replicas of a restore of format version 1 have derived. That restore
 // only incremented the backup's history number, which the forced recoveries of the replaced cluster may have exceeded.
-func (d *draft) adoptLineage(lineage group.Lineage) {
-	if d.Lineage == 0 && lineage != 0 {
-		d.Lineage, d.Version = uint64(lineage), max(d.Version, d.getClockVersion())
+func (d *draft) adoptLineage(replica Replica) error {
+	lineage := replica.Status().Lineage
+	if d.Lineage != 0 || lineage == 0 {
+		return nil
 	}
+	d.Lineage, d.Version = uint64(lineage), max(d.Version, d.getClockVersion())
+	return replica.View(func(stored kv.Reader) error {
+		for _, historyID := range accounts.ListHistoriesSinceRestore(stored) {
+			d.AncestorLineages = append(d.AncestorLineages, uint64(group.NewDerivedLineage(historyID)))
+		}
+		return stored.Err()
+	})
 }
 
 // FindNewestHistory returns the history ID and the version of the map in stored, once the unapplied commands have changed it.
@@ -121,7 +130,7 @@ func (s *Survey) addHostAlarms(alarms *alarmList) {
 	for _, host := range s.Hosts {
 		alarms.addIf(host.StorageError != "" && len(host.Replicas) == 0, api.AlarmReplicaFault, "%s: %s", host.NodeId, host.StorageError)
 		alarms.addIf(host.Lineage != nil && s.Map.Version > 0 && *host.Lineage != s.Map.Lineage, api.AlarmReplicaFault,
-			"%s holds the data of another bootstrap or restore; if this lasts, restart it with an empty data directory", host.NodeId)
+			"%s holds the data of another bootstrap or restore; if this lasts, move its data directory aside and restart it", host.NodeId)
 		for _, directory := range host.DisplacedDirectories {
 			alarms.addIf(true, api.AlarmReplicaFault,
 				"%s keeps commits that a restore or forced recovery may have discarded in %s; delete that directory once no file is missing", host.NodeId, directory)

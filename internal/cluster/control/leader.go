@@ -170,7 +170,9 @@ func (l *leader) commitEdits(batch []*edit) {
 		base, next, err = l.commitFailures(base)
 	}
 	if err == nil {
-		next.adoptLineage(l.service.replica.Status().Lineage)
+		err = next.adoptLineage(l.service.replica)
+	}
+	if err == nil {
 		if l.needsNewHistory(base) {
 			next.RecoveryEpoch = l.recoveryEpoch
 			next.startNewHistory(generateID())

@@ -32,7 +32,7 @@ func (s *server) updatePlacements(previous, current *clustermap.Map) {
 	// A forced recovery of displaced replicas keeps their lineage, and starts a later history than the restore's.
 	s.host.FollowLineage(multiraft.Lineage(current.Lineage), func() bool {
 		return current.GetHistoryNumber() < s.controlService.LocalMap().GetHistoryNumber()
-	})
+	}, current.AncestorLineages...)
 	for groupID := range current.Groups {
 		before, after := getPlacement(previous, groupID), getPlacement(current, groupID)
 		if before.PreferredLeader != after.PreferredLeader || !slices.Equal(before.Nodes, after.Nodes) {

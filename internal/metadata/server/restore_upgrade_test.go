@@ -20,7 +20,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
-// restoreWithoutLineage leaves the disks as a restore of format version 1 does, and then starts all nodes as an upgrade does.
+// restoreWithoutLineage leaves the disks as a restore of format version 1 does.
 func restoreWithoutLineage(t *testing.T, cluster *testcluster.Cluster, content string) {
 	voters := cluster.ListNodes(node.RoleMetadata)
 	require.NoError(t, localcluster.ForEachNode(cluster.Nodes, (*localcluster.Node).Kill))
@@ -43,7 +43,11 @@ func restoreWithoutLineage(t *testing.T, cluster *testcluster.Cluster, content s
 			return pool.Call(t.Context(), voter.Address, control.MethodGetHostStatus, &controlpb.Empty{}, &host) == nil && host.MapVersion > 0
 		})
 	}
-	// The first node has the restore in its database, and the others only in their logs.
+}
+
+// restartCluster acts as an upgrade. The first node then has its state in its database, and the others only in their logs.
+func restartCluster(t *testing.T, cluster *testcluster.Cluster) {
+	voters := cluster.ListNodes(node.RoleMetadata)
 	require.NoError(t, voters[0].Stop())
 	require.NoError(t, localcluster.ForEachNode(voters, (*localcluster.Node).Kill))
 	cluster.StartNodes(cluster.Nodes...)
@@ -57,10 +61,12 @@ func TestUpgradeSeparatesTwoRestoresOfOneBackup(t *testing.T) {
 	content, err := os.ReadFile(backupPath)
 	require.NoError(t, err)
 	restoreWithoutLineage(t, cluster, string(content))
+	restartCluster(t, cluster)
 	returning := cluster.ListNodes(node.RoleMetadata)[0]
 	require.NoError(t, returning.Stop())
 	require.NoError(t, os.Rename(returning.DataDirectory, returning.DataDirectory+".old"))
 	restoreWithoutLineage(t, cluster, string(content))
+	restartCluster(t, cluster)
 	_, err = cluster.Admin.WriteFile(t.Context(), namespace, "acknowledged", 0, []byte("content"))
 	require.NoError(t, err)
 
@@ -82,4 +88,24 @@ func TestUpgradeSeparatesTwoRestoresOfOneBackup(t *testing.T) {
 	cluster.WaitUntilHealthy()
 	_, err = cluster.Admin.ReadFile(t.Context(), namespace, "acknowledged", 0)
 	require.NoError(t, err)
+}
+
+func TestNodesThatMissedAForcedRecoveryRejoinAfterTheUpgrade(t *testing.T) {
+	cluster := testcluster.Start(t, localcluster.Options{StorageNodeCount: 3})
+	backupPath, voters := filepath.Join(t.TempDir(), "metadata.backup"), cluster.ListNodes(node.RoleMetadata)
+	require.Zero(t, cluster.RunCLI(cluster.AdminToken, "cluster", "backup", backupPath).ExitCode)
+	content, err := os.ReadFile(backupPath)
+	require.NoError(t, err)
+	restoreWithoutLineage(t, cluster, string(content))
+	require.NoError(t, localcluster.ForEachNode(voters[1:], (*localcluster.Node).Kill))
+	testcluster.WaitUntil(t, "force-recover recovers the groups", func() bool {
+		return strings.Contains(cluster.RunCLI("", "cluster", "force-recover", "--yes", "--assume-stopped",
+			"--seeds", voters[0].Address, "--credentials", filepath.Join(cluster.Directory, "credentials")).Stdout, "Recovered groups")
+	})
+	restartCluster(t, cluster)
+	for _, absent := range voters[1:] {
+		databases, err := filepath.Glob(filepath.Join(absent.DataDirectory, "displaced-*", "state"))
+		require.NoError(t, err)
+		require.Len(t, databases, 1)
+	}
 }

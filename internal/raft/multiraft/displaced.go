@@ -31,21 +31,26 @@ func (h *Host) GetLineage() *uint64 { return h.lineage.Load() }
 // mapLineage holds the arguments of FollowLineage.
 type mapLineage struct {
 	lineage    Lineage
+	ancestors  []uint64
 	isMapStale func() bool
 }
 
+func (m *mapLineage) replacesLineage(local uint64) bool {
+	return m.lineage.Supersedes(Lineage(local)) || slices.Contains(m.ancestors, local)
+}
+
 // FollowLineage names the lineage of a cluster map that a leader has sent. A node without a lineage adopts it.
-// A node whose lineage it supersedes moves its data aside, and rejoins as empty, unless isMapStale reports that
+// A node whose lineage it supersedes, or is one of ancestors, moves its data aside, and rejoins as empty, unless isMapStale reports that
 // the local replicas are newer than that map. isMapStale runs on the event loop, after the state machines have loaded.
-func (h *Host) FollowLineage(lineage Lineage, isMapStale func() bool) {
-	h.clusterLineage.Store(&mapLineage{lineage: lineage, isMapStale: isMapStale})
+func (h *Host) FollowLineage(lineage Lineage, isMapStale func() bool, ancestors ...uint64) {
+	h.clusterLineage.Store(&mapLineage{lineage: lineage, ancestors: ancestors, isMapStale: isMapStale})
 }
 
 // checkLineage runs on the event loop.
 func (d *driver) checkLineage() {
 	received := d.host.clusterLineage.Load()
 	if received != nil && !d.protocol.AdoptLineage(received.lineage) &&
-		received.lineage.Supersedes(Lineage(*d.protocol.GetLineage())) && !received.isMapStale() {
+		received.replacesLineage(*d.protocol.GetLineage()) && !received.isMapStale() {
 		d.stop(errSuperseded)
 	}
 	d.host.lineage.Store(d.protocol.GetLineage())

@@ -41,6 +41,7 @@ type Cluster struct {
 	Lineage              uint64     `protobuf:"fixed64,60,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	GroupEpochs          []uint64   `protobuf:"varint,61,rep,packed,name=group_epochs,json=groupEpochs,proto3" json:"group_epochs,omitempty"`
 	HistoryUnixMs        int64      `protobuf:"varint,62,opt,name=history_unix_ms,json=historyUnixMs,proto3" json:"history_unix_ms,omitempty"`
+	AncestorLineages     []uint64   `protobuf:"fixed64,63,rep,packed,name=ancestor_lineages,json=ancestorLineages,proto3" json:"ancestor_lineages,omitempty"` // Added in version 3.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *Cluster) GetHistoryUnixMs() int64 {
 		return x.HistoryUnixMs
 	}
 	return 0
+}
+
+func (x *Cluster) GetAncestorLineages() []uint64 {
+	if x != nil {
+		return x.AncestorLineages
+	}
+	return nil
 }
 
 // control.Losses documents the fields. The two lists have equal lengths.
@@ -4194,7 +4202,7 @@ var File_internal_cluster_control_controlpb_control_proto protoreflect.FileDescr
 
 const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\x97\x05\n" +
+	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xc4\x05\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -4214,7 +4222,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x10pin_expiry_count\x18) \x01(\x04R\x0epinExpiryCount\x12\x18\n" +
 	"\alineage\x18< \x01(\x06R\alineage\x12!\n" +
 	"\fgroup_epochs\x18= \x03(\x04R\vgroupEpochs\x12&\n" +
-	"\x0fhistory_unix_ms\x18> \x01(\x03R\rhistoryUnixMs\"\xb4\x01\n" +
+	"\x0fhistory_unix_ms\x18> \x01(\x03R\rhistoryUnixMs\x12+\n" +
+	"\x11ancestor_lineages\x18? \x03(\x06R\x10ancestorLineages\"\xb4\x01\n" +
 	"\x06Losses\x126\n" +
 	"\asummary\x18\x01 \x01(\v2\x1c.tessera.control.LossSummaryR\asummary\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
