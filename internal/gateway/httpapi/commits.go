@@ -35,11 +35,11 @@ func (h fileEndpoints) createCommit(ctx context.Context, call *call) error {
 	return call.writeResult(h.files.Commit(ctx, call.newFileRequest(), request, attached))
 }
 
-// isVersion1SyncCommit recognizes an edit by the sync client of release 0.1.0, which cannot send keep_logs.
-// That client would apply the deletion of a log to the local file, which an application may be using.
+// isVersion1SyncCommit recognizes an upload by the sync client of release 0.1.0, which cannot send keep_logs.
+// That client uploads the logs too, and cannot resolve a conflict with one.
 func isVersion1SyncCommit(request *api.CommitRequest) bool {
 	return request.HistoryID != "" && slices.ContainsFunc(request.Operations, func(operation api.Operation) bool {
-		return operation.Op == api.OpPut && operation.FileID != 0 && !operation.ModifiedTime.IsZero()
+		return operation.Op == api.OpPut && (operation.FileID != 0 || operation.ParentID != 0) && !operation.ModifiedTime.IsZero()
 	})
 }
 
