@@ -29,8 +29,11 @@ func (p *Planner) decideLocalLocation(node *tree.Node, kind Kind) Action {
 	if location.Parent.IsDeletedLocally() {
 		return p.cancelDeletion(KeepRemote, location.Parent)
 	}
-	if location.Parent.Local == nil {
-		return Action{Kind: awaitNode, Node: node, Other: location.Parent}
+	if missing := location.Parent; missing.Local == nil {
+		for missing.Remote.Parent.Local == nil && missing.Remote.Parent.Synced == nil { // Each of these waits only for its parent.
+			missing = missing.Remote.Parent
+		}
+		return Action{Kind: awaitNode, Node: node, Other: missing}
 	}
 	if blocker := findCycleBlocker(node, location.Parent, func(ancestor *tree.Node) *tree.Node { return ancestor.Local.Parent }); blocker != nil {
 		return Action{Kind: awaitNode, Node: node, Other: blocker}
