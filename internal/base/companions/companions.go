@@ -8,8 +8,8 @@ import (
 // companionRules relate the name of a primary file to those of the sibling files that are valid only with it.
 var companionRules = [...]struct{ primarySuffix, companionSuffix string }{
 	{"", "-wal"}, {"", "-journal"}, // SQLite
-	{"", ".wal"},                       // DuckDB
-	{".shp", ".shx"}, {".shp", ".dbf"}, // Shapefile
+	{"", ".wal"},                                                           // DuckDB
+	{".shp", ".shx"}, {".shp", ".dbf"}, {".SHP", ".SHX"}, {".SHP", ".DBF"}, // Shapefile
 }
 
 // GetPrimaryName returns the name of the file that a file called name accompanies, or name if there is none.

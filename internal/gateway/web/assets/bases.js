@@ -10,6 +10,9 @@ const HISTORY_LENGTH = 100;
 /** @type {(user: string, namespace: Namespace, fileID: number) => string} */
 const formatBaseKey = (user, namespace, fileID) => `base/${user}/${namespace.history_id}/${namespace.id}/${fileID}`;
 
+/** @type {(user: string, namespace: Namespace, fileID: number) => {revision: number} | null} */
+export const readBase = (user, namespace, fileID) => JSON.parse(localStorage.getItem(formatBaseKey(user, namespace, fileID)) ?? 'null');
+
 /**
  * @param {string} user
  * @param {Namespace} namespace
@@ -44,7 +47,7 @@ export async function readEdits(namespace, file) {
  * @param {FileInfo} file
  */
 export async function hasUnseenEdit(user, namespace, file) {
-  const base = JSON.parse(localStorage.getItem(formatBaseKey(user, namespace, file.file_id)) ?? 'null');
+  const base = readBase(user, namespace, file.file_id);
   if (!base || base.revision === file.revision) return false;
   const {revisions, edits} = await readEdits(namespace, file);
   const baseFile = revisions.find((past) => past.revision <= base.revision);

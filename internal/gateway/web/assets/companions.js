@@ -1,7 +1,7 @@
 import {createOperation, readNamespace} from './api.js';
 
 // The suffixes of a primary file and of a sibling that is valid only with it, as in the Go package companions.
-const COMPANION_RULES = [['', '-wal'], ['', '-journal'], ['', '.wal'], ['.shp', '.shx'], ['.shp', '.dbf']];
+const COMPANION_RULES = [['', '-wal'], ['', '-journal'], ['', '.wal'], ['.shp', '.shx'], ['.shp', '.dbf'], ['.SHP', '.SHX'], ['.SHP', '.DBF']];
 
 /** Returns the path of the database whose log is at path, or path if it is not a log. */
 export function getDatabasePath(path) {

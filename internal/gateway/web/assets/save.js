@@ -5,10 +5,10 @@
 /** @import {Choice, Content, FileInfo, Outcome, SaveRequest, Upload} from './types.js' */
 
 import {Problem, findEntry, formatNamespaceURL, readNamespace, readSeq, sendRequest, sendWithProgress, sendWithRetries} from './api.js';
-import {hasUnseenEdit, readEdits, recordBase} from './bases.js';
+import {hasUnseenEdit, readBase, readEdits, recordBase} from './bases.js';
 import {prepareContent} from './content.js';
 import {joinPath} from './format.js';
-import {removeLogSuffix, renameCompanion} from './upload-groups.js';
+import {isDatabaseLog, removeLogSuffix, renameCompanion} from './upload-groups.js';
 
 const MAX_NAME_BYTES = 255;
 const MAX_LABEL_BYTES = 40;
@@ -34,7 +34,7 @@ function formatConflictName({content: {name}, identity}, attempt) {
   const [, stem, extension = ''] = name.match(/^(.+?)(\.\w{1,31})?$/s) ?? [];
   const author = [identity.user, identity.device_name].map((text) => truncateText(text.replace(/[^\p{L}\p{Nd}_@]/gu, '-'), MAX_LABEL_BYTES));
   const suffix = ` (conflict ${author.join(' ')} ${new Date().toISOString().slice(0, 10)}${attempt > 1 ? ` ${attempt}` : ''})${extension}`;
-  return truncateText(stem, MAX_NAME_BYTES - new TextEncoder().encode(suffix).length) + suffix;
+  return truncateText(stem, MAX_NAME_BYTES - '-journal'.length - new TextEncoder().encode(suffix).length) + suffix;
 }
 
 /**
@@ -87,7 +87,7 @@ async function putFiles(uploads, request, attempt = 1) {
   delete upload.unansweredRequest;
   try {
     for (const file of await commitContents(upload, request, contents)) recordBase(upload.identity.user, upload.namespace, file);
-    return request.puts.some((put) => put.parameters.conflict_of) ? 'conflict' : 'saved';
+    return request.puts[0].name === upload.content.name ? 'saved' : 'conflict';
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
     if (['conflict', 'locked'].includes(error.code)) {
@@ -105,19 +105,32 @@ async function putFiles(uploads, request, attempt = 1) {
 }
 
 /**
- * The copies get names under which they again belong together. The first that has an original is marked as its conflict.
+ * Returns the deleted file that had the name of upload beside companion, if there is one.
+ * @param {Upload} upload
+ * @param {FileInfo} companion
+ * @returns {Promise<FileInfo | undefined>}
+ */
+async function findDeletedPrimary({namespace, content: {name}}, companion) {
+  const path = joinPath(...companion.path.split('/').slice(0, -1), name);
+  const {files} = await readNamespace(namespace, 'history', {path, limit: 1}).catch((error) => [404, 410].includes(error.status) ? {files: []} : Promise.reject(error));
+  return files.find((/** @type {FileInfo} */ file) => file.op === 'delete');
+}
+
+/**
+ * The copies get names under which they again belong together. Only the primary file is marked, because a resolution starts from it.
  * @param {Upload[]} uploads
  * @param {(FileInfo | null)[]} originals
  */
 async function saveConflictCopy(uploads, originals) {
   const [primary] = uploads;
-  const markedIndex = originals.findIndex(Boolean);
+  const original = originals[0] ?? await findDeletedPrimary(primary, originals.filter((file) => file !== null)[0]);
   for (let attempt = 1; ; attempt++) {
     const primaryName = formatConflictName(primary, attempt);
     const names = uploads.map(({content: {name}}, index) => index === 0 ? primaryName : renameCompanion(name, primaryName));
     if ((await Promise.all(names.map((name) => findSibling(primary, name)))).some(Boolean)) continue;
     const parent_id = await primary.resolveDirectory();
-    return putFiles(uploads, {puts: names.map((name, index) => ({name, parameters: {parent_id, ...index === markedIndex && {conflict_of: originals[index]?.file_id}}}))});
+    const puts = names.map((name, index) => ({name, parameters: {parent_id, ...index === 0 && original && {conflict_of: original.file_id}}}));
+    return putFiles(uploads, {puts});
   }
 }
 
@@ -127,10 +140,24 @@ async function saveConflictCopy(uploads, originals) {
  */
 async function checkSeparateLog(upload) {
   const databaseName = removeLogSuffix(upload.content.name);
-  const database = databaseName !== upload.content.name && await findSibling(upload, databaseName);
+  const database = await isDatabaseLog(upload.content) && await findSibling(upload, databaseName);
   if (database && await hasUnseenEdit(upload.identity.user, upload.namespace, database)) {
     throw new Error(`Another user has edited ${databaseName}, so this log does not belong to it. Upload both files together.`);
   }
+}
+
+/**
+ * Reports whether this browser has downloaded primary without companion, and another user has written companion since. A log counts at any time.
+ * @param {Upload} upload
+ * @param {FileInfo} primary
+ * @param {FileInfo} companion
+ */
+async function hasUnseenCompanion({identity: {user}, namespace}, primary, companion) {
+  const base = readBase(user, namespace, primary.file_id);
+  if (!base || readBase(user, namespace, companion.file_id) || companion.size === 0) return false;
+  const {edits, lastEdit} = await readEdits(namespace, companion);
+  const isLog = removeLogSuffix(companion.path) !== companion.path;
+  return (isLog && lastEdit.user !== user) || edits.some((edit) => edit.revision > base.revision && edit.user !== user);
 }
 
 /**
@@ -140,9 +167,11 @@ async function checkSeparateLog(upload) {
  * @param {(file: FileInfo, original: FileInfo) => Promise<Choice>} chooseReplacement
  * @returns {Promise<Choice>}
  */
-async function chooseForGroup({identity, namespace}, originals, chooseReplacement) {
+async function chooseForGroup(upload, originals, chooseReplacement) {
+  const {identity, namespace} = upload;
   for (const original of originals) {
     if (original.kind !== 'file' || await hasUnseenEdit(identity.user, namespace, original)) return 'Keep both';
+    if (await hasUnseenCompanion(upload, originals[0], original)) return 'Keep both';
   }
   for (const original of originals) {
     const {user, time} = (await readEdits(namespace, original)).lastEdit; // The last revision may be another user's move.
