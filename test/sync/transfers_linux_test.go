@@ -246,8 +246,11 @@ var slowLinkScenarios = map[string]scenario{
 			}
 			return len(installed) >= 2
 		})
-		testcluster.WaitUntil(t, "the last version is installed", func() bool { return ben.hasLocalContent("edit", versions[len(versions)-1]) })
-		ben.waitForState(status.Synced)
+		// Polling the content would keep the file in use, and a file in use is not replaced.
+		ben.waitForReport("the last version is installed", func(report status.Report) bool {
+			return report.State == status.Synced && int(report.Cursor) >= len(versions)
+		})
+		require.True(t, ben.hasLocalContent("edit", versions[len(versions)-1]))
 		require.EqualValues(t, len(versions), ben.getSeq(), "the receiver committed")
 	},
 	"a deletion cancels the transfer": func(t *testing.T, ana, ben *device) {
