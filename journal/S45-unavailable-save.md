@@ -16,3 +16,4 @@ Test: `TestIncomingChangeInterruptsAnUnansweredCommit`.
 **Rejected or failed.** Canceling only after a 503 failed the script, because the gateway takes 10 s to send one.
 
 **Cost.** The wait doubles with each consecutive cancellation, so that a slow commit completes. In a long outage with busy colleagues, some changes therefore still wait longer than 5 s.
+That stays open; `S45-long-outage-delays-later-changes` shows it. A fix must apply the journal while a commit has no outcome.
