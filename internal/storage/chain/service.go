@@ -148,7 +148,7 @@ func (s *Service) handlePin(request *rpc.Request) {
 		}
 		pinBlock := s.store.Pin
 		if message.ShouldVerify {
-			pinBlock = s.store.PinVerified
+			pinBlock = s.store.PrepareVerifiedPins(refs)
 		}
 		request.Reply(s.pinBlocks(message, refs, pinBlock), nil)
 	})
