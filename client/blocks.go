@@ -59,7 +59,7 @@ func (c *Client) StagePage(ctx context.Context, namespace api.NamespaceID, claim
 // calls receive once for each index, in order, with verified bytes that are
 // valid only during the call.
 func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error {
-	pushed := c.pushed.takeBlocks(ctx, refs)
+	pushed := c.pushed.takeBlocks(ctx, refs, c.verifyBlock)
 	var missing block.List
 	for index, ref := range refs {
 		if pushed[index] == nil {
@@ -95,7 +95,7 @@ func (c *Client) requestBlocks(ctx context.Context, namespace api.NamespaceID, r
 		}
 		err := c.send(ctx, call, func(response *http.Response) error {
 			for firstIndex := nextIndex; nextIndex < len(refs); nextIndex++ {
-				data, err := readVerifiedBlock(response, refs[nextIndex])
+				data, err := c.readVerifiedBlock(response, refs[nextIndex])
 				if err != nil && nextIndex > firstIndex {
 					return nil // The next request asks for the remainder.
 				} else if err != nil {
@@ -115,12 +115,20 @@ func (c *Client) requestBlocks(ctx context.Context, namespace api.NamespaceID, r
 	return nil
 }
 
-func readVerifiedBlock(response *http.Response, expected block.Ref) ([]byte, error) {
+func (c *Client) readVerifiedBlock(response *http.Response, expected block.Ref) ([]byte, error) {
 	frame, err := api.ReadBlockFrame(response.Body, func(size int) ([]byte, error) { return bufferpool.Get(size), nil })
 	if err != nil {
 		return nil, fmt.Errorf("download block %s: %w", expected.Hash, err)
 	}
-	return frame.Data, block.Block{Ref: expected, Data: frame.Data}.Verify()
+	return frame.Data, c.verifyBlock(block.Block{Ref: expected, Data: frame.Data})
+}
+
+func (c *Client) verifyBlock(received block.Block) error {
+	err := received.Verify()
+	if err != nil && c.onCorruptBlock != nil {
+		c.onCorruptBlock(err)
+	}
+	return err
 }
 
 // GetBlockList returns the whole block list of file as of file.Revision.

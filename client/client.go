@@ -51,6 +51,8 @@ type Config struct {
 	// OnGatewaysChanged, if set, makes the client follow the cluster's gateways. When GetIdentity finds that they
 	// have changed, the client uses them and passes them to it. It is not called behind a proxy or load balancer.
 	OnGatewaysChanged func(gateways []string)
+	// OnCorruptBlock, if set, is called concurrently for each received block that fails its hash check. The client fetches it again.
+	OnCorruptBlock func(err error)
 	// DialContext replaces the TCP dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -72,6 +74,7 @@ type Client struct {
 	uploads, downloads flow.Window
 
 	onGatewaysChanged func(gateways []string)
+	onCorruptBlock    func(err error)
 	// refusedBodySize is the smallest request body that a proxy has refused, or 0.
 	refusedBodySize atomic.Int64
 
@@ -102,6 +105,7 @@ func New(config Config) (*Client, error) {
 		dialContext:   config.DialContext,
 
 		onGatewaysChanged: config.OnGatewaysChanged,
+		onCorruptBlock:    config.OnCorruptBlock,
 	}
 	if strings.ContainsFunc(client.authorization, unicode.IsControl) {
 		return nil, errors.New("token contains a control character")

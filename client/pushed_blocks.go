@@ -59,7 +59,7 @@ func (p *pushedBlocks) handleFrame(kind devicewire.Kind, payload []byte) error {
 }
 
 // takeBlock returns the verified bytes of ref, or nil if the caller must download them.
-func (p *pushedBlocks) takeBlock(ctx context.Context, ref block.Ref) []byte {
+func (p *pushedBlocks) takeBlock(ctx context.Context, ref block.Ref, verifyBlock func(block.Block) error) []byte {
 	p.mutex.Lock()
 	index := slices.IndexFunc(p.offers, func(offer *pushOffer) bool { return offer.ref == ref && !offer.isTaken })
 	if index < 0 {
@@ -78,16 +78,16 @@ func (p *pushedBlocks) takeBlock(ctx context.Context, ref block.Ref) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.offers = slices.DeleteFunc(p.offers, func(other *pushOffer) bool { return other == offer })
-	if (block.Block{Ref: ref, Data: offer.data}).Verify() != nil {
+	if len(offer.data) == 0 || verifyBlock(block.Block{Ref: ref, Data: offer.data}) != nil {
 		return nil
 	}
 	return offer.data
 }
 
 // takeBlocks returns the bytes of the refs that were pushed, by index.
-func (p *pushedBlocks) takeBlocks(ctx context.Context, refs block.List) (dataByIndex map[int][]byte) {
+func (p *pushedBlocks) takeBlocks(ctx context.Context, refs block.List, verifyBlock func(block.Block) error) (dataByIndex map[int][]byte) {
 	for index, ref := range refs {
-		if data := p.takeBlock(ctx, ref); data != nil {
+		if data := p.takeBlock(ctx, ref, verifyBlock); data != nil {
 			if dataByIndex == nil {
 				dataByIndex = map[int][]byte{}
 			}

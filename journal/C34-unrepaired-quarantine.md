@@ -18,3 +18,4 @@ the checks of `node remove` and the replacement of full members all apply. Until
 **The script's setup.** It often failed with "fsck found no corrupt copy". Stack traces of the quarantines showed that compaction, which a full node starts at whole seconds,
 had read the damaged copies first. `fsck` then reported their blocks as under-replicated, because `corrupt_copies` counts only what the check itself quarantines.
 The script now damages the copies just after a whole second. Its assertions are unchanged.
+With spare nodes, placement now replaces the full members within the observation, so that run no longer reaches the unrepaired state. A variant with three nodes does, and fails unless it has.

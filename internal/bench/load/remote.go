@@ -75,7 +75,36 @@ func retryUntilCreated[T any](ctx context.Context, request func() (T, error)) (T
 	}
 }
 
-// waitForLastEntry returns when no entry has arrived for idleTime, because another worker's commits may still be in flight.
+func (n *namespace) hasRemoteWatchers() bool {
+	return !n.IsRemote && n.DeviceCount < n.group.CountNamespaceDevices()
+}
+
+// waitForRemoteWriters announces that this worker's saves have ended, and waits for the same from the
+// writers of its remote namespaces. Workers share only the cluster, so an announcement is a new user.
+func (g *Generator) waitForRemoteWriters(ctx context.Context) error {
+	const suffix = "-done"
+	if err := runInParallel(ctx, g.namespaces, func(ctx context.Context, space *namespace) error {
+		if !space.hasRemoteWatchers() {
+			return nil
+		}
+		return g.createUser(ctx, g.options.Split.formatOwnerName(space)+suffix)
+	}); err != nil {
+		return fmt.Errorf("announce the end of the saves: %w", err)
+	}
+	return runInParallel(ctx, g.namespaces, func(ctx context.Context, space *namespace) error {
+		if !space.IsRemote {
+			return nil
+		}
+		if _, err := retryUntilCreated(ctx, func() (api.Device, error) {
+			return g.administrator.CreateDevice(ctx, g.options.Split.formatOwnerName(space)+suffix, fmt.Sprintf("worker-%d", g.options.WorkerIndex))
+		}); err != nil {
+			return fmt.Errorf("wait for the writers of namespace %s: %w", space.id, err)
+		}
+		return nil
+	})
+}
+
+// waitForLastEntry returns when no entry has arrived for idleTime, because a commit with an unknown outcome may still be in flight.
 func (n *namespace) waitForLastEntry(ctx context.Context, idleTime time.Duration) {
 	for entryCount := -1; entryCount != len(*n.journal.Load()); {
 		entryCount = len(*n.journal.Load())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 )
 
@@ -23,6 +24,9 @@ func (g *Generator) newClient(token string, deviceIndex int) (*client.Client, er
 	return client.New(client.Config{
 		Gateways: g.options.Gateways, Token: token, TLS: g.tlsConfig, Chunking: g.identity.Chunking,
 		RetryTimeout: requestTimeout, DialContext: newDialFunction(g.options.WorkerIndex, deviceIndex),
+		OnCorruptBlock: func(err error) {
+			g.recorder.recordViolation(g.options.Workload.Groups[0].Name, history.NewViolation(history.ExactRead, "a gateway sent wrong bytes: %v", err))
+		},
 	})
 }
 
@@ -70,7 +74,7 @@ func (g *Generator) assignUsers() []string {
 		member.user = users[index%userCount]
 	}
 	for _, space := range g.namespaces {
-		if !space.IsRemote && space.DeviceCount < space.group.CountNamespaceDevices() {
+		if space.hasRemoteWatchers() {
 			space.devices[0].user = g.options.Split.formatOwnerName(space)
 			users = append(users, space.devices[0].user)
 		}

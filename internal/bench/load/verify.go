@@ -35,6 +35,9 @@ func runChecks[T any](ctx context.Context, items []T, check func(T, context.Cont
 // Verify checks the history of every namespace against its stored journal,
 // reads revisions back, and returns the worker's result.
 func (g *Generator) Verify(ctx context.Context) (*report.Result, error) {
+	if err := g.waitForRemoteWriters(ctx); err != nil {
+		return nil, err
+	}
 	slog.Debug("checking journals", "worker", g.options.WorkerIndex)
 	if err := runChecks(ctx, g.namespaces, (*namespace).verifyJournal); err != nil {
 		return nil, err

@@ -103,7 +103,7 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.buildReport(result)
+	return r.buildReport(ctx, result)
 }
 
 func (r *run) measureLoad(ctx context.Context) (result *report.Result, err error) {
@@ -147,11 +147,10 @@ func (r *run) newProcessLister() func() map[int]string {
 	}
 }
 
-func (r *run) buildReport(result *report.Result) (_ *report.Report, err error) {
-	// The scrubber may not have found flipped bits yet.
-	flipsBits := slices.ContainsFunc(r.Workload.Faults, func(fault workload.Fault) bool { return isStorageFault(fault, workload.Corrupt) })
+func (r *run) buildReport(ctx context.Context, result *report.Result) (_ *report.Report, err error) {
 	checkedCount := 0
-	if r.cluster.IsLocal() && r.isRepaired && !flipsBits {
+	if r.cluster.IsLocal() && r.isRepaired {
+		r.repairCorruptCopies(ctx)
 		if checkedCount, err = r.cluster.CheckCopies(result); err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/base/pacing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
@@ -65,6 +66,9 @@ func (c *Client) GetRoundInterval() time.Duration {
 // callLeader is Pool.Call that also ends with leaderContext.
 func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, address string,
 	method rpc.Method, request rpc.Bytes, response rpc.Unmarshaler, needsRound bool) error {
+	if fault.IsMethodBlocked(uint32(method)) {
+		return rpc.Errorf(rpc.Unavailable, "an injected fault blocks method %d", method)
+	}
 	var reply struct {
 		body []byte
 		err  error

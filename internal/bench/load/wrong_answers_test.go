@@ -1,0 +1,76 @@
+package load
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/bench/history"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
+)
+
+// connectGenerator returns a generator whose gateway passes each POST to handler.
+func connectGenerator(t *testing.T, handler http.HandlerFunc) *Generator {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			handler(response, request)
+		} else {
+			http.NotFound(response, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	options := Options{Workload: workload.Workload{Groups: []workload.Group{{WritersPerNamespace: 2}}}, Gateways: []string{server.URL}, Split: &Split{}}
+	generator := &Generator{options: options, recorder: newRecorder(options, 0)}
+	var err error
+	generator.administrator, err = generator.newClient("token", 0)
+	require.NoError(t, err)
+	t.Cleanup(generator.administrator.Close)
+	return generator
+}
+
+func TestWrongBytesAreAViolationAlthoughARetryFetchesTheRightOnes(t *testing.T) {
+	expected := block.New([]byte("right"))
+	var isRetry atomic.Bool
+	generator := connectGenerator(t, func(response http.ResponseWriter, _ *http.Request) {
+		data := []byte("wrong")
+		if isRetry.Swap(true) {
+			data = expected.Data
+		}
+		_, _ = response.Write(append(expected.AppendPacked(nil), data...))
+	})
+	require.NoError(t, generator.administrator.FetchBlocks(t.Context(), 1, block.List{expected.Ref}, func(int, []byte) error { return nil }))
+	require.EqualValues(t, 1, generator.recorder.sumShards().Violations[string(history.ExactRead)].Count)
+}
+
+func TestRemoteWatchersWaitUntilTheWritersHaveFinished(t *testing.T) {
+	var isAnnounced atomic.Bool
+	refusals := make(chan struct{}, 1000)
+	handler := func(response http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/devices") {
+			isAnnounced.Store(true)
+		} else if !isAnnounced.Load() {
+			refusals <- struct{}{}
+			response.WriteHeader(http.StatusNotFound)
+		}
+		_, _ = response.Write([]byte("{}"))
+	}
+	watchers, writers := connectGenerator(t, handler), connectGenerator(t, handler)
+	watchers.namespaces = []*namespace{newNamespace(watchers, workload.Namespace{DeviceCount: 1, IsRemote: true})}
+	writers.namespaces = []*namespace{newNamespace(writers, workload.Namespace{DeviceCount: 1})}
+	results := make(chan error, 1)
+	go func() { results <- watchers.waitForRemoteWriters(t.Context()) }()
+	for range 2 {
+		select {
+		case <-refusals:
+		case err := <-results:
+			t.Fatalf("the wait ended before the writers finished, with error %v", err)
+		}
+	}
+	require.NoError(t, writers.waitForRemoteWriters(t.Context()))
+	require.NoError(t, <-results)
+}

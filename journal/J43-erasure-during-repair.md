@@ -1,0 +1,7 @@
+# Few complete GC cycles under faults had been checked
+
+**Found by** the project's own records.
+
+Only 7 of 129 cycles of the independent check were complete, and an incomplete one promises nothing.
+
+`TestCompleteCycleErasesTheCopiesThatAConcurrentRepairMakes` scripts the failure that seed 3209 had shown: a purge, two emptied members, and cycles from the start of the repair. The first complete cycle must leave no copy, in each of four rounds. It found no bug. The repair is short, so a cycle does not always overlap it.
