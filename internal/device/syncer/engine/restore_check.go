@@ -211,6 +211,11 @@ func findWatchedEdits(state *statedb.State) map[*tree.Node]localfs.Fingerprint {
 			edits[node] = node.Fingerprint
 		}
 	}
+	if state.Commit != nil && !state.IsRestoreCheckPending {
+		for _, effect := range state.Commit.Effects {
+			edits[effect.Node] = effect.Node.Fingerprint
+		}
+	}
 	return edits
 }
 

@@ -64,17 +64,17 @@ func (r *restoreDetector) holdReturnedEntries(isRestored bool) {
 		if !isVacated || r.isRestoredEntry(node) || r.isOccupied(tree.Remote, node.Local.Location) || r.hasNewerVersion(node, remotePath) {
 			continue
 		}
-		if backupTime, isFound := r.findBackupTime(node.Local.Parent); isFound && backupTime < vacancy.RemovalTime && r.isCopiedAfter(node, backupTime) || isRestored && r.hasOldEntry(node) {
+		if backupTime, isFound := r.findBackupTime(node.Local.Parent); isFound && backupTime < vacancy.RemovalTime && r.isCopiedAfter(node, vacancy.RemovalTime) || isRestored && r.hasOldEntry(node) {
 			returned[node.GetPath(tree.Local)] = node.Fingerprint
 		}
 	}
 	r.state.ReturnedEntries = returned
 }
 
-// isCopiedAfter reports whether node got an earlier mtime after backupTime and after the previous run. Otherwise a rename may explain the ctime of its directory.
-func (r *restoreDetector) isCopiedAfter(node *tree.Node, backupTime int64) bool {
+// isCopiedAfter reports whether node got an earlier mtime after removalTime and after the previous run. Otherwise a rename may explain the ctime of its directory.
+func (r *restoreDetector) isCopiedAfter(node *tree.Node, removalTime int64) bool {
 	info, err := r.config.Filesystem.Stat(node.GetPath(tree.Local))
-	return err == nil && info.ChangeTime > max(backupTime, info.ModifiedTime) && info.ChangeTime >= r.watchEndTime
+	return err == nil && info.ChangeTime > max(removalTime, info.ModifiedTime) && info.ChangeTime >= r.watchEndTime
 }
 
 // hasNewerVersion reports whether the local subtree root, which is bound for remotePath, has a file that is newer than the one that left its path.
