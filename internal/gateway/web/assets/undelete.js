@@ -39,6 +39,7 @@ export async function undeleteEntry(namespace, deletion) {
   const operations = [];
   let omittedCount = 0, earlierDeletionCount = 0, pageToken;
   do {
+    /** @type {any} */
     const page = await readNamespace(namespace, 'undeletion', {file_id, seq: revision - 1, page_token: pageToken})
       .catch((error) => Promise.reject(error.code === 'conflict' ? occupiedError : error));
     for (const step of page.steps) operations.push(step.operation);
