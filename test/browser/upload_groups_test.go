@@ -107,6 +107,12 @@ func (f fixture) testEditBeforeOwnSave(t *testing.T) {
 	p.dropFile("cut.txt", "draft by alice")
 	p.waitForText("Saved as a conflict copy")
 	require.Equal(t, "by bob and alice", p.readRemoteFile("cut.txt"))
+
+	p.activateControl("Clear finished")
+	require.Zero(t, f.RunCLI(f.alice.Token, "resolve", p.namespace.String()+":cut.txt", "--keep", "copy").ExitCode)
+	p.dropFile("cut.txt", "next draft by alice")
+	p.waitUntil("/Saved as a conflict copy|already exists/.test(document.body.innerText)")
+	require.True(t, evaluateScript[bool](p.page, "document.body.innerText.includes('already exists')"), "the kept copy is the base of the next upload")
 }
 
 func (f fixture) testUnseenLog(t *testing.T) {

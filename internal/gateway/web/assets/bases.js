@@ -10,18 +10,19 @@ const HISTORY_LENGTH = 100;
 /** @type {(user: string, namespace: Namespace, fileID: number) => string} */
 const formatBaseKey = (user, namespace, fileID) => `base/${user}/${namespace.history_id}/${namespace.id}/${fileID}`;
 
-/** @type {(user: string, namespace: Namespace, fileID: number) => {revision: number} | null} */
+/** @type {(user: string, namespace: Namespace, fileID: number) => {revision: number, copy?: {file_id: number, revision: number}} | null} */
 export const readBase = (user, namespace, fileID) => JSON.parse(localStorage.getItem(formatBaseKey(user, namespace, fileID)) ?? 'null');
 
 /**
  * @param {string} user
  * @param {Namespace} namespace
  * @param {{file_id: number, revision: number}} file
+ * @param {{file_id: number, revision: number}} [copy] The conflict copy that this browser has since uploaded for it.
  */
-export function recordBase(user, namespace, {file_id, revision}) {
+export function recordBase(user, namespace, {file_id, revision}, copy) {
   const key = formatBaseKey(user, namespace, file_id);
   try {
-    localStorage.setItem(key, JSON.stringify({revision}));
+    localStorage.setItem(key, JSON.stringify({revision, copy}));
   } catch {
     localStorage.clear(); // The quota is exhausted. Without a record, an upload asks before it replaces a file.
   }
@@ -50,7 +51,9 @@ export async function hasUnseenEdit(user, namespace, file) {
   const base = readBase(user, namespace, file.file_id);
   if (!base || base.revision === file.revision) return false;
   const {revisions, edits} = await readEdits(namespace, file);
-  const baseFile = revisions.find((past) => past.revision <= base.revision);
+  const copy = base.copy && await readNamespace(namespace, 'stat', base.copy).catch((error) => [404, 410].includes(error.status) ? null : Promise.reject(error));
+  const keptCopy = edits.find((edit) => edit.revision > base.revision && copy && edit.content_id === copy.content_id);
+  const baseFile = keptCopy ?? revisions.find((past) => past.revision <= base.revision);
   if (!baseFile) return true; // The revisions that were not read may have such a change.
-  return baseFile.content_id !== file.content_id && edits.some((edit) => edit.revision > base.revision && edit.user !== user);
+  return baseFile.content_id !== file.content_id && edits.some((edit) => edit.revision > baseFile.revision && edit.user !== user);
 }

@@ -86,7 +86,12 @@ async function putFiles(uploads, request, attempt = 1) {
   request.idempotencyKey ??= crypto.randomUUID();
   delete upload.unansweredRequest;
   try {
-    for (const file of await commitContents(upload, request, contents)) recordBase(upload.identity.user, upload.namespace, file);
+    const {identity: {user}, namespace} = upload;
+    const files = await commitContents(upload, request, contents);
+    for (const file of files) recordBase(user, namespace, file);
+    const originalID = request.puts[0].parameters.conflict_of;
+    const base = originalID && readBase(user, namespace, originalID);
+    if (base) recordBase(user, namespace, {file_id: originalID, revision: base.revision}, {file_id: files[0].file_id, revision: files[0].revision});
     return request.puts[0].name === upload.content.name ? 'saved' : 'conflict';
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
