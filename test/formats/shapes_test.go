@@ -36,8 +36,9 @@ import (
 
 // shapesByFixture lists what each archive must contain, as named by listShapes.
 var shapesByFixture = map[string][]string{
-	"version-1.zip": shapesOfVersion1,
-	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2),
+	"version-1.zip": slices.Concat(shapesOfVersion1, []string{"ticket-keys keys"}),
+	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, []string{"ticket-keys keys", "table key X", "backup key X"}),
+	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3),
 }
 
 var shapesOfVersion1 = slices.Concat(
@@ -57,7 +58,7 @@ var shapesOfVersion1 = slices.Concat(
 	[]string{
 		"change of symlink: create", "block list of several pages", "padded Raft log", "Raft log that follows a snapshot",
 		"Raft log with frames of an earlier generation", "sealed segment", "unsealed segment", "segment padded by a direct write",
-		"two standbys", "block on a standby", "ticket-keys keys", "ticket-keys format_version", "History.recovery_epoch",
+		"two standbys", "block on a standby", "ticket-keys format_version", "History.recovery_epoch",
 		"membership of a forced recovery", "tombstone of a removed replica", "draining node", "backup value that spans chunks",
 	},
 )

@@ -24,7 +24,7 @@ import (
 
 const (
 	// keyKindsOfVersion2 are the key prefixes that version 2 adds, except that of lost blocks.
-	keyKindsOfVersion2 = "af ao aq ax nr nn xd jj jv mf"
+	keyKindsOfVersion2 = "af ao aq ax nr nn xd jj jv mf W"
 	// methodUpdateMap is control.methodUpdateMap.
 	methodUpdateMap rpc.Method = 203
 	// punchedBlockSize is above segment.minPunchedRecordSize.
@@ -34,6 +34,7 @@ const (
 var shapesOfVersion2 = slices.Concat(
 	prefixWords("table key ", keyKindsOfVersion2),
 	prefixWords("backup key ", keyKindsOfVersion2+" Z"),
+	prefixWords("client key ", "s t"),
 	prefixWords("Join.", "time_unix_nano is_creator"),
 	prefixWords("unapplied control command: ", "oidc_identity reserve_namespace delta_fragment start_job update_job"),
 	prefixWords("file ", "disk+* scrub.json segments/index.manifest segments/*.run state/log-archive/*.entries"),
@@ -50,7 +51,7 @@ func (s shapeSet) addNodeFiles(t *testing.T, directory string) {
 		require.NoError(t, err)
 		return len(paths) > 0
 	}
-	for _, pattern := range []string{"disk+*", "scrub.json", "segments/index.manifest", "segments/*.run", "state/log-archive/*.entries"} {
+	for _, pattern := range []string{"disk+*", "scrub.json", "segments/index.manifest", "segments/*.run", "state/log-archive/*.entries", "revocations", "segments/trash+*"} {
 		s.addIf(hasMatch("nodes/*/"+pattern), "file "+pattern)
 	}
 	s.addIf(hasMatch(authorityName+"/mount-*.json"), "mount record")

@@ -73,6 +73,7 @@ func (w *fixtureWriter) writeWorkload(name string) *workload {
 	created.writeRevisions()
 	created.writeMoves()
 	created.writeCommandsOfVersion2()
+	created.writeCommandsOfVersion3()
 	created.writeLocksAndPurge()
 	return created
 }

@@ -74,6 +74,7 @@ func TestWriteFixture(t *testing.T) {
 	flushed.writeFile("extra", 0, 3*block.PageLength*blockSize) // Makes this log longer than the one that overwrites it.
 	runCLI(t, cluster, "gc", "run", "--grace-period", "0s")
 	flushed.punchHole()
+	flushed.fillTrash()
 	flushed.beginOperations()
 	flushed.recordAnswers()
 	writer.writeLargeEntry()
@@ -140,6 +141,7 @@ func (w *fixtureWriter) writeSyncedDirectory() {
 	home.applyOperations(api.Operation{Op: api.OpMkdir, Path: "lost"})
 	require.Contains(t, w.RunCLI(w.AdminToken, "sync", "admin", root, "--once").Stderr, "conflict copies made: 1")
 	require.NoError(t, os.Remove(findPaths(t, root, "lost *")[0]))
+	home.writeVacatedPaths(root)
 	home.writeFile("job/cut.mov", first.Revision, 4*blockSize)
 	runCLI(t, w.Cluster, "sync", "admin", root, "--once")
 
