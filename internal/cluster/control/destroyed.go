@@ -39,6 +39,11 @@ func (c *Client) RemoveDestroyedNode(ctx context.Context, nodeID string, force b
 	return RemoveDestroyedNode(ctx, c.pool, c.ListGroupAddresses(GroupID), nodeID, force, event)
 }
 
+// HasHeartbeat reports whether the control leader has a heartbeat of nodeID from its term, and has seen no disconnection since.
+func (s *Survey) HasHeartbeat(nodeID string) bool {
+	return s.reports[nodeID].GetStats() != nil && !s.reports[nodeID].IsDisconnected
+}
+
 // describeDestroyableNodes returns the clause of the no_quorum alarm that names the commands which would end a wait.
 func (s *Survey) describeDestroyableNodes() string {
 	var clauses []string

@@ -33,22 +33,26 @@ func (s *server) removeDestroyedNode(ctx context.Context, update *controlpb.MapU
 // declareDestroyed ends the restart recoveries that wait only for a node. It returns once
 // no group waits for the node and the control group has noticed that the node is down.
 func (s *server) declareDestroyed(ctx context.Context, nodeID string) error {
-	progressTime := time.Now()
+	declarationTime, progressTime := time.Now(), time.Now()
 	for {
 		survey := s.controlClient.RunDirectSurvey(ctx)
 		if hasAnswered(survey, nodeID) {
 			return rpc.Errorf(rpc.FailedPrecondition, "node %q is running; stop it, or remove it without --destroyed", nodeID)
 		}
 		if s.sendDeclarations(ctx, survey, nodeID) {
-			progressTime = time.Now()
+			declarationTime, progressTime = time.Now(), time.Now()
 		}
 		groupIDs, awaitedIDs := listBlockedGroups(survey, nodeID)
-		switch stallDuration := time.Since(progressTime); {
+		if len(awaitedIDs) == 0 {
+			progressTime = time.Now()
+		}
+		switch {
 		case len(groupIDs) == 0 && !survey.IsStale && !survey.Map.IsUp(nodeID):
 			return nil
-		case len(groupIDs) == 0 && !survey.IsStale && stallDuration > control.DownDelay.Get(s.runtime.Settings)+declarationTimeout:
+		// Each new leader restarts the node's timeout, so elapsed time alone shows no heartbeat.
+		case len(groupIDs) == 0 && survey.HasHeartbeat(nodeID) && time.Since(declarationTime) > control.DownDelay.Get(s.runtime.Settings)+declarationTimeout:
 			return rpc.Errorf(rpc.FailedPrecondition, "node %q is running and sends heartbeats; stop it, or remove it without --destroyed", nodeID)
-		case len(awaitedIDs) > 0 && stallDuration > declarationTimeout:
+		case len(awaitedIDs) > 0 && time.Since(progressTime) > declarationTimeout:
 			return rpc.Errorf(rpc.FailedPrecondition, "groups %v wait for %v, and cannot recover by counting node %q alone as empty; "+
 				"start the other nodes with their disks, or run `tessera cluster force-recover`", groupIDs, awaitedIDs, nodeID)
 		case wait.Sleep(ctx, surveyInterval) != nil:
