@@ -39,10 +39,10 @@ func (c *call) readOptionalJSON(options any) error {
 func (h clusterEndpoints) runJob(ctx context.Context, call *call, job *control.Job, arguments any) (api.Job, error) {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", call.identity.DeviceID, cmp.Or(call.getIdempotencyKey(), rand.Text()), job.Kind, arguments))
 	job.Id = hex.EncodeToString(digest[:8])
-	// A retry joins a running GC cycle. One that has ended says nothing of the garbage since, so it gets a successor.
+	// A retry joins a running or cancelled GC cycle. Any other says nothing of the garbage since, so it gets a successor.
 	for job.Kind == gc.JobKind {
 		earlier, err := jobs.Get(ctx, h.control, job.Id)
-		if api.GetCode(err) == api.CodeNotFound || api.JobState(earlier.GetState()) == api.JobRunning {
+		if api.GetCode(err) == api.CodeNotFound || err == nil && api.JobState(earlier.State) != api.JobSucceeded && api.JobState(earlier.State) != api.JobFailed {
 			break
 		} else if err != nil {
 			return api.Job{}, err
