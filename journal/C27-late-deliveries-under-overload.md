@@ -20,13 +20,16 @@ At 3 s the gateway closes the shard's streams, and the devices then had to subsc
 
 ## Fix
 
-For 5 s after any feed has missed a confirmation, the gate admits the mean of its recent completions per interval, and at least 32.
-A feed that is older than 3 s does not count, so a shard without a quorum does not slow the others for long.
+For 5 s after any feed was confirmed late twice within 5 s, the gate admits the mean of its recent completions per interval, and at least 32.
+The first version reacted to any missed confirmation, which caused [M50](M50-shard-outage-refuses-healthy-saves.md) and [M51](M51-one-stall-refuses-slow-uploads.md).
 
 | 12 gateways, 30 s, seeds 301 to 303, alternating | Late deliveries | Slowest, s | Acknowledged saves/s |
 |---|---|---|---|
 | 04f48c7 | 12,299; 3,874; 717 | 15.9; 16.4; 10.8 | 974; 613; 887 |
-| With the fix | 0; 0; 0 | 3.4; 1.8; 2.2 | 933; 1,025; 1,066 |
+| The first version | 0; 0; 0 | 3.4; 1.8; 2.2 | 933; 1,025; 1,066 |
+| The final version, measured afterwards | 0; 0; 0 | 2.8; 2.9; 3.1 | 971; 874; 933 |
+
+The other figures here are for the first version.
 
 With all five metadata nodes on one core and six times the rate, one run each: 5 late deliveries and 5.7 s before, none and 2.5 s after.
 
@@ -35,7 +38,7 @@ The feeds are late in turn, so the signal was mostly off, and the full load retu
 
 **Tests.** `TestManyGatesWithLateFeedsBoundTheQueueOfTheirBackend` fails without the lower limit. `TestFeedsAreLateAfterADelayButNotThroughoutAnOutage` covers the signal, and `test/repro/C27-overload-delays-deliveries` real processes.
 
-**Cost.** In the second set-up, 2,436 saves/s instead of 2,880. A metadata failover also lowers the limit. At a tenth of `failover`, one run each, the save p99 was 246 ms against 206, without errors. That cost is not measured at full size.
+**Cost.** In the second set-up, 2,436 saves/s instead of 2,880. At a tenth of `failover`, one run each, the save p99 was 246 ms against 206, without errors. That cost is not measured at full size.
 
 **What remains.** Mass reconnection (also W3) was measured only at a tenth: slowest delivery 2.8 s on 596f63c and 3.0 s on 04f48c7, one run each. The latter had 353 failed requests, and the former none.
 A feed that misses three confirmations still leaves a slow leader for followers that may be slower.

@@ -27,6 +27,8 @@ type feed struct {
 	// filter selects the namespaces of mu.topics, and changes under mu.
 	filter           *shard.FeedFilter
 	confirmationTime atomic.Pointer[time.Time]
+	// lateConfirmationTime belongs to Publish.
+	lateConfirmationTime time.Time
 
 	mu struct {
 		sync.RWMutex
@@ -75,8 +77,19 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 		topic.scheduleWake(now)
 	}
 	if confirmationTime := now.Add(-batch.Delay); batch.IsConfirmed && confirmationTime.After(*feed.confirmationTime.Load()) {
-		feed.confirmationTime.Store(new(confirmationTime))
+		if previousTime := feed.confirmationTime.Swap(new(confirmationTime)); now.Sub(*previousTime) > maxFeedLag {
+			feed.recordLateConfirmation(now)
+		}
 	}
+}
+
+// recordLateConfirmation takes only a repeated delay for an overload. A failover or an outage
+// ends with a single late confirmation, and fewer requests would not shorten it.
+func (f *feed) recordLateConfirmation(now time.Time) {
+	if now.Sub(f.lateConfirmationTime) < feedLagMemory {
+		f.hub.feedLagTime.Store(&now)
+	}
+	f.lateConfirmationTime = now
 }
 
 // GetFeedFilter returns the filter for the subscription whose batches go to Publish.

@@ -35,7 +35,7 @@ const (
 	maxPageReads         = 256
 	maxPageReadsPerTopic = 8
 	maxHeadReads         = 256
-	// A feed is late when it has missed a confirmation.
+	// A confirmation is late if the feed has reached the age maxFeedLag before it.
 	maxFeedLag    = 2 * shard.ConfirmationInterval
 	feedLagMemory = 5 * time.Second
 	// Coefficients of getCoalescingInterval.
@@ -117,23 +117,10 @@ func (h *Hub) getFeeds() []*feed { return *h.feeds.Load() }
 // IsLate reports whether a worker is behind with its heartbeats, which means that it lacks CPU time.
 func (h *Hub) IsLate() bool { return slices.ContainsFunc(h.workers, (*worker).isLate) }
 
-// AreFeedsLate reports whether a feed has missed a confirmation within feedLagMemory.
+// AreFeedsLate reports whether a feed was confirmed late repeatedly, for the last time within feedLagMemory.
 func (h *Hub) AreFeedsLate() bool {
 	lagTime := h.feedLagTime.Load()
 	return lagTime != nil && time.Since(*lagTime) < feedLagMemory
-}
-
-// checkFeeds ends the streams of stale feeds, and records late ones. Beyond FeedTimeout a feed
-// does not count as late, because fewer requests would not help a shard without a quorum.
-func (h *Hub) checkFeeds(now time.Time) {
-	for _, feed := range h.getFeeds() {
-		if feed.isStale(now) {
-			feed.visitSubscribers(func(stream *Stream) { stream.Close(errStaleFeed) })
-		}
-		if age := now.Sub(*feed.confirmationTime.Load()); age > maxFeedLag && age <= h.config.FeedTimeout {
-			h.feedLagTime.Store(&now)
-		}
-	}
 }
 
 // Run delivers entries and heartbeats until the hub's context ends.
@@ -159,7 +146,11 @@ func (h *Hub) Run() {
 				feed.expireTopics()
 			}
 		case <-feedCheck:
-			h.checkFeeds(time.Now())
+			for _, feed := range h.getFeeds() {
+				if feed.isStale(time.Now()) {
+					feed.visitSubscribers(func(stream *Stream) { stream.Close(errStaleFeed) })
+				}
+			}
 		}
 	}
 }

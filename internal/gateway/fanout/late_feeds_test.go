@@ -9,7 +9,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
-func TestFeedsAreLateAfterADelayButNotThroughoutAnOutage(t *testing.T) {
+func TestFeedsAreLateAfterADelayButNotInAnOutage(t *testing.T) {
 	runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
 		confirmFeed := func(duration, delay time.Duration) {
 			for range duration / shard.ConfirmationInterval {
@@ -26,9 +26,11 @@ func TestFeedsAreLateAfterADelayButNotThroughoutAnOutage(t *testing.T) {
 		confirmFeed(feedLagMemory, 0)
 		require.False(t, h.hub.AreFeedsLate())
 
-		time.Sleep(testFeedTimeout)
-		require.True(t, h.hub.AreFeedsLate())
-		time.Sleep(feedLagMemory)
-		require.False(t, h.hub.AreFeedsLate(), "a shard without a quorum must not slow the others")
+		for range testFeedTimeout / shard.ConfirmationInterval {
+			time.Sleep(shard.ConfirmationInterval)
+			require.False(t, h.hub.AreFeedsLate(), "a shard without a quorum must not slow the others")
+		}
+		confirmFeed(time.Second, 0)
+		require.False(t, h.hub.AreFeedsLate(), "the end of an outage is no overload")
 	})
 }
