@@ -137,8 +137,8 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 			// A final 429 would tell the caller that nothing changed.
 			err = api.NewProblem(api.CodeUnavailable, "an earlier attempt may have been applied, and its retry was refused: %v", err)
 		}
-		hasWaitedForJob := call.waitsForJob && current.sendCount.Load() > 0
-		if index == 0 || hasWaitedForJob && time.Since(queueTime) >= c.retryTimeout && api.GetCode(err) != api.CodeUnavailable {
+		hasWaitedForJob := call.waitsForJob && current.sendCount.Load() > 0 && api.GetCode(err) != api.CodeUnavailable
+		if index == 0 || hasWaitedForJob && time.Since(queueTime) >= c.retryTimeout {
 			deadline = time.Now().Add(c.retryTimeout)
 		} else if hasWaitedForJob || call.isBulk() && api.GetCode(err) == "" && current.sendCount.Load() > 0 && !errors.Is(err, errUnresponsive) {
 			deadline = deadline.Add(time.Since(queueTime)) // The attempt was moving bytes, or waiting for others that were, or for its job.
