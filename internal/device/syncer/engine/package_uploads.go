@@ -105,7 +105,8 @@ func (u *uploader) startPackageUpload(ctx context.Context, root *tree.Node, memb
 
 // batchUnsentPut adds the operation of a file to the planned upload, without its content.
 func (u *uploader) batchUnsentPut(node *tree.Node) error {
-	if !slices.Contains(u.planned.job.nodes, node) {
+	// A planner.Rebind in this plan may have given node another file than the one that the job reads.
+	if index := slices.Index(u.planned.job.nodes, node); index < 0 || u.planned.job.files[index].Content.ID != node.Local.ID {
 		return errPostponed
 	}
 	err := u.commits.batchPut(node, node.Local, upload{})
