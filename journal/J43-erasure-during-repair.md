@@ -5,3 +5,5 @@
 Only 7 of 129 cycles of the independent check were complete, and an incomplete one promises nothing.
 
 `TestCompleteCycleErasesTheCopiesThatAConcurrentRepairMakes` scripts the failure that seed 3209 had shown: a purge, two emptied members, and cycles from the start of the repair. The first complete cycle must leave no copy, in each of four rounds. It found no bug. The repair is short, so a cycle does not always overlap it.
+
+An independent check rejected it as evidence: it passed 12 of 12 runs with the fix removed. `TestCycleThatReportsCompletionLeavesNoGarbage` in the repair simulation does detect that.

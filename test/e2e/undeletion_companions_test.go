@@ -28,3 +28,14 @@ func TestUndeletionOfAFileChangesNoExistingSibling(t *testing.T) {
 		f.requireText(path, "later")
 	}
 }
+
+func TestUndeletionOfAFileReportsACompanionThatStaysDeleted(t *testing.T) {
+	cluster := startFixture(t, localcluster.Options{}).Cluster
+	f := historyFixture{&fixture{Cluster: cluster, t: t, namespace: cluster.CreateNamespace(cluster.Admin, "history")}}
+	f.writeText("map.shp", "first")
+	f.writeText("map.dbf", "first")
+	f.deleteEntries(f.Admin, "map.shp", "map.dbf")
+	f.writeText("map.dbf", "later")
+	require.Contains(t, f.runAsAdmin(0, "restore", f.formatRemote("map.shp")), `1 left out because another version exists, such as "map.dbf"`)
+	f.requireText("map.dbf", "later")
+}

@@ -100,7 +100,7 @@ func (p *undeletionPlanner) planRoot(root *entry, followsParent bool) *refusal {
 	return nil
 }
 
-// planCompanions returns the files that were valid only with root and whose names are free. It leaves all others as they are.
+// planCompanions returns the files that were valid only with root and that are deleted or whose names are free. It leaves all others as they are.
 func (p *undeletionPlanner) planCompanions(root *entry) (sources []*entry) {
 	rootDestination := p.destinationByID[root.FileId]
 	for _, name := range companions.ListCompanionNames(root.Name) {
@@ -109,7 +109,8 @@ func (p *undeletionPlanner) planCompanions(root *entry) (sources []*entry) {
 			continue
 		}
 		destination := &undeletionDestination{path: path.Join(path.Dir(rootDestination.path), source.Name), isInFormerParent: rootDestination.isInFormerParent}
-		if p.current.findByPath(rootEntry, destination.path) == nil {
+		destination.occupant = p.current.findByPath(rootEntry, destination.path)
+		if destination.occupant == nil || p.current.findByID(source.FileId) == nil {
 			p.planOperation(source, destination)
 			sources = append(sources, source)
 		}
