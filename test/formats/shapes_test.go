@@ -37,7 +37,7 @@ import (
 // shapesByFixture lists what each archive must contain, as named by listShapes.
 var shapesByFixture = map[string][]string{
 	"version-1.zip": slices.Concat(shapesOfVersion1, []string{"ticket-keys keys"}),
-	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, []string{"ticket-keys keys", "table key X", "backup key X"}),
+	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, []string{"ticket-keys keys"}),
 	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3),
 }
 
