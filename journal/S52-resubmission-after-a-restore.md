@@ -12,12 +12,13 @@
 
 ## Deletions and moves
 
-**Fix.** The client stores each deletion that it sees, with its time and the file's versions. A listed entry with that file ID, one of those versions and an earlier time becomes the base, so the planner deletes it again, subject to the usual holds.
-A listed entry whose revision precedes the one that the device had, at another location, is moved again.
+**Fix.** A listed entry whose revision precedes the one that the device had, at another location, is moved again.
 
 **Test.** `test/syncsim/lost_removals_test.go`.
 
 **Rejected or failed.** Absence from the former tree proves no deletion: after two restores, the server may have files that the device never saw.
 Repeating a move across the boundary of a package never converged in 1 of 1,000 seeds. Such a move, and one onto a path that is in use, leaves both entries.
 
-**Cost.** One key for each deleted entry, which is never removed. A restore no longer undoes deletions by itself. A crash during the listing loses the moves, and leaves both paths.
+**Cost.** A crash during the listing loses the moves, and leaves both paths.
+
+**Still open.** Deleted files return. Repeating each deletion that the device had seen was built, and undone because of [S130](S130-repeated-deletion-after-a-restore.md).

@@ -11,7 +11,7 @@ import (
 )
 
 var shapesOfVersion3 = slices.Concat(
-	prefixWords("client key ", "d p"),
+	prefixWords("client key ", "p"),
 	[]string{"table key Y", "backup key Y", "ticket-keys encrypted_keys", "file revocations", "file segments/trash+*"},
 )
 

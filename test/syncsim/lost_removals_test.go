@@ -18,22 +18,13 @@ func (w *world) restoreServer(simulated *server, commitCount int) {
 	}
 }
 
-func TestLostDeletionsAndMovesAreRepeatedAfterAServerRestore(t *testing.T) {
+func TestLostMovesAreRepeatedAfterAServerRestore(t *testing.T) {
 	for name, changes := range map[string][]func(ana *device){
-		"file deletion":       {func(ana *device) { ana.removeEntry("a") }},
-		"directory deletion":  {func(ana *device) { ana.removeEntry("job") }},
-		"edit, then deletion": {func(ana *device) { ana.writeFile("a", "r2") }, func(ana *device) { ana.removeEntry("a") }},
-		"move, then deletion": {func(ana *device) { ana.moveEntry("a", "c") }, func(ana *device) { ana.removeEntry("c") }},
-		"new file at a name":  {func(ana *device) { ana.removeEntry("a") }, func(ana *device) { ana.writeFile("a", "new") }},
-		"rename":              {func(ana *device) { ana.moveEntry("job/cut", "job/final") }},
-		"rename, then edit":   {func(ana *device) { ana.moveEntry("a", "c") }, func(ana *device) { ana.editFile("c", "r2") }},
-		"rename, then reuse":  {func(ana *device) { ana.moveEntry("a", "c") }, func(ana *device) { ana.writeFile("a", "new") }},
-		"directory move":      {func(ana *device) { ana.writeFile("archive/notes", "r1"); ana.moveEntry("job", "archive/job") }},
-		"move out of deleted": {func(ana *device) { ana.moveEntry("job/day", "day"); ana.removeEntry("job") }},
-		"package save":        {func(ana *device) { ana.writeFile("talk.key/index", "r2"); ana.removeEntry("talk.key/slide") }},
-		"package rename":      {func(ana *device) { ana.moveEntry("talk.key", "final.key") }},
-		"package deletion":    {func(ana *device) { ana.removeEntry("talk.key") }},
-		"checkpoint":          {func(ana *device) { ana.writeFile("db", "r2"); ana.removeEntry("db-wal") }},
+		"rename":             {func(ana *device) { ana.moveEntry("job/cut", "job/final") }},
+		"rename, then edit":  {func(ana *device) { ana.moveEntry("a", "c") }, func(ana *device) { ana.editFile("c", "r2") }},
+		"rename, then reuse": {func(ana *device) { ana.moveEntry("a", "c") }, func(ana *device) { ana.writeFile("a", "new") }},
+		"directory move":     {func(ana *device) { ana.writeFile("archive/notes", "r1"); ana.moveEntry("job", "archive/job") }},
+		"package rename":     {func(ana *device) { ana.moveEntry("talk.key", "final.key") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, simulated := newSimulatedWorld(t, 2)
@@ -58,7 +49,7 @@ func TestLostDeletionsAndMovesAreRepeatedAfterAServerRestore(t *testing.T) {
 	}
 }
 
-func TestLostDeletionSparesWhatTheDeviceHasNotSeen(t *testing.T) {
+func TestLostDeletionIsNotRepeatedAfterAServerRestore(t *testing.T) {
 	w, simulated := newSimulatedWorld(t, 2)
 	ana, ben := w.startWithFiles(snapshot{"job/cut": "r1", "job/clip": "r1", "old/clip": "r1"})
 	commitCount := len(simulated.commits)
@@ -72,7 +63,7 @@ func TestLostDeletionSparesWhatTheDeviceHasNotSeen(t *testing.T) {
 	ben.startClient()
 	w.runFor(5 * time.Second)
 	ana.startClient()
-	require.Equal(t, snapshot{"job/cut": "ben", "old/new": "ben"}, w.requireConvergence())
+	require.Equal(t, snapshot{"job/cut": "ben", "job/clip": "r1", "old/clip": "r1", "old/new": "ben"}, w.requireConvergence())
 }
 
 func TestUncommittedChangesInASubdirectorySurviveAServerRestore(t *testing.T) {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"path"
-	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -12,7 +11,8 @@ import (
 )
 
 // A new history keeps the file IDs, revisions and times of the commits that it shares with the former one. If a listed
-// entry precedes a deletion or move that this device has seen, it becomes the base, and the planner repeats that change.
+// entry precedes a move that this device has seen, it becomes the base, and the planner repeats that move.
+// A deletion is never repeated: it may have depended on a copy in another namespace, which the new history lacks.
 
 // recordRemoval runs before change, which is not yet converted for a subdirectory, is applied.
 func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Change) error {
@@ -26,9 +26,6 @@ func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Chang
 	}
 	for _, node := range removed {
 		err := f.config.Database.RecordVacancy(node.GetPath(tree.Remote), statedb.Vacancy{RemovalTime: removalTime, ModifiedTime: node.Remote.ModifiedTime})
-		if err == nil && !isMove {
-			err = f.config.Database.RecordDeletion(node.FileID, node.Remote.Content, removalTime)
-		}
 		if err != nil {
 			return err
 		}
@@ -79,13 +76,13 @@ func (f *journalFollower) applyListedFile(file api.FileInfo) error {
 		return err
 	}
 	node := f.trees.FindByFileID(file.FileID)
-	if moved != nil || f.config.Database.WasDeletedAfter(file.FileID, node.Remote.Content, localfs.ConvertTime(file.Time)) {
+	if moved != nil {
 		f.trees.SetSynced(node, node.Remote)
 	}
 	return nil
 }
 
-// finishListing withdraws the deletions and moves that would collide with other entries or split a package. Those are matched by path instead.
+// finishListing withdraws the moves that would collide with other entries or split a package. Those are matched by path instead.
 func (f *journalFollower) finishListing() {
 	if f.formerEntries = nil; f.state.FormerCursorTime == 0 {
 		return
@@ -98,12 +95,6 @@ func (f *journalFollower) finishListing() {
 		crossesBoundary := findPackagePath(tree.Local, node.Local.Parent) != findPackagePath(tree.Remote, node.Remote.Parent)
 		if occupant := f.findByPath(tree.Remote, node.GetPath(tree.Local)); crossesBoundary || occupant != nil && occupant.Synced == nil {
 			f.transferLocal(node, f.trees.AddNode(node.Kind))
-			f.trees.SetSynced(node, nil)
-		}
-	}
-	isStaying := func(child *tree.Node) bool { return child.Synced == nil }
-	for _, node := range slices.Backward(remoteNodes) {
-		if node.IsDeletedLocally() && slices.ContainsFunc(f.trees.ListChildren(tree.Remote, node), isStaying) {
 			f.trees.SetSynced(node, nil)
 		}
 	}

@@ -51,7 +51,7 @@ func (f *journalFollower) updateRemoteTree(ctx context.Context) bool {
 	}
 	err := f.exchangeChanges(ctx, delivered.entries)
 	if code := api.GetCode(err); code == api.CodeHistoryMismatch || code == api.CodeFutureCursor || errors.Is(err, errInconsistentJournal) {
-		f.addNotice(".", "the server's history changed; the saves, moves and deletions that it lacks are committed again")
+		f.addNotice(".", "the server's history changed; nothing is deleted, and the saves and moves that it lacks are committed again")
 		if err = f.config.Database.ArchiveVersions(f.trees); err == nil {
 			f.recordFormerEntries()
 			f.state.HasRemoteTree, f.state.Commit, f.state.FormerCursorTime = false, nil, max(1, f.state.CursorTime)
@@ -226,11 +226,6 @@ func (f *journalFollower) applyFileState(file api.FileInfo) error {
 	if node == nil {
 		node = f.trees.AddNode(kind)
 		f.trees.SetFileID(node, file.FileID)
-	}
-	if node.Remote == nil && f.state.HasRemoteTree {
-		if err := f.config.Database.ForgetDeletion(file.FileID); err != nil {
-			return err
-		}
 	}
 	entry := &tree.Entry{Location: location, Content: convertContent(file, node.Remote)}
 	if err := f.recordNewContent(node, entry.Content, file); err != nil {

@@ -60,7 +60,6 @@ const (
 	versionPrefix       = 'v'
 	commitTimePrefix    = 't'
 	formerVersionPrefix = 'f'
-	deletionPrefix      = 'd'
 	vacancyPrefix       = 'p'
 	vacatedBasePrefix   = 'u'
 	refusedSavePrefix   = 'r'
