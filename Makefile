@@ -2,8 +2,8 @@ VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo 
 CPU_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A multi-process test runs about ten processes under the race detector.
 TEST_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
-# A package of such tests uses two to three cores on average.
-PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 3) / 4 )))
+# A package of such tests uses two to three cores on average, and more in bursts. Their time bounds assume unsaturated cores.
+PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
 # On two cores, these tests take over an hour with the race detector.
 CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
 # These start first, so that none of them runs alone at the end.

@@ -60,7 +60,7 @@ func buildAuditEvent(r request, reply responseFields) auditEvent {
 }
 
 func (w *workload) recordAuditedAction(r request, reply response) {
-	isUnresolved := isRetryable(reply.status) && reply.status != 429 && !slices.Contains(r.headers, "Idempotency-Key")
+	isUnresolved := isRetryable(reply.status) && reply.status != 429 && !reply.isUnsent && !slices.Contains(r.headers, "Idempotency-Key")
 	event, isAudited := buildAuditEvent(r, reply.fields), isSuccess(reply.status)
 	if job, _, hasFailed := strings.Cut(reply.fields.Detail, " failed: "); event.Action == "gc.run" && reply.fields.Code == "invalid_state" && hasFailed {
 		event.Target, isAudited = job, true
@@ -124,10 +124,17 @@ func (c *checker) checkAuditLog() {
 		countsByEvent[event] = counts
 		appendMemberEvent(logged, event)
 	}
+	surplusGCCount := 0
 	for event, counts := range countsByEvent {
-		if counts.logged < counts.minimum || counts.logged > counts.maximum {
+		if event.Action == "gc.run" && counts.logged > counts.maximum {
+			surplusGCCount += counts.logged - counts.maximum
+		} else if counts.logged < counts.minimum || counts.logged > counts.maximum {
 			c.addViolation("audit", "event %+v has the counts %+v", event, counts)
 		}
+	}
+	// A GC request without a reply is recorded with epoch 0. Its job continues, and may log one event of any epoch.
+	if unansweredCount := countsByEvent[auditEvent{"gc.run", "epoch 0", ""}].maximum; surplusGCCount > unansweredCount {
+		c.addViolation("audit", "%d gc.run events match no reply, but only %d requests had none", surplusGCCount, unansweredCount)
 	}
 	for namespace, expected := range sent {
 		if !slices.Equal(expected, logged[namespace]) {

@@ -7,12 +7,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,6 +52,8 @@ type response struct {
 	header  http.Header
 	body    []byte
 	fields  responseFields
+	// isUnsent is true if the gateway refused the connection.
+	isUnsent bool
 }
 
 // responseFields is the union of the JSON fields that the tests read.
@@ -154,7 +158,7 @@ func (d *device) sendOnce(r request, timeout time.Duration) response {
 		result.body, err = io.ReadAll(incoming.Body)
 	}
 	if err != nil {
-		result.body = []byte(err.Error())
+		result.body, result.isUnsent = []byte(err.Error()), errors.Is(err, syscall.ECONNREFUSED)
 	} else {
 		result.status, result.header = incoming.StatusCode, incoming.Header
 		_ = json.Unmarshal(result.body, &result.fields) // File content is not JSON.

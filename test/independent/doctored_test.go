@@ -105,6 +105,10 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		}},
 		{"duplicate audit event", "audit", func(r *record) { r.AuditLog = append(r.AuditLog, r.AuditLog[1]) }},
 		{"audit event of a refused action", "audit", func(r *record) { r.AuditLog = append(r.AuditLog, auditEvent{"file.purge", "n:f", ""}) }},
+		{"two audit events of one unanswered GC request", "audit", func(r *record) {
+			r.AuditedActions = append(r.AuditedActions, auditedAction{auditEvent{"gc.run", "epoch 0", ""}, false})
+			r.AuditLog = append(r.AuditLog, auditEvent{"gc.run", "epoch 1", ""}, auditEvent{"gc.run", "epoch 2", ""})
+		}},
 		{"reordered audit events", "audit", func(r *record) { slices.Reverse(r.AuditLog) }},
 		{"slow save after two failures", "standbys", func(r *record) {
 			r.DoubleFailures, r.Writes[1].Attempts[0].End = []interval{{0, time.Minute}}, 7*time.Second

@@ -3,7 +3,6 @@ package independent
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -92,23 +91,13 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 	return w
 }
 
-// runGC starts the next cycle after the first reply, so cycles overlap when a request is interrupted. That request is
-// retried with its key, because its job continues and overlapping cycles can have one epoch in their audit events.
+// runGC starts the next cycle after the first reply, so cycles overlap when a request is interrupted.
+// A request has no idempotency key, with which net/http could repeat it unrecorded.
 func (w *workload) runGC(ctx context.Context, collector *device) {
-	var retries sync.WaitGroup
-	defer retries.Wait()
-	for cycleIndex := 0; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+	for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
 		start := w.getTime()
-		cycleIndex++
-		cycle := newRequest("POST", "/v1/gc/runs", object{"grace_period": "0s"}, "Idempotency-Key", fmt.Sprint(w.record.StartTime.UnixNano(), "-", cycleIndex))
+		cycle := newRequest("POST", "/v1/gc/runs", object{"grace_period": "0s"})
 		reply := collector.sendOnce(cycle, requestTimeout)
-		if isRetryable(reply.status) {
-			retries.Go(func() {
-				for isRetryable(collector.sendWithRetries(cycle).status) && ctx.Err() == nil {
-					continue // Under faults, a job can take longer than recoveryTimeout.
-				}
-			})
-		}
 		if reply.status != 200 {
 			continue
 		}
