@@ -321,6 +321,10 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 			c.trees.SetSynced(descendant, nil)
 		}
 	}
+	if effect.Synced != nil && node.Synced != nil && node.Remote != nil && node.Remote.HasSameData(node.Synced.Content) && !node.Remote.HasSameData(effect.Synced.Content) {
+		// The history may change before the journal entry of the commit arrives. The next Save reports a failure of the store.
+		_ = c.config.Database.RecordSupersededVersion(node.FileID, node.Remote.Content)
+	}
 	if node.Local == nil {
 		node.Fingerprint.Stamp = 0 // It vouched for the previous synced content.
 	}

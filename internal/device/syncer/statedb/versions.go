@@ -3,7 +3,6 @@ package statedb
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -39,6 +38,9 @@ func encodePathKey(prefix byte, path string) []byte {
 // RecordSupersededVersion remembers that a file had content before its current revision.
 func (d *Database) RecordSupersededVersion(fileID api.FileID, content tree.Content) error {
 	versions, _ := d.readValue(encodeVersionKey(fileID))
+	if hasLastVersion(versions, content) {
+		return nil
+	}
 	return d.store.Set(encodeVersionKey(fileID), appendVersion(versions, content), pebble.NoSync)
 }
 
@@ -71,18 +73,27 @@ func (d *Database) ArchiveVersions(trees *tree.Tree) error {
 		if node.IsDirectory() || node.Local == nil || node.Synced == nil {
 			continue
 		}
-		var versions []byte
-		// Otherwise the list has versions that are newer than the local file.
-		if node.Remote != nil && node.Remote.HasSameData(node.Synced.Content) {
-			versions, _ = d.readValue(encodeVersionKey(node.FileID))
-		}
 		key := encodeFormerVersionKey(node.GetPath(tree.Local))
 		archived, _ := d.readValue(key) // From an earlier history change.
-		if err := d.store.Set(key, appendVersion(append(archived, versions...), node.Synced.Content), pebble.NoSync); err != nil {
+		if err := d.store.Set(key, appendVersion(append(archived, d.readAncestorVersions(node)...), node.Synced.Content), pebble.NoSync); err != nil {
 			return err
 		}
 	}
 	return d.store.DeleteRange([]byte{versionPrefix}, []byte{versionPrefix + 1}, pebble.NoSync)
+}
+
+// readAncestorVersions returns the superseded versions that are known to precede node.Synced.
+func (d *Database) readAncestorVersions(node *tree.Node) []byte {
+	versions, _ := d.readValue(encodeVersionKey(node.FileID))
+	switch offset := findVersionOffset(versions, node.Synced.Content); {
+	case node.Remote != nil && node.Remote.HasSameData(node.Synced.Content):
+		return versions
+	case offset >= 0: // A download is pending.
+		return versions[:offset]
+	case node.Remote != nil && hasLastVersion(versions, node.Remote.Content): // The commit of node.Synced is acknowledged, and its journal entry is pending.
+		return versions
+	}
+	return nil
 }
 
 // RebindFormerVersions gives the archived versions at path to the file that is now in sync there. A later file at path does not descend from them.
@@ -102,11 +113,20 @@ func (d *Database) IsFormerVersion(path string, content tree.Content) bool {
 }
 
 func containsVersion(versions []byte, content tree.Content) bool {
+	return findVersionOffset(versions, content) >= 0
+}
+
+func hasLastVersion(versions []byte, content tree.Content) bool {
+	return bytes.HasSuffix(versions, appendVersion(nil, content))
+}
+
+// findVersionOffset returns the byte offset of the first occurrence of content in versions, or -1.
+func findVersionOffset(versions []byte, content tree.Content) int {
 	expected := appendVersion(nil, content)
-	for version := range slices.Chunk(versions, versionBytes) {
-		if bytes.Equal(version, expected) {
-			return true
+	for offset := 0; offset < len(versions); offset += versionBytes {
+		if bytes.HasPrefix(versions[offset:], expected) {
+			return offset
 		}
 	}
-	return false
+	return -1
 }
