@@ -21,6 +21,8 @@ const (
 	// A node is unreachable once its requests have failed for unreachableDelay, which exceeds the
 	// time that the control group takes to replace nodes whose failure blocks writes.
 	unreachableDelay = 3 * time.Second
+	// One timeout can span unreachableDelay, so a retry has redialGracePeriod after the first failure.
+	redialGracePeriod = time.Second
 	// isolationTimeout replaces RequestTimeout for a partition without a reachable quorum.
 	isolationTimeout = 250 * time.Millisecond
 )
@@ -36,16 +38,18 @@ type nodeHealth struct {
 }
 
 // outage spans consecutive failures, from the start of the first request to the end of the last.
-type outage struct{ startTime, endTime time.Time }
+type outage struct{ startTime, firstFailureTime, endTime time.Time }
 
 // recordResult notes the outcome of a request that was sent to the node at or after startTime.
 func (h *nodeHealth) recordResult(startTime time.Time, err error) {
 	current := h.outage.Load()
 	if err != nil && rpc.GetCode(err) == rpc.Unavailable {
+		now := time.Now()
+		extended := &outage{startTime: startTime, firstFailureTime: now, endTime: now}
 		if current != nil {
-			startTime = current.startTime
+			extended.startTime, extended.firstFailureTime = current.startTime, current.firstFailureTime
 		}
-		h.outage.CompareAndSwap(current, &outage{startTime: startTime, endTime: time.Now()})
+		h.outage.CompareAndSwap(current, extended)
 	} else if current != nil {
 		h.outage.Store(nil)
 	}
@@ -53,7 +57,7 @@ func (h *nodeHealth) recordResult(startTime time.Time, err error) {
 
 func (h *nodeHealth) isUnreachable() bool {
 	current := h.outage.Load()
-	return current != nil && current.endTime.Sub(current.startTime) >= unreachableDelay
+	return current != nil && current.endTime.Sub(current.startTime) >= unreachableDelay && time.Since(current.firstFailureTime) >= redialGracePeriod
 }
 
 func (h *nodeHealth) isSuspect() bool {

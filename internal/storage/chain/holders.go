@@ -66,6 +66,8 @@ type holderList struct {
 	current nodeSet
 	// quorums lists every three current nodes in distinct failure domains.
 	quorums []nodeSet
+	// isOnlyGateway is that of the clusterView.
+	isOnlyGateway bool
 }
 
 func (l *holderList) hasQuorum(nodes nodeSet) bool {
@@ -85,7 +87,7 @@ func (l *holderList) selectCurrent(matches func(holder) bool) (selected nodeSet)
 // isClientIsolated reports whether the control group reaches a quorum and this client does not.
 func (l *holderList) isClientIsolated() bool {
 	isReachable := func(candidate holder) bool { return !candidate.health.isUnreachable() }
-	return l.hasQuorum(l.selectCurrent(holder.IsUp)) && !l.hasQuorum(l.selectCurrent(isReachable))
+	return !l.isOnlyGateway && l.hasQuorum(l.selectCurrent(holder.IsUp)) && !l.hasQuorum(l.selectCurrent(isReachable))
 }
 
 // selectQuorum returns the cheapest quorum without an excluded node, or 0 if there is none.
@@ -153,6 +155,8 @@ type clusterView struct {
 	client        *Client
 	lists         []atomic.Pointer[holderList]
 	ringPositions map[string]uint32
+	// isOnlyGateway means that a device cannot retry elsewhere, so the client never counts as isolated.
+	isOnlyGateway bool
 }
 
 func newClusterView(client *Client, clusterMap *clustermap.Map) *clusterView {
@@ -161,7 +165,11 @@ func newClusterView(client *Client, clusterMap *clustermap.Map) *clusterView {
 	for index, listed := range nodes {
 		positions[listed.ID] = uint32(uint64(index) << 32 / uint64(len(nodes)))
 	}
-	return &clusterView{Map: clusterMap, client: client, lists: make([]atomic.Pointer[holderList], len(clusterMap.Table)), ringPositions: positions}
+	gateways := clusterMap.ListNodes(clustermap.RoleGateway)
+	return &clusterView{
+		Map: clusterMap, client: client, lists: make([]atomic.Pointer[holderList], len(clusterMap.Table)), ringPositions: positions,
+		isOnlyGateway: len(gateways) == 1 && gateways[0].ID == client.nodeID,
+	}
 }
 
 func (v *clusterView) locateHolders(hash block.Hash) *holderList {
@@ -176,7 +184,7 @@ func (v *clusterView) locateHolders(hash block.Hash) *holderList {
 
 func (v *clusterView) resolveHolders(partition *placement.Partition) *holderList {
 	currentCount := min(len(partition.Members)+len(partition.Standbys), maxNodeSetSize)
-	list := &holderList{partition: partition, current: 1<<currentCount - 1}
+	list := &holderList{partition: partition, current: 1<<currentCount - 1, isOnlyGateway: v.isOnlyGateway}
 	for _, nodeID := range partition.Holders() {
 		list.holders = append(list.holders, holder{Node: v.Nodes[nodeID], health: v.client.getHealth(nodeID), ringPosition: v.ringPositions[nodeID]})
 	}

@@ -113,7 +113,7 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 			if time.Until(deadline) <= 0 {
 				return nil, errTimeout
 			}
-			if len(holders) == 0 && isReaderIsolated(allHolders) {
+			if len(holders) == 0 && !c.getView().isOnlyGateway && isReaderIsolated(allHolders) {
 				return nil, errIsolated
 			}
 			if len(holders) > 0 {

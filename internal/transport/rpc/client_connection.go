@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/transport/eventloop"
 )
 
@@ -125,8 +126,11 @@ func (c *clientConnection) run(options PoolOptions, loop *eventloop.Loop) {
 }
 
 func (c *clientConnection) dial(options PoolOptions, loop *eventloop.Loop) (*transport, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	ctx, cancel := context.WithCancel(c.ctx)
+	var timer sync.WaitGroup
+	defer timer.Wait()
 	defer cancel()
+	timer.Go(func() { c.enforceDialTimeout(ctx) })
 	conn, err := options.Dial(ctx, c.address)
 	if err != nil {
 		return nil, err
@@ -139,6 +143,16 @@ func (c *clientConnection) dial(options PoolOptions, loop *eventloop.Loop) (*tra
 	stream := tls.Client(connection.socket, options.TLS)
 	connection.stream = stream
 	return connection, stream.HandshakeContext(ctx)
+}
+
+// enforceDialTimeout fails the connection after dialTimeout, unless ctx ends first.
+func (c *clientConnection) enforceDialTimeout(ctx context.Context) {
+	for range dialStepCount {
+		if wait.Sleep(ctx, dialTimeout/dialStepCount) != nil {
+			return
+		}
+	}
+	c.fail(fmt.Errorf("not established within %s", dialTimeout))
 }
 
 func (c *clientConnection) readFrames(reader *bufio.Reader) error {

@@ -15,6 +15,8 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
+	// dialTimeout elapses in dialStepCount steps, so a pause of this process uses up only one of them.
+	dialStepCount = 12
 	// After a failed dial, calls fail at once for this long instead of dialing again.
 	redialDelay = 50 * time.Millisecond
 	// A connection that awaits data is pinged after pingTickCount silent ticks and
