@@ -5,7 +5,7 @@
 **Cause.** Only files could show a restore, and `rsync -a --delete` leaves the unchanged ones alone.
 
 **Fix.** A deletion gives its directory the current mtime, and a restore then sets that of the backup. If a directory's mtime precedes its ctime and the last revision of a missing entry,
-whoever removed the entry had not seen it. The deletions in that directory are undone, with a notice.
+whoever removed the entry had not seen it. The deletions in that directory are held; see S131.
 
 **Test.** `TestBackupThatLacksFilesDeletesNothing`, which also has a mirror and a plain deletion; `TestObservedDeletionInADirectoryWithAnOldTimeIsCommitted`.
 

@@ -7,7 +7,7 @@
 **Cause.** Neither sign of a backup applied: the files kept their inodes and got new mtimes.
 
 **Fix.** Such a copy also rewrites files with the same bytes. A past revision comes from a backup if the nearest directory with such a file has no untouched file that existed at that revision.
-The rule applies only if another device's revision is at stake, and not if git has written a new index.
+The rule applies only if another device's revision is at stake, and not if git has written a new index. Such files are held; see S133.
 
 **Test.** `TestBackupWithoutTimestampsRevertsNoColleague`.
 

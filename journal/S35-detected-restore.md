@@ -10,7 +10,7 @@
 
 **Test.** `TestRestoredBackupChangesNoEntryOnTheServer`; `TestWorkAfterACopyToAnotherDiskIsNoConflict` for the other side.
 
-**A backup with no older file** still brought back deleted entries. The client now stores when each path was vacated on the server. A new entry there is blocked if it is no newer than the one that left,
+**A backup with no older file** still brought back deleted entries. The client now stores when each path was vacated on the server. A new entry there is blocked if it is a version of the one that left (see S132),
 and its directory's mtime was set to an earlier time (see J7). `TestBackupWithDeletedFilesIsHeld` and `TestFileThatAUserPutsBackIsCommitted` show both sides.
 A conflict name was rejected: a periodic `rsync -a` would add a copy in every run.
 

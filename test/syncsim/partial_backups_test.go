@@ -37,6 +37,8 @@ func TestBackupThatLacksFilesDeletesNothing(t *testing.T) {
 		}
 		ben.setModifiedTimes(backupTime, "job", "mirror")
 	})
+	ben.requireBlockedPaths("job/day", "job/new")
+	require.NoError(t, ben.engine.RejectHeldChanges())
 	require.Equal(t, snapshot{"job/old": "r1", "job/new": "r1", "job/day/new": "r1"}, w.requireConvergence())
 }
 
@@ -128,6 +130,10 @@ func TestBackupWithoutTimestampsRevertsNoColleague(t *testing.T) {
 		ana.writeFiles(snapshot{"job/cut": "ana", "job/new": "ana"})
 		w.requireConvergence()
 		ben.editWhileStopped(func() { ben.writeFiles(current.files) })
+		if current.expected == "ana" {
+			ben.requireBlockedPaths("job/cut")
+			require.NoError(t, ben.engine.RejectHeldChanges())
+		}
 		require.Equal(t, current.expected, w.requireConvergence()["job/cut"])
 		require.Empty(t, w.listConflicts())
 	})

@@ -58,6 +58,8 @@ func (g *changeGuard) trackDestructiveChange(node *tree.Node) {
 	} else if g.moveTargets[identity] == node {
 		delete(g.moveTargets, identity)
 	}
+	g.trackSuspectedChange(node)
+	g.releaseReturnedAncestor(node)
 	if node.Local == node.Synced {
 		delete(g.confirmed, node)
 	}
@@ -151,7 +153,7 @@ func (g *changeGuard) isRewriteHeld(node *tree.Node) bool {
 // confirmLocalChanges exempts every change that scans have found so far.
 func (g *changeGuard) confirmLocalChanges() {
 	g.transfers.Monitor.Reset(&g.state.Alarm)
-	g.state.ReturnedEntries = nil
+	g.state.ReturnedEntries, g.state.SuspectedChanges = nil, nil
 	g.deletions.Reset()
 	g.rewrites.Reset()
 	for node := range g.trees.All() {
@@ -163,13 +165,15 @@ func (g *changeGuard) confirmLocalChanges() {
 func (g *changeGuard) rejectHeldChanges() error {
 	defer g.transfers.Monitor.Reset(&g.state.Alarm)
 	g.restoreDeletions()
-	if g.countHeldRewrites() == 0 {
+	g.queue.requeueDelayed(never)
+	areRewritesHeld := g.countHeldRewrites() > 0
+	if !areRewritesHeld && len(g.state.SuspectedChanges) == 0 {
 		return nil
 	}
 	var rewritten []*tree.Node
 	for node := range g.trees.All() {
 		switch {
-		case !g.rewrites.IsPending(node):
+		case (!areRewritesHeld || !g.rewrites.IsPending(node)) && (!g.hasSuspectedChange(node) || !isRewritten(node)):
 		case node.Local.HasSameData(node.Synced.Content):
 			g.trees.SetSynced(node, node.Synced.WithLocation(node.Local.Location))
 		default:
@@ -177,7 +181,9 @@ func (g *changeGuard) rejectHeldChanges() error {
 			rewritten = append(rewritten, node)
 		}
 	}
-	g.rewrites.Reset()
+	if areRewritesHeld {
+		g.rewrites.Reset()
+	}
 	if err := g.saveStateDurably(); err != nil {
 		return err
 	}
@@ -207,6 +213,9 @@ func (g *changeGuard) checkDeletable(root *tree.Node) error {
 		}
 		if _, isConfirmed := g.confirmed[node]; isConfirmed || !node.IsDeletedLocally() {
 			continue
+		}
+		if g.hasSuspectedChange(node) {
+			return errSuspectedChange
 		}
 		if target := g.findBlockedMoveTarget(node); target != nil {
 			return fmt.Errorf("%q was moved to %q, which is blocked, so the server keeps it", node.GetPath(tree.Remote), target.GetPath(tree.Local))

@@ -6,7 +6,6 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
-	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -25,8 +24,7 @@ func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Chang
 		removed = f.trees.ListSubtree(tree.Remote, root)
 	}
 	for _, node := range removed {
-		err := f.config.Database.RecordVacancy(node.GetPath(tree.Remote), statedb.Vacancy{RemovalTime: removalTime, ModifiedTime: node.Remote.ModifiedTime})
-		if err != nil {
+		if err := f.config.Database.RecordVacancy(node.GetPath(tree.Remote), describeVacancy(node, removalTime)); err != nil {
 			return err
 		}
 	}

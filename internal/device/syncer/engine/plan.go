@@ -153,6 +153,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		if x.isReturnedEntry(action.Node) || slices.ContainsFunc(action.Members, x.isReturnedEntry) {
 			return errReturnedEntry
 		}
+		if x.hasSuspectedChange(action.Node) || slices.ContainsFunc(action.Members, x.hasSuspectedChange) {
+			return errSuspectedChange
+		}
 		if x.restoration.isRestoredEntry(action.Node) || slices.ContainsFunc(action.Members, x.restoration.isRestoredEntry) {
 			return x.conflicts.renameRestoredEntry(ctx, action.Node)
 		}

@@ -51,11 +51,12 @@ func (r *reporter) buildReport() status.Report {
 		HeldDeletionCount: r.holds.countHeldDeletions(), HeldRewriteCount: r.holds.countHeldRewrites(), ConflictCopyCount: r.copies.createdCount,
 		UploadedBytes: r.transfers.UploadedBytes.Load(), DownloadedBytes: r.transfers.DownloadedBytes.Load(),
 	}
+	isWaiting := r.findWaitingMembers()
 	for node := range r.trees.All() {
 		if node.Local != nil {
 			report.EntryCount++
 		}
-		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !r.usage.isContendedLock(node) {
+		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !r.usage.isContendedLock(node) && !isWaiting[node] {
 			r.reportUnsyncedNode(&report, node)
 		} else if isVerificationDue(node) {
 			addItem(&report.Pending, &report.PendingCount, node, "to be verified after a crash, reboot or remount")
@@ -111,7 +112,10 @@ func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 	case r.isReturnedEntry(node):
 		addItem(&report.Blocked, &report.BlockedCount, node, errReturnedEntry.Error())
 		return
-	case r.holds.awaitsBlockedDeletion(node), r.hasReturnedAncestor(node):
+	case r.holds.awaitsBlockedDeletion(node), r.findReturnedAncestor(node) != nil:
+		return
+	case r.hasSuspectedChange(node):
+		addItem(&report.Blocked, &report.BlockedCount, node, errSuspectedChange.Error())
 		return
 	case r.jobs.running[node] != "":
 		reason = string(r.jobs.running[node])

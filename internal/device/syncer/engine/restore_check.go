@@ -35,7 +35,7 @@ type restoreDetector struct {
 // that a crash left unrecorded then matches its remote entry, and is not taken for a local change.
 func (r *restoreDetector) isAllowedBeforeRestoreCheck(action planner.Action) bool {
 	if action.Kind == planner.Hash {
-		return action.Node.Synced != nil || r.trees.FindChild(tree.Remote, action.Node.Local.Location) != nil
+		return action.Node.Synced != nil || r.trees.FindChild(tree.Remote, action.Node.Local.Location) != nil || r.mayHaveReturned(action.Node)
 	}
 	return action.Kind == planner.SetBase || action.Kind == planner.Rebind
 }
@@ -50,12 +50,9 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 		return
 	}
 	reverted, isRestored, err := r.findRevertedFiles(ctx)
+	isRecopied := false
 	if err == nil && !isRestored {
-		reverted, err = r.findRecopiedReverts(ctx)
-		isRestored = len(reverted) > 0
-	}
-	if err == nil && !isRestored {
-		err = r.restoreNewerEntries(ctx)
+		isRecopied, err = r.holdAmbiguousChanges(ctx)
 	}
 	if err != nil {
 		r.setOfflineError(err)
@@ -65,7 +62,7 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 	if isRestored {
 		r.undoRestore(ctx, reverted)
 	}
-	r.holdReturnedEntries(isRestored)
+	r.holdReturnedEntries(isRestored, isRecopied)
 	r.watchedEdits, r.state.AreAllFilesReplaced = nil, false
 }
 

@@ -108,6 +108,8 @@ type Metadata struct {
 	RestoredEntries map[tree.NodeID]uint64 `json:"restored_entries,omitempty"`
 	// ReturnedEntries holds, by local path, the entries that would undo a deletion or move, until a user decides.
 	ReturnedEntries map[string]localfs.Fingerprint `json:"returned_entries,omitempty"`
+	// SuspectedChanges holds the deletions and rewrites that may come from a backup, until a user decides.
+	SuspectedChanges map[tree.NodeID]bool `json:"suspected_changes,omitempty"`
 	masschange.Alarm
 	// HeldDeletionCount and HeldRewriteCount keep a hold of package masschange across restarts.
 	HeldDeletionCount int         `json:"held_deletion_count,omitempty"`

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 )
 
 // Vacancy describes how an entry last left a remote path. Times are Unix nanoseconds.
@@ -12,6 +15,10 @@ type Vacancy struct {
 	RemovalTime int64
 	// ModifiedTime is the last mtime of a file.
 	ModifiedTime int64
+	FileID       api.FileID
+	Size         int64
+	// DataID is the last content ID of a file, or the hash of the target of a symlink.
+	DataID block.Hash
 }
 
 // RecordVacancy stores the vacancy of path.

@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"errors"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// A backup brings back entries that were since deleted or moved on the server. Such an
+// entry is held only if the server has had the data of each of its files at the same path.
+
+var errReturnedEntry = errors.New(`looks restored from a backup, and was since deleted or moved on the server; delete it, or run "tessera resolve" with --confirm-deletes to upload it`)
+
+func isNewEntry(node *tree.Node) bool {
+	return node.Local != nil && node.Synced == nil && node.Remote == nil
+}
+
+func getDataID(content tree.Content) block.Hash {
+	if content.Target != "" {
+		return block.Sum([]byte(content.Target))
+	}
+	return content.ID
+}
+
+// describeVacancy describes the remote entry of node as having left its path at removalTime.
+func describeVacancy(node *tree.Node, removalTime int64) statedb.Vacancy {
+	content := node.Remote.Content
+	return statedb.Vacancy{RemovalTime: removalTime, ModifiedTime: content.ModifiedTime, FileID: node.FileID, Size: content.Size, DataID: getDataID(content)}
+}
+
+// findVacancy returns the entry that last left the path of the local entry node, by itself or with a moved ancestor.
+func (r *restoreDetector) findVacancy(node *tree.Node) (vacancy statedb.Vacancy, isFound bool) {
+	if parent := node.Local.Parent; parent.Remote != nil {
+		return r.config.Database.FindVacancy(node.Local.GetPath(tree.Remote))
+	} else if vacancy, isFound = r.findVacancy(parent); !isFound {
+		return vacancy, false
+	}
+	if moved := r.trees.FindByFileID(vacancy.FileID); moved != nil && moved.Remote != nil {
+		location := tree.Location{Parent: moved, Name: node.Local.Name}
+		if child := r.trees.FindChild(tree.Remote, location); child != nil {
+			return describeVacancy(child, vacancy.RemovalTime), true
+		}
+		if vacancy, isFound = r.config.Database.FindVacancy(location.GetPath(tree.Remote)); isFound {
+			return vacancy, true
+		}
+	}
+	return r.config.Database.FindVacancy(node.GetPath(tree.Local))
+}
+
+// mayHaveReturned reports whether holdReturnedEntries needs the hash of the local file node.
+func (r *restoreDetector) mayHaveReturned(node *tree.Node) bool {
+	vacancy, isVacated := r.findVacancy(node)
+	return isVacated && (node.Local.Size == vacancy.Size || node.Local.ModifiedTime < vacancy.ModifiedTime)
+}
+
+// holdReturnedEntries blocks the new entries that would undo a deletion or move. With isRestored, there is other evidence
+// of a backup. With isRecopied, there is evidence of one that was copied without its mtimes.
+func (r *restoreDetector) holdReturnedEntries(isRestored, isRecopied bool) {
+	returned := map[string]localfs.Fingerprint{}
+	for node := range r.trees.All() {
+		if !isNewEntry(node) || node.Local.Parent.Remote == nil || r.isRestoredEntry(node) || r.isOccupied(tree.Remote, node.Local.Location) {
+			continue
+		}
+		vacancy, isVacated := r.findVacancy(node)
+		isSuspected := r.isReturnedEntry(node)
+		if _, isWatched := r.watchedEdits[node]; isVacated && !isSuspected && !isWatched {
+			backupTime, isFound := r.findBackupTime(node.Local.Parent)
+			isSuspected = isRecopied || isRestored && r.hasOldEntry(node) || isFound && backupTime < vacancy.RemovalTime && r.isCopiedAfter(node, vacancy.RemovalTime)
+		}
+		if isSuspected && r.hasOnlyPastVersions(node, isRecopied || r.isReturnedEntry(node)) {
+			returned[node.GetPath(tree.Local)] = node.Fingerprint
+		}
+	}
+	r.state.ReturnedEntries = returned
+}
+
+// isCopiedAfter reports whether node got an earlier mtime after removalTime and after the previous run. Otherwise a rename may explain the ctime of its directory.
+func (r *restoreDetector) isCopiedAfter(node *tree.Node, removalTime int64) bool {
+	info, err := r.config.Filesystem.Stat(node.GetPath(tree.Local))
+	return err == nil && info.ChangeTime > max(removalTime, info.ModifiedTime) && info.ChangeTime >= r.watchEndTime
+}
+
+// hasOnlyPastVersions reports whether the local subtree root has files or symlinks, and each is a version of the one that left its path.
+func (r *restoreDetector) hasOnlyPastVersions(root *tree.Node, allowsNewerTimes bool) (hasVersion bool) {
+	for _, node := range r.trees.ListSubtree(tree.Local, root) {
+		if !isNewEntry(node) {
+			return false
+		}
+		if node.IsDirectory() {
+			continue
+		}
+		vacancy, isVacated := r.findVacancy(node)
+		content := node.Local.Content
+		isNewer := content.ModifiedTime > vacancy.ModifiedTime && !isRoundedTime(content.ModifiedTime, vacancy.ModifiedTime)
+		hasVersion = isVacated && (getDataID(content) == vacancy.DataID || r.config.Database.IsSupersededVersion(vacancy.FileID, content))
+		if !hasVersion || isNewer && !allowsNewerTimes {
+			return false
+		}
+	}
+	return hasVersion
+}
+
+// isReturnedEntry is false once a user has saved or moved node.
+func (d *syncedDirectory) isReturnedEntry(node *tree.Node) bool {
+	if len(d.state.ReturnedEntries) == 0 || node.Local == nil || node.Remote != nil {
+		return false
+	}
+	fingerprint, isHeld := d.state.ReturnedEntries[node.GetPath(tree.Local)]
+	return isHeld && fingerprint == node.Fingerprint
+}
+
+// findReturnedAncestor returns the held directory above the local entry of node, or nil.
+func (d *syncedDirectory) findReturnedAncestor(node *tree.Node) *tree.Node {
+	if len(d.state.ReturnedEntries) == 0 || !isBeneath(node, d.trees.Root()) {
+		return nil
+	}
+	for node.ID != tree.RootID {
+		if node = node.Local.Parent; d.isReturnedEntry(node) {
+			return node
+		}
+	}
+	return nil
+}
+
+// releaseReturnedAncestor ends the hold of a directory when a file is saved in it, or a synced entry is moved into it.
+func (d *syncedDirectory) releaseReturnedAncestor(node *tree.Node) {
+	if d.state.IsRestoreCheckPending || !node.NeedsHash() && node.Synced == nil {
+		return
+	}
+	if ancestor := d.findReturnedAncestor(node); ancestor != nil {
+		delete(d.state.ReturnedEntries, ancestor.GetPath(tree.Local))
+		d.queue.cancelDelay(ancestor)
+	}
+}

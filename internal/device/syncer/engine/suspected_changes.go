@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// Some backups leave the same state as deliberate work. Their deletions and rewrites are
+// neither committed nor undone: the disk and the server keep their versions until a user decides.
+
+var errSuspectedChange = errors.New(`its change here may come from a restored backup; run "tessera resolve" with --confirm-deletes to commit it, or --restore-deletes to undo it`)
+
+// holdAmbiguousChanges holds the changes that a backup explains as well as deliberate work does. isRecopied means that some are reverts.
+func (r *restoreDetector) holdAmbiguousChanges(ctx context.Context) (isRecopied bool, _ error) {
+	reverted, err := r.findRecopiedReverts(ctx)
+	if err != nil {
+		return false, err
+	}
+	if len(reverted) == 0 {
+		deleted, err := r.findSuspectedDeletions(ctx)
+		r.holdSuspectedChanges(deleted)
+		return false, err
+	}
+	r.holdSuspectedChanges(reverted)
+	for _, deleted := range r.listUnwatchedDeletions() {
+		r.holdSuspectedChanges(deleted)
+	}
+	return true, nil
+}
+
+func (d *syncedDirectory) holdSuspectedChanges(nodes []*tree.Node) {
+	for _, node := range nodes {
+		if d.state.SuspectedChanges == nil {
+			d.state.SuspectedChanges = map[tree.NodeID]bool{}
+		}
+		if node.IsDeletedLocally() || isRewritten(node) {
+			d.state.SuspectedChanges[node.ID] = true
+		}
+	}
+}
+
+func (d *syncedDirectory) hasSuspectedChange(node *tree.Node) bool {
+	return d.state.SuspectedChanges[node.ID]
+}
+
+// findWaitingMembers returns the other members of the packages and groups that have a suspected change.
+func (d *syncedDirectory) findWaitingMembers() map[*tree.Node]bool {
+	isWaiting := map[*tree.Node]bool{}
+	for node := range d.trees.All() {
+		if _, isVisited := isWaiting[node]; isVisited || !d.hasSuspectedChange(node) {
+			continue
+		}
+		members := planner.FindGroup(d.trees, node)
+		if root := findDocument(node); root != node {
+			members = slices.Concat(d.trees.ListSubtree(tree.Local, root), d.trees.ListSubtree(tree.Remote, root))
+		}
+		for _, member := range members {
+			isWaiting[member] = !d.hasSuspectedChange(member)
+		}
+	}
+	return isWaiting
+}
+
+// trackSuspectedChange ends the hold of node once it replaces no remote data. A later save stays held, because it may be based on the backup.
+func (d *syncedDirectory) trackSuspectedChange(node *tree.Node) {
+	if d.hasSuspectedChange(node) && !node.IsDeletedLocally() && !isRewritten(node) {
+		delete(d.state.SuspectedChanges, node.ID)
+		d.queue.cancelDelay(node)
+	}
+}
