@@ -90,6 +90,7 @@ func (w *diskWriter) installFile(node *tree.Node, version *tree.Entry, stagedPat
 	if err != nil {
 		return err
 	}
+	w.accesses.recordMissedReads(node)
 	area := w.copies.getReplacementArea(node)
 	area.InheritedPath = inheritedPath
 	fingerprint, err := area.InstallFile(stagedPath, path, current)

@@ -182,6 +182,7 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked); err != nil {
 		return err
 	}
+	d.accesses.recordMissedReads(root)
 	fingerprints, err := d.copies.getReplacementArea(root).InstallPackage(entries, targetPath, current)
 	if err != nil {
 		return d.disk.convertCreationError(targetPath, err)

@@ -53,6 +53,7 @@ type executor struct {
 	rules       *ruleLoader
 
 	renamedFiles renamedFiles
+	backups      backupRenames
 }
 
 // planActions takes nodes from the queue until the job slots or the commit are full.
@@ -229,12 +230,13 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		return x.uploads.uploadNode(ctx, node)
 	case planner.MoveRemote:
 		x.saves.recordBackupRename(node)
+		x.recordRenamedContents(node)
 		x.accesses.recordLocalMove(node)
 		return x.commits.batchMove(action.Kind, node, node.Local.Location)
 	case planner.VacateRemote:
 		return x.commits.batchMove(action.Kind, node, x.findTemporaryLocation(node.Remote.Location))
 	case planner.DeleteRemote:
-		if x.saves.restoreReplacedDocument(node) {
+		if x.saves.restoreReplacedDocument(node) || x.restoreEditedBackup(node) {
 			return nil
 		}
 		return x.commits.batchDeletion(node)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/conflict"
@@ -8,12 +9,30 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-// cancelDeletion returns KeepLocal or KeepRemote for one node.
+// cancelDeletion returns KeepLocal or KeepRemote for one node, or for the subtree of a directory that the surviving side has moved.
 func (p *Planner) cancelDeletion(kind Kind, node *tree.Node) Action {
+	node = cmp.Or(findMovedAncestor(node), node)
 	if p.conditions.IsBusy(node) || kind == KeepRemote && p.conditions.IsRemovalHeld(node) {
 		return Action{Kind: Wait, Node: node}
 	}
+	side := tree.Local
+	if kind == KeepRemote {
+		side = tree.Remote
+	}
+	if node.IsMoved(side) {
+		return Action{Kind: kind, Node: node, Members: p.trees.ListSubtree(side, node)}
+	}
 	return Action{Kind: kind, Node: node, Members: []*tree.Node{node}}
+}
+
+// findMovedAncestor returns a directory outside any package that was moved here, and that the server has deleted along with node, or nil.
+func findMovedAncestor(node *tree.Node) (moved *tree.Node) {
+	for ancestor := node; ancestor.Local != nil && ancestor.Synced != nil && ancestor.Remote == nil; ancestor = ancestor.Local.Parent {
+		if ancestor != node && ancestor.IsMoved(tree.Local) && FindPackage(tree.Local, ancestor) == nil {
+			moved = ancestor
+		}
+	}
+	return moved
 }
 
 func (p *Planner) decideRemotelyDeleted(node *tree.Node) Action {

@@ -29,6 +29,9 @@ func (p *Planner) decideWithPackage(node *tree.Node) Action {
 	if action.Kind == None || action.Kind == Wait || action.Kind == Skip || isPreparation(action.Kind) {
 		return action
 	}
+	if moved := findMovedAncestor(node); moved != nil {
+		return p.cancelDeletion(KeepLocal, moved)
+	}
 	root := FindPackage(tree.Local, node)
 	if root == nil {
 		root = FindPackage(tree.Remote, node)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
@@ -40,7 +41,7 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 	if err == nil && current == nil {
 		err = convertRaceError(a.Filesystem.Rename(assemblyPath, targetPath))
 	} else if err == nil {
-		err = convertRaceError(a.exchangeEntries(assemblyPath, targetPath, staged, current))
+		err = convertRaceError(a.exchangeEntries(assemblyPath, targetPath, staged, markLinkedFiles(entries, targetPath, current)))
 	}
 	if err != nil {
 		a.dismantlePackage(entries, assemblyPath)
@@ -55,6 +56,21 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), expected)
 	}
 	return fingerprints, nil
+}
+
+// markLinkedFiles returns current with HasOtherLinks set for each file that entries link to. Not every platform reports it.
+func markLinkedFiles(entries []PackageEntry, targetPath string, current Snapshot) Snapshot {
+	isLinked, marked := map[uint64]bool{}, Snapshot{}
+	for _, entry := range entries {
+		if entry.Kind == localfs.KindFile && !entry.IsDownload {
+			isLinked[current[strings.TrimPrefix(entry.Source, targetPath+"/")].Identity] = true
+		}
+	}
+	for relativePath, info := range current {
+		info.HasOtherLinks = info.HasOtherLinks || isLinked[info.Identity]
+		marked[relativePath] = info
+	}
+	return marked
 }
 
 func (a Area) assemblePackage(entries []PackageEntry, assemblyPath, targetPath string, current Snapshot) (Snapshot, error) {

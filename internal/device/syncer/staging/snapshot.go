@@ -50,8 +50,22 @@ func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
 		if info.Identity != expected[relativePath].Identity || info.Kind != localfs.KindDirectory && !info.MatchesAfterRename(expected[relativePath]) {
 			return false
 		}
+		if relativePath != "." && isChangedInPlace(info, expected[relativePath]) { // A rename changes only the ctime of the root.
+			return false
+		}
 	}
 	return true
+}
+
+// isChangedInPlace detects a write that keeps the size and the mtime. A link or unlink of another name also changes the ctime.
+func isChangedInPlace(actual, expected localfs.Info) bool {
+	return actual.Kind == localfs.KindFile && actual.ChangeTime != expected.ChangeTime && !actual.HasOtherLinks && !expected.HasOtherLinks
+}
+
+// hasNewChangeTime requires that the entry at entryPath was not renamed since it had the metadata expected.
+func (a Area) hasNewChangeTime(entryPath string, expected localfs.Info) bool {
+	actual, err := a.Filesystem.Stat(entryPath)
+	return err != nil || isChangedInPlace(actual, expected)
 }
 
 func (s Snapshot) indexIdentities() map[uint64]bool {

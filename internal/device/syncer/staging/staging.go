@@ -119,12 +119,18 @@ func convertRaceError(err error) error {
 
 // exchangeEntries replaces the entry at targetPath with the one at stagedPath.
 func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Snapshot) error {
-	if a.CopyPath != "" {
-		current = staged // No state of the replaced entry is safe to discard.
-	} else if !a.matchesSnapshot(targetPath, current) {
-		return localfs.ErrChanged
+	var swapPath string
+	switch {
+	case a.CopyPath == "":
+		if !a.matchesSnapshot(targetPath, current) || a.hasNewChangeTime(targetPath, current["."]) {
+			return localfs.ErrChanged
+		}
+		swapPath = a.getSwapPath(targetPath, current, staged)
+	case current.ComputeChecksum() != staged.ComputeChecksum():
+		swapPath = a.getSwapPath(targetPath, staged, staged) // No state of the replaced entry is safe to discard.
+	default:
+		swapPath = a.getSwapPath(targetPath, nil, nil) // RecoverDisplaced could not tell the two entries apart.
 	}
-	swapPath := a.getSwapPath(targetPath, current, staged)
 	if err := a.Filesystem.Rename(stagedPath, swapPath); err != nil {
 		return err
 	}
