@@ -35,18 +35,24 @@ type BlockUse struct {
 // makes a namespace reference a block is checked against the fence.
 func (c *Client) RaiseFence(ctx context.Context, shard int, epoch uint64) error {
 	action := &journalpb.Command_RaiseFence{RaiseFence: &journalpb.RaiseFence{Epoch: epoch}}
-	_, err := c.executeInShard(ctx, shard, &journalpb.Command{Action: action})
+	_, err := c.executeUntilAdmitted(ctx, shard, &journalpb.Command{Action: action})
 	return err
 }
 
-// FinishPurges erases the revisions of the purged files of shard and releases their blocks, in commands of bounded cost.
-// It waits while its admission queue is full.
-func (c *Client) FinishPurges(ctx context.Context, shard int) error {
+// executeUntilAdmitted repeats an idempotent command while its admission queue is full.
+func (c *Client) executeUntilAdmitted(ctx context.Context, shard int, command *journalpb.Command) (result *journalpb.Result, err error) {
 	// A full queue gives rpc.Unavailable if the outcome of an earlier attempt is unknown.
 	isRetryable := func(err error) bool { return api.GetCode(err) == api.CodeOverloaded || rpc.IsUnavailable(err) }
-	return retry.Do(ctx, expiryRetryDelay, isRetryable, func() error {
-		return c.expirePagesInQueue(ctx, shard, purgeQueue, time.Unix(0, 0)) // The staging time of a released page.
+	err = retry.Do(ctx, expiryRetryDelay, isRetryable, func() (err error) {
+		result, err = c.executeInShard(ctx, shard, command)
+		return err
 	})
+	return result, err
+}
+
+// FinishPurges erases the revisions of the purged files of shard and releases their blocks, in commands of bounded cost.
+func (c *Client) FinishPurges(ctx context.Context, shard int) error {
+	return c.expirePagesInQueue(ctx, shard, purgeQueue, time.Unix(0, 0)) // The staging time of a released page.
 }
 
 // ExpirePages finishes the purges of shard, and removes the pages that no revision uses and that
@@ -58,7 +64,7 @@ func (c *Client) ExpirePages(ctx context.Context, shard int, cutoff time.Time) e
 func (c *Client) expirePagesInQueue(ctx context.Context, shard int, queue uint64, cutoff time.Time) error {
 	action := &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{BeforeUnixNano: clampToUnixNano(cutoff)}}
 	for {
-		result, err := c.executeInShard(ctx, shard, &journalpb.Command{Namespace: queue, Action: action})
+		result, err := c.executeUntilAdmitted(ctx, shard, &journalpb.Command{Namespace: queue, Action: action})
 		if err != nil || !result.HasMore {
 			return err
 		}
