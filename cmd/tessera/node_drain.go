@@ -76,16 +76,27 @@ func watchDrain(ctx context.Context, sdk *client.Client, nodeID string, countRem
 	}
 }
 
+// isBlockCountKnown is false while a storage node opens its store, and until it has reported to a new control leader.
+func isBlockCountKnown(node api.Node) bool {
+	return node.Role != clustermap.RoleStorage || node.CapacityBytes > 0 || node.IsFull && !node.IsOpening
+}
+
 // waitUntilEmpty waits until a draining node holds nothing. It fails if the node stays down.
 func waitUntilEmpty(ctx context.Context, sdk *client.Client, nodeID string) (api.Node, error) {
 	upTime := time.Now()
 	return watchDrain(ctx, sdk, nodeID, func(node api.Node) (int, error) {
-		if isUp(node) {
+		switch {
+		case node.AssignmentCount == 0 && node.BlockCount == 0 && isBlockCountKnown(node):
+			return 0, nil
+		case isUp(node) && (isBlockCountKnown(node) || node.IsOpening || node.AssignmentCount > 0):
 			upTime = time.Now()
-		} else if node.AssignmentCount > 0 && time.Since(upTime) >= outageTimeout {
+		case time.Since(upTime) < outageTimeout:
+		case node.AssignmentCount > 0:
 			return 0, fmt.Errorf("node %s is %s with %d partitions or groups left; start it or remove it", nodeID, node.State, node.AssignmentCount)
+		default:
+			return 0, fmt.Errorf("node %s is %s and has not reported that it holds no block; start it or remove it", nodeID, node.State)
 		}
-		return countRemainingAssignments(node), nil
+		return max(node.AssignmentCount, 1), nil
 	})
 }
 
