@@ -135,7 +135,7 @@ func (d *draft) applyReports(batch *controlpb.ReportBatch) {
 		case report.IsCopied:
 			*entry = (*entry).WithCopied(node.ID, report.Version)
 		default:
-			*entry = (*entry).WithReconciled(node.ID, report.Version, d.getPlannedLiveness)
+			*entry = d.applyReconciliation(*entry, node.ID, report.Version)
 		}
 	}
 }

@@ -41,6 +41,16 @@ func (d *draft) suspectAllPartitions() {
 	d.addSuspects(partitions)
 }
 
+// applyReconciliation returns partition after the report of member nodeID. In a suspect partition, a member
+// that skipped a holder may still lack any number of blocks, so it does not become complete before the check ends.
+func (d *draft) applyReconciliation(partition *placement.Partition, nodeID string, version uint64) *placement.Partition {
+	next := partition.WithReconciled(nodeID, version, d.getPlannedLiveness)
+	if next != partition && d.Losses.Suspects[partition.ID] != 0 && len(partition.ListUnreachable(d.getPlannedLiveness)) > 0 {
+		next.Complete = partition.Complete
+	}
+	return next
+}
+
 // applyLossReport keeps a partition suspect if that was reported again after the check began.
 func (d *draft) applyLossReport(report *controlpb.LossReport) {
 	switch summary := clustermap.CloneLossSummary(report.GetSummary()); {
@@ -51,8 +61,9 @@ func (d *draft) applyLossReport(report *controlpb.LossReport) {
 	}
 	d.Losses.Suspects = maps.Clone(d.Losses.Suspects)
 	for _, partition := range report.GetCheckedPartitions() {
-		if id := placement.PartitionID(partition); d.Losses.Suspects[id] <= report.MapVersion {
+		if id := placement.PartitionID(partition); d.Losses.Suspects[id] != 0 && d.Losses.Suspects[id] <= report.MapVersion {
 			delete(d.Losses.Suspects, id)
+			d.Table[id] = d.Table[id].WithChecked()
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestPartitionReportedDuringItsCheckStaysSuspect(t *testing.T) {
-	current := &clustermap.Map{Table: make(placement.Table, 3), Settings: map[string]string{}}
+	current := &clustermap.Map{Table: placement.Table{{ID: 0}, {ID: 1}, {ID: 2}}, Settings: map[string]string{}}
 	applyEdit := func(edit func(*draft)) {
 		next := newDraft(current, time.Time{})
 		edit(next)

@@ -86,6 +86,18 @@ func (p *Partition) WithReconciled(nodeID string, version uint64, liveness Liven
 	return &next
 }
 
+// WithChecked returns p after a check has ended its suspicion, which makes the reconciled members complete.
+func (p *Partition) WithChecked() *Partition {
+	if !slices.ContainsFunc(p.Reconciled, func(nodeID string) bool { return !p.IsComplete(nodeID) }) {
+		return p
+	}
+	next := *p
+	for _, nodeID := range p.Reconciled {
+		next.Complete = appendIfAbsent(next.Complete, nodeID)
+	}
+	return &next
+}
+
 // WithDamage returns p after nodeID has reported copies that it lost and has not replaced. Its disk
 // counts as lost until the members have reconciled at version, which must exceed p.Version.
 func (p *Partition) WithDamage(nodeID string, version, gcEpoch uint64) *Partition {

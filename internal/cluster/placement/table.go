@@ -60,7 +60,8 @@ type Partition struct {
 	// Reconciled is the subset of Members that reported reconciliation at Version.
 	Reconciled []string
 	// Complete is the subset of Members that reported reconciliation at some version and have not
-	// restarted or returned from being down since. They lack recent blocks at most.
+	// restarted or returned from being down since. They lack recent blocks at most, so a
+	// reconciliation that skipped a holder does not count while the partition is suspect.
 	Complete []string
 	// Move is the planned change of one member, or zero. Its start does not change Version.
 	Move Move
