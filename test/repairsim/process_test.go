@@ -109,6 +109,9 @@ func (n *storageNode) Sweep(_ context.Context, request *gcpb.Scope) (*gcpb.Sweep
 
 func (n *storageNode) ReclaimSpace(_ context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
 	return deliver(n, request, func(receiver *incarnation, _ context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+		if request.IsFlushOnly {
+			return receiver.FlushTrash(request.FirstEpoch)
+		}
 		n.reclaimSpace()
 		if n.world.isReclaimPermanent {
 			n.oldDisk = cloneSynced(n.disk)

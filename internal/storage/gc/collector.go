@@ -124,8 +124,11 @@ func (c Collector) RunJob(ctx context.Context, run *jobs.Run) (any, error) {
 			return c.finishPass(ctx, run, &state)
 		})
 	}
-	if err == nil && !arguments.IsPeriodic {
-		err = c.reclaimSpace(ctx, run, &state, arguments.IsQuick)
+	if err != nil {
+		return state.getReport(), err
+	}
+	err = c.reclaimSpace(ctx, run, &state, arguments)
+	if !arguments.IsPeriodic {
 		run.AuditEvent = arguments.Caller.NewEvent("gc.run", fmt.Sprint("epoch ", state.FirstEpoch), fmt.Sprint(state.Report.TrashedCopies, " copies trashed"))
 	}
 	return state.getReport(), err
@@ -166,10 +169,11 @@ func (c Collector) finishPass(ctx context.Context, run *jobs.Run, state *jobStat
 func (c Collector) NewSliceHandler() jobs.SliceHandler { return jobs.NewSliceHandler(c.collectSlice) }
 
 // reclaimSpace fails only if ctx ends. The next leader then asks the nodes again.
-func (c Collector) reclaimSpace(ctx context.Context, run *jobs.Run, state *jobState, isQuick bool) error {
+func (c Collector) reclaimSpace(ctx context.Context, run *jobs.Run, state *jobState, arguments JobArguments) error {
 	nodes := c.Control.Map().ListNodes(clustermap.RoleStorage)
 	return run.RunWorkers(ctx, len(nodes), func(ctx context.Context, index int) error {
-		response, err := c.GetHolder(nodes[index].ID).ReclaimSpace(ctx, &gcpb.ReclaimRequest{IsQuick: isQuick, FirstEpoch: state.FirstEpoch})
+		request := &gcpb.ReclaimRequest{IsQuick: arguments.IsQuick, IsFlushOnly: arguments.IsPeriodic, FirstEpoch: state.FirstEpoch}
+		response, err := c.GetHolder(nodes[index].ID).ReclaimSpace(ctx, request)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -59,6 +59,9 @@ func NewReclaimer(runtime *node.Runtime, sweeper *Sweeper, scheduler *throttle.S
 	})
 	rpc.HandleUnary(runtime.Server, methodSweep, sweeper.Sweep)
 	rpc.HandleUnary(runtime.Server, methodReclaim, func(ctx context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
+		if request.IsFlushOnly {
+			return sweeper.FlushTrash(request.FirstEpoch)
+		}
 		reclaimedBytes, err := reclaimer.reclaimSpace(ctx, request.IsQuick)
 		return &gcpb.ReclaimResponse{ReclaimedBytes: reclaimedBytes, UnsweptPartitions: sweeper.ListUnsweptPartitions(request.FirstEpoch)}, err
 	})

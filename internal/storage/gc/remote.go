@@ -29,5 +29,9 @@ func (h remoteHolder) Sweep(ctx context.Context, scope *gcpb.Scope) (*gcpb.Sweep
 }
 
 func (h remoteHolder) ReclaimSpace(ctx context.Context, request *gcpb.ReclaimRequest) (*gcpb.ReclaimResponse, error) {
-	return noderpc.Call[gcpb.ReclaimResponse](ctx, h.Endpoint, methodReclaim, request, reclaimTimeout)
+	timeout := reclaimTimeout
+	if request.IsFlushOnly {
+		timeout = noderpc.CallTimeout
+	}
+	return noderpc.Call[gcpb.ReclaimResponse](ctx, h.Endpoint, methodReclaim, request, timeout)
 }

@@ -215,6 +215,14 @@ func (s *Sweeper) ListUnsweptPartitions(epoch uint64) (partitions []uint32) {
 	return partitions
 }
 
+// FlushTrash makes the sweeps durable, and reports the partitions that lack one of epoch or later.
+func (s *Sweeper) FlushTrash(epoch uint64) (_ *gcpb.ReclaimResponse, err error) {
+	if s.store.Stats().TrashedCount > 0 {
+		err = s.store.SyncIndex()
+	}
+	return &gcpb.ReclaimResponse{UnsweptPartitions: s.ListUnsweptPartitions(epoch)}, err
+}
+
 // FollowHistory restores the trash of another history. It waits for a sweep, which may still belong to that history.
 func (s *Sweeper) FollowHistory() error {
 	s.markMutex.Lock()

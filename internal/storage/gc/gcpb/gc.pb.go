@@ -246,7 +246,9 @@ type ReclaimRequest struct {
 	// Apply the threshold of periodic compaction instead of rewriting every segment with dead bytes.
 	IsQuick bool `protobuf:"varint,1,opt,name=is_quick,json=isQuick,proto3" json:"is_quick,omitempty"`
 	// The epoch of the cycle's first pass.
-	FirstEpoch    uint64 `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	FirstEpoch uint64 `protobuf:"varint,2,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// Only make the trash durable, and leave compaction to the node.
+	IsFlushOnly   bool `protobuf:"varint,3,opt,name=is_flush_only,json=isFlushOnly,proto3" json:"is_flush_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *ReclaimRequest) GetFirstEpoch() uint64 {
 		return x.FirstEpoch
 	}
 	return 0
+}
+
+func (x *ReclaimRequest) GetIsFlushOnly() bool {
+	if x != nil {
+		return x.IsFlushOnly
+	}
+	return false
 }
 
 type ReclaimResponse struct {
@@ -368,11 +377,12 @@ const file_internal_storage_gc_gcpb_gc_proto_rawDesc = "" +
 	"\rSweepResponse\x12%\n" +
 	"\x0etrashed_copies\x18\x01 \x01(\x04R\rtrashedCopies\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"L\n" +
+	"isDeferred\"p\n" +
 	"\x0eReclaimRequest\x12\x19\n" +
 	"\bis_quick\x18\x01 \x01(\bR\aisQuick\x12\x1f\n" +
 	"\vfirst_epoch\x18\x02 \x01(\x04R\n" +
-	"firstEpoch\"i\n" +
+	"firstEpoch\x12\"\n" +
+	"\ris_flush_only\x18\x03 \x01(\bR\visFlushOnly\"i\n" +
 	"\x0fReclaimResponse\x12'\n" +
 	"\x0freclaimed_bytes\x18\x01 \x01(\x04R\x0ereclaimedBytes\x12-\n" +
 	"\x12unswept_partitions\x18\x02 \x03(\rR\x11unsweptPartitionsB;Z9github.com/tessera-drive/tessera/internal/storage/gc/gcpbb\x06proto3"
