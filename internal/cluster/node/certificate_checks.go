@@ -22,6 +22,11 @@ func parseRequiredChain(certificate *tls.Certificate) []*x509.Certificate {
 	return []*x509.Certificate{certificate.Leaf}
 }
 
+// isIssuer checks the signature too, because an authority can change its key and keep its name.
+func isIssuer(candidate, leaf *x509.Certificate) bool {
+	return bytes.Equal(candidate.RawSubject, leaf.RawIssuer) && candidate.CheckSignature(leaf.SignatureAlgorithm, leaf.RawTBSCertificate, leaf.Signature) == nil
+}
+
 // checkRenewal returns an error if devices would refuse renewed, which tls.X509KeyPair has read from chainPEM.
 func checkRenewal(previous, renewed *tls.Certificate, chainPEM []byte, now time.Time) error {
 	// pem.Decode skips a malformed block.
@@ -38,10 +43,10 @@ func checkRenewal(previous, renewed *tls.Certificate, chainPEM []byte, now time.
 		if err != nil {
 			return err
 		}
-		hasIssuer = hasIssuer || bytes.Equal(certificate.RawSubject, renewed.Leaf.RawIssuer)
+		hasIssuer = hasIssuer || isIssuer(certificate, renewed.Leaf)
 	}
 	if !hasIssuer && len(parseRequiredChain(previous)) > 1 {
-		return fmt.Errorf("the file lacks the certificate of the issuer %q; append it, even if it is a root", renewed.Leaf.Issuer)
+		return fmt.Errorf("the file lacks the certificate of the issuer %q whose key signed it; append it, even if it is a root", renewed.Leaf.Issuer)
 	}
 	for _, certificate := range parseRequiredChain(renewed) {
 		if now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
