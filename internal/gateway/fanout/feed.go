@@ -86,7 +86,11 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 // recordLateConfirmation takes only a repeated delay for an overload. A failover or an outage
 // ends with a single late confirmation, and fewer requests would not shorten it.
 func (f *feed) recordLateConfirmation(now time.Time) {
-	if now.Sub(f.lateConfirmationTime) < feedLagMemory {
+	elapsed := now.Sub(f.lateConfirmationTime)
+	if elapsed < shard.ConfirmationInterval {
+		return // The confirmations that queued during one stall arrive together.
+	}
+	if elapsed < feedLagMemory {
 		f.hub.feedLagTime.Store(&now)
 	}
 	f.lateConfirmationTime = now
