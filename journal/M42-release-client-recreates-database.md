@@ -8,6 +8,6 @@
 
 **Fix.** It recognizes both.
 
-**Test.** `TestVersion1SyncClientRecreatesADatabaseBesideItsJournal`.
+**Test.** `TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs`.
 
 **Not changed.** By reading, that client's rename of another database onto such a name has the shape of a move in the browser, so it stays `pending` until the log is deleted.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
@@ -13,7 +14,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
-func TestVersion1SyncClientRecreatesADatabaseBesideItsJournal(t *testing.T) {
+func TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, localcluster.Options{}), t.Context()
 	namespace, err := cluster.Admin.GetNamespace(ctx, cluster.CreateNamespace(cluster.Admin, "films"))
 	require.NoError(t, err)
@@ -23,13 +24,29 @@ func TestVersion1SyncClientRecreatesADatabaseBesideItsJournal(t *testing.T) {
 	}
 	_, err = cluster.Admin.Apply(ctx, namespace.ID, api.Operation{Op: api.OpDelete, Path: "db", BaseRevision: 1})
 	require.NoError(t, err)
-	createDatabase := func(parentID api.FileID) error {
-		attached := block.New([]byte("SQLite format 3\x00"))
-		put := api.Operation{Op: api.OpPut, ParentID: parentID, Path: "db", Blocks: []api.BlockClaim{{Ref: attached.Ref}}}
-		put.ModifiedTime = time.Now()
-		_, err := cluster.Admin.Commit(ctx, namespace.ID, client.Commit{HistoryID: namespace.HistoryID, Blocks: []block.Block{attached}, Operations: []api.Operation{put}})
-		return err
+	// newPut gives target an mtime and new content that the namespace already has.
+	newPut := func(target api.Operation) []api.Operation {
+		name := client.NewIdempotencyKey()
+		content := []byte("SQLite format 3\x00" + name)
+		_, err := cluster.Admin.WriteFile(ctx, namespace.ID, name, 0, content)
+		require.NoError(t, err)
+		target.Op, target.Blocks, target.ModifiedTime = api.OpPut, []api.BlockClaim{{Ref: block.New(content).Ref}}, time.Now()
+		return []api.Operation{target}
 	}
-	require.Equal(t, api.CodeConflict, api.GetCode(createDatabase(0)))
-	require.NoError(t, createDatabase(api.RootID))
+	owner := newAdministrator(t, cluster)
+	sendCommit := func(body object, target api.Operation) int {
+		body["history_id"], body["operations"] = namespace.HistoryID, newPut(target)
+		return owner.send("POST", "/v1/namespaces/"+namespace.ID.String()+"/commits", body).StatusCode
+	}
+	require.Equal(t, 412, sendCommit(object{}, api.Operation{Path: "db"}), "creation by path")
+	require.Equal(t, 200, sendCommit(object{}, api.Operation{ParentID: api.RootID, Path: "db"}), "creation by version 1")
+
+	database, err := cluster.Admin.Stat(ctx, namespace.ID, client.Query{Path: "db"})
+	require.NoError(t, err)
+	edit := api.Operation{FileID: database.FileID, BaseRevision: database.Revision}
+	assert.Equal(t, 412, sendCommit(object{}, api.Operation{ParentID: api.RootID, Path: "db", BaseRevision: database.Revision}), "edit with parent_id")
+	assert.Equal(t, 412, sendCommit(object{"keep_logs": false}, edit), "keep_logs is false")
+	_, err = cluster.Admin.Commit(ctx, namespace.ID, client.Commit{HistoryID: namespace.HistoryID, Operations: newPut(edit)})
+	assert.Equal(t, api.CodeConflict, api.GetCode(err), "edit through the SDK")
+	assert.Equal(t, 200, sendCommit(object{}, edit), "edit by version 1")
 }

@@ -3,7 +3,6 @@ package sync
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -82,13 +81,6 @@ func testDatabaseReplacement(t *testing.T, ana, _ *device) {
 		{"put of no database", true, func() { apply(newPut("db", "notes that are longer than a header")) }},
 		{"put with its log", true, func() { apply(newPut("db", signature+"new"), newPut("db-wal", "new log")) }},
 		{"keep_logs", true, func() { commit(client.Commit{KeepLogs: true}, newPut("db", signature+"new")) }},
-		{"sync client of version 1", true, func() {
-			page, err := ana.ReadJournal(t.Context(), api.Cursor{Namespace: ana.namespace}, 1)
-			require.NoError(t, err)
-			put := newPut("db", signature+"new")
-			put.FileID, put.Path, put.ModifiedTime = statFile("db").FileID, "", time.Now()
-			commit(client.Commit{HistoryID: page.HistoryID}, put)
-		}},
 		{"copy with an equal log", true, func() { apply(newPut("other-wal", "log")); apply(newCopy("other")) }},
 		{"restore with an equal log", true, func() {
 			commit(client.Commit{KeepLogs: true}, newPut("db", signature+"new"))
