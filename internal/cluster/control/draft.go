@@ -151,9 +151,16 @@ func (d *draft) advanceGCEpoch(baseEpoch uint64) error {
 		return rpc.Errorf(rpc.FailedPrecondition,
 			"garbage collection is suspended; resume it with `tessera cluster set %s=false`", clustermap.GCSuspended.Key)
 	}
-	if d.GCEpoch == baseEpoch {
-		d.GCEpoch, d.GCEpochTime, d.PinExpiryCount = d.GCEpoch+1, d.now, 0
+	if d.GCEpoch != baseEpoch {
+		return nil
 	}
+	var current settings.Store
+	_ = current.Replace(d.Settings) // It skips unknown keys.
+	// A cycle with a shorter grace period may be cancelled, so later cycles must not collect on its behalf.
+	if d.PinExpiryCount++; d.now.Sub(d.GCEpochTime).Abs() >= clustermap.GCGracePeriod.Get(&current) {
+		d.PinExpiryCount = 0
+	}
+	d.GCEpoch, d.GCEpochTime = d.GCEpoch+1, d.now
 	return nil
 }
 

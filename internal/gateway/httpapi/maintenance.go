@@ -35,9 +35,9 @@ func (c *call) readOptionalJSON(options any) error {
 	return c.readJSON(options)
 }
 
-// runJob starts a job and waits for its report. A retry with the same idempotency key waits for the same job.
-func (h clusterEndpoints) runJob(ctx context.Context, call *call, job *control.Job, arguments any) (api.Job, error) {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", call.identity.DeviceID, cmp.Or(call.getIdempotencyKey(), rand.Text()), job.Kind, arguments))
+// runJob starts a job and waits for its report. A retry with the same idempotency key and options waits for the same job.
+func (h clusterEndpoints) runJob(ctx context.Context, call *call, job *control.Job, options, arguments any) (api.Job, error) {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", call.identity.DeviceID, cmp.Or(call.getIdempotencyKey(), rand.Text()), job.Kind, options))
 	job.Id = hex.EncodeToString(digest[:8])
 	// A retry joins a running or cancelled GC cycle. Any other says nothing of the garbage since, so it gets a successor.
 	for job.Kind == gc.JobKind {
@@ -82,13 +82,13 @@ func (h clusterEndpoints) runGC(ctx context.Context, call *call) (err error) {
 	if err := call.readOptionalJSON(&options); err != nil {
 		return err
 	}
-	arguments := gc.JobArguments{GracePeriod: gc.GracePeriod.Get(h.runtime.Settings), IsQuick: options.Quick, Caller: call.identity}
+	arguments := gc.JobArguments{GracePeriod: clustermap.GCGracePeriod.Get(h.runtime.Settings), IsQuick: options.Quick, Caller: call.identity}
 	if options.GracePeriod != "" {
 		if arguments.GracePeriod, err = time.ParseDuration(options.GracePeriod); err != nil || arguments.GracePeriod < 0 {
 			return api.NewProblem(api.CodeInvalidRequest, "grace_period %q is not a non-negative duration such as 10m", options.GracePeriod)
 		}
 	}
-	job, err := h.runJob(ctx, call, &control.Job{Kind: gc.JobKind, User: call.identity.User, DeviceId: call.identity.DeviceID}, arguments)
+	job, err := h.runJob(ctx, call, &control.Job{Kind: gc.JobKind, User: call.identity.User, DeviceId: call.identity.DeviceID}, options, arguments)
 	return call.writeResult(job.GCReport, err)
 }
 
@@ -105,7 +105,7 @@ func (h clusterEndpoints) runFsck(ctx context.Context, call *call) error {
 	if err := call.readOptionalJSON(&options); err != nil {
 		return err
 	}
-	job, err := h.runJob(ctx, call, &control.Job{Kind: fsck.JobKind}, options)
+	job, err := h.runJob(ctx, call, &control.Job{Kind: fsck.JobKind}, options, options)
 	return call.writeResult(job.FsckReport, err)
 }
 

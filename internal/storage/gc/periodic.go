@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/jobs"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -23,7 +24,7 @@ func (c Collector) RunPeriodically(ctx context.Context, runtime *node.Runtime, j
 	var retryTime, cancellationTime time.Time
 	for wait.Sleep(ctx, scheduleInterval) == nil {
 		clusterMap := c.Control.Map()
-		interval, gracePeriod := cycleInterval.Get(runtime.Settings), GracePeriod.Get(runtime.Settings)
+		interval, gracePeriod := cycleInterval.Get(runtime.Settings), clustermap.GCGracePeriod.Get(runtime.Settings)
 		isDue := c.getEpochAge(clusterMap) >= max(interval, gracePeriod)
 		if !retryTime.IsZero() {
 			isDue = time.Now().After(retryTime)
