@@ -10,4 +10,6 @@
 
 **Tests.** `TestOutageExplainsAMissingCopyOnlyIfTheMemberWasComplete`.
 
+**A member that reconciled alone** was complete although it had copied nothing, so its next outage still ended the suspicion. In the script's variant `alone`, `node remove` then dropped the last copies of 795 of 1,000 files. In a suspect partition, a reconciliation that skipped a holder now makes a member complete only when the check ends (`TestMemberThatSkippedAHolderIsNotCompleteWhileItsPartitionIsSuspect`).
+
 **Cost.** Such a partition stays suspect until its blocks have three copies.

@@ -1,6 +1,6 @@
 # A briefly full queue failed a collection
 
-**Found in** the logs of a fault test: three GC jobs failed with `overloaded`.
+**Found by** an independent test, and in the logs of fault tests. Jobs that started or resumed together failed with `overloaded`, because four page expiries fill their queue.
 
 **Cause.** A cycle sent its page expiry and its fence to each shard once. Only the completion of purges waited for the queue.
 
