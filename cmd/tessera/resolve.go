@@ -80,6 +80,9 @@ func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptV
 	if err != nil {
 		return err
 	}
+	if err := checkKeptVersion(conflict, keptVersion); err != nil {
+		return err
+	}
 	if keptVersion == keepCopy && conflict.Original.Op == api.ChangeDelete {
 		// The listing has the path at the time of the deletion, and the parent may have been moved since.
 		parent, err := sdk.Stat(command.Context(), target.namespace.ID, client.Query{FileID: conflict.Original.ParentID})
@@ -99,6 +102,16 @@ func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptV
 		return err
 	}
 	return printResult(result, "Resolved %s in revision %d, keeping %s.", conflict.Copy.Path, result.Seq, keptVersion)
+}
+
+// checkKeptVersion refuses to keep a deletion that was a step of the save which created the copy. That would leave neither version.
+func checkKeptVersion(conflict api.Conflict, keptVersion string) error {
+	original, conflictCopy := conflict.Original, conflict.Copy
+	if keptVersion != keepOriginal || original.Op != api.ChangeDelete || original.Device != conflictCopy.Device || path.Base(original.Path) != path.Base(conflictCopy.Path) {
+		return nil
+	}
+	return fmt.Errorf("the device that saved %q has also deleted its original; bring that back with \"tessera restore\" and --revision %d, or delete both with \"tessera rm\"",
+		conflictCopy.Path, original.Revision-1)
 }
 
 func selectConflict(conflicts []api.Conflict, selectedPath string) (api.Conflict, error) {

@@ -97,6 +97,7 @@ func (w *diskWriter) installFile(node *tree.Node, version *tree.Entry, stagedPat
 	if err != nil {
 		return w.convertCreationError(path, err)
 	}
+	w.passBasesToTarget(node, version.Target)
 	w.recordInstalledVersion(node, version, fingerprint)
 	return nil
 }

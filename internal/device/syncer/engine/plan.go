@@ -162,6 +162,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		}
 	}
 	if action.Kind == planner.Upload || action.Kind == planner.MoveRemote {
+		x.saves.releaseMemberPath(action.Node)
 		x.saves.linkRecreatedDocument(action.Node)
 		if err := x.saves.linkSaveAtReadPath(action.Node); err != nil {
 			return err
@@ -239,6 +240,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		if x.saves.restoreReplacedDocument(node) || x.restoreEditedBackup(node) {
 			return nil
 		}
+		x.saves.recordUnreadMembers(node)
 		return x.commits.batchDeletion(node)
 	default:
 		panic(fmt.Sprintf("planner returned action %q for node %d", action.Kind, node.ID))

@@ -1,0 +1,22 @@
+package engine
+
+import "github.com/tessera-drive/tessera/internal/device/syncer/tree"
+
+// recordUnreadMembers is recordUnreadDeparture for the deletion of root from a package, whose base applies to its members.
+func (c *saveChecker) recordUnreadMembers(root *tree.Node) {
+	document := findDocument(root)
+	if document == root || root.Remote.Parent.Local == nil || !hasUnreadRevision(document) {
+		return
+	}
+	if root.IsDirectory() || !root.HasFlag(tree.AuthoredHere) {
+		c.lastDeletionTime = c.config.Now()
+		c.unreadDeletions[root.Remote.GetPath(tree.Local)] = unreadDeletion{root.FileID, c.lastDeletionTime}
+	}
+}
+
+// releaseMemberPath precedes the commit of node. A member that is created after its package was read is no stale save.
+func (c *saveChecker) releaseMemberPath(node *tree.Node) {
+	if document := findDocument(node); document != node && node.Local != nil && !hasUnreadRevision(document) {
+		delete(c.unreadDeletions, node.GetPath(tree.Local))
+	}
+}
