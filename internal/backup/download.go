@@ -62,6 +62,11 @@ func (d *Download) getGroupPath(plan api.BackupPlan, group int) string {
 // Run replaces the file by a complete, verified backup. With isResumed it continues the backup of
 // an earlier Run, if there is one of the current history. Otherwise it discards that.
 func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
+	unlock, err := d.lockCheckpoint()
+	if err != nil {
+		return Summary{}, err
+	}
+	defer unlock()
 	plan, err := d.loadPlan(ctx, isResumed)
 	if err != nil {
 		return Summary{}, err
