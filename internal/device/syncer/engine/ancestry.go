@@ -11,7 +11,10 @@ import (
 
 // findLostBases precedes a conflict of the document that has members. It reports whether it has found that
 // one version of a member precedes the other. A package or group is examined only after a change of history.
-func (r *restoreDetector) findLostBases(ctx context.Context, members []*tree.Node) (isFound bool, _ error) {
+func (r *restoreDetector) findLostBases(ctx context.Context, members []*tree.Node) (isFound bool, err error) {
+	if isFound, err = r.findDeletedMembers(ctx, members); err != nil {
+		return false, err
+	}
 	for _, node := range members {
 		if node.Local == nil || node.Remote == nil || node.Local.HasSameData(node.Remote.Content) || len(members) > 1 && (node.Synced != nil || r.state.FormerCursorTime == 0) {
 			continue

@@ -140,7 +140,12 @@ func (f *journalFollower) listRemoteTree(ctx context.Context) error {
 			}
 		}
 		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			moves, err := f.findLaterMoves(ctx)
+			if err != nil {
+				return err
+			}
 			f.finishListing()
+			f.applyLaterMoves(moves)
 			f.state.HasRemoteTree, f.state.HistoryID, f.state.Cursor = true, page.HistoryID, page.Seq
 		}
 		if err := f.saveState(); err != nil || f.state.HasRemoteTree {
@@ -157,6 +162,9 @@ func (f *journalFollower) applyEntries(ctx context.Context, entries []api.Journa
 		}
 		arrivals, err := f.listArrivals(ctx, entry)
 		if err != nil {
+			return err
+		}
+		if err := f.recordDeletedMembers(entry); err != nil {
 			return err
 		}
 		for _, change := range entry.Changes {
