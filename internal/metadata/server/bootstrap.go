@@ -88,6 +88,9 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 	if err != nil {
 		return nil, err
 	}
+	if err := checkCreatedGroups(hosts, first.Groups); err != nil {
+		return nil, err
+	}
 	first.Lineage = uint64(lineage)
 	request := &metadatapb.CreateGroupsRequest{Lineage: first.Lineage}
 	for _, group := range first.Groups {
@@ -105,8 +108,10 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 	}
 	// One voter of the control group decides between concurrent attempts, and its replica identifies an interrupted one.
 	firstIndex := slices.IndexFunc(nodes, func(target BootstrapNode) bool { return target.ID == slices.Min(first.Groups[control.GroupID].Voters) })
-	if err := createGroups(nodes[firstIndex:firstIndex+1], controlRequest); err != nil {
-		return nil, err
+	for _, step := range []*metadatapb.CreateGroupsRequest{controlRequest, request} {
+		if err := createGroups(nodes[firstIndex:firstIndex+1], step); err != nil {
+			return nil, err
+		}
 	}
 	if err := createGroups(nodes, request); err != nil {
 		return nil, err
@@ -181,6 +186,9 @@ func (spec BootstrapSpec) buildMap() (clustermap.Map, error) {
 func (s *server) createGroups(ctx context.Context, request *metadatapb.CreateGroupsRequest) (*controlpb.Empty, error) {
 	if s.controlClient.Map().Version > 0 {
 		return nil, ErrAlreadyBootstrapped
+	}
+	if err := s.requestedVoters.reserveGroups(request); err != nil {
+		return nil, err
 	}
 	placements := make(map[multiraft.GroupID]multiraft.Placement)
 	for groupID, encoded := range request.Groups {

@@ -33,7 +33,8 @@ type server struct {
 	controlClient  *control.Client
 	shardService   *shard.Service
 	// recoveryMutex serializes forced recoveries.
-	recoveryMutex sync.Mutex
+	recoveryMutex   sync.Mutex
+	requestedVoters requestedVoters
 }
 
 // Run serves the groups assigned to this node until ctx ends.
