@@ -82,3 +82,21 @@ func TestLostSaveThatDeletedAMemberConflictsWithASaveInTheNewHistory(t *testing.
 	expected := snapshot{"talk.key/index": "ben", "talk.key/slide": "slide", formatCopyName("talk", "ana", ".key") + "/index": "ana"}
 	require.Equal(t, expected, w.requireConvergence())
 }
+
+func TestLostSaveThatDeletedAMemberConvergesAfterAWriteWithoutARead(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"talk.key/index": "r1"})
+	ben.writeFile("talk.key/slide", "slide")
+	w.requireConvergence()
+	commitCount := len(simulated.commits)
+	ben.removeEntry("talk.key/slide")
+	ben.writeFile("talk.key/title", "title")
+	w.requireConvergence()
+	ana.writeFile("talk.key/notes", "notes")
+	w.requireConvergence()
+
+	w.restoreServer(simulated, commitCount)
+	actual := w.requireConvergence()
+	requireContent(t, actual, "title")
+	requireContent(t, actual, "notes")
+}

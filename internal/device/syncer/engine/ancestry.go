@@ -28,11 +28,28 @@ func (r *restoreDetector) findLostBases(ctx context.Context, members []*tree.Nod
 			r.adoptVersion(node, node.Local.Content)
 			isFound = true
 		case isAncestor:
-			r.trees.SetSynced(node, node.Local.WithContent(node.Remote.Content))
-			isFound = true
+			if isRollback, err := r.isUnseenRollback(ctx, node); err != nil {
+				return false, err
+			} else if !isRollback {
+				r.trees.SetSynced(node, node.Local.WithContent(node.Remote.Content))
+				isFound = true
+			}
 		}
 	}
 	return isFound, nil
+}
+
+// isUnseenRollback reports whether the remote version of node, an ancestor of the local one, has replaced a later ancestor after all that this device knew.
+func (r *restoreDetector) isUnseenRollback(ctx context.Context, node *tree.Node) (bool, error) {
+	for version, err := range r.listPastVersions(ctx, node) {
+		if err != nil || version.replacementTime != 0 && version.replacementTime <= r.state.FormerCursorTime {
+			return false, err
+		}
+		if r.config.Database.IsLaterFormerVersion(node.GetPath(tree.Local), version.Content, node.Remote.Content) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // findLostAttributes reports whether a change of history has undone a change to the attributes of node, which is then committed again.

@@ -69,6 +69,10 @@ func (r *restoreDetector) findDeletedMembers(ctx context.Context, members []*tre
 			return false, err
 		}
 		if err == nil && localfs.ConvertTime(file.Time) <= r.state.FormerCursorTime { // Otherwise a user has restored it in the new history.
+			// If checkSave withdraws this base, the conflict must follow instead of another attempt.
+			if err := r.config.Database.ForgetDeletedMember(node); err != nil {
+				return false, err
+			}
 			r.trees.SetSynced(node, node.Remote)
 			isFound = true
 		}

@@ -24,3 +24,8 @@ func (d *Database) IsDeletedMember(node *tree.Node) bool {
 	versions, _ := d.readValue(encodeDeletedMemberKey(node))
 	return containsVersion(versions, node.Remote.Content)
 }
+
+// ForgetDeletedMember removes what RecordDeletedMember has stored at the remote path of node.
+func (d *Database) ForgetDeletedMember(node *tree.Node) error {
+	return d.store.Delete(encodeDeletedMemberKey(node), pebble.NoSync)
+}

@@ -112,6 +112,15 @@ func (d *Database) IsFormerVersion(path string, content tree.Content) bool {
 	return containsVersion(versions, content)
 }
 
+// IsLaterFormerVersion reports whether the archived versions at path have content after the last occurrence of earlier.
+func (d *Database) IsLaterFormerVersion(path string, content, earlier tree.Content) bool {
+	versions, _ := d.readValue(encodeFormerVersionKey(path))
+	for offset := findVersionOffset(versions, earlier); offset >= 0; offset = findVersionOffset(versions, earlier) {
+		versions = versions[offset+versionBytes:]
+	}
+	return containsVersion(versions, content)
+}
+
 func containsVersion(versions []byte, content tree.Content) bool {
 	return findVersionOffset(versions, content) >= 0
 }
