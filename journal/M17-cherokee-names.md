@@ -18,4 +18,4 @@ collision, so it makes a conflict name. An existing pair keeps syncing.
 **Tests.** `TestCherokeeNamesAreUniqueInAnyCase`, `TestCherokeePairOfVersion2StaysUsable`, and those of M19 and M21.
 
 **Cost.** A path must still have the stored case of its Cherokee letters. A name in mixed case that an earlier version stored is not indexed until it moves, so it can still get a
-second spelling. An earlier sync client keeps a colliding name `pending` until it is renamed or the client is upgraded. Of a deleted pair, only one can be undeleted under its name.
+second spelling; `test/repro/M17-mixed-case-name-of-the-release` shows that. Finding it needs the scan that failed, or a migration that reads every stored link. An earlier sync client keeps a colliding name `pending` until it is renamed or the client is upgraded. Of a deleted pair, only one can be undeleted under its name.
