@@ -14,6 +14,7 @@ type accessSource struct {
 	disk              memfs.FS
 	watchedIdentities sync.Map
 	unreadPath        string
+	editedPath        string
 	// readPath is a file whose atime shows a read.
 	readPath string
 
@@ -31,6 +32,8 @@ func (s *accessSource) IsUnread(filePath string) bool { return filePath == s.unr
 func (*accessSource) Close()                          {}
 
 func (s *accessSource) WasNeverRead(filePath string) bool { return s.IsUnread(filePath) }
+
+func (s *accessSource) WasReadBeforeWrite(filePath string) bool { return filePath == s.editedPath }
 
 func (*accessSource) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
 	return filesystem

@@ -47,6 +47,8 @@ type device struct {
 	unreadableData string
 	// unreadPath is a file whose atime shows the next client that nothing has read it.
 	unreadPath string
+	// editedPath is a file whose atime shows the next client a read before its last write.
+	editedPath string
 	// lastCommit is the latest commit request, whether or not it reached the server.
 	lastCommit client.Commit
 
@@ -86,7 +88,7 @@ func (d *device) startClient() {
 	d.database, err = statedb.Open(d.stateFS, "", logger)
 	require.NoError(d.world.t, err)
 	inbox := engine.NewInbox()
-	d.accesses = &accessSource{disk: d.disk, unreadPath: d.unreadPath}
+	d.accesses = &accessSource{disk: d.disk, unreadPath: d.unreadPath, editedPath: d.editedPath}
 	d.disk.OnChange = func(entryPath string, isRecursive bool) {
 		if !strings.HasPrefix(entryPath, names.StateDirectory) {
 			inbox.RequestScan(entryPath, isRecursive)

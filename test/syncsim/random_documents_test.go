@@ -19,9 +19,6 @@ type documentRun struct {
 	*randomRun
 	tokens  []string
 	buffers map[bufferKey]string
-	// staleSaves have not yet become conflict copies.
-	staleSaves  []staleSave
-	excusedData string
 	// loadedPaths have been on the disk of a device.
 	loadedPaths map[devicePath]bool
 }
@@ -44,28 +41,6 @@ func (r *documentRun) loadDocument(current *device, filePath string) string {
 	return data
 }
 
-// staleSave is a save with token that overwrote replacedData on disk. If the client
-// crashes before it has recorded the save, it cannot know whether replacedData was read.
-type staleSave struct {
-	bufferKey
-	device              *device
-	token, replacedData string
-}
-
-// settleStaleSaves excuses the tokens that a crash of the client has left unprotected.
-func (r *documentRun) settleStaleSaves() {
-	r.staleSaves = slices.DeleteFunc(r.staleSaves, func(save staleSave) bool {
-		if !strings.Contains(save.device.readFile(save.path), save.token) {
-			return true
-		}
-		hasCrashed := save.device.engine != save.engine || save.device.hasCrashed.Load()
-		if hasCrashed {
-			r.excusedData += save.replacedData
-		}
-		return hasCrashed
-	})
-}
-
 // bufferKey includes the engine, because a base is promised only for what was loaded while the client ran.
 type bufferKey struct {
 	engine *engine.Engine
@@ -79,14 +54,13 @@ func (r *documentRun) addToken(data string) string {
 }
 
 func (r *documentRun) requireAllTokens(files snapshot) {
-	contents := r.excusedData + strings.Join(slices.Collect(maps.Values(files)), "")
+	contents := strings.Join(slices.Collect(maps.Values(files)), "")
 	for _, token := range r.tokens {
 		require.Contains(r.t, contents, token, "a save was replaced without a conflict")
 	}
 }
 
 func (r *documentRun) runEditorOperation(current *device) {
-	r.settleStaleSaves()
 	key := bufferKey{current.engine, pickElement(r.randomRun, documentPaths)}
 	if _, isLoaded := r.buffers[key]; !isLoaded || current.engine == nil || current.hasCrashed.Load() || r.drawChance(0.3) {
 		data := r.loadDocument(current, key.path)
@@ -103,11 +77,7 @@ func (r *documentRun) runEditorOperation(current *device) {
 }
 
 func (r *documentRun) saveBuffer(current *device, key bufferKey) {
-	replacedData := current.readFile(key.path)
 	r.buffers[key] = r.addToken(r.buffers[key])
-	if !strings.HasSuffix(r.buffers[key], replacedData) {
-		r.staleSaves = append(r.staleSaves, staleSave{key, current, r.tokens[len(r.tokens)-1], replacedData})
-	}
 	method := pickElement(r.randomRun, []string{"in place", "by rename", "by unlink"})
 	current.traceEvent("USER save %s %s %s", key.path, method, r.buffers[key])
 	switch method {
@@ -131,7 +101,6 @@ func TestRandomSavesOfStaleBuffersLoseNoEdit(t *testing.T) {
 			r.devices[0].writeFile(documentPath, r.addToken(""))
 		}
 		r.runEvents()
-		r.settleStaleSaves()
 		r.requireAllTokens(r.requireConvergence())
 	})
 }

@@ -27,7 +27,6 @@ type movedDocumentRun struct {
 }
 
 func (r *movedDocumentRun) runOperation(current *device) {
-	r.settleStaleSaves()
 	if current.engine != nil && current.engine.BuildReport().State == status.Synced {
 		delete(r.uncommittedKinds, current)
 	}
@@ -64,7 +63,6 @@ func TestRandomSavesOfRenamedDocumentsFormNoSilentFork(t *testing.T) {
 		r.userOperation, r.isUserBetweenSteps = r.runOperation, true
 		r.devices[0].writeFile("d/poster.psd", r.addToken(""))
 		r.runEvents()
-		r.settleStaleSaves()
 		r.requireAllTokens(r.requireConvergence())
 		if slices.ContainsFunc(r.devices, func(current *device) bool { return current.crashCount > 0 }) {
 			return // The client may have crashed before it recorded a read.

@@ -43,4 +43,6 @@ type Source interface {
 	WasNeverRead(path string) bool
 	// WasRead reports whether it is certain, without events, that the file at path has been read since its last change.
 	WasRead(path string) bool
+	// WasReadBeforeWrite reports whether it is certain, without events, that the file at path was read before its last write.
+	WasReadBeforeWrite(path string) bool
 }

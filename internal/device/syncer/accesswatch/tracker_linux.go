@@ -105,6 +105,20 @@ func (t *tracker) WasRead(path string) bool {
 	return unix.Lstat(filepath.Join(t.root, path), &file) == nil && file.Atim.Nano() > file.Ctim.Nano()
 }
 
+// WasReadBeforeWrite requires that the last change was that write, because a program can also set the atime.
+func (t *tracker) WasReadBeforeWrite(path string) bool {
+	var file unix.Statx_t
+	const mask = unix.STATX_ATIME | unix.STATX_BTIME | unix.STATX_CTIME | unix.STATX_MTIME
+	if unix.Statx(unix.AT_FDCWD, filepath.Join(t.root, path), unix.AT_SYMLINK_NOFOLLOW, mask, &file) != nil || file.Mask&mask != mask {
+		return false
+	}
+	return isEarlier(file.Btime, file.Atime) && isEarlier(file.Atime, file.Mtime) && file.Mtime == file.Ctime
+}
+
+func isEarlier(left, right unix.StatxTimestamp) bool {
+	return left.Sec < right.Sec || left.Sec == right.Sec && left.Nsec < right.Nsec
+}
+
 func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 	if mask&unix.IN_OPEN != 0 {
 		t.undecided[file] = false

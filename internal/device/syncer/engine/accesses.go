@@ -44,6 +44,8 @@ type accessLog struct {
 	movedDocuments map[string]*tree.Node
 	// storedPins are examined after the first scan, which finds those that have moved.
 	storedPins []pinnedMember
+	// mayHaveCrashed means that the previous run may have ended without recording a stale save.
+	mayHaveCrashed bool
 	// isApplyingOwnEntry is set while a journal entry of this user, from any device, is applied.
 	isApplyingOwnEntry bool
 }
@@ -110,6 +112,9 @@ func (l *accessLog) trackNode(node *tree.Node) {
 
 // applyEventsBeforeScan and applyEventsAfterScan surround each scan.
 func (l *accessLog) applyEventsBeforeScan() {
+	if len(l.storedPins) > 0 {
+		return // Only the first scan shows whether a read concerns the revision or a later save.
+	}
 	l.flushModified()
 	l.unresolved = l.applyEvents(append(l.unresolved, l.takeEvents()...))
 }
@@ -296,7 +301,7 @@ func (l *accessLog) isStillUnread(node *tree.Node, earlier localfs.Fingerprint) 
 	case node.Fingerprint == earlier:
 		return l.isUnread(node)
 	}
-	return node.Fingerprint.Identity == earlier.Identity && l.isSyncedOnDisk(node) && l.isObserving() && l.source.WasNeverRead(node.GetPath(tree.Local))
+	return node.Fingerprint.Identity == earlier.Identity && l.isObserving() && l.source.WasNeverRead(node.GetPath(tree.Local))
 }
 
 // restoreBases runs at start-up, before the first scan.
@@ -337,8 +342,9 @@ func (l *accessLog) recordLocalMove(node *tree.Node) {
 
 // finishRestoringBases follows the first scan, which finds the new and moved files.
 func (l *accessLog) finishRestoringBases() {
-	l.unpinBases(l.storedPins)
+	l.unpinBases(slices.DeleteFunc(l.storedPins, l.mayBeUnrecordedSave))
 	l.storedPins = nil
+	l.flushModified()
 	for node := range l.trees.All() {
 		if node.Local != nil && node.Synced == nil && l.isObserving() && l.wasReadWithoutEvent(node) {
 			l.recordUse(node)

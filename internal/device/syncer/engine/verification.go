@@ -26,7 +26,7 @@ func (d *syncedDirectory) scheduleVerifications() {
 			node.Verification = verification
 		}
 	}
-	d.state.NeedsVerification = true
+	d.accesses.mayHaveCrashed, d.state.NeedsVerification = d.state.NeedsVerification, true
 }
 
 // verifyRemountedVolumes follows a scan. A volume that was mounted again may have lost power meanwhile, so its files are read.
@@ -72,6 +72,9 @@ func isVerificationDue(node *tree.Node) bool {
 
 // Stop records a clean shutdown. No step may follow it.
 func (e *Engine) Stop() error {
+	if err := e.local.recordPendingSaves(); err != nil {
+		return err
+	}
 	if !e.state.IsRestoreCheckPending {
 		e.state.StopTime = e.config.Now().UnixNano()
 	}
