@@ -52,10 +52,17 @@ func (s *accessSource) recordEvent(kind readbase.EventKind, directoryIdentity ui
 	s.events = append(s.events, readbase.Event{Kind: kind, DirectoryIdentity: directoryIdentity, Name: path.Base(filePath)})
 }
 
-// recordChange runs under the lock of the volume. Like the real tracker, it reports no removal.
+// recordChange runs under the lock of the volume. Removals are reported by recordRemoval.
 func (s *accessSource) recordChange(entryPath string) {
 	if identity := s.disk.GetParentIdentity(entryPath); identity != 0 {
 		s.recordEvent(readbase.Written, identity, entryPath)
+	}
+}
+
+// recordRemoval follows an application's deletion of the file at filePath.
+func (d *device) recordRemoval(filePath string) {
+	if directory, err := d.disk.Stat(path.Dir(filePath)); err == nil && d.accesses != nil {
+		d.accesses.recordEvent(readbase.Removed, directory.Identity, filePath)
 	}
 }
 

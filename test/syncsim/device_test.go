@@ -205,9 +205,13 @@ func (d *device) removeEntry(entryPath string) {
 	for _, entry := range entries {
 		d.removeEntry(localfs.JoinPath(entryPath, entry.Name))
 	}
-	if entryPath != "." {
-		_, _ = d.disk.RemoveFile(entryPath), d.disk.RemoveDirectory(entryPath)
+	if entryPath == "." {
+		return
 	}
+	if d.disk.RemoveFile(entryPath) == nil {
+		d.recordRemoval(entryPath)
+	}
+	_ = d.disk.RemoveDirectory(entryPath)
 }
 
 // takeSnapshot reads the subtree at rootPath, without the state directory.

@@ -14,6 +14,8 @@ const (
 	Released
 	// AttributesChanged means that the permissions, owner, extended attributes or timestamps were set.
 	AttributesChanged
+	// Removed means that the file was deleted, or renamed to another name.
+	Removed
 	// Lost means that events of any file may be missing.
 	Lost
 )

@@ -90,7 +90,7 @@ func (m *monitor) dispatchEvent(watchID int32, mask uint32, name []byte) {
 		}
 	case mask&unix.IN_IGNORED != 0:
 		delete(m.watches, watchID)
-	case isWatched && mask&(unix.IN_ISDIR|departureMask) == 0:
+	case isWatched && mask&unix.IN_ISDIR == 0:
 		target.tracker.recordEvent(entry{target.identity, string(name)}, target.path, mask)
 	}
 }

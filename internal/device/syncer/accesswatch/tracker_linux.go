@@ -120,6 +120,10 @@ func isEarlier(left, right unix.StatxTimestamp) bool {
 }
 
 func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
+	if mask&departureMask != 0 {
+		t.appendEvent(readbase.Removed, file)
+		return
+	}
 	if mask&unix.IN_OPEN != 0 {
 		t.undecided[file] = false
 		t.openCounts[file]++

@@ -40,6 +40,8 @@ type accessLog struct {
 	database *statedb.Database
 	// writesBeforeRead has each pinned package that was read while it had uncommitted writes, with their files. Only those can be stale.
 	writesBeforeRead map[*tree.Node]map[*tree.Node]bool
+	// removalsAfterRead has the files that left each of those packages after that read.
+	removalsAfterRead map[*tree.Node]map[*tree.Node]bool
 	// movedDocuments indexes the documents by tree.Node.ReadPath.
 	movedDocuments map[string]*tree.Node
 	// storedPins are examined after the first scan, which finds those that have moved.
@@ -55,7 +57,7 @@ func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 		source: config.Accesses, trees: trees, filesystem: config.Filesystem, isWatched: config.IsWatched, changes: map[*tree.Node]explainedChange{},
 		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]map[*tree.Node]bool{},
 		modified: map[*tree.Node]struct{}{}, database: config.Database, movedDocuments: map[string]*tree.Node{},
-		writesBeforeRead: map[*tree.Node]map[*tree.Node]bool{},
+		writesBeforeRead: map[*tree.Node]map[*tree.Node]bool{}, removalsAfterRead: map[*tree.Node]map[*tree.Node]bool{},
 	}
 }
 
@@ -101,6 +103,7 @@ func (l *accessLog) trackNode(node *tree.Node) {
 	if isGone {
 		delete(l.overwritten, node)
 		delete(l.writesBeforeRead, node)
+		delete(l.removalsAfterRead, node)
 	}
 	if node.ReadPath != nil && !isGone {
 		l.movedDocuments[*node.ReadPath] = node
@@ -199,6 +202,8 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 		case event.Kind == readbase.Lost:
 			hasLostEvents = true
 			l.unpinBases(l.listPinnedMembers())
+		case event.Kind == readbase.Removed:
+			l.recordRemoval(node)
 		case node == nil:
 			unresolved = append(unresolved, event)
 		case node.Kind != localfs.KindFile, event.Kind == readbase.AttributesChanged:
@@ -228,6 +233,17 @@ func (l *accessLog) recordRead(node *tree.Node) {
 		l.setBase(document, readbase.Current)
 	case l.writesBeforeRead[document] == nil:
 		l.writesBeforeRead[document] = maps.Clone(l.overwritten[document])
+		l.removalsAfterRead[document] = map[*tree.Node]bool{}
+	}
+}
+
+// recordRemoval takes nil for an unknown file.
+func (l *accessLog) recordRemoval(node *tree.Node) {
+	if node == nil {
+		return
+	}
+	if removals := l.removalsAfterRead[findDocument(node)]; removals != nil {
+		removals[node] = true
 	}
 }
 
@@ -259,6 +275,7 @@ func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
 		l.onUnpin(document)
 	}
 	delete(l.writesBeforeRead, document)
+	delete(l.removalsAfterRead, document)
 	if delete(l.overwritten, document); document.Base != base {
 		document.Base = base
 		l.trees.MarkChanged(document)

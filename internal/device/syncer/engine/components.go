@@ -3,6 +3,7 @@ package engine
 import (
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
@@ -26,7 +27,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	e.aliases = &aliasTable{syncedDirectory: directory, copies: e.copies, filesystem: aliasedFilesystem}
 	e.saves = &saveChecker{
 		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, copies: e.copies, stagedChanges: map[*tree.Node]map[bool]stagedChange{},
-		unreadDeletions: map[string]unreadDeletion{},
+		unreadDeletions: map[string]unreadDeletion{}, formerPaths: map[api.FileID][]string{},
 	}
 	e.disk = &diskWriter{syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
 	e.commits = &committer{syncedDirectory: directory, destinations: e.destinations, jobs: e.jobs}
@@ -54,7 +55,11 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 
 	directory.isBusy, directory.advanceMembers = conditions{e.executor}.IsBusy, e.executor.advanceMembers
 	directory.isBatched = func(node *tree.Node) bool { return e.commits.batch.actions[node] != planner.None }
-	e.accesses.onUnpin, e.accesses.onDescriptorEvent = e.copies.releaseOwnCopy, e.usage.handleDescriptorEvent
+	e.accesses.onDescriptorEvent = e.usage.handleDescriptorEvent
+	e.accesses.onUnpin = func(document *tree.Node) {
+		e.copies.releaseOwnCopy(document)
+		e.saves.releaseFormerPaths(document)
+	}
 	e.scanner.GetPresenceTime = func() int64 { return e.state.PresenceTime }
 	e.scanner.OnDirectory, e.scanner.OnProgress = e.local.watchDirectory, e.local.saveScanProgress
 }

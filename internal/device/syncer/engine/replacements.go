@@ -55,7 +55,7 @@ func (c *saveChecker) checkReplacedMembers(document *tree.Node, members []*tree.
 		return member.Kind == localfs.KindFile && member.Local != nil && (member.Synced == nil || member.Local.Content != member.Synced.Content) && c.accesses.isWrittenUnread(document, member)
 	}
 	isForeignDeletion := func(member *tree.Node) bool {
-		return !member.IsDirectory() && member.IsDeletedLocally() && !member.HasFlag(tree.AuthoredHere)
+		return !member.IsDirectory() && member.IsDeletedLocally() && !member.HasFlag(tree.AuthoredHere) && !c.accesses.removalsAfterRead[document][member]
 	}
 	if !slices.ContainsFunc(members, isWritten) || !slices.ContainsFunc(members, isForeignDeletion) {
 		return nil
@@ -68,13 +68,29 @@ func (c *saveChecker) recordUnreadDeparture(root *tree.Node) {
 	now := c.config.Now()
 	if now.Sub(c.lastDeletionTime) > maxRecreationDelay {
 		clear(c.unreadDeletions)
+		clear(c.formerPaths)
 	}
 	for _, document := range c.trees.ListSubtree(tree.Remote, root) {
 		if hasUnreadRevision(document) {
 			c.lastDeletionTime = now
-			c.unreadDeletions[path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, document))] = unreadDeletion{document.FileID, now}
+			formerPath := path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, document))
+			c.unreadDeletions[formerPath] = unreadDeletion{document.FileID, now}
+			if !slices.Contains(c.formerPaths[document.FileID], formerPath) {
+				c.formerPaths[document.FileID] = append(c.formerPaths[document.FileID], formerPath)
+			}
 		}
 	}
+}
+
+// releaseFormerPaths runs when the revision of document is read. An entry that already has one of its former paths may be a stale save.
+func (c *saveChecker) releaseFormerPaths(document *tree.Node) {
+	for _, formerPath := range c.formerPaths[document.FileID] {
+		location, hasParent := c.usage.findLocalLocation(formerPath)
+		if c.unreadDeletions[formerPath].fileID == document.FileID && (!hasParent || c.trees.FindChild(tree.Local, location) == nil) {
+			delete(c.unreadDeletions, formerPath)
+		}
+	}
+	delete(c.formerPaths, document.FileID)
 }
 
 // linkRecreatedDocument precedes the commit of root. Each of its entries is listed as the conflict of an unread document that has left its path.

@@ -40,6 +40,7 @@ type saveChecker struct {
 	copies      *copyRegistry
 
 	unreadDeletions  map[string]unreadDeletion // By local path.
+	formerPaths      map[api.FileID][]string   // The keys of unreadDeletions.
 	lastDeletionTime time.Time
 	// stagedChanges holds the refusals of dropCacheChange, by whether the change is local.
 	stagedChanges map[*tree.Node]map[bool]stagedChange
