@@ -25,14 +25,20 @@ type entry struct {
 	name              string
 }
 
+// undecidedOpen has the evidence that an open without an access is no mapping either.
+type undecidedOpen struct {
+	hasNewAttributes bool
+	isRsyncBasis     bool
+}
+
 type tracker struct {
 	*monitor
 	root string
 
 	hasFailed bool
 	events    []readbase.Event
-	// undecided are the files that another process has opened, and has neither read nor written yet. The value is true once its attributes were set.
-	undecided map[entry]bool
+	// undecided are the files that another process has opened, and has neither read nor written yet.
+	undecided map[entry]undecidedOpen
 	// openCounts holds the opens, less the closes, since the last TakeEvents.
 	openCounts map[entry]int
 	openFiles  map[entry]openFile
@@ -44,7 +50,7 @@ func Start(root string) (Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tracker{monitor: shared, root: root, undecided: map[entry]bool{}, openCounts: map[entry]int{}, openFiles: map[entry]openFile{}}, nil
+	return &tracker{monitor: shared, root: root, undecided: map[entry]undecidedOpen{}, openCounts: map[entry]int{}, openFiles: map[entry]openFile{}}, nil
 }
 
 func (t *tracker) Close() {
@@ -125,24 +131,26 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 		return
 	}
 	if mask&unix.IN_OPEN != 0 {
-		t.undecided[file] = false
+		t.undecided[file] = undecidedOpen{}
 		t.openCounts[file]++
 		return
 	}
 	if mask&unix.IN_CREATE != 0 {
 		t.recordRsyncBasis(file)
 	}
-	hasNewAttributes, isUndecided := t.undecided[file]
+	open, isUndecided := t.undecided[file]
 	if mask&unix.IN_ATTRIB != 0 && mask&writeMask == 0 {
 		if t.appendEvent(readbase.AttributesChanged, file); isUndecided {
-			t.undecided[file] = true
+			open.hasNewAttributes = true
+			t.undecided[file] = open
 		}
 		return
 	}
 	switch delete(t.undecided, file); {
 	case mask&writeMask != 0:
 		t.appendDetailedEvent(readbase.Event{Kind: readbase.Written, IsInPlace: mask&unix.IN_MODIFY != 0}, file)
-	case !isUndecided, hasNewAttributes && mask&unix.IN_CLOSE_WRITE != 0: // The latter is touch, which also sets the atime.
+	case !isUndecided, open.hasNewAttributes && mask&unix.IN_CLOSE_WRITE != 0: // The latter is touch, which also sets the atime.
+	case open.isRsyncBasis && mask&unix.IN_CLOSE != 0:
 	case mask&unix.IN_CLOSE != 0:
 		t.appendDetailedEvent(readbase.Event{Kind: readbase.Read, UnreadIdentity: localfs.FindUnreadIdentity(filepath.Join(t.root, directoryPath, file.name))}, file)
 	default:
@@ -160,7 +168,8 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 
 var rsyncTemporaryName = regexp.MustCompile(`^\.(.+)\.[0-9A-Za-z]{6}$`)
 
-// recordRsyncBasis reports a read of the open file that temporary is to replace. rsync reads that file only in a remote transfer.
+// recordRsyncBasis marks the open file that temporary is to replace. rsync never maps that file,
+// and replaces it too soon after the close for its atime to show that.
 func (t *tracker) recordRsyncBasis(temporary entry) {
 	match := rsyncTemporaryName.FindStringSubmatch(temporary.name)
 	if match == nil {
@@ -169,7 +178,7 @@ func (t *tracker) recordRsyncBasis(temporary entry) {
 	for _, name := range [...]string{match[1], "." + match[1]} {
 		basis := entry{temporary.directoryIdentity, name}
 		if _, isUndecided := t.undecided[basis]; isUndecided {
-			t.appendEvent(readbase.Read, basis)
+			t.undecided[basis] = undecidedOpen{isRsyncBasis: true}
 		}
 	}
 }
