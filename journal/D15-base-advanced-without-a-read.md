@@ -12,7 +12,7 @@ At such a close, the tracker therefore compares the atime with the birth time. I
 **Test.** `TestEveryKindOfStaleSaveIsAConflict`, `TestOnlyAReadMakesARevisionTheBase`, `TestOpenWithoutAReadOrMappingLeavesTheBase`.
 
 **Rejected or failed.** Ignoring every open would make a conflict copy of every turn in an application that maps its files. Comparing the atime with the ctime works only until the next write.
-The first version made a conflict of some local runs of `rsync`, which opens its target without reading it, and not of others. An open during which its temporary file appears counts as a read again; see `TestBasisFileOfRsyncCountsAsRead`.
+The first version made a conflict of some local runs of `rsync`, which opens its target without reading it, and not of others. See [S106](S106-rsync-over-an-unread-revision.md).
 
 **Still open.** Without the atime (`noatime`, FUSE, network volumes), or if the inode is replaced within milliseconds of the close, nothing tells an open from a mapping. It then counts as a read.
 
