@@ -108,9 +108,9 @@ func (u *usageMonitor) isBeingProduced(node *tree.Node) bool {
 	return node.Kind == localfs.KindFile && isWrittenHere && u.config.Now().Sub(time.Unix(0, node.Local.ModifiedTime)).Abs() < u.config.RemovalDelay
 }
 
-// isLockFile reports whether the local file of node marks a sibling document as open.
+// isLockFile reports whether the local file of node marks a sibling document as open. In an import, every file is data.
 func (u *usageMonitor) isLockFile(node *tree.Node) bool {
-	return node.Kind == localfs.KindFile && node.Local != nil &&
+	return !u.config.IsUploadOnly && node.Kind == localfs.KindFile && node.Local != nil &&
 		names.IsLockFile(node.Local.Name, node.Local.Size, func(name string) bool {
 			return u.isOccupied(tree.Local, tree.Location{Parent: node.Local.Parent, Name: name})
 		})
