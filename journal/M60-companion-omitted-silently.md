@@ -6,6 +6,6 @@
 
 **Cause.** The planner skipped a companion whose name was in use, so it emitted no omitted step.
 
-**Fix.** A deleted companion is always planned. The command names it as left out, as for a directory. It still exits with 0.
+**Fix.** A deleted companion is always planned. The command names it as left out, as for a directory. See [K50](K50-incomplete-restore-succeeds.md) for the exit status.
 
 **Test.** `TestUndeletionOfAFileReportsACompanionThatStaysDeleted`, and `test/repro/M60-*`.

@@ -34,6 +34,7 @@ func init() {
 A restore adds revisions and erases none, so it can be undone by another restore.
 Entries created in a restored directory after that time are deleted.
 If another user has locked an affected file, nothing is changed.
+If an undeletion leaves out an entry because another version exists, the exit status is 3.
 Repeat an interrupted command to complete it.`,
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(1),
@@ -58,7 +59,11 @@ Repeat an interrupted command to complete it.`,
 			fmt.Fprintf(os.Stderr, "Files or whole directories that were deleted from it earlier are left out: %d. \"tessera ls --deleted\" lists them, and --time returns to a state that had them.\n",
 				plan.EarlierDeletionCount)
 		}
-		return printResult(restoreResult{result, plan.OmittedPaths, plan.EarlierDeletionCount}, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))
+		err = printResult(restoreResult{result, plan.OmittedPaths, plan.EarlierDeletionCount}, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))
+		if err == nil && len(plan.OmittedPaths) > 0 && deviceID == "" { // --device requests only a part of the changes.
+			err = exitError{errors.New("the undeletion is incomplete; --json lists the entries that are left out"), exitConflict}
+		}
+		return err
 	})
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and the locks that prevent them, and change nothing")
 	command.Flags().Uint64Var(&revision, "revision", 0, "`seq` to return to")

@@ -32,7 +32,7 @@ func TestRestoreLeavesUnrelatedEntries(t *testing.T) {
 			f.deleteEntries(f.Admin, "job")
 			writeAsBob(f, "job/a.db")
 			writeAsBob(f, "job/song.logicx/new")
-			output := f.runAsAdmin(0, "restore", f.formatRemote("job"))
+			output := f.runAsAdmin(3, "restore", f.formatRemote("job"))
 			f.requirePaths("job", "job/a.db", "job/notes", "job/song.logicx", "job/song.logicx/new")
 			require.Contains(f.t, output, "3 left out")
 		},

@@ -36,6 +36,6 @@ func TestUndeletionOfAFileReportsACompanionThatStaysDeleted(t *testing.T) {
 	f.writeText("map.dbf", "first")
 	f.deleteEntries(f.Admin, "map.shp", "map.dbf")
 	f.writeText("map.dbf", "later")
-	require.Contains(t, f.runAsAdmin(0, "restore", f.formatRemote("map.shp")), `1 left out because another version exists, such as "map.dbf"`)
+	require.Contains(t, f.runAsAdmin(3, "restore", f.formatRemote("map.shp")), `1 left out because another version exists, such as "map.dbf"`)
 	f.requireText("map.dbf", "later")
 }
