@@ -4,9 +4,11 @@
 /** @import {DirectoryResolver, Namespace} from './types.js' */
 /** @import {Selection} from './uploads.js' */
 
-import {commitOperations} from './api.js';
+import {commitOperations, session} from './api.js';
 import {joinPath} from './format.js';
-import {enqueueTask, enqueueUploads} from './uploads.js';
+import {findSibling, formatConflictName} from './save.js';
+import {isPackageName} from './upload-groups.js';
+import {confirmPackageCopy, enqueueTask, enqueueUploads} from './uploads.js';
 
 /**
  * Returns a resolver that creates the directory once, unless it exists, and keeps its ID from then on.
@@ -23,6 +25,29 @@ function createSubdirectoryResolver(namespace, resolveParent, name) {
     creation = undefined;
     throw error;
   });
+}
+
+/**
+ * Creates an empty directory for the package called name, as a conflict copy if that name is in use. Returns null if the user skips it.
+ * @param {Namespace} namespace
+ * @param {DirectoryResolver} resolveParent
+ * @param {string} name
+ * @param {Selection} selection
+ * @returns {Promise<{fileID: number, isCopy: boolean} | null>}
+ */
+async function createPackage(namespace, resolveParent, name, selection) {
+  const parent = {namespace, resolveDirectory: resolveParent};
+  const existing = await findSibling(parent, name);
+  if (existing && !await confirmPackageCopy(existing, selection)) return null;
+  let destination = name;
+  for (let attempt = 1; existing && await findSibling(parent, destination); attempt++) destination = formatConflictName(name, session.identity, attempt);
+  // mkdir accepts a directory that another user has just created, and move does not.
+  const temporary = {parent_id: await resolveParent(), path: crypto.randomUUID()};
+  const {files} = await commitOperations(namespace, [
+    {op: 'mkdir', ...temporary, conflict_of: existing?.file_id},
+    {op: 'move', ...temporary, destination_parent_id: temporary.parent_id, destination},
+  ]);
+  return {fileID: files[0].file_id, isCopy: Boolean(existing)};
 }
 
 const formatLabel = (/** @type {FileSystemEntry} */ entry) => joinPath(...entry.fullPath.split('/'));
@@ -53,15 +78,25 @@ async function enqueueEntry(namespace, resolveParent, entry, selection) {
     enqueueTask(`${label}/?`, () => Promise.reject(new Error(`A name in ${label} is not valid UTF-8. Rename that file or folder, and drop it again.`)));
     return;
   }
-  const resolveDirectory = createSubdirectoryResolver(namespace, resolveParent, entry.name);
+  let resolveDirectory = isPackageName(entry.name) ? null : createSubdirectoryResolver(namespace, resolveParent, entry.name);
   async function enqueueChildren() {
     const children = await listEntries(/** @type {FileSystemDirectoryEntry} */ (entry));
+    if (children.length === 0) return 'saved';
+    let isCopy = false;
+    if (!resolveDirectory) {
+      const created = await createPackage(namespace, resolveParent, entry.name, selection);
+      if (!created) return 'skipped';
+      resolveDirectory = async () => created.fileID;
+      isCopy = created.isCopy;
+    }
     const isNamedFile = (/** @type {FileSystemEntry} */ child) => child.isFile && child.name;
     enqueueUploads(namespace, resolveDirectory, children.filter(isNamedFile).map((child) => ({label: formatLabel(child), openFile: () => openEntry(child)})), selection);
     for (const child of children) if (!isNamedFile(child)) await enqueueEntry(namespace, resolveDirectory, child, selection);
+    return isCopy ? 'conflict' : 'saved';
   }
   // A directory that cannot be read gets a row of its own, so that its failure stays visible.
-  await enqueueChildren().catch(() => enqueueTask(label, () => enqueueChildren().then(() => 'saved')));
+  const outcome = await enqueueChildren().catch(() => enqueueTask(label, enqueueChildren));
+  if (outcome && outcome !== 'saved') enqueueTask(label, async () => outcome);
 }
 
 /**

@@ -27,10 +27,11 @@ function truncateText(text, maxBytes) {
 
 /**
  * Follows the sync client's convention: "cut (conflict ana browser 2027-01-08).prproj".
- * @param {Upload} upload
+ * @param {string} name
+ * @param {Upload['identity']} identity
  * @param {number} attempt
  */
-function formatConflictName({content: {name}, identity}, attempt) {
+export function formatConflictName(name, identity, attempt) {
   const [, stem, extension = ''] = name.match(/^(.+?)(\.\w{1,31})?$/s) ?? [];
   const author = [identity.user, identity.device_name].map((text) => truncateText(text.replace(/[^\p{L}\p{Nd}_@]/gu, '-'), MAX_LABEL_BYTES));
   const suffix = ` (conflict ${author.join(' ')} ${new Date().toISOString().slice(0, 10)}${attempt > 1 ? ` ${attempt}` : ''})${extension}`;
@@ -39,11 +40,11 @@ function formatConflictName({content: {name}, identity}, attempt) {
 
 /**
  * Returns the entry called name in the directory of upload, or null.
- * @param {Upload} upload
+ * @param {Pick<Upload, 'namespace' | 'resolveDirectory'>} upload
  * @param {string} name
  * @returns {Promise<FileInfo | null>}
  */
-async function findSibling({namespace, resolveDirectory}, name) {
+export async function findSibling({namespace, resolveDirectory}, name) {
   const directoryID = await resolveDirectory();
   const seq = await readSeq(namespace);
   const directory = await readNamespace(namespace, 'stat', {file_id: directoryID, revision: seq})
@@ -130,7 +131,7 @@ async function saveConflictCopy(uploads, originals) {
   const [primary] = uploads;
   const original = originals[0] ?? await findDeletedPrimary(primary, originals.filter((file) => file !== null)[0]);
   for (let attempt = 1; ; attempt++) {
-    const primaryName = formatConflictName(primary, attempt);
+    const primaryName = formatConflictName(primary.content.name, primary.identity, attempt);
     const names = uploads.map(({content: {name}}, index) => index === 0 ? primaryName : renameCompanion(name, primaryName));
     if ((await Promise.all(names.map((name) => findSibling(primary, name)))).some(Boolean)) continue;
     const parent_id = await primary.resolveDirectory();

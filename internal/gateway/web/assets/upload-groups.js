@@ -1,9 +1,14 @@
 // @ts-check
-// The files of one upload that are valid only together: a database and its logs, or the parts of a shapefile.
+// The files of one upload that are valid only together: a database and its logs, the parts of a shapefile, or a package.
 
 const LOG_SUFFIX = /(?<=[^/])(-wal|-journal|\.wal)$/;
 const SHAPEFILE_SUFFIX = /(?<=[^/])\.(shx|dbf|SHX|DBF)$/;
-const SQLITE_LOG_MAGIC_NUMBERS = [0x377f0682, 0x377f0683, 0xd9d505f9];
+export const SQLITE_LOG_MAGIC_NUMBERS = [0x377f0682, 0x377f0683, 0xd9d505f9];
+// As in the Go package companions.
+const PACKAGE_SUFFIX = /\.(fcpbundle|fcpxmld|imovielibrary|logicx|band|photoslibrary|cocatalog|lrlibrary|lrcat-data|key|pages|numbers|rtfd|scriv|sparsebundle|xcodeproj|app|git|hg|svn|jj|bzr)$/i;
+
+/** Reports whether a directory called name is one document. */
+export const isPackageName = (/** @type {string} */ name) => PACKAGE_SUFFIX.test(name);
 
 /** Returns the path of the database whose log is at path, or path if it is not a log. */
 export const removeLogSuffix = (/** @type {string} */ path) => path.replace(LOG_SUFFIX, '');

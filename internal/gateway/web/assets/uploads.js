@@ -52,6 +52,19 @@ function chooseReplacement(existing, {namespace, content, signal}, selection) {
   return answer;
 }
 
+/**
+ * Reports whether a dropped package becomes a conflict copy of existing. Otherwise it is skipped.
+ * @param {FileInfo} existing
+ * @param {Selection} selection
+ */
+export function confirmPackageCopy(existing, selection) {
+  const answer = lastPrompt.then(() => selection.choice ?? promptChoice(`${existing.path} already exists`, [
+    createHint('The files of two versions of this document cannot be mixed. To replace it, keep both, and then keep the copy on the Conflicts tab.'),
+  ], ['Keep both', 'Skip']));
+  lastPrompt = answer.catch(() => {});
+  return answer.then((choice) => (choice ?? 'Skip') !== 'Skip');
+}
+
 async function drainQueue() {
   if (activeCount === MAX_CONCURRENT_UPLOADS) return;
   activeCount++;
