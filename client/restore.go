@@ -115,7 +115,7 @@ func (c *Client) planRestoreOf(ctx context.Context, namespace api.Namespace, pas
 		return nil, err
 	}
 	if pastRoot.Kind == api.KindFile {
-		if err := plan.compareCompanions(ctx, pastRoot.Path, target.Path); err != nil {
+		if err := plan.compareCompanions(ctx, pastRoot, currentRoot, target.Path); err != nil {
 			return nil, err
 		}
 	}
@@ -138,9 +138,9 @@ func (p *RestorePlan) addDeletion(current api.FileInfo) {
 	})
 }
 
-// compareCompanions restores the files that are valid only with the file at primaryPath, which was
-// at pastPrimaryPath. A later write-ahead log would corrupt a restored database.
-func (p *RestorePlan) compareCompanions(ctx context.Context, pastPrimaryPath, primaryPath string) error {
+// compareCompanions restores the files that are valid only with the file at primaryPath, which changes
+// from currentPrimary to pastPrimary. A later write-ahead log would corrupt a restored database.
+func (p *RestorePlan) compareCompanions(ctx context.Context, pastPrimary, currentPrimary api.FileInfo, primaryPath string) error {
 	findCompanion := func(companionPath string, seq api.Seq) (api.FileInfo, error) {
 		if api.ValidatePath(companionPath) != nil {
 			return api.FileInfo{}, nil
@@ -149,12 +149,18 @@ func (p *RestorePlan) compareCompanions(ctx context.Context, pastPrimaryPath, pr
 	}
 	for _, name := range companions.ListCompanionNames(path.Base(primaryPath)) {
 		companionPath := path.Join(path.Dir(primaryPath), name)
-		past, pastError := findCompanion(companions.RenameCompanion(name, pastPrimaryPath), p.pastSeq)
+		past, pastError := findCompanion(companions.RenameCompanion(name, pastPrimary.Path), p.pastSeq)
 		current, currentError := findCompanion(companionPath, p.currentSeq)
-		err := errors.Join(pastError, currentError)
-		if err == nil && past.Kind == api.KindFile && current.Kind != api.KindDirectory {
+		if err := errors.Join(pastError, currentError); err != nil {
+			return err
+		}
+		if past.Kind != api.KindFile && current.Kind != api.KindFile {
+			continue
+		}
+		isCompanion, err := companions.ConfirmCompanion(ctx, p.client, p.namespace, name, []api.FileInfo{pastPrimary, currentPrimary}, []api.FileInfo{past, current})
+		if isCompanion && past.Kind == api.KindFile && current.Kind != api.KindDirectory {
 			err = p.compareEntries(past, current, companionPath)
-		} else if err == nil && current.Kind == api.KindFile {
+		} else if isCompanion && current.Kind == api.KindFile {
 			p.addDeletion(current)
 		}
 		if err != nil {

@@ -11,4 +11,10 @@ its log, gets them too. The shard refuses to undelete a database beside a log th
 
 **Tests.** `TestUndeletionOfAFileChangesNoExistingSibling`, `TestUndeletedDatabaseHasItsLog`.
 
-**Not changed.** `--revision`, `--time` and `resolve --keep copy` replace a version on request, and still take along the siblings that have the names of its companions.
+**Second fix.** `--revision`, `--time`, `resolve --keep copy` and the browser still reverted or deleted `travel-journal` by its name. They now read 16 bytes of each version.
+A sibling is a log if it has the magic number of one, or the file has the signature of a database. Other engines use `.wal` too, so beside a binary file that name suffices.
+The tests are `TestReplacementOfATextLeavesSiblingsWithTheNamesOfLogs`, `TestRestoreOfATextLeavesASiblingWithTheNameOfALog` and `TestALogIsConfirmedByEitherHeader`.
+
+**Cost.** Up to four small reads for each such sibling.
+
+**Not changed.** A sibling that has the conflict copy's own name, plus a log's suffix, follows that copy.

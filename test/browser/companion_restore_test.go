@@ -14,7 +14,7 @@ import (
 func (f fixture) testRestoreOfDatabaseWithLog(t *testing.T) {
 	p := f.openProject(t, "Restored catalogs")
 	journalRevision := p.writeRemoteFile("cat.db-journal", 0, "first journal")
-	firstRevision := p.writeRemoteFile("cat.db", 0, "first")
+	firstRevision := p.writeRemoteFile("cat.db", 0, "SQLite format 3\x00first")
 	p.writeRemoteFile("cat.db-journal", journalRevision, "second journal")
 	p.writeRemoteFile("cat.db", firstRevision, "second")
 	p.writeRemoteFile("cat.db-wal", 0, "second log")
@@ -27,5 +27,5 @@ func (f fixture) testRestoreOfDatabaseWithLog(t *testing.T) {
 		require.NoError(t, err)
 		actual[file.Path] = p.readRemoteFile(file.Path)
 	}
-	require.Equal(t, map[string]string{"cat.db": "first", "cat.db-journal": "first journal"}, actual)
+	require.Equal(t, map[string]string{"cat.db": "SQLite format 3\x00first", "cat.db-journal": "first journal"}, actual)
 }

@@ -15,10 +15,10 @@ func (f fixture) testConflictOfDatabaseWithLog(t *testing.T) {
 	p := f.openProject(t, "Catalogs")
 	p.openTab("conflicts")
 	for choice, expected := range map[string]map[string]string{
-		"Keep original": {"cat.db": "original", "cat.db-journal": "original journal"},
+		"Keep original": {"cat.db": "SQLite format 3\x00original", "cat.db-journal": "original journal"},
 		"Keep copy":     {"cat.db": "", "cat.db-wal": "copy log"},
 	} {
-		p.writeRemoteFile(choice+"/cat.db", 0, "original")
+		p.writeRemoteFile(choice+"/cat.db", 0, "SQLite format 3\x00original")
 		p.writeRemoteFile(choice+"/cat.db-journal", 0, "original journal")
 		p.writeRemoteFile(choice+"/copy.db-wal", 0, "copy log")
 		original, err := p.bob.Stat(t.Context(), p.namespace, client.Query{Path: choice + "/cat.db"})

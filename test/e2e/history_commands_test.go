@@ -116,7 +116,7 @@ func (f historyFixture) testRevisionAfterDirectoryRename() {
 
 func (f historyFixture) testRevisionOfRenamedDatabase() {
 	f.writeText("old.db-wal", "first log")
-	revision := f.writeText("old.db", "first")
+	revision := f.writeText("old.db", "SQLite format 3\x00first")
 	f.moveEntry("old.db", "new.db", 0)
 	f.writeText("new.db", "second")
 	f.writeText("new.db-journal", "second log")
