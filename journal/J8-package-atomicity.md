@@ -14,4 +14,8 @@
 
 **Cost.** After a staged save the package and its members have new file IDs. Their earlier history, locks and share links stay with the deleted version. A moved entry is copied once on each receiver.
 
-**Open.** Without hard links, or if a moved entry has ignored files or a concurrent edit, a receiver still renames the files one by one, once all are downloaded and none is open. Assembling the package there means copying all unchanged media for each save.
+**Without hard links** a receiver now stages the unchanged files from their local blocks, and exchanges the package. See `TestPackageIsReplacedWholeWithoutHardLinks` and `TestCrashWhileAPackageIsCopiedCommitsNothing`.
+Each save repeats that copy. With 1,000 files on exFAT through FUSE, on a loaded machine, a save arrived after 10 s, so the limits are 256 files and 256 MiB.
+It applies only to a local disk in Linux: elsewhere an unchanged file may be open undetected, and its later writes would be lost with its inode.
+
+**Open.** Beyond those limits, if such a package has ignored files, or if a moved entry has ignored files or a concurrent edit, a receiver still renames the files one by one, once all are downloaded and none is open.

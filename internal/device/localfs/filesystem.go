@@ -104,6 +104,8 @@ type Traits struct {
 	IsCaseInsensitive  bool
 	LacksExecutableBit bool
 	HasWindowsNames    bool
+	// MayHideOpenFiles is false only for a local disk in Linux. Elsewhere Filesystem.IsOpen misses applications or other machines.
+	MayHideOpenFiles bool
 }
 
 // File is an open regular file.

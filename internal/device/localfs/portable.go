@@ -56,7 +56,7 @@ func openPortableRoot(directory string) (*portableRoot, error) {
 	if err != nil {
 		return nil, err
 	}
-	var traits Traits
+	traits := Traits{MayHideOpenFiles: true}
 	// libfuse gives each spelling its own inode number, so only a listing shows that there is one entry.
 	upperName := strings.ToUpper(names.StateDirectory)
 	if _, err := root.Lstat(upperName); err == nil {

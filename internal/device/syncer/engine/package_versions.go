@@ -14,6 +14,8 @@ type packageVersion struct {
 	states map[*tree.Node]nodeState
 	// downloadCounts is nil unless the version has won a conflict. It then shares no file with the local one.
 	downloadCounts map[*tree.Node]int
+	// isCopied means that a hard link has failed, so the version is staged like a winner.
+	isCopied bool
 }
 
 func (v packageVersion) isWinner() bool { return v.downloadCounts != nil }

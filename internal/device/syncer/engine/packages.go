@@ -58,7 +58,11 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 	if len(crossings) > 0 {
 		delete(d.versions, root) // They are those of the newest version.
 	}
-	version := d.selectPackageVersion(root, d.trees.ListSubtree(tree.Remote, root), false)
+	version := d.selectPackageVersion(root, d.trees.ListSubtree(tree.Remote, root), d.versions[root].isCopied && d.versions[root].isWinner())
+	if version.isCopied = version.isCopied || version.isWinner(); d.hasFailedDownload(version) {
+		version.downloadCounts = nil
+	}
+	d.versions[root] = version
 	if err := cmp.Or(d.stageMembers(ctx, version), d.stageCrossings(ctx, crossings)); err != nil {
 		return err
 	}
@@ -76,11 +80,16 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 		return d.applyCrossings(ctx, crossings, members)
 	}
 	err = d.installPackage(root, version, current)
+	if errors.Is(err, staging.ErrCannotLink) && !version.isCopied && d.canCopyPackage(root, version, current) {
+		version.isCopied, version.downloadCounts = true, map[*tree.Node]int{}
+		d.versions[root] = version
+		return d.downloadPackage(ctx, root, members)
+	}
 	if errors.Is(err, errCannotAssemble) || errors.Is(err, staging.ErrCannotLink) {
 		d.advanceMembers(ctx, members)
 		return nil
 	}
-	for _, member := range members {
+	for _, member := range slices.Concat(members, version.nodes) {
 		delete(d.jobs.staged, member)
 	}
 	return err

@@ -35,10 +35,8 @@ func (r *conflictResolver) stageWinner(ctx context.Context, root *tree.Node, mem
 		}
 	}
 	version := r.downloads.selectPackageVersion(root, members, true)
-	for node, count := range version.downloadCounts {
-		if count >= maxWinnerDownloadCount && r.jobs.running[node] == "" && r.jobs.findStagedPath(node, version.states[node].remote) == "" {
-			return packageVersion{}, nil
-		}
+	if r.downloads.hasFailedDownload(version) {
+		return packageVersion{}, nil
 	}
 	return version, r.downloads.stageMembers(ctx, version)
 }
