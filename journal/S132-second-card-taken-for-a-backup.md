@@ -11,5 +11,5 @@ A save in a held directory ends the hold.
 
 **Test.** `TestNewDataAtAVacatedPathIsUploaded`; `TestEarlierRevisionOfADeletedFileIsHeld` for the other side.
 
-**Cost.** The record grows from 16 to 64 bytes. A file at a vacated path that has the old size or an older mtime is hashed before other work starts.
+**Cost.** The record grows from 16 to 64 bytes. A file at a vacated path is hashed before other work starts.
 A directory from a backup returns if it is empty or has one unknown file.

@@ -21,7 +21,7 @@ func (d *device) requireBlockedPaths(expectedPaths ...string) {
 	require.Equal(d.world.t, status.Blocked, report.State, "pending: %+v", report.Pending)
 }
 
-func TestRepeatedRenderAfterAnEditIsCommitted(t *testing.T) {
+func TestRepeatedRenderAfterAnEditIsCommittedOnceConfirmed(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
 	ana, ben := w.startWithFiles(snapshot{"scene": "r1", "frames/1": "black", "frames/2": "red"})
 	ben.writeFiles(snapshot{"scene": "r2", "frames/2": "green"})
@@ -33,6 +33,8 @@ func TestRepeatedRenderAfterAnEditIsCommitted(t *testing.T) {
 		ana.writeFile("scene", "r3")
 		ana.writeFiles(snapshot{"frames/1": "black", "frames/2": "red"})
 	})
+	ana.requireBlockedPaths("frames/2", "scene")
+	ana.engine.ConfirmDeletions()
 	require.Equal(t, snapshot{"scene": "r3", "frames/1": "black", "frames/2": "red"}, w.requireConvergence())
 }
 
@@ -50,7 +52,7 @@ func TestAmbiguousChangeKeepsBothVersionsUntilAUserDecides(t *testing.T) {
 			copyJob(ben, backupTime)
 			ben.world.runFor(time.Second)
 			ben.writeFile("scene", "r2")
-		}, "job/cut", []string{"job/cut"}},
+		}, "job/cut", []string{"job/cut", "scene"}},
 		"rewrite and deletion": {func(ben *device, backupTime time.Time) {
 			copyJob(ben, backupTime)
 			ben.removeEntry("job/new")

@@ -166,6 +166,7 @@ func (g *changeGuard) rejectHeldChanges() error {
 	defer g.transfers.Monitor.Reset(&g.state.Alarm)
 	g.restoreDeletions()
 	g.queue.requeueDelayed(never)
+	g.keepEditedDocuments()
 	areRewritesHeld := g.countHeldRewrites() > 0
 	if !areRewritesHeld && len(g.state.SuspectedChanges) == 0 {
 		return nil
@@ -173,7 +174,7 @@ func (g *changeGuard) rejectHeldChanges() error {
 	var rewritten []*tree.Node
 	for node := range g.trees.All() {
 		switch {
-		case (!areRewritesHeld || !g.rewrites.IsPending(node)) && (!g.hasSuspectedChange(node) || !isRewritten(node)):
+		case (!areRewritesHeld || !g.rewrites.IsPending(node)) && (!g.hasSuspectedChange(node) || !hasNewData(node)):
 		case node.Local.HasSameData(node.Synced.Content):
 			g.trees.SetSynced(node, node.Synced.WithLocation(node.Local.Location))
 		default:

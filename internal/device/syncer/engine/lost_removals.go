@@ -24,7 +24,7 @@ func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Chang
 		removed = f.trees.ListSubtree(tree.Remote, root)
 	}
 	for _, node := range removed {
-		if err := f.config.Database.RecordVacancy(node.GetPath(tree.Remote), describeVacancy(node, removalTime)); err != nil {
+		if err := f.config.Database.RecordVacancy(node.Remote.Parent.FileID, node.Remote.Name, describeVacancy(node, removalTime)); err != nil {
 			return err
 		}
 	}

@@ -2,12 +2,9 @@ package engine
 
 import (
 	"context"
-	"math"
-	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/names"
-	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -18,8 +15,6 @@ import (
 type copyEvidence struct {
 	// hasRecopiedFile means that one has its synced bytes and a new mtime.
 	hasRecopiedFile bool
-	// startTime is the earliest of those mtimes.
-	startTime int64
 	// oldestUntouchedRevision is 0 if every file was written.
 	oldestUntouchedRevision api.Seq
 }
@@ -34,9 +29,7 @@ func (r *restoreDetector) collectCopyEvidence() map[*tree.Node]copyEvidence {
 			ancestor = ancestor.Local.Parent
 			evidence := directories[ancestor]
 			if node.Local.ModifiedTime > node.Synced.ModifiedTime {
-				if !evidence.hasRecopiedFile || node.Local.ModifiedTime < evidence.startTime {
-					evidence.hasRecopiedFile, evidence.startTime = true, node.Local.ModifiedTime
-				}
+				evidence.hasRecopiedFile = true
 			} else if evidence.oldestUntouchedRevision == 0 || node.Revision < evidence.oldestUntouchedRevision {
 				evidence.oldestUntouchedRevision = node.Revision
 			}
@@ -58,13 +51,15 @@ func isInRecopiedDirectory(directories map[*tree.Node]copyEvidence, node *tree.N
 	return evidence.hasRecopiedFile && (evidence.oldestUntouchedRevision == 0 || evidence.oldestUntouchedRevision > revision)
 }
 
-// findRecopiedReverts returns the files that such a copy may have set to a past revision, if one of them would supersede another device's.
-// Reverts of revisions that were read here are deliberate if they follow an edit, which the copy would have overwritten.
-func (r *restoreDetector) findRecopiedReverts(ctx context.Context) (reverted []*tree.Node, _ error) {
-	directories, firstEditTime := r.collectCopyEvidence(), int64(math.MaxInt64)
-	evidence := directories[r.trees.Root()]
+// findRecopiedEdits returns every edit that was made while the client was stopped, if such a copy may have replaced
+// another device's revision with a past one. The other edits may come from the same backup, or be based on it.
+func (r *restoreDetector) findRecopiedEdits(ctx context.Context) (edited []*tree.Node, _ error) {
+	directories, hasForeignRevert := r.collectCopyEvidence(), false
 	for node := range r.trees.All() {
-		if !evidence.hasRecopiedFile || !isRewritten(node) || r.watchedEdits[node] == node.Fingerprint || !r.predatesTracking(node) {
+		if !directories[r.trees.Root()].hasRecopiedFile || !hasNewData(node) || r.watchedEdits[node] == node.Fingerprint || !r.predatesTracking(node) {
+			continue
+		}
+		if edited = append(edited, node); !isRewritten(node) {
 			continue
 		}
 		switch version, err := r.findRevertedVersion(ctx, node); {
@@ -72,17 +67,12 @@ func (r *restoreDetector) findRecopiedReverts(ctx context.Context) (reverted []*
 			return nil, err
 		case version == nil && names.IsRepositoryCache(node.GetPath(tree.Local)):
 			return nil, nil // git has run, and two checkouts also rewrite files with the same bytes.
-		case version == nil:
-			firstEditTime = min(firstEditTime, node.Local.ModifiedTime)
-		case isInRecopiedDirectory(directories, node, version.revision):
-			reverted = append(reverted, node)
+		case version != nil && isInRecopiedDirectory(directories, node, version.revision):
+			hasForeignRevert = hasForeignRevert || !node.HasFlag(tree.AuthoredHere)
 		}
 	}
-	if !slices.ContainsFunc(reverted, func(node *tree.Node) bool {
-		isDeliberate := firstEditTime <= min(evidence.startTime, node.Local.ModifiedTime) && findDocument(node).Base == readbase.Current
-		return !node.HasFlag(tree.AuthoredHere) && !isDeliberate
-	}) {
+	if !hasForeignRevert {
 		return nil, nil
 	}
-	return reverted, nil
+	return edited, nil
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -32,28 +33,38 @@ func describeVacancy(node *tree.Node, removalTime int64) statedb.Vacancy {
 }
 
 // findVacancy returns the entry that last left the path of the local entry node, by itself or with a moved ancestor.
-func (r *restoreDetector) findVacancy(node *tree.Node) (vacancy statedb.Vacancy, isFound bool) {
-	if parent := node.Local.Parent; parent.Remote != nil {
-		return r.config.Database.FindVacancy(node.Local.GetPath(tree.Remote))
-	} else if vacancy, isFound = r.findVacancy(parent); !isFound {
+func (d *syncedDirectory) findVacancy(node *tree.Node) (vacancy statedb.Vacancy, isFound bool) {
+	parent, name := node.Local.Parent, node.Local.Name
+	if vacancy, isFound = d.config.Database.FindVacancy(parent.FileID, name); isFound || parent.ID == tree.RootID {
+		return vacancy, isFound
+	}
+	if vacancy, isFound = d.findVacancy(parent); !isFound {
 		return vacancy, false
 	}
-	if moved := r.trees.FindByFileID(vacancy.FileID); moved != nil && moved.Remote != nil {
-		location := tree.Location{Parent: moved, Name: node.Local.Name}
-		if child := r.trees.FindChild(tree.Remote, location); child != nil {
+	if moved := d.trees.FindByFileID(vacancy.FileID); moved != nil && moved.Remote != nil {
+		if child := d.trees.FindChild(tree.Remote, tree.Location{Parent: moved, Name: name}); child != nil {
 			return describeVacancy(child, vacancy.RemovalTime), true
 		}
-		if vacancy, isFound = r.config.Database.FindVacancy(location.GetPath(tree.Remote)); isFound {
-			return vacancy, true
-		}
 	}
-	return r.config.Database.FindVacancy(node.GetPath(tree.Local))
+	return d.config.Database.FindVacancy(vacancy.FileID, name)
+}
+
+// isPastVersion reports whether the local file or symlink node has data that the entry which left its path once had.
+func (d *syncedDirectory) isPastVersion(node *tree.Node) bool {
+	vacancy, isVacated := d.findVacancy(node)
+	dataID := getDataID(node.Local.Content)
+	return isVacated && (dataID == vacancy.DataID || d.config.Database.HasSupersededData(vacancy.FileID, dataID))
 }
 
 // mayHaveReturned reports whether holdReturnedEntries needs the hash of the local file node.
 func (r *restoreDetector) mayHaveReturned(node *tree.Node) bool {
-	vacancy, isVacated := r.findVacancy(node)
-	return isVacated && (node.Local.Size == vacancy.Size || node.Local.ModifiedTime < vacancy.ModifiedTime)
+	_, isVacated := r.findVacancy(node)
+	return isVacated
+}
+
+// describeReturnedEntry returns the key and the value of node in statedb.Metadata.ReturnedEntries. Neither a chmod nor a move of an ancestor changes them.
+func describeReturnedEntry(node *tree.Node) (string, localfs.Fingerprint) {
+	return fmt.Sprintf("%d/%s", node.Local.Parent.ID, node.Local.Name), localfs.Fingerprint{Identity: node.Fingerprint.Identity, Stamp: uint64(node.Local.ModifiedTime)}
 }
 
 // holdReturnedEntries blocks the new entries that would undo a deletion or move. With isRestored, there is other evidence
@@ -71,7 +82,8 @@ func (r *restoreDetector) holdReturnedEntries(isRestored, isRecopied bool) {
 			isSuspected = isRecopied || isRestored && r.hasOldEntry(node) || isFound && backupTime < vacancy.RemovalTime && r.isCopiedAfter(node, vacancy.RemovalTime)
 		}
 		if isSuspected && r.hasOnlyPastVersions(node, isRecopied || r.isReturnedEntry(node)) {
-			returned[node.GetPath(tree.Local)] = node.Fingerprint
+			key, fingerprint := describeReturnedEntry(node)
+			returned[key] = fingerprint
 		}
 	}
 	r.state.ReturnedEntries = returned
@@ -92,10 +104,10 @@ func (r *restoreDetector) hasOnlyPastVersions(root *tree.Node, allowsNewerTimes 
 		if node.IsDirectory() {
 			continue
 		}
-		vacancy, isVacated := r.findVacancy(node)
+		vacancy, _ := r.findVacancy(node)
 		content := node.Local.Content
 		isNewer := content.ModifiedTime > vacancy.ModifiedTime && !isRoundedTime(content.ModifiedTime, vacancy.ModifiedTime)
-		hasVersion = isVacated && (getDataID(content) == vacancy.DataID || r.config.Database.IsSupersededVersion(vacancy.FileID, content))
+		hasVersion = r.isPastVersion(node)
 		if !hasVersion || isNewer && !allowsNewerTimes {
 			return false
 		}
@@ -108,8 +120,9 @@ func (d *syncedDirectory) isReturnedEntry(node *tree.Node) bool {
 	if len(d.state.ReturnedEntries) == 0 || node.Local == nil || node.Remote != nil {
 		return false
 	}
-	fingerprint, isHeld := d.state.ReturnedEntries[node.GetPath(tree.Local)]
-	return isHeld && fingerprint == node.Fingerprint
+	key, actual := describeReturnedEntry(node)
+	expected, isHeld := d.state.ReturnedEntries[key]
+	return isHeld && actual == expected
 }
 
 // findReturnedAncestor returns the held directory above the local entry of node, or nil.
@@ -125,13 +138,14 @@ func (d *syncedDirectory) findReturnedAncestor(node *tree.Node) *tree.Node {
 	return nil
 }
 
-// releaseReturnedAncestor ends the hold of a directory when a file is saved in it, or a synced entry is moved into it.
+// releaseReturnedAncestor ends the hold of a directory when new data is saved in it, or a synced entry is moved into it.
 func (d *syncedDirectory) releaseReturnedAncestor(node *tree.Node) {
-	if d.state.IsRestoreCheckPending || !node.NeedsHash() && node.Synced == nil {
+	if d.state.IsRestoreCheckPending || node.Synced == nil && (node.NeedsHash() || node.IsDirectory()) {
 		return
 	}
-	if ancestor := d.findReturnedAncestor(node); ancestor != nil {
-		delete(d.state.ReturnedEntries, ancestor.GetPath(tree.Local))
+	if ancestor := d.findReturnedAncestor(node); ancestor != nil && (node.Synced != nil || !d.isPastVersion(node)) {
+		key, _ := describeReturnedEntry(ancestor)
+		delete(d.state.ReturnedEntries, key)
 		d.queue.cancelDelay(ancestor)
 	}
 }

@@ -16,16 +16,16 @@ var errSuspectedChange = errors.New(`its change here may come from a restored ba
 
 // holdAmbiguousChanges holds the changes that a backup explains as well as deliberate work does. isRecopied means that some are reverts.
 func (r *restoreDetector) holdAmbiguousChanges(ctx context.Context) (isRecopied bool, _ error) {
-	reverted, err := r.findRecopiedReverts(ctx)
+	edited, err := r.findRecopiedEdits(ctx)
 	if err != nil {
 		return false, err
 	}
-	if len(reverted) == 0 {
+	if len(edited) == 0 {
 		deleted, err := r.findSuspectedDeletions(ctx)
 		r.holdSuspectedChanges(deleted)
 		return false, err
 	}
-	r.holdSuspectedChanges(reverted)
+	r.holdSuspectedChanges(edited)
 	for _, deleted := range r.listUnwatchedDeletions() {
 		r.holdSuspectedChanges(deleted)
 	}
@@ -37,7 +37,7 @@ func (d *syncedDirectory) holdSuspectedChanges(nodes []*tree.Node) {
 		if d.state.SuspectedChanges == nil {
 			d.state.SuspectedChanges = map[tree.NodeID]bool{}
 		}
-		if node.IsDeletedLocally() || isRewritten(node) {
+		if node.IsDeletedLocally() || hasNewData(node) {
 			d.state.SuspectedChanges[node.ID] = true
 		}
 	}
@@ -54,11 +54,7 @@ func (d *syncedDirectory) findWaitingMembers() map[*tree.Node]bool {
 		if _, isVisited := isWaiting[node]; isVisited || !d.hasSuspectedChange(node) {
 			continue
 		}
-		members := planner.FindGroup(d.trees, node)
-		if root := findDocument(node); root != node {
-			members = slices.Concat(d.trees.ListSubtree(tree.Local, root), d.trees.ListSubtree(tree.Remote, root))
-		}
-		for _, member := range members {
+		for _, member := range d.listDocumentMembers(node) {
 			isWaiting[member] = !d.hasSuspectedChange(member)
 		}
 	}
@@ -67,8 +63,41 @@ func (d *syncedDirectory) findWaitingMembers() map[*tree.Node]bool {
 
 // trackSuspectedChange ends the hold of node once it replaces no remote data. A later save stays held, because it may be based on the backup.
 func (d *syncedDirectory) trackSuspectedChange(node *tree.Node) {
-	if d.hasSuspectedChange(node) && !node.IsDeletedLocally() && !isRewritten(node) {
+	if d.hasSuspectedChange(node) && !node.IsDeletedLocally() && !hasNewData(node) {
 		delete(d.state.SuspectedChanges, node.ID)
 		d.queue.cancelDelay(node)
+	}
+}
+
+// hasNewData is isRewritten for files and symlinks.
+func hasNewData(node *tree.Node) bool {
+	return node.Local != nil && node.Synced != nil && node.Remote != nil && !node.Local.HasSameData(node.Synced.Content)
+}
+
+// listDocumentMembers returns the package or group of node, or nil.
+func (d *syncedDirectory) listDocumentMembers(node *tree.Node) []*tree.Node {
+	if root := findDocument(node); root != node {
+		return slices.Concat(d.trees.ListSubtree(tree.Local, root), d.trees.ListSubtree(tree.Remote, root))
+	}
+	return planner.FindGroup(d.trees, node)
+}
+
+// keepEditedDocuments precedes a rejection. A package or group that also has new data which is not held becomes a whole conflict copy.
+func (d *syncedDirectory) keepEditedDocuments() {
+	isVisited := map[*tree.Node]bool{}
+	for node := range d.trees.All() {
+		if isVisited[node] || !d.hasSuspectedChange(node) {
+			continue
+		}
+		members := d.listDocumentMembers(node)
+		hasOtherChange := slices.ContainsFunc(members, func(member *tree.Node) bool {
+			return !d.hasSuspectedChange(member) && (isNewEntry(member) || hasNewData(member) || member.IsMoved(tree.Local))
+		})
+		for _, member := range members {
+			if isVisited[member] = true; hasOtherChange && d.hasSuspectedChange(member) && hasNewData(member) {
+				delete(d.state.SuspectedChanges, member.ID)
+				d.handleFailure(member, d.discardBase(member))
+			}
+		}
 	}
 }

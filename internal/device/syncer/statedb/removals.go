@@ -1,7 +1,10 @@
 package statedb
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,15 +24,30 @@ type Vacancy struct {
 	DataID block.Hash
 }
 
-// RecordVacancy stores the vacancy of path.
-func (d *Database) RecordVacancy(path string, vacancy Vacancy) error {
+// RecordVacancy stores the vacancy of name in the directory parentID.
+func (d *Database) RecordVacancy(parentID api.FileID, name string, vacancy Vacancy) error {
 	record, _ := binary.Append(nil, binary.BigEndian, vacancy) // Its size is fixed.
-	return d.store.Set(encodePathKey(vacancyPrefix, path), record, pebble.NoSync)
+	return d.store.Set(encodeVacancyKey(parentID, name), record, pebble.NoSync)
 }
 
-// FindVacancy returns the last vacancy of path.
-func (d *Database) FindVacancy(path string) (vacancy Vacancy, isFound bool) {
-	record, _ := d.readValue(encodePathKey(vacancyPrefix, path))
+// FindVacancy returns the last vacancy of name in the directory parentID.
+func (d *Database) FindVacancy(parentID api.FileID, name string) (vacancy Vacancy, isFound bool) {
+	record, _ := d.readValue(encodeVacancyKey(parentID, name))
 	_, err := binary.Decode(record, binary.BigEndian, &vacancy)
 	return vacancy, err == nil
+}
+
+func encodeVacancyKey(parentID api.FileID, name string) []byte {
+	return encodePathKey(vacancyPrefix, fmt.Sprintf("%d/%s", parentID, name))
+}
+
+// HasSupersededData is IsSupersededVersion for any mtime. dataID is as in Vacancy.
+func (d *Database) HasSupersededData(fileID api.FileID, dataID block.Hash) bool {
+	versions, _ := d.readValue(encodeVersionKey(fileID))
+	for version := range slices.Chunk(versions, versionBytes) {
+		if bytes.HasPrefix(version, dataID[:8]) {
+			return true
+		}
+	}
+	return false
 }
