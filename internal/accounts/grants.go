@@ -35,6 +35,8 @@ type Grant struct {
 	ID            string    `json:"id,omitempty"`
 	RevokerID     string    `json:"revoker_id,omitempty"`
 	StartUnixNano int64     `json:"start_unix_nano,omitempty"`
+	// RetentionID is the value in clustermap.Map.RetainedGrants at the time of the revocation, or 0. Package revocations sets it.
+	RetentionID uint64 `json:"retention_id,omitempty"`
 }
 
 func newEnabledGrant(user *User) Grant {

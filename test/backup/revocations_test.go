@@ -75,9 +75,11 @@ func TestRestoreKeepsTheRevocationsThatAGatewayHasStored(t *testing.T) {
 		require.NoError(t, err)
 		_, err = f.alice.GetNamespace(ctx, transferred)
 		require.NoError(t, err, "the only owner must stay, also in the next history")
-		testcluster.WaitUntil(t, "the gateway has stored the refusal", func() bool {
+		status, err := f.Admin.GetCluster(ctx)
+		require.NoError(t, err)
+		testcluster.WaitUntil(t, "the gateway has repeated its revocations", func() bool {
 			content, _ := os.ReadFile(filepath.Join(f.ListNodes(node.RoleGateway)[0].DataDirectory, "revocations"))
-			return restoreIndex > 0 || strings.Contains(string(content), "retained")
+			return strings.Contains(string(content), status.HistoryID)
 		})
 		require.NoError(t, f.alice.SetMember(ctx, transferred, "eve", api.RoleOwner))
 		if restoreIndex == 1 {

@@ -81,6 +81,9 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 	for _, key := range slices.Sorted(maps.Keys(m.Settings)) {
 		cluster.Settings = append(cluster.Settings, &controlpb.Setting{Key: key, Value: m.Settings[key]})
 	}
+	for _, digest := range slices.Sorted(maps.Keys(m.RetainedGrants)) {
+		cluster.RetainedGrants = append(cluster.RetainedGrants, &controlpb.RetainedGrant{Digest: digest, RetentionId: m.RetainedGrants[digest]})
+	}
 	for _, group := range m.Groups {
 		cluster.Groups = append(cluster.Groups, &controlpb.Group{Voters: group.Voters, PreferredLeader: group.PreferredLeader})
 	}
@@ -98,6 +101,12 @@ func (m *Map) decodeCluster(cluster *controlpb.Cluster) {
 	m.Settings = make(map[string]string, len(cluster.Settings))
 	for _, setting := range cluster.Settings {
 		m.Settings[InternString(setting.Key)] = InternString(setting.Value)
+	}
+	if m.RetainedGrants = nil; len(cluster.RetainedGrants) > 0 {
+		m.RetainedGrants = make(map[uint64]uint64, len(cluster.RetainedGrants))
+	}
+	for _, retained := range cluster.RetainedGrants {
+		m.RetainedGrants[retained.Digest] = retained.RetentionId
 	}
 	m.GCSuspended, _ = strconv.ParseBool(m.Settings[GCSuspended.Key]) // An absent value is false.
 	m.Groups = make([]Group, len(cluster.Groups))

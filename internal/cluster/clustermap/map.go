@@ -65,6 +65,8 @@ type Map struct {
 	Lineage uint64
 	// AncestorLineages are those that a node derives if it missed a forced recovery between a restore of format version 1 and the upgrade.
 	AncestorLineages []uint64
+	// RetainedGrants holds, by digest, the grants whose revocation a history has refused to repeat. Each value is that history's number plus 1.
+	RetainedGrants map[uint64]uint64
 	// GCEpoch starts at 1.
 	GCEpoch uint64
 	// GCEpochTime is the leader's wall time when GCEpoch was assigned.

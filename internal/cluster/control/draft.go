@@ -97,6 +97,8 @@ func (d *draft) applyUpdate(request *controlpb.MapUpdate) error {
 		d.startHistoryAbove(update.NewHistoryId, request.ObservedCounters)
 	case *controlpb.MapUpdate_GroupEpoch:
 		return d.raiseGroupEpoch(update.GroupEpoch)
+	case *controlpb.MapUpdate_RetainedGrantDigest:
+		d.retainGrant(update.RetainedGrantDigest)
 	case *controlpb.MapUpdate_AdvanceGcEpoch:
 		return d.advanceGCEpoch(request.BaseGcEpoch)
 	case *controlpb.MapUpdate_ExpirePins:

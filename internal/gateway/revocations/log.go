@@ -33,6 +33,7 @@ type Control interface {
 	Map() *clustermap.Map
 	Refresh(ctx context.Context) (*clustermap.Map, error)
 	WaitForChange(ctx context.Context, afterVersion uint64) (*clustermap.Map, error)
+	RetainGrant(ctx context.Context, digest uint64) error
 }
 
 // Log holds the revoked grants that one gateway knows.
@@ -49,6 +50,10 @@ type Log struct {
 	flushedVersion observable.Value[uint64]
 	// progress is that of the repetition in the first history of this process.
 	progress observable.Value[progress]
+
+	pendingMutex sync.Mutex
+	// pendingGrants wait for the first map; see insertRetainedGrants.
+	pendingGrants []accounts.Grant
 }
 
 // NewLog loads the file, and subscribes to accountsClient, which must not run yet. The caller must call Run.
@@ -70,6 +75,7 @@ func NewLog(runtime *node.Runtime, control Control, accountsClient *accounts.Cli
 		l.WaitUntilStored(ctx)
 		return rpc.Bytes{}, nil
 	})
+	rpc.HandleUnary(runtime.Server, methodListGrants, l.handleListGrants)
 	return l
 }
 
@@ -78,6 +84,7 @@ func (l *Log) Run(ctx context.Context) error {
 	var repeater sync.WaitGroup
 	defer repeater.Wait()
 	repeater.Go(func() { l.repeatInNewHistories(ctx) })
+	repeater.Go(func() { l.fetchFromPeers(ctx) })
 	return wait.RunOnSignal(ctx, l.flushRequested, func(ctx context.Context) {
 		version, err := l.store.flush()
 		if l.flushedVersion.Store(version); err != nil {
@@ -87,9 +94,6 @@ func (l *Log) Run(ctx context.Context) error {
 		}
 	})
 }
-
-// InsertGrant implements accounts.GrantSet.
-func (l *Log) InsertGrant(grant accounts.Grant) { l.addRecord(record{Revoked: grant}) }
 
 // ContainsGrant implements accounts.GrantSet.
 func (l *Log) ContainsGrant(grant accounts.Grant) bool { return l.store.containsGrant(grant) }
@@ -111,16 +115,14 @@ func (l *Log) WaitUntilStored(ctx context.Context) {
 func (l *Log) AddGrant(ctx context.Context, grant accounts.Grant) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout)
 	defer cancel()
-	added := record{Revoked: grant}
+	added := record{Revoked: setRetentionID(grant, l.control.Map())}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for _, gateway := range l.control.Map().ListNodes(clustermap.RoleGateway) {
-		if gateway.IsUp() && gateway.ID != l.runtime.NodeID {
-			// One gateway's copy suffices for the repetition.
-			calls.Go(func() {
-				_ = l.pool.Call(ctx, gateway.Address, methodAddGrant, rpc.Bytes(encodeRecords([]record{added})), nil)
-			})
-		}
+	for _, gateway := range l.listPeers() {
+		// A gateway that misses the call fetches the grant later.
+		calls.Go(func() {
+			_ = l.pool.Call(ctx, gateway.Address, methodAddGrant, rpc.Bytes(encodeRecords([]record{added})), nil)
+		})
 	}
 	l.addRecord(added)
 	l.WaitUntilStored(ctx)

@@ -43,6 +43,7 @@ func (l *Log) WaitUntilRepeated(ctx context.Context) error {
 // repeatInNewHistories runs until ctx ends. A new history cancels the repetition in the previous one.
 func (l *Log) repeatInNewHistories(ctx context.Context) {
 	for current, err := l.control.WaitForChange(ctx, 0); err == nil; {
+		l.insertRetainedGrants()
 		historyID := current.HistoryID
 		historyContext, cancel := context.WithCancel(ctx)
 		var repetition sync.WaitGroup
@@ -106,12 +107,15 @@ func (l *Log) revokeGrants(ctx context.Context, grants []accounts.Grant, revoke 
 	for _, grant := range grants {
 		calls.Go(func() error {
 			return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error {
-				err := revoke(ctx, grant)
+				if isRetained(grant, l.control.Map()) {
+					return nil
+				}
+				access := grant
+				access.RetentionID = 0
+				err := revoke(ctx, access)
 				if rpc.GetCode(err) == rpc.FailedPrecondition || api.GetCode(err) == api.CodeInvalidState {
 					l.runtime.Logger.Warn("a revocation of an earlier history was not repeated", "grant", grant, "error", err)
-					l.addRecord(record{Retained: grant})
-					l.WaitUntilStored(ctx)
-					return nil
+					return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error { return l.control.RetainGrant(ctx, computeDigest(grant)) })
 				}
 				return err
 			})

@@ -2,10 +2,13 @@ package revocations
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -16,14 +19,14 @@ import (
 // record is one line of the file. It has one of its fields.
 type record struct {
 	Revoked accounts.Grant `json:"revoked,omitzero"`
-	// Retained is a grant that stays in effect, because the repetition of its revocation was refused.
-	Retained accounts.Grant `json:"retained,omitzero"`
 	// RepeatedHistoryID names the history in which all earlier revocations are in effect.
 	RepeatedHistoryID string `json:"repeated_history_id,omitempty"`
 }
 
 // store holds the newest maxCountPerKind revoked grants of each kind, in memory and in the file at path.
 type store struct {
+	// id identifies the sequence of versions, which restarts with the process.
+	id              uint64
 	path            string
 	maxCountPerKind int
 	// appendableCount is the number of records until the next rewrite. Only flush uses it.
@@ -31,7 +34,7 @@ type store struct {
 	appendableCount int
 
 	mutex             sync.Mutex
-	isRevoked         map[accounts.Grant]bool
+	versionByGrant    map[accounts.Grant]uint64
 	grantsByKind      map[accounts.GrantKind][]accounts.Grant // oldest first
 	repeatedHistoryID string
 	unwritten         []record
@@ -41,7 +44,7 @@ type store struct {
 
 // openStore skips damaged lines. The store is usable even with an error.
 func openStore(path string, maxCountPerKind int) (*store, error) {
-	s := &store{path: path, maxCountPerKind: maxCountPerKind, isRevoked: map[accounts.Grant]bool{}, grantsByKind: map[accounts.GrantKind][]accounts.Grant{}}
+	s := &store{id: rand.Uint64(), path: path, maxCountPerKind: maxCountPerKind, versionByGrant: map[accounts.Grant]uint64{}, grantsByKind: map[accounts.GrantKind][]accounts.Grant{}}
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return s, nil
@@ -64,19 +67,16 @@ func (s *store) addRecord(added record) {
 	switch grant := &added.Revoked; {
 	case added.RepeatedHistoryID != "":
 		s.repeatedHistoryID = added.RepeatedHistoryID
-	case added.Retained.Kind != "":
-		delete(s.isRevoked, added.Retained)
-		s.grantsByKind[added.Retained.Kind] = slices.DeleteFunc(s.grantsByKind[added.Retained.Kind], func(stored accounts.Grant) bool { return stored == added.Retained })
-	case s.isRevoked[*grant]:
+	case grant.Kind == "" || s.versionByGrant[*grant] != 0:
 		return
 	default:
 		grant.User, grant.ID = strings.Clone(grant.User), strings.Clone(grant.ID) // They may alias a whole RPC reply.
 		grants := append(s.grantsByKind[grant.Kind], *grant)
 		if len(grants) > s.maxCountPerKind {
-			delete(s.isRevoked, grants[0])
+			delete(s.versionByGrant, grants[0])
 			grants = grants[1:]
 		}
-		s.isRevoked[*grant], s.grantsByKind[grant.Kind] = true, grants
+		s.versionByGrant[*grant], s.grantsByKind[grant.Kind] = s.version+1, grants
 	}
 	s.unwritten = append(s.unwritten, added)
 	s.version++
@@ -85,7 +85,36 @@ func (s *store) addRecord(added record) {
 func (s *store) containsGrant(grant accounts.Grant) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isRevoked[grant]
+	return s.versionByGrant[grant] != 0
+}
+
+func (s *store) hasRoom(kind accounts.GrantKind) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.grantsByKind[kind]) < s.maxCountPerKind
+}
+
+// listGrantsAfter returns the first maxCount grants that were added after cursor. It omits sessions, which are many and expire.
+func (s *store) listGrantsAfter(cursor grantCursor, maxCount int) grantPage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cursor.StoreID != s.id {
+		cursor.Version = 0
+	}
+	page := grantPage{Next: grantCursor{s.id, s.version}}
+	for kind, grants := range s.grantsByKind {
+		if kind != accounts.GrantSession {
+			start := sort.Search(len(grants), func(index int) bool { return s.versionByGrant[grants[index]] > cursor.Version })
+			page.Grants = append(page.Grants, grants[start:min(len(grants), start+maxCount)]...)
+		}
+	}
+	slices.SortFunc(page.Grants, func(left, right accounts.Grant) int {
+		return cmp.Compare(s.versionByGrant[left], s.versionByGrant[right])
+	})
+	if len(page.Grants) >= maxCount {
+		page.Grants, page.Next.Version = page.Grants[:maxCount], s.versionByGrant[page.Grants[maxCount-1]]
+	}
+	return page
 }
 
 func (s *store) getVersion() uint64 {

@@ -30,18 +30,19 @@ type Cluster struct {
 	// clustermap.Secret. A released field keeps its name.
 	UploadTokenKey []byte `protobuf:"bytes,5,opt,name=upload_token_key,json=uploadTokenKey,proto3" json:"upload_token_key,omitempty"`
 	// Ordered by key. A map field would have no deterministic encoding.
-	Settings             []*Setting `protobuf:"bytes,6,rep,name=settings,proto3" json:"settings,omitempty"`
-	Groups               []*Group   `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
-	ExpectedStorageNodes uint32     `protobuf:"varint,8,opt,name=expected_storage_nodes,json=expectedStorageNodes,proto3" json:"expected_storage_nodes,omitempty"`
-	PartitionCount       uint32     `protobuf:"varint,9,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	RecoveryEpoch        uint64     `protobuf:"varint,10,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	Losses               *Losses    `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`
-	PartitionsPerCopyset uint32     `protobuf:"varint,40,opt,name=partitions_per_copyset,json=partitionsPerCopyset,proto3" json:"partitions_per_copyset,omitempty"`
-	PinExpiryCount       uint64     `protobuf:"varint,41,opt,name=pin_expiry_count,json=pinExpiryCount,proto3" json:"pin_expiry_count,omitempty"`
-	Lineage              uint64     `protobuf:"fixed64,60,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	GroupEpochs          []uint64   `protobuf:"varint,61,rep,packed,name=group_epochs,json=groupEpochs,proto3" json:"group_epochs,omitempty"`
-	HistoryUnixMs        int64      `protobuf:"varint,62,opt,name=history_unix_ms,json=historyUnixMs,proto3" json:"history_unix_ms,omitempty"`
-	AncestorLineages     []uint64   `protobuf:"fixed64,63,rep,packed,name=ancestor_lineages,json=ancestorLineages,proto3" json:"ancestor_lineages,omitempty"` // Added in version 3.
+	Settings             []*Setting       `protobuf:"bytes,6,rep,name=settings,proto3" json:"settings,omitempty"`
+	Groups               []*Group         `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
+	ExpectedStorageNodes uint32           `protobuf:"varint,8,opt,name=expected_storage_nodes,json=expectedStorageNodes,proto3" json:"expected_storage_nodes,omitempty"`
+	PartitionCount       uint32           `protobuf:"varint,9,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	RecoveryEpoch        uint64           `protobuf:"varint,10,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	Losses               *Losses          `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`
+	PartitionsPerCopyset uint32           `protobuf:"varint,40,opt,name=partitions_per_copyset,json=partitionsPerCopyset,proto3" json:"partitions_per_copyset,omitempty"`
+	PinExpiryCount       uint64           `protobuf:"varint,41,opt,name=pin_expiry_count,json=pinExpiryCount,proto3" json:"pin_expiry_count,omitempty"`
+	Lineage              uint64           `protobuf:"fixed64,60,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	GroupEpochs          []uint64         `protobuf:"varint,61,rep,packed,name=group_epochs,json=groupEpochs,proto3" json:"group_epochs,omitempty"`
+	HistoryUnixMs        int64            `protobuf:"varint,62,opt,name=history_unix_ms,json=historyUnixMs,proto3" json:"history_unix_ms,omitempty"`
+	AncestorLineages     []uint64         `protobuf:"fixed64,63,rep,packed,name=ancestor_lineages,json=ancestorLineages,proto3" json:"ancestor_lineages,omitempty"` // Added in version 3.
+	RetainedGrants       []*RetainedGrant `protobuf:"bytes,64,rep,name=retained_grants,json=retainedGrants,proto3" json:"retained_grants,omitempty"`                // Added in version 3. Ordered by digest.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -195,6 +196,66 @@ func (x *Cluster) GetAncestorLineages() []uint64 {
 	return nil
 }
 
+func (x *Cluster) GetRetainedGrants() []*RetainedGrant {
+	if x != nil {
+		return x.RetainedGrants
+	}
+	return nil
+}
+
+// An element of clustermap.Map.RetainedGrants.
+type RetainedGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	RetentionId   uint64                 `protobuf:"varint,2,opt,name=retention_id,json=retentionId,proto3" json:"retention_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedGrant) Reset() {
+	*x = RetainedGrant{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedGrant) ProtoMessage() {}
+
+func (x *RetainedGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedGrant.ProtoReflect.Descriptor instead.
+func (*RetainedGrant) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RetainedGrant) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *RetainedGrant) GetRetentionId() uint64 {
+	if x != nil {
+		return x.RetentionId
+	}
+	return 0
+}
+
 // control.Losses documents the fields. The two lists have equal lengths.
 type Losses struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +269,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +281,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +294,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Losses) GetSummary() *LossSummary {
@@ -278,7 +339,7 @@ type LossSummary struct {
 
 func (x *LossSummary) Reset() {
 	*x = LossSummary{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +351,7 @@ func (x *LossSummary) String() string {
 func (*LossSummary) ProtoMessage() {}
 
 func (x *LossSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +364,7 @@ func (x *LossSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossSummary.ProtoReflect.Descriptor instead.
 func (*LossSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LossSummary) GetBlockCount() uint64 {
@@ -344,7 +405,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +417,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +430,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Setting) GetKey() string {
@@ -396,7 +457,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +469,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +482,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Group) GetVoters() []string {
@@ -465,7 +526,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +538,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +551,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetChangedAt() uint64 {
@@ -651,7 +712,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +724,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +737,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Partition) GetChangedAt() uint64 {
@@ -812,7 +873,7 @@ type MapDelta struct {
 
 func (x *MapDelta) Reset() {
 	*x = MapDelta{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +885,7 @@ func (x *MapDelta) String() string {
 func (*MapDelta) ProtoMessage() {}
 
 func (x *MapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +898,7 @@ func (x *MapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
 func (*MapDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MapDelta) GetBaseVersion() uint64 {
@@ -890,7 +951,7 @@ type DeltaFragment struct {
 
 func (x *DeltaFragment) Reset() {
 	*x = DeltaFragment{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +963,7 @@ func (x *DeltaFragment) String() string {
 func (*DeltaFragment) ProtoMessage() {}
 
 func (x *DeltaFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +976,7 @@ func (x *DeltaFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaFragment.ProtoReflect.Descriptor instead.
 func (*DeltaFragment) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeltaFragment) GetDeltaId() uint64 {
@@ -968,7 +1029,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1041,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1054,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *User) GetChangedAt() uint64 {
@@ -1077,7 +1138,7 @@ type OIDCIdentity struct {
 
 func (x *OIDCIdentity) Reset() {
 	*x = OIDCIdentity{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1150,7 @@ func (x *OIDCIdentity) String() string {
 func (*OIDCIdentity) ProtoMessage() {}
 
 func (x *OIDCIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1163,7 @@ func (x *OIDCIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OIDCIdentity.ProtoReflect.Descriptor instead.
 func (*OIDCIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OIDCIdentity) GetIssuer() string {
@@ -1137,7 +1198,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1210,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1223,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Device) GetChangedAt() uint64 {
@@ -1239,7 +1300,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1312,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1325,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Invitation) GetUser() string {
@@ -1337,7 +1398,7 @@ type ShareLink struct {
 
 func (x *ShareLink) Reset() {
 	*x = ShareLink{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1410,7 @@ func (x *ShareLink) String() string {
 func (*ShareLink) ProtoMessage() {}
 
 func (x *ShareLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1423,7 @@ func (x *ShareLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareLink.ProtoReflect.Descriptor instead.
 func (*ShareLink) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShareLink) GetNamespace() uint64 {
@@ -1437,7 +1498,7 @@ type ShareLinkList struct {
 
 func (x *ShareLinkList) Reset() {
 	*x = ShareLinkList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1510,7 @@ func (x *ShareLinkList) String() string {
 func (*ShareLinkList) ProtoMessage() {}
 
 func (x *ShareLinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1523,7 @@ func (x *ShareLinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareLinkList.ProtoReflect.Descriptor instead.
 func (*ShareLinkList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShareLinkList) GetLinks() []*ShareLink {
@@ -1483,7 +1544,7 @@ type AccountChange struct {
 
 func (x *AccountChange) Reset() {
 	*x = AccountChange{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1556,7 @@ func (x *AccountChange) String() string {
 func (*AccountChange) ProtoMessage() {}
 
 func (x *AccountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1569,7 @@ func (x *AccountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange.ProtoReflect.Descriptor instead.
 func (*AccountChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountChange) GetUser() *User {
@@ -1540,7 +1601,7 @@ type AccountDelta struct {
 
 func (x *AccountDelta) Reset() {
 	*x = AccountDelta{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1613,7 @@ func (x *AccountDelta) String() string {
 func (*AccountDelta) ProtoMessage() {}
 
 func (x *AccountDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1626,7 @@ func (x *AccountDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountDelta.ProtoReflect.Descriptor instead.
 func (*AccountDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccountDelta) GetBaseVersion() uint64 {
@@ -1618,7 +1679,7 @@ type UserUpdate struct {
 
 func (x *UserUpdate) Reset() {
 	*x = UserUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1691,7 @@ func (x *UserUpdate) String() string {
 func (*UserUpdate) ProtoMessage() {}
 
 func (x *UserUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1704,7 @@ func (x *UserUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserUpdate.ProtoReflect.Descriptor instead.
 func (*UserUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UserUpdate) GetName() string {
@@ -1706,7 +1767,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1779,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1792,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditEvent) GetSeq() uint64 {
@@ -1837,7 +1898,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1910,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1923,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Command) GetRequestId() string {
@@ -2040,7 +2101,7 @@ type NamespaceReservation struct {
 
 func (x *NamespaceReservation) Reset() {
 	*x = NamespaceReservation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2113,7 @@ func (x *NamespaceReservation) String() string {
 func (*NamespaceReservation) ProtoMessage() {}
 
 func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2126,7 @@ func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReservation.ProtoReflect.Descriptor instead.
 func (*NamespaceReservation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamespaceReservation) GetUser() string {
@@ -2108,7 +2169,7 @@ type DailyUsage struct {
 
 func (x *DailyUsage) Reset() {
 	*x = DailyUsage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2181,7 @@ func (x *DailyUsage) String() string {
 func (*DailyUsage) ProtoMessage() {}
 
 func (x *DailyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2194,7 @@ func (x *DailyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyUsage.ProtoReflect.Descriptor instead.
 func (*DailyUsage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DailyUsage) GetDay() int64 {
@@ -2169,7 +2230,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2242,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2255,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Receipt) GetUnixMs() int64 {
@@ -2240,7 +2301,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2313,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2326,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 // Position is the state that a node has cached.
@@ -2283,7 +2344,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2356,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2369,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Position) GetHistoryId() string {
@@ -2349,7 +2410,7 @@ type AccountConfirmation struct {
 
 func (x *AccountConfirmation) Reset() {
 	*x = AccountConfirmation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2422,7 @@ func (x *AccountConfirmation) String() string {
 func (*AccountConfirmation) ProtoMessage() {}
 
 func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2435,7 @@ func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountConfirmation.ProtoReflect.Descriptor instead.
 func (*AccountConfirmation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AccountConfirmation) GetNodeId() string {
@@ -2400,7 +2461,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2473,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2486,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Changes) GetHistoryId() string {
@@ -2500,7 +2561,7 @@ type NodeStats struct {
 
 func (x *NodeStats) Reset() {
 	*x = NodeStats{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2573,7 @@ func (x *NodeStats) String() string {
 func (*NodeStats) ProtoMessage() {}
 
 func (x *NodeStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2586,7 @@ func (x *NodeStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStats.ProtoReflect.Descriptor instead.
 func (*NodeStats) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStats) GetUsedBytes() uint64 {
@@ -2676,7 +2737,7 @@ type DiskState struct {
 
 func (x *DiskState) Reset() {
 	*x = DiskState{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2749,7 @@ func (x *DiskState) String() string {
 func (*DiskState) ProtoMessage() {}
 
 func (x *DiskState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2762,7 @@ func (x *DiskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskState.ProtoReflect.Descriptor instead.
 func (*DiskState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DiskState) GetId() uint64 {
@@ -2735,7 +2796,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2808,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2821,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProbeRequest) GetNodeId() string {
@@ -2780,7 +2841,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2853,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2866,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProbeResult) GetFailure() string {
@@ -2826,7 +2887,7 @@ type VerifiedPartition struct {
 
 func (x *VerifiedPartition) Reset() {
 	*x = VerifiedPartition{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2899,7 @@ func (x *VerifiedPartition) String() string {
 func (*VerifiedPartition) ProtoMessage() {}
 
 func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2912,7 @@ func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedPartition.ProtoReflect.Descriptor instead.
 func (*VerifiedPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerifiedPartition) GetPartition() uint32 {
@@ -2882,7 +2943,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2955,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2968,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PartitionReport) GetPartition() uint32 {
@@ -2949,7 +3010,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3022,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3035,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportBatch) GetNodeId() string {
@@ -3009,7 +3070,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3082,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3095,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -3072,7 +3133,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3145,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3158,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeReport) GetStats() *NodeStats {
@@ -3141,7 +3202,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3214,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3227,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeReports) GetByNode() map[string]*NodeReport {
@@ -3207,6 +3268,7 @@ type MapUpdate struct {
 	//	*MapUpdate_ImportNodeId
 	//	*MapUpdate_ExpirePins
 	//	*MapUpdate_GroupEpoch
+	//	*MapUpdate_RetainedGrantDigest
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
 	// Accompanies advance_gc_epoch, which has no effect at another epoch.
 	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
@@ -3220,7 +3282,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3294,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3307,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MapUpdate) GetUpdate() isMapUpdate_Update {
@@ -3363,6 +3425,15 @@ func (x *MapUpdate) GetGroupEpoch() *GroupEpoch {
 	return nil
 }
 
+func (x *MapUpdate) GetRetainedGrantDigest() uint64 {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_RetainedGrantDigest); ok {
+			return x.RetainedGrantDigest
+		}
+	}
+	return 0
+}
+
 func (x *MapUpdate) GetBaseGcEpoch() uint64 {
 	if x != nil {
 		return x.BaseGcEpoch
@@ -3436,6 +3507,10 @@ type MapUpdate_GroupEpoch struct {
 	GroupEpoch *GroupEpoch `protobuf:"bytes,60,opt,name=group_epoch,json=groupEpoch,proto3,oneof"`
 }
 
+type MapUpdate_RetainedGrantDigest struct {
+	RetainedGrantDigest uint64 `protobuf:"fixed64,62,opt,name=retained_grant_digest,json=retainedGrantDigest,proto3,oneof"`
+}
+
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
 
 func (*MapUpdate_Drain) isMapUpdate_Update() {}
@@ -3460,6 +3535,8 @@ func (*MapUpdate_ExpirePins) isMapUpdate_Update() {}
 
 func (*MapUpdate_GroupEpoch) isMapUpdate_Update() {}
 
+func (*MapUpdate_RetainedGrantDigest) isMapUpdate_Update() {}
+
 type PartitionList struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Partitions []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
@@ -3471,7 +3548,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3560,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3573,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PartitionList) GetPartitions() []uint32 {
@@ -3525,7 +3602,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3614,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3627,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LossReport) GetSummary() *LossSummary {
@@ -3584,7 +3661,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3673,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3686,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -3629,7 +3706,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3718,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3731,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -3683,7 +3760,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3772,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3785,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -3742,7 +3819,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3831,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3844,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -3794,7 +3871,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3883,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3896,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -3858,7 +3935,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +3947,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3960,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -3986,7 +4063,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4075,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4088,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -4090,7 +4167,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4179,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4192,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -4156,7 +4233,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4168,7 +4245,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4181,7 +4258,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -4202,7 +4279,7 @@ var File_internal_cluster_control_controlpb_control_proto protoreflect.FileDescr
 
 const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xc4\x05\n" +
+	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\x8d\x06\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -4223,7 +4300,11 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\alineage\x18< \x01(\x06R\alineage\x12!\n" +
 	"\fgroup_epochs\x18= \x03(\x04R\vgroupEpochs\x12&\n" +
 	"\x0fhistory_unix_ms\x18> \x01(\x03R\rhistoryUnixMs\x12+\n" +
-	"\x11ancestor_lineages\x18? \x03(\x06R\x10ancestorLineages\"\xb4\x01\n" +
+	"\x11ancestor_lineages\x18? \x03(\x06R\x10ancestorLineages\x12G\n" +
+	"\x0fretained_grants\x18@ \x03(\v2\x1e.tessera.control.RetainedGrantR\x0eretainedGrants\"J\n" +
+	"\rRetainedGrant\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
+	"\fretention_id\x18\x02 \x01(\x04R\vretentionId\"\xb4\x01\n" +
 	"\x06Losses\x126\n" +
 	"\asummary\x18\x01 \x01(\v2\x1c.tessera.control.LossSummaryR\asummary\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
@@ -4523,7 +4604,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xf6\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xac\a\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -4539,7 +4620,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\vexpire_pins\x18\f \x01(\v2\x16.tessera.control.EmptyH\x00R\n" +
 	"expirePins\x12>\n" +
 	"\vgroup_epoch\x18< \x01(\v2\x1b.tessera.control.GroupEpochH\x00R\n" +
-	"groupEpoch\x12\"\n" +
+	"groupEpoch\x124\n" +
+	"\x15retained_grant_digest\x18> \x01(\x06H\x00R\x13retainedGrantDigest\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
@@ -4628,128 +4710,130 @@ func file_internal_cluster_control_controlpb_control_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),              // 0: tessera.control.Cluster
-	(*Losses)(nil),               // 1: tessera.control.Losses
-	(*LossSummary)(nil),          // 2: tessera.control.LossSummary
-	(*Setting)(nil),              // 3: tessera.control.Setting
-	(*Group)(nil),                // 4: tessera.control.Group
-	(*Node)(nil),                 // 5: tessera.control.Node
-	(*Partition)(nil),            // 6: tessera.control.Partition
-	(*MapDelta)(nil),             // 7: tessera.control.MapDelta
-	(*DeltaFragment)(nil),        // 8: tessera.control.DeltaFragment
-	(*User)(nil),                 // 9: tessera.control.User
-	(*OIDCIdentity)(nil),         // 10: tessera.control.OIDCIdentity
-	(*Device)(nil),               // 11: tessera.control.Device
-	(*Invitation)(nil),           // 12: tessera.control.Invitation
-	(*ShareLink)(nil),            // 13: tessera.control.ShareLink
-	(*ShareLinkList)(nil),        // 14: tessera.control.ShareLinkList
-	(*AccountChange)(nil),        // 15: tessera.control.AccountChange
-	(*AccountDelta)(nil),         // 16: tessera.control.AccountDelta
-	(*UserUpdate)(nil),           // 17: tessera.control.UserUpdate
-	(*AuditEvent)(nil),           // 18: tessera.control.AuditEvent
-	(*Command)(nil),              // 19: tessera.control.Command
-	(*NamespaceReservation)(nil), // 20: tessera.control.NamespaceReservation
-	(*DailyUsage)(nil),           // 21: tessera.control.DailyUsage
-	(*Receipt)(nil),              // 22: tessera.control.Receipt
-	(*Empty)(nil),                // 23: tessera.control.Empty
-	(*Position)(nil),             // 24: tessera.control.Position
-	(*AccountConfirmation)(nil),  // 25: tessera.control.AccountConfirmation
-	(*Changes)(nil),              // 26: tessera.control.Changes
-	(*NodeStats)(nil),            // 27: tessera.control.NodeStats
-	(*DiskState)(nil),            // 28: tessera.control.DiskState
-	(*ProbeRequest)(nil),         // 29: tessera.control.ProbeRequest
-	(*ProbeResult)(nil),          // 30: tessera.control.ProbeResult
-	(*VerifiedPartition)(nil),    // 31: tessera.control.VerifiedPartition
-	(*PartitionReport)(nil),      // 32: tessera.control.PartitionReport
-	(*ReportBatch)(nil),          // 33: tessera.control.ReportBatch
-	(*Heartbeat)(nil),            // 34: tessera.control.Heartbeat
-	(*NodeReport)(nil),           // 35: tessera.control.NodeReport
-	(*NodeReports)(nil),          // 36: tessera.control.NodeReports
-	(*MapUpdate)(nil),            // 37: tessera.control.MapUpdate
-	(*PartitionList)(nil),        // 38: tessera.control.PartitionList
-	(*LossReport)(nil),           // 39: tessera.control.LossReport
-	(*SettingsUpdate)(nil),       // 40: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),          // 41: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),         // 42: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),           // 43: tessera.control.AuditQuery
-	(*AuditPage)(nil),            // 44: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),        // 45: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),           // 46: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil),  // 47: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),   // 48: tessera.control.ForceRecoverResult
-	nil,                          // 49: tessera.control.NodeStats.SlowNodesEntry
-	nil,                          // 50: tessera.control.NodeReports.ByNodeEntry
-	nil,                          // 51: tessera.control.SettingsUpdate.ValuesEntry
-	nil,                          // 52: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	(*Job)(nil),                  // 53: tessera.control.Job
-	(*GroupEpoch)(nil),           // 54: tessera.control.GroupEpoch
-	(*HistoryCounters)(nil),      // 55: tessera.control.HistoryCounters
+	(*RetainedGrant)(nil),        // 1: tessera.control.RetainedGrant
+	(*Losses)(nil),               // 2: tessera.control.Losses
+	(*LossSummary)(nil),          // 3: tessera.control.LossSummary
+	(*Setting)(nil),              // 4: tessera.control.Setting
+	(*Group)(nil),                // 5: tessera.control.Group
+	(*Node)(nil),                 // 6: tessera.control.Node
+	(*Partition)(nil),            // 7: tessera.control.Partition
+	(*MapDelta)(nil),             // 8: tessera.control.MapDelta
+	(*DeltaFragment)(nil),        // 9: tessera.control.DeltaFragment
+	(*User)(nil),                 // 10: tessera.control.User
+	(*OIDCIdentity)(nil),         // 11: tessera.control.OIDCIdentity
+	(*Device)(nil),               // 12: tessera.control.Device
+	(*Invitation)(nil),           // 13: tessera.control.Invitation
+	(*ShareLink)(nil),            // 14: tessera.control.ShareLink
+	(*ShareLinkList)(nil),        // 15: tessera.control.ShareLinkList
+	(*AccountChange)(nil),        // 16: tessera.control.AccountChange
+	(*AccountDelta)(nil),         // 17: tessera.control.AccountDelta
+	(*UserUpdate)(nil),           // 18: tessera.control.UserUpdate
+	(*AuditEvent)(nil),           // 19: tessera.control.AuditEvent
+	(*Command)(nil),              // 20: tessera.control.Command
+	(*NamespaceReservation)(nil), // 21: tessera.control.NamespaceReservation
+	(*DailyUsage)(nil),           // 22: tessera.control.DailyUsage
+	(*Receipt)(nil),              // 23: tessera.control.Receipt
+	(*Empty)(nil),                // 24: tessera.control.Empty
+	(*Position)(nil),             // 25: tessera.control.Position
+	(*AccountConfirmation)(nil),  // 26: tessera.control.AccountConfirmation
+	(*Changes)(nil),              // 27: tessera.control.Changes
+	(*NodeStats)(nil),            // 28: tessera.control.NodeStats
+	(*DiskState)(nil),            // 29: tessera.control.DiskState
+	(*ProbeRequest)(nil),         // 30: tessera.control.ProbeRequest
+	(*ProbeResult)(nil),          // 31: tessera.control.ProbeResult
+	(*VerifiedPartition)(nil),    // 32: tessera.control.VerifiedPartition
+	(*PartitionReport)(nil),      // 33: tessera.control.PartitionReport
+	(*ReportBatch)(nil),          // 34: tessera.control.ReportBatch
+	(*Heartbeat)(nil),            // 35: tessera.control.Heartbeat
+	(*NodeReport)(nil),           // 36: tessera.control.NodeReport
+	(*NodeReports)(nil),          // 37: tessera.control.NodeReports
+	(*MapUpdate)(nil),            // 38: tessera.control.MapUpdate
+	(*PartitionList)(nil),        // 39: tessera.control.PartitionList
+	(*LossReport)(nil),           // 40: tessera.control.LossReport
+	(*SettingsUpdate)(nil),       // 41: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),          // 42: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),         // 43: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),           // 44: tessera.control.AuditQuery
+	(*AuditPage)(nil),            // 45: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),        // 46: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),           // 47: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil),  // 48: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),   // 49: tessera.control.ForceRecoverResult
+	nil,                          // 50: tessera.control.NodeStats.SlowNodesEntry
+	nil,                          // 51: tessera.control.NodeReports.ByNodeEntry
+	nil,                          // 52: tessera.control.SettingsUpdate.ValuesEntry
+	nil,                          // 53: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	(*Job)(nil),                  // 54: tessera.control.Job
+	(*GroupEpoch)(nil),           // 55: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 56: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
-	3,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
-	4,  // 1: tessera.control.Cluster.groups:type_name -> tessera.control.Group
-	1,  // 2: tessera.control.Cluster.losses:type_name -> tessera.control.Losses
-	2,  // 3: tessera.control.Losses.summary:type_name -> tessera.control.LossSummary
-	0,  // 4: tessera.control.MapDelta.cluster:type_name -> tessera.control.Cluster
-	5,  // 5: tessera.control.MapDelta.nodes:type_name -> tessera.control.Node
-	6,  // 6: tessera.control.MapDelta.partitions:type_name -> tessera.control.Partition
-	10, // 7: tessera.control.User.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	13, // 8: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
-	9,  // 9: tessera.control.AccountChange.user:type_name -> tessera.control.User
-	11, // 10: tessera.control.AccountChange.device:type_name -> tessera.control.Device
-	15, // 11: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
-	7,  // 12: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
-	9,  // 13: tessera.control.Command.create_user:type_name -> tessera.control.User
-	17, // 14: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
-	11, // 15: tessera.control.Command.create_device:type_name -> tessera.control.Device
-	11, // 16: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
-	12, // 17: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
-	13, // 18: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
-	13, // 19: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
-	18, // 20: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
-	18, // 21: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
-	10, // 22: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	13, // 23: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
-	20, // 24: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
-	8,  // 25: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	53, // 26: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	53, // 27: tessera.control.Command.update_job:type_name -> tessera.control.Job
-	13, // 28: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
-	7,  // 29: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	16, // 30: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	28, // 31: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	49, // 32: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
-	32, // 33: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	5,  // 34: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	24, // 35: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	27, // 36: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	27, // 37: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	50, // 38: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	40, // 39: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	41, // 40: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	42, // 41: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	23, // 42: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	33, // 43: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	38, // 44: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	39, // 45: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
-	31, // 46: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
-	23, // 47: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	54, // 48: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
-	55, // 49: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	18, // 50: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	2,  // 51: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	51, // 52: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	18, // 53: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	45, // 54: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	52, // 55: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	35, // 56: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	4,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
+	5,  // 1: tessera.control.Cluster.groups:type_name -> tessera.control.Group
+	2,  // 2: tessera.control.Cluster.losses:type_name -> tessera.control.Losses
+	1,  // 3: tessera.control.Cluster.retained_grants:type_name -> tessera.control.RetainedGrant
+	3,  // 4: tessera.control.Losses.summary:type_name -> tessera.control.LossSummary
+	0,  // 5: tessera.control.MapDelta.cluster:type_name -> tessera.control.Cluster
+	6,  // 6: tessera.control.MapDelta.nodes:type_name -> tessera.control.Node
+	7,  // 7: tessera.control.MapDelta.partitions:type_name -> tessera.control.Partition
+	11, // 8: tessera.control.User.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	14, // 9: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
+	10, // 10: tessera.control.AccountChange.user:type_name -> tessera.control.User
+	12, // 11: tessera.control.AccountChange.device:type_name -> tessera.control.Device
+	16, // 12: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
+	8,  // 13: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
+	10, // 14: tessera.control.Command.create_user:type_name -> tessera.control.User
+	18, // 15: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
+	12, // 16: tessera.control.Command.create_device:type_name -> tessera.control.Device
+	12, // 17: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
+	13, // 18: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
+	14, // 19: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
+	14, // 20: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
+	19, // 21: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
+	19, // 22: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
+	11, // 23: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	14, // 24: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
+	21, // 25: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
+	9,  // 26: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
+	54, // 27: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	54, // 28: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	14, // 29: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
+	8,  // 30: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	17, // 31: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	29, // 32: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
+	50, // 33: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	33, // 34: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	6,  // 35: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	25, // 36: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	28, // 37: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	28, // 38: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	51, // 39: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	41, // 40: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	42, // 41: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	43, // 42: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	24, // 43: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	34, // 44: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	39, // 45: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	40, // 46: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	32, // 47: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
+	24, // 48: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
+	55, // 49: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	56, // 50: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	19, // 51: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	3,  // 52: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	52, // 53: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	19, // 54: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	46, // 55: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	53, // 56: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	36, // 57: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -4759,9 +4843,9 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 	}
 	file_internal_cluster_control_controlpb_job_proto_init()
 	file_internal_cluster_control_controlpb_recovery_proto_init()
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[37].OneofWrappers = []any{
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[38].OneofWrappers = []any{
 		(*MapUpdate_Settings)(nil),
 		(*MapUpdate_Drain)(nil),
 		(*MapUpdate_Remove)(nil),
@@ -4774,15 +4858,16 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_ImportNodeId)(nil),
 		(*MapUpdate_ExpirePins)(nil),
 		(*MapUpdate_GroupEpoch)(nil),
+		(*MapUpdate_RetainedGrantDigest)(nil),
 	}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_control_proto_rawDesc), len(file_internal_cluster_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
