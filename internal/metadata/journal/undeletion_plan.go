@@ -100,7 +100,7 @@ func (p *undeletionPlanner) planRoot(root *entry, followsParent bool) *refusal {
 	return nil
 }
 
-// planCompanions returns the files that were valid only with root and that are deleted or whose names are free. It leaves all others as they are.
+// planCompanions returns the files that were valid only with root and that are no longer beside it. It leaves all others as they are.
 func (p *undeletionPlanner) planCompanions(root *entry) (sources []*entry) {
 	rootDestination := p.destinationByID[root.FileId]
 	for _, name := range companions.ListCompanionNames(root.Name) {
@@ -110,7 +110,7 @@ func (p *undeletionPlanner) planCompanions(root *entry) (sources []*entry) {
 		}
 		destination := &undeletionDestination{path: path.Join(path.Dir(rootDestination.path), source.Name), isInFormerParent: rootDestination.isInFormerParent}
 		destination.occupant = p.current.findByPath(rootEntry, destination.path)
-		if destination.occupant == nil || p.current.findByID(source.FileId) == nil {
+		if destination.occupant == nil || destination.occupant.FileId != source.FileId {
 			p.planOperation(source, destination)
 			sources = append(sources, source)
 		}
