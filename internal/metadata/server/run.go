@@ -40,6 +40,7 @@ type server struct {
 // Run serves the groups assigned to this node until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
 	s := &server{runtime: runtime, controlService: control.NewService(runtime), controlClient: control.NewClient(runtime)}
+	runtime.Peers.SetRegistry(s.controlClient.NewReplicaRegistry(s.controlService.LocalMap))
 	s.shardService = shard.NewService(runtime, historySource{s})
 	s.shardService.Clock, s.controlService.Clock, s.controlClient.ListRaftPeers = &s.controlClient.Clock, &s.controlClient.Clock, s.listRaftPeers
 	watchdog := diskhealth.NewWatchdog(runtime, s.controlClient)
