@@ -86,7 +86,9 @@ func convertRecord(record *journalpb.AuditRecord) *accounts.AuditEvent {
 	}
 	switch action := command.Action.(type) {
 	case *journalpb.Command_SetMember:
-		if member := action.SetMember; member.Role == "" {
+		if member := action.SetMember; member.IsRepeated {
+			event.User, event.Action, event.Detail = "", "namespace.unshare", member.User+" repeated in a new history"
+		} else if member.Role == "" {
 			event.Action, event.Detail = "namespace.unshare", member.User
 		} else {
 			event.Action, event.Detail = "namespace.share", member.User+" as "+cmp.Or(record.Result.Role, member.Role)

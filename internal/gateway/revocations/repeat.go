@@ -130,6 +130,5 @@ func (l *Log) repeatRemoval(ctx context.Context, membership accounts.Grant) erro
 	if !isMember || joinUnixNano != membership.StartUnixNano {
 		return err
 	}
-	_, _, err = l.shards.RemoveCurrentMember(ctx, scope, scope.User)
-	return err
+	return l.shards.RepeatMemberRemoval(ctx, scope)
 }

@@ -144,6 +144,12 @@ func (c *Client) RemoveCurrentMember(ctx context.Context, scope Scope, user stri
 	return result.GetRemovedJoin().GetTimeUnixNano(), result.GetRemovedJoin() != nil, err
 }
 
+// RepeatMemberRemoval removes scope.User, as an earlier history did. The audit event names no author.
+func (c *Client) RepeatMemberRemoval(ctx context.Context, scope Scope) error {
+	_, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: scope.User, OmitsRedundantAudit: true, IsRepeated: true})
+	return err
+}
+
 func (c *Client) changeMember(ctx context.Context, scope Scope, member *journalpb.SetMember) (*journalpb.Result, error) {
 	command := scope.newCommand(scope.IdempotencyKey)
 	command.RequestDigest = computeRequestDigest([]byte("member:" + member.Role + ":" + member.User))

@@ -943,6 +943,7 @@ type SetMember struct {
 	ExpectedRole        *string                `protobuf:"bytes,4,opt,name=expected_role,json=expectedRole,proto3,oneof" json:"expected_role,omitempty"`                   // If set, the user's current role must equal it. Empty means no member.
 	OmitsRedundantAudit bool                   `protobuf:"varint,5,opt,name=omits_redundant_audit,json=omitsRedundantAudit,proto3" json:"omits_redundant_audit,omitempty"` // The removal of a non-member then has no audit record.
 	ReportsRemovedJoin  bool                   `protobuf:"varint,6,opt,name=reports_removed_join,json=reportsRemovedJoin,proto3" json:"reports_removed_join,omitempty"`    // Added in version 3.
+	IsRepeated          bool                   `protobuf:"varint,7,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`                              // Added in version 3. A gateway repeats a removal of an earlier history. Only the audit event differs.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1015,6 +1016,13 @@ func (x *SetMember) GetOmitsRedundantAudit() bool {
 func (x *SetMember) GetReportsRemovedJoin() bool {
 	if x != nil {
 		return x.ReportsRemovedJoin
+	}
+	return false
+}
+
+func (x *SetMember) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
 	}
 	return false
 }
@@ -1855,14 +1863,16 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"%\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x85\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa6\x02\n" +
 	"\tSetMember\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12.\n" +
 	"\x13keeps_existing_role\x18\x03 \x01(\bR\x11keepsExistingRole\x12(\n" +
 	"\rexpected_role\x18\x04 \x01(\tH\x00R\fexpectedRole\x88\x01\x01\x122\n" +
 	"\x15omits_redundant_audit\x18\x05 \x01(\bR\x13omitsRedundantAudit\x120\n" +
-	"\x14reports_removed_join\x18\x06 \x01(\bR\x12reportsRemovedJoinB\x10\n" +
+	"\x14reports_removed_join\x18\x06 \x01(\bR\x12reportsRemovedJoin\x12\x1f\n" +
+	"\vis_repeated\x18\a \x01(\bR\n" +
+	"isRepeatedB\x10\n" +
 	"\x0e_expected_role\":\n" +
 	"\vAcquireLock\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +

@@ -944,6 +944,16 @@ func (m *SetMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRepeated {
+		i--
+		if m.IsRepeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ReportsRemovedJoin {
 		i--
 		if m.ReportsRemovedJoin {
@@ -2161,6 +2171,9 @@ func (m *SetMember) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ReportsRemovedJoin {
+		n += 2
+	}
+	if m.IsRepeated {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4878,6 +4891,26 @@ func (m *SetMember) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsRemovedJoin = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9204,6 +9237,26 @@ func (m *SetMember) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReportsRemovedJoin = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
