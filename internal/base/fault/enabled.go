@@ -25,6 +25,7 @@ var (
 
 func init() {
 	conditions.Store(&Conditions{})
+	loadConditions(os.Getenv(FileVariable)) // A node may open its disk before the first poll.
 	for name := range strings.SplitSeq(os.Getenv(DefectsVariable), ",") {
 		SetDefect(Defect(name), true)
 	}
@@ -60,9 +61,13 @@ func WaitUntilReachable(ctx context.Context, peerAddress string) error {
 // PollConditions applies the file named by FileVariable until ctx ends. A missing file means no faults.
 func PollConditions(ctx context.Context) {
 	for path := os.Getenv(FileVariable); path != "" && ctx.Err() == nil; time.Sleep(pollInterval) {
-		var current Conditions
-		if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &current) == nil {
-			conditions.Store(&current)
-		}
+		loadConditions(path)
+	}
+}
+
+func loadConditions(path string) {
+	var current Conditions
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &current) == nil {
+		conditions.Store(&current)
 	}
 }
