@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/base/fault"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 )
 
 // TestRevocationsHold runs without the workload, so that partitions of an existing cluster may remove the quorum of some groups.
-// Without -cluster it starts a cluster, and pauses one of its gateways from before the first revocation until after maxRevocationDelay.
+// Without -cluster it starts a cluster, and pauses or partitions one of its gateways from before the first revocation until after maxRevocationDelay.
 func TestRevocationsHold(t *testing.T) {
 	ctx, stopSignals := signal.NotifyContext(t.Context(), syscall.SIGTERM)
 	defer stopSignals()
@@ -33,15 +35,30 @@ func TestRevocationsHold(t *testing.T) {
 		loadCluster(t, *clusterPath).probeRevocations(ctx, t)
 		return
 	}
+	t.Run("pause", func(t *testing.T) {
+		probeRevocationsWithFaultyGateway(ctx, t, func(_ *cluster, gateway *node) {
+			require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGSTOP))
+			time.AfterFunc(pauseDuration, func() { _ = syscall.Kill(gateway.PID, syscall.SIGCONT) })
+		})
+	})
+	t.Run("partition", func(t *testing.T) {
+		probeRevocationsWithFaultyGateway(ctx, t, func(c *cluster, gateway *node) {
+			injector, isolated := &faultInjector{t: t, workload: &workload{cluster: c}}, []*node{gateway}
+			injector.setConditions(isolated, fault.Conditions{BlockedAddresses: listAddresses(injector.listOthers(isolated))})
+			injector.setConditions(injector.listOthers(isolated), fault.Conditions{BlockedAddresses: listAddresses(isolated)})
+		})
+	})
+}
+
+// probeRevocationsWithFaultyGateway starts a cluster, and passes its second gateway to injectFault before the first revocation.
+func probeRevocationsWithFaultyGateway(ctx context.Context, t *testing.T, injectFault func(c *cluster, gateway *node)) {
 	c := startCluster(t, "--storage-nodes", "3", "--metadata-nodes", "3", "--domains", "3", "--gateways", "2")
 	c.waitUntilHealthy(t)
-	gatewayPID := c.Nodes[slices.IndexFunc(c.Nodes, func(candidate *node) bool { return candidate.ID == "gateway-1" })].PID
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.probeRevocationsAfterFault(ctx, t, func() {
 		time.AfterFunc(max(*loadDuration, pauseDuration+time.Second), cancel)
-		require.NoError(t, syscall.Kill(gatewayPID, syscall.SIGSTOP))
-		time.AfterFunc(pauseDuration, func() { _ = syscall.Kill(gatewayPID, syscall.SIGCONT) })
+		injectFault(c, c.Nodes[slices.IndexFunc(c.Nodes, func(candidate *node) bool { return candidate.ID == "gateway-1" })])
 		time.Sleep(2 * time.Second) // The gateway's last heartbeat is answered.
 	})
 }
@@ -79,6 +96,7 @@ func (c *cluster) probeRevocationsAfterFault(ctx context.Context, t *testing.T, 
 		_, prefix := owner.createNamespace(t, "revocations")
 		paths = append(paths, prefix+"/journal")
 	}
+	paths = append(paths, "/v1/me") // A gateway can answer it without a shard.
 	var devices []*device
 	for range deviceQueueLength {
 		devices = append(devices, c.createDevice(t, owner.user))

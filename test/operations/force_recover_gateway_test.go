@@ -12,7 +12,9 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+	"github.com/tessera-drive/tessera/internal/transport/route"
 )
 
 func TestGatewayThatMissedAForcedRecoveryServesNoOldCursor(t *testing.T) {
@@ -61,7 +63,8 @@ func TestGatewayThatMissedAForcedRecoveryServesNoOldCursor(t *testing.T) {
 	require.Contains(t, f.runCommand(append([]string{"cluster", "force-recover", "--yes", "--assume-stopped"}, flags...)...), "Recovered groups")
 	require.NoError(t, f.saveNextFile())
 
-	cutOffGateway(shardVoters[0]) // The gateway reaches the recovered shard, but not the control group.
+	f.requireShardRefusesHistory(cursor.HistoryID)
+	cutOffGateway(shardVoters[0]) // The gateway reaches the control group only through the recovered shard's node.
 	readError, commitError := useOldHistory()
 	require.Error(t, readError)
 	require.Error(t, commitError)
@@ -74,4 +77,25 @@ func TestGatewayThatMissedAForcedRecoveryServesNoOldCursor(t *testing.T) {
 	})
 	_, err = f.Admin.Stat(t.Context(), f.namespace, client.Query{Path: "stale"})
 	require.Equal(t, api.CodeNotFound, api.GetCode(err))
+}
+
+// requireShardRefusesHistory sends the only shard the requests of a gateway whose map has oldHistoryID.
+// A real gateway does that only until its account lease expires or any node relays the new map.
+func (f *fixture) requireShardRefusesHistory(oldHistoryID string) {
+	pool, err := f.NewPool()
+	require.NoError(f.t, err)
+	defer pool.Close()
+	var addresses []string
+	for _, member := range f.ListNodes(node.RoleMetadata) {
+		addresses = append(addresses, member.Address)
+	}
+	router := route.New(pool, func(uint32) []string { return addresses })
+	shards := shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: 1, HistoryID: oldHistoryID} })
+	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.Timeout)
+	defer cancel()
+	scope := shard.Scope{Namespace: f.namespace, User: "admin", HistoryID: oldHistoryID}
+	_, err = shards.ReadJournal(ctx, scope, 1, 1, 1<<20)
+	require.ErrorContains(f.t, err, "disagree on the history")
+	_, err = shards.Commit(ctx, scope, shard.Commit{Operations: []api.Operation{{Op: api.OpMkdir, Path: "stale"}}})
+	require.ErrorContains(f.t, err, "disagree on the history")
 }
