@@ -59,18 +59,30 @@ func TestRemoteWatchersWaitUntilTheWritersHaveFinished(t *testing.T) {
 		}
 		_, _ = response.Write([]byte("{}"))
 	}
-	watchers, writers := connectGenerator(t, handler), connectGenerator(t, handler)
-	watchers.namespaces = []*namespace{newNamespace(watchers, workload.Namespace{DeviceCount: 1, IsRemote: true})}
-	writers.namespaces = []*namespace{newNamespace(writers, workload.Namespace{DeviceCount: 1})}
-	results := make(chan error, 1)
-	go func() { results <- watchers.waitForRemoteWriters(t.Context()) }()
+	startVerification := func(isRemote bool) (*Generator, <-chan error) {
+		generator, results := connectGenerator(t, handler), make(chan error, 1)
+		generator.namespaces = []*namespace{newNamespace(generator, workload.Namespace{DeviceCount: 1, IsRemote: isRemote})}
+		generator.namespaces[0].devices[0].client = generator.administrator
+		generator.tasks, generator.stopWatches = newTaskPool(), func() {}
+		go func() {
+			_, err := generator.Verify(t.Context())
+			results <- err
+		}()
+		return generator, results
+	}
+	watchers, watcherResults := startVerification(true)
+	// The gateway has no journal, so each check of one records a violation.
+	countJournalChecks := func() int64 { return watchers.recorder.sumShards().Violations[string(history.DurableCommit)].Count }
 	for range 2 {
 		select {
 		case <-refusals:
-		case err := <-results:
-			t.Fatalf("the wait ended before the writers finished, with error %v", err)
+		case err := <-watcherResults:
+			t.Fatalf("Verify returned before the writers finished, with error %v", err)
 		}
 	}
-	require.NoError(t, writers.waitForRemoteWriters(t.Context()))
-	require.NoError(t, <-results)
+	require.Zero(t, countJournalChecks())
+	_, writerResults := startVerification(false)
+	require.NoError(t, <-writerResults)
+	require.NoError(t, <-watcherResults)
+	require.EqualValues(t, 1, countJournalChecks())
 }
