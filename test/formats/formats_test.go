@@ -106,6 +106,7 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	verifySyncedDirectory(t, cluster)
 	// The collection uses the stored reference counts, and the reads after the restore check what it kept.
 	runCLI(t, cluster, "gc", "run", "--grace-period", "0s")
+	verifyStagedPagesAreGone(t, cluster)
 	runCLI(t, cluster, "fsck")
 
 	restoreBackup(t, cluster)

@@ -20,6 +20,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -73,7 +74,7 @@ func TestCommandsUseHTTPSProxy(t *testing.T) {
 func startNginx(t *testing.T, cluster *testcluster.Cluster, directives string) string {
 	executable, err := exec.LookPath("nginx")
 	if err != nil {
-		t.Skip("nginx is not installed")
+		prerequisite.ReportMissing(t, "nginx is not installed")
 	}
 	address, err := cluster.Ports.AllocateAddress()
 	require.NoError(t, err)

@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -30,7 +31,7 @@ const largeBlockSize = 64 << 10
 func mountDisk(t *testing.T, directory string, unitCount int) {
 	require.NoError(t, os.MkdirAll(directory, 0o700))
 	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", unitCount**diskUnit)); err != nil {
-		t.Skipf("tmpfs mounts are not permitted: %v", err)
+		prerequisite.ReportMissing(t, "tmpfs mounts are not permitted: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -36,7 +37,7 @@ func (c *cluster) stopNodes(role node.Role) {
 func bindMount(t *testing.T, source, target string) {
 	require.NoError(t, os.MkdirAll(target, 0o700))
 	if err := unix.Mount(source, target, "", unix.MS_BIND, ""); err != nil {
-		t.Skipf("bind mounts are not permitted: %v", err)
+		prerequisite.ReportMissing(t, "bind mounts are not permitted: %v", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(target, unix.MNT_DETACH) }) // The test may have unmounted it.
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -30,7 +31,7 @@ func TestOpenWithoutAReadOrMappingLeavesTheBase(t *testing.T) {
 	posterPath := filepath.Join(ben.root, "poster.psd")
 	startWithPoster(ana, ben)
 	if localfs.FindUnreadIdentity(posterPath) == 0 {
-		t.Skip("the volume does not record the atime and the birth time")
+		prerequisite.ReportMissing(t, "the volume does not record the atime and the birth time")
 	}
 	runInTurn(ana, ben, "ben: cat poster.psd", "ana: echo one > poster.psd")
 	accessMapping(t, posterPath, func(data []byte) { require.Equal(t, "one", string(data)) })

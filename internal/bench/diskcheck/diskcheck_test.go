@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/bench/content"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 var testBlock = block.New(content.New(1, 50_000).Bytes())
@@ -81,7 +82,7 @@ func TestCopyThatAHoleReplacedDoesNotCount(t *testing.T) {
 	store.Quarantine(testBlock.Hash)
 	freedBytes, err := store.PunchHoles(t.Context(), nil)
 	if require.NoError(t, err); freedBytes == 0 {
-		t.Skip("the filesystem has no holes")
+		prerequisite.ReportMissing(t, "the filesystem has no holes")
 	}
 	violations, err = monitor.CheckCurrentCopies(block.List{testBlock.Ref}, nil, "after the hole")
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // openFuseRoot runs script, which mounts a volume on "mount", in a mount namespace of this thread. The thread ends with the test.
@@ -18,7 +19,7 @@ func openFuseRoot(t *testing.T, programName, script string) Root {
 	runtime.LockOSThread()
 	_, programErr := exec.LookPath(programName)
 	if err := errors.Join(programErr, unix.Access("/dev/fuse", unix.W_OK), unix.Unshare(unix.CLONE_NEWNS)); err != nil {
-		t.Skipf("cannot mount a volume with %s: %v", programName, err)
+		prerequisite.ReportMissing(t, "cannot mount a volume with %s: %v", programName, err)
 	}
 	require.NoError(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
 	command := exec.Command("sh", "-ec", "mkdir mount; "+script+"; mkdir mount/job mount/"+names.StateDirectory+"; echo r1 > mount/job/cut")

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/base/fault/powerloss"
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // openDirectStore returns a store on the real disk that has switched to direct writes, and the blocks that it holds.
@@ -26,7 +27,7 @@ func openDirectStore(t *testing.T, filesystem vfs.FS, isDisallowed *atomic.Bool)
 		require.NoError(t, probe.Close())
 	}
 	if errors.Is(err, syscall.EINVAL) {
-		t.Skip("the temporary directory does not support O_DIRECT writes of 4 KiB")
+		prerequisite.ReportMissing(t, "the temporary directory does not support O_DIRECT writes of 4 KiB")
 	}
 	require.NoError(t, err)
 	store, err := Open(Options{

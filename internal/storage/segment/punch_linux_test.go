@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // freeMovedBlocks stores blockCount blocks, drops one in eleven as a cluster that grows by 10% does, and
@@ -56,7 +58,7 @@ func punchAndCompact(t testing.TB, minDeadFraction float64) func(*Store, func(in
 	return func(store *Store, countCopy func(int) error) {
 		_, err := store.PunchHoles(t.Context(), nil)
 		if require.NoError(t, err); store.isPunchUnsupported {
-			t.Skip("the filesystem has no holes")
+			prerequisite.ReportMissing(t, "the filesystem has no holes")
 		}
 		_, err = store.Compact(t.Context(), minDeadFraction, countCopy)
 		require.NoError(t, err)

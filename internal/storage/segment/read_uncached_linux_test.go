@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 )
 
 // enterMountNamespace reports true in a process with a private mount namespace. Otherwise it runs the test in one.
@@ -24,7 +26,7 @@ func enterMountNamespace(t *testing.T) bool {
 	command.Env, command.SysProcAttr = append(os.Environ(), variable+"=1"), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	output, err := command.CombinedOutput()
 	if errors.Is(err, syscall.EPERM) || bytes.Contains(output, []byte("--- SKIP")) {
-		t.Skipf("mounts are not permitted: %v: %s", err, output)
+		prerequisite.ReportMissing(t, "mounts are not permitted: %v: %s", err, output)
 	}
 	require.NoError(t, err, "%s", output)
 	return false
@@ -35,7 +37,7 @@ func mountImage(t *testing.T) (imagePath, mountPoint string) {
 	imagePath, mountPoint = filepath.Join(t.TempDir(), "image"), t.TempDir()
 	script := `truncate -s 16M "$0" && mkfs.ext4 -q "$0" && mount -o loop "$0" "$1"`
 	if output, err := exec.Command("sh", "-c", script, imagePath, mountPoint).CombinedOutput(); err != nil {
-		t.Skipf("loop mounts are not available: %v: %s", err, output)
+		prerequisite.ReportMissing(t, "loop mounts are not available: %v: %s", err, output)
 	}
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
 	return imagePath, mountPoint

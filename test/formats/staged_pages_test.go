@@ -1,0 +1,28 @@
+package formats
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/backup"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
+)
+
+// verifyStagedPagesAreGone follows a collection without a grace period. It reads a new backup, because no request lists staged pages.
+func verifyStagedPagesAreGone(t *testing.T, cluster *testcluster.Cluster) {
+	const pageKind, stagedPageKind = "P", "Q"
+	countsByKeyKind := map[string]int{}
+	require.NoError(t, cluster.Admin.DownloadBackup(t.Context(), func(file io.Reader) error {
+		_, err := backup.ReadFile(file, func(chunk *backup.Chunk) error {
+			for _, key := range chunk.Keys {
+				countsByKeyKind[getKeyKind(key)]++
+			}
+			return nil
+		})
+		return err
+	}))
+	require.Positive(t, countsByKeyKind[pageKind])
+	require.Zero(t, countsByKeyKind[stagedPageKind], "neither a commit nor the collection removed the fixture's keys of staged pages")
+}
