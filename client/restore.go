@@ -157,7 +157,7 @@ func (p *RestorePlan) compareCompanions(ctx context.Context, pastPrimary, curren
 		if past.Kind != api.KindFile && current.Kind != api.KindFile {
 			continue
 		}
-		isCompanion, err := companions.ConfirmCompanion(ctx, p.client, p.namespace, name, []api.FileInfo{pastPrimary, currentPrimary}, []api.FileInfo{past, current})
+		isCompanion, err := ConfirmCompanion(ctx, p.client, p.namespace, name, []api.FileInfo{pastPrimary, currentPrimary}, []api.FileInfo{past, current})
 		if isCompanion && past.Kind == api.KindFile && current.Kind != api.KindDirectory {
 			err = p.compareEntries(past, current, companionPath)
 		} else if isCompanion && current.Kind == api.KindFile {

@@ -39,7 +39,7 @@ func planCompanions(ctx context.Context, sdk *client.Client, namespace api.Names
 			} else if source.FileID != 0 {
 				operations = append(operations, api.Operation{Op: api.OpCopy, Path: targetPath, BaseRevision: target.Revision, SourceFileID: source.FileID})
 			} else if isLog := strings.HasPrefix(targetPath, conflict.Original.Path); target.FileID != 0 && isLog { // A shapefile always needs its companions.
-				if isCompanion, err := companions.ConfirmCompanion(ctx, sdk, namespace, name, []api.FileInfo{conflict.Copy, conflict.Original}, []api.FileInfo{target}); err != nil {
+				if isCompanion, err := client.ConfirmCompanion(ctx, sdk, namespace, name, []api.FileInfo{conflict.Copy, conflict.Original}, []api.FileInfo{target}); err != nil {
 					return nil, err
 				} else if isCompanion {
 					operations = append(operations, api.NewDeleteOperation(target, target.Revision))

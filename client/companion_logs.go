@@ -1,4 +1,4 @@
-package companions
+package client
 
 import (
 	"context"
@@ -7,20 +7,21 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 )
 
 // sqliteLogMagicNumbers start a write-ahead log, with either byte order of its checksums, and a rollback journal. Encrypted databases have them too.
 var sqliteLogMagicNumbers = []uint32{0x377f0682, 0x377f0683, 0xd9d505f9}
 
-// RangeReader is the part of *client.Client that ConfirmCompanion uses.
-type RangeReader interface {
+// rangeReader is the part of *Client that ConfirmCompanion uses.
+type rangeReader interface {
 	ReadRange(ctx context.Context, namespace api.NamespaceID, file api.FileInfo, buffer []byte, offset int64) error
 }
 
-// ConfirmCompanion reports whether the sibling with name, a result of ListCompanionNames, belongs to its primary file.
+// ConfirmCompanion reports whether the sibling with name, a result of companions.ListCompanionNames, belongs to its primary file.
 // The name of a log needs the header of a database or of a log in one of the versions, which may be zero values.
-func ConfirmCompanion(ctx context.Context, reader RangeReader, namespace api.NamespaceID, name string, primaryVersions, siblingVersions []api.FileInfo) (bool, error) {
-	if !strings.HasPrefix(name, GetPrimaryName(name)) {
+func ConfirmCompanion(ctx context.Context, reader rangeReader, namespace api.NamespaceID, name string, primaryVersions, siblingVersions []api.FileInfo) (bool, error) {
+	if !strings.HasPrefix(name, companions.GetPrimaryName(name)) {
 		return true, nil // A part of a shapefile.
 	}
 	for index, version := range slices.Concat(primaryVersions, siblingVersions) {
