@@ -8,8 +8,8 @@
 
 A first version kept the key. `net/http` repeats such a POST by itself when a reused connection breaks, so a refused connection would not have proved that nothing was sent.
 
-**Tests.** The doctored record "two audit events of one unanswered GC request".
+**Tests.** Two doctored records. A review found that the duplicate event of a failed job passed; its target is unique, so it now fails.
 
-**Cost.** A duplicate event can hide behind an unanswered request that started no job.
+**Cost.** The duplicate event of a successful cycle can hide behind an unanswered request that started no job, because cycles can share an epoch. This workload no longer retries GC with a key; test/httpapi does.
 
 Packages took 1.3 to 2.6 times as long in that CI run as on the development machine, and the test's stall monitor counted 107 s of stalls. `make test` now runs one multi-process package per eight cores instead of per four. No test's limits changed.

@@ -126,7 +126,8 @@ func (c *checker) checkAuditLog() {
 	}
 	surplusGCCount := 0
 	for event, counts := range countsByEvent {
-		if event.Action == "gc.run" && counts.logged > counts.maximum {
+		isDuplicateJob := strings.HasPrefix(event.Target, "job ") && counts.logged > 1
+		if event.Action == "gc.run" && counts.logged > counts.maximum && !isDuplicateJob {
 			surplusGCCount += counts.logged - counts.maximum
 		} else if counts.logged < counts.minimum || counts.logged > counts.maximum {
 			c.addViolation("audit", "event %+v has the counts %+v", event, counts)

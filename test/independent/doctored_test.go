@@ -109,6 +109,11 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 			r.AuditedActions = append(r.AuditedActions, auditedAction{auditEvent{"gc.run", "epoch 0", ""}, false})
 			r.AuditLog = append(r.AuditLog, auditEvent{"gc.run", "epoch 1", ""}, auditEvent{"gc.run", "epoch 2", ""})
 		}},
+		{"two audit events of one failed GC job", "audit", func(r *record) {
+			failure := auditEvent{"gc.run", "job 1", ""}
+			r.AuditedActions = append(r.AuditedActions, auditedAction{failure, true}, auditedAction{auditEvent{"gc.run", "epoch 0", ""}, false})
+			r.AuditLog = append(r.AuditLog, failure, failure)
+		}},
 		{"reordered audit events", "audit", func(r *record) { slices.Reverse(r.AuditLog) }},
 		{"slow save after two failures", "standbys", func(r *record) {
 			r.DoubleFailures, r.Writes[1].Attempts[0].End = []interval{{0, time.Minute}}, 7*time.Second
