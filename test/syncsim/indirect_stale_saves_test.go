@@ -20,7 +20,8 @@ func TestSaveThatExtendsAnUnreadTruncationConflicts(t *testing.T) {
 		ben.loadFile("cut.edl")
 		ana.editFile("cut.edl", current.remoteData)
 		w.requireConvergence()
-		ben.writeFile("cut.edl", current.remoteData+"ben\n")
+		ben.writeFile("cut.new", current.remoteData+"ben\n")
+		ben.moveEntry("cut.new", "cut.edl")
 		w.requireConvergence()
 		require.Len(t, w.listConflicts(), current.conflictCount)
 	})
@@ -68,4 +69,16 @@ func TestBaseFollowsARetargetedSymlink(t *testing.T) {
 		w.requireConvergence()
 		require.Len(t, w.listConflicts(), current.conflictCount)
 	})
+}
+
+func TestAppendsAfterAnUnreadTruncationAreCommitted(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"queue": "name\n1\n2\n"})
+	ben.loadFile("queue")
+	ana.editFile("queue", "name\n")
+	w.requireConvergence()
+	for _, data := range []string{"name\n3\n", "name\n3\n4\n"} {
+		ben.writeFile("queue", data)
+		require.Equal(t, snapshot{"queue": data}, w.requireConvergence())
+	}
 }

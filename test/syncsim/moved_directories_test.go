@@ -2,6 +2,7 @@ package syncsim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,4 +29,17 @@ func TestMovedDirectorySurvivesAConcurrentDeletionWithItsFiles(t *testing.T) {
 		}, map[bool]*device{true: ana, false: ben}[current.isMoveFirst])
 		require.Equal(t, expected, w.requireConvergence())
 	})
+}
+
+func TestMovedDirectoryKeepsItsFilesWhenItMergesWithANewOne(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"wip/job/cut": "cut"})
+	ben.stopClient()
+	ben.moveEntry("wip/job", "job")
+	ana.removeEntry("wip")
+	w.runFor(10 * time.Second)
+	ana.writeFile("job/notes", "notes")
+	w.runFor(10 * time.Second)
+	ben.startClient()
+	require.Equal(t, snapshot{"job/cut": "cut", "job/notes": "notes"}, w.requireConvergence())
 }

@@ -108,6 +108,8 @@ type jobScheduler struct {
 	observations     map[*tree.Node]observation
 	missingBlocks    map[*tree.Node][]block.Hash // From a refused commit.
 	comparisons      map[*tree.Node]comparison
+	// unreadIdentities holds the inodes that this run has installed over a used file. An append keeps the inode.
+	unreadIdentities map[*tree.Node]uint64
 	// retainedDownloads stay staged while their nodes are in sync; see stageCrossings.
 	retainedDownloads map[*tree.Node]struct{}
 	// standaloneUploads need no other file in their commit; see batchSupersededUpload.
@@ -122,8 +124,8 @@ func newJobScheduler(directory *syncedDirectory, usage *usageMonitor, holds *cha
 		syncedDirectory: directory, usage: usage, holds: holds, growths: map[*tree.Node]*growth{}, mayHaveLeftovers: true,
 		running: map[*tree.Node]jobKind{}, laneCounts: map[lane]int{}, batches: map[batchKey]*job{},
 		uploads: map[*tree.Node]upload{}, staged: map[*tree.Node]stagedFile{}, observations: map[*tree.Node]observation{},
-		overwrittenUploads: map[*tree.Node]bool{},
-		comparisons:        map[*tree.Node]comparison{}, standaloneUploads: map[*tree.Node]bool{}, cancellations: map[*tree.Node]context.CancelFunc{},
+		overwrittenUploads: map[*tree.Node]bool{}, unreadIdentities: map[*tree.Node]uint64{},
+		comparisons: map[*tree.Node]comparison{}, standaloneUploads: map[*tree.Node]bool{}, cancellations: map[*tree.Node]context.CancelFunc{},
 		missingBlocks: map[*tree.Node][]block.Hash{}, retainedDownloads: map[*tree.Node]struct{}{},
 	}
 }
@@ -160,6 +162,9 @@ func (s *jobScheduler) forgetNode(node *tree.Node) {
 	delete(s.uploads, node)
 	if _, isRetained := s.retainedDownloads[node]; !isRetained {
 		delete(s.staged, node)
+	}
+	if node.Local == nil {
+		delete(s.unreadIdentities, node)
 	}
 	delete(s.observations, node)
 	delete(s.missingBlocks, node)

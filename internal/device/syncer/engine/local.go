@@ -106,6 +106,9 @@ func (w *diskWriter) installFile(node *tree.Node, version *tree.Entry, stagedPat
 func (w *diskWriter) recordInstalledVersion(node *tree.Node, version *tree.Entry, fingerprint localfs.Fingerprint) {
 	w.accesses.applyEventsUntilRename(node.Remote.Location)
 	w.setInstalledEntry(node, version, fingerprint)
+	if node.Base.IsPinned() {
+		w.jobs.unreadIdentities[node] = fingerprint.Identity
+	}
 }
 
 // setInstalledEntry is recordInstalledVersion for a caller that has applied the events of the previous entry.

@@ -200,8 +200,10 @@ func (u *uploader) uploadNode(ctx context.Context, node *tree.Node) error {
 	if err := u.saves.checkFileSave(ctx, node); err != nil {
 		return err
 	}
-	if err := u.saves.checkTruncation(ctx, node); err != nil {
-		return err
+	if identity, isInstalled := u.jobs.unreadIdentities[node]; isInstalled && identity != node.Fingerprint.Identity {
+		if err := u.saves.checkTruncation(ctx, node); err != nil {
+			return err
+		}
 	}
 	uploaded, isUploaded := u.jobs.findUpload(node)
 	if !isUploaded && u.planned != nil {

@@ -16,7 +16,7 @@ import (
 // maxBaseSearchLength bounds the revisions in which the base of each append is sought.
 const maxBaseSearchLength = 100
 
-// checkTruncation takes a save that isPureAppend may have accepted. It returns errStaleSave if the remote content is
+// checkTruncation takes a save with a new inode that isPureAppend may have accepted. It returns errStaleSave if the remote content is
 // a proper prefix of the base. An emptied file, as after a log rotation, has no content that the save could undo.
 func (c *saveChecker) checkTruncation(ctx context.Context, node *tree.Node) error {
 	if !isRewritten(node) || findDocument(node) != node || !hasUnreadRevision(node) || node.Remote.Size == 0 || c.isDerivedCompanion(node) {
