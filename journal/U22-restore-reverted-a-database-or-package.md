@@ -13,4 +13,4 @@ A deletion in a commit of its own is not repeated, because of [S130](S130-repeat
 
 **Tests.** `test/syncsim/deleted_members_test.go` and `test/repro/U22-*`.
 
-**Cost.** One record of at most 2 KiB for each such path. If the device has written to the package without reading it, both versions are still kept as a conflict.
+**Cost.** One record of at most 2 KiB for each such member. If the device has written to the package without reading it, both versions are still kept as a conflict.

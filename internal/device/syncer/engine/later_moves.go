@@ -8,6 +8,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -58,8 +59,9 @@ func (f *journalFollower) changesSelection(oldPath, newPath string) bool {
 	return len(added) > 0
 }
 
-// findBaseAtFormerLocation returns the newest revision of fileID that has the location of former, and from which its local entry descends.
+// findBaseAtFormerLocation returns the base of the local entry of former among the revisions of fileID, if one of its ancestors there has its location.
 func (f *journalFollower) findBaseAtFormerLocation(ctx context.Context, fileID api.FileID, former formerEntry) (base tree.Content, isFound bool, _ error) {
+	localPath, hasBase, isSeen := former.node.GetPath(tree.Local), false, false
 	for query := (client.Query{FileID: fileID}); ; {
 		history, err := f.config.Server.ListPage(ctx, f.config.Namespace, client.History, query)
 		if code := api.GetCode(err); err != nil && code != api.CodeNotFound && code != api.CodePurged {
@@ -67,13 +69,20 @@ func (f *journalFollower) findBaseAtFormerLocation(ctx context.Context, fileID a
 		}
 		for _, revision := range history.Files {
 			content := convertContent(revision, nil)
-			if revision.ParentID == former.parentID && path.Base(revision.Path) == former.name &&
-				(former.node.IsDirectory() || f.config.Database.IsFormerVersion(former.node.GetPath(tree.Local), content)) {
-				return content, true, nil
+			if !former.node.IsDirectory() && !f.config.Database.IsFormerVersion(localPath, content) {
+				continue
+			}
+			// A newer revision that is an earlier ancestor is a rollback.
+			if !hasBase || !isSeen && f.config.Database.IsLaterFormerVersion(localPath, content, base) {
+				base, hasBase = content, true
+			}
+			isSeen = localfs.ConvertTime(revision.Time) <= f.state.FormerCursorTime
+			if isFound = isFound || revision.ParentID == former.parentID && path.Base(revision.Path) == former.name; isFound && isSeen {
+				return base, true, nil
 			}
 		}
 		if query.PageToken = history.NextPageToken; query.PageToken == "" {
-			return base, false, nil
+			return base, isFound, nil
 		}
 	}
 }
@@ -87,5 +96,19 @@ func (f *journalFollower) applyLaterMoves(moves []laterMove) {
 	}
 	for _, move := range moves { // The transfer of a directory has changed the locations of its children.
 		f.trees.SetSynced(move.remote, move.remote.Local.WithContent(move.base))
+		f.moveFormerVersions(move.remote, move.remote.GetPath(tree.Remote))
+	}
+}
+
+// moveFormerVersions files the archived versions of the unbound files beneath directory under newPath, unless a local entry has their path there.
+func (f *journalFollower) moveFormerVersions(directory *tree.Node, newPath string) {
+	for _, child := range f.trees.ListChildren(tree.Local, directory) {
+		switch childPath := newPath + "/" + child.Local.Name; {
+		case child.Remote != nil:
+		case child.IsDirectory():
+			f.moveFormerVersions(child, childPath)
+		case f.findByPath(tree.Local, childPath) == nil:
+			f.config.Database.MoveFormerVersions(child.GetPath(tree.Local), childPath)
+		}
 	}
 }

@@ -249,7 +249,7 @@ func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node)
 				isAtLocation := revision.ParentID == node.Local.Parent.FileID && api.FoldName(path.Base(revision.Path)) == api.FoldName(node.Local.Name)
 				hasContent := !revision.ContentID.IsZero() || revision.Target != "" && node.Synced == nil && r.state.FormerCursorTime != 0
 				isEligible := revision.Revision <= node.Revision && hasContent && (node.Synced != nil || isAtLocation)
-				if isEligible && !yield(pastVersion{convertContent(revision, nil), replacementTime, revision.Revision}, nil) || node.Synced == nil && revision.Device == r.remote.identity.Device {
+				if isEligible && !yield(pastVersion{convertContent(revision, nil), replacementTime, revision.Revision}, nil) || node.Synced == nil && r.isOwnCommit(node, revision) {
 					return
 				}
 				replacementTime = localfs.ConvertTime(revision.Time)
@@ -259,6 +259,13 @@ func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node)
 			}
 		}
 	}
+}
+
+// isOwnCommit is false for an ancestor of the local file of node that this device's token has committed after all that
+// the former history showed: another program has made that rollback.
+func (r *restoreDetector) isOwnCommit(node *tree.Node, revision api.FileInfo) bool {
+	return revision.Device == r.remote.identity.Device && (localfs.ConvertTime(revision.Time) <= r.state.FormerCursorTime ||
+		!r.config.Database.IsFormerVersion(node.GetPath(tree.Local), convertContent(revision, nil)))
 }
 
 // maxRestoreCheckAttempts ends the wait for a directory that changes continuously.

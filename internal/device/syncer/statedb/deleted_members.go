@@ -8,7 +8,7 @@ import (
 
 // encodeDeletedMemberKey differs from every encodeFormerVersionKey, because no path contains NUL.
 func encodeDeletedMemberKey(node *tree.Node) []byte {
-	return encodeFormerVersionKey(node.GetPath(tree.Remote) + "\x00")
+	return encodeFormerVersionKey("\x00" + node.FileID.String())
 }
 
 // RecordDeletedMember stores the versions of the remote entry of node, which a save of its package or group deletes.
@@ -19,7 +19,7 @@ func (d *Database) RecordDeletedMember(node *tree.Node) error {
 	return d.store.Set(key, appendVersion(append(earlier, versions...), node.Remote.Content), pebble.NoSync)
 }
 
-// IsDeletedMember reports whether RecordDeletedMember has stored the remote version of node at its remote path.
+// IsDeletedMember reports whether RecordDeletedMember has stored the remote version of node.
 func (d *Database) IsDeletedMember(node *tree.Node) bool {
 	versions, _ := d.readValue(encodeDeletedMemberKey(node))
 	return containsVersion(versions, node.Remote.Content)

@@ -106,6 +106,15 @@ func (d *Database) RebindFormerVersions(path string, fileID api.FileID) {
 	}
 }
 
+// MoveFormerVersions gives the archived versions at oldPath to newPath.
+func (d *Database) MoveFormerVersions(oldPath, newPath string) {
+	if archived, _ := d.readValue(encodeFormerVersionKey(oldPath)); archived != nil {
+		// The next Save reports a failure of the store.
+		_ = d.store.Set(encodeFormerVersionKey(newPath), archived, pebble.NoSync)
+		_ = d.store.Delete(encodeFormerVersionKey(oldPath), pebble.NoSync)
+	}
+}
+
 // IsFormerVersion reports whether the local file at path descends from content in an archived history.
 func (d *Database) IsFormerVersion(path string, content tree.Content) bool {
 	versions, _ := d.readValue(encodeFormerVersionKey(path))
