@@ -6,8 +6,8 @@ TEST_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
 PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
 # On two cores, these tests take over an hour with the race detector.
 CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
-# These start first, so that none of them runs alone at the end.
-SLOW_PACKAGES := $(addprefix ./test/,chaos independent repair storage httpapi sync e2e access)
+# These start first, so that none of them runs alone at the end. The order separates those that load the disk most.
+SLOW_PACKAGES := $(addprefix ./test/,independent httpapi syncsim chaos sync repair storage e2e access)
 # Each seed runs on one thread, so the race detector would only add time and memory.
 SIMULATIONS := ./internal/raft/simulation ./test/repairsim
 # These run on one thread with the race detector, so they run again without it.

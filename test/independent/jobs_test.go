@@ -33,18 +33,21 @@ func (w *workload) probeJobs(ctx context.Context, t *testing.T) {
 			}
 			isFollowed[job.ID] = true
 			isEvicted := false
-			waitUntil(t, "job "+job.ID+" ended", func() bool {
-				reply := admin.sendWithRetries(newRequest("GET", "/v1/jobs/"+job.ID, nil))
-				if isEvicted = reply.status == 404; isEvicted {
-					require.GreaterOrEqual(t, len(listJobs()), keptJobCount, "job %+v disappeared", job)
-					return true
-				}
-				require.Equal(t, 200, reply.status, "%s", reply.body)
-				previousCount := job.DonePartitions
-				require.NoError(t, json.Unmarshal(reply.body, &job))
-				require.GreaterOrEqual(t, job.DonePartitions, previousCount, "the progress of job %s decreased", job.ID)
-				return job.State != api.JobRunning
-			})
+			// The timeout applies to each step, because the total depends on the stored bytes, the disk and the injected outages.
+			for hasEnded := false; !hasEnded; hasEnded = isEvicted || job.State != api.JobRunning {
+				waitUntil(t, "job "+job.ID+" advanced", func() bool {
+					reply := admin.sendWithRetries(newRequest("GET", "/v1/jobs/"+job.ID, nil))
+					if isEvicted = reply.status == 404; isEvicted {
+						require.GreaterOrEqual(t, len(listJobs()), keptJobCount, "job %+v disappeared", job)
+						return true
+					}
+					require.Equal(t, 200, reply.status, "%s", reply.body)
+					previousCount := job.DonePartitions
+					require.NoError(t, json.Unmarshal(reply.body, &job))
+					require.GreaterOrEqual(t, job.DonePartitions, previousCount, "the progress of job %s decreased", job.ID)
+					return job.State != api.JobRunning || job.DonePartitions > previousCount
+				})
+			}
 			if !isEvicted {
 				require.Equal(t, api.JobSucceeded, job.State, "%+v", job)
 				require.Zero(t, job.FsckReport.LostBlocks, "at %s: %.3000s", w.getTime(), fmt.Sprintf("%+v", *job.FsckReport))
