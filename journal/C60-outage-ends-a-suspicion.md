@@ -6,10 +6,6 @@
 
 **Cause.** The check found two copies where the map counted two, and the member counted again when it returned.
 
-**Fix.** Only the outage of a complete member explains a missing copy. For any other stopped holder, the check uses the count that applies after its return.
+**Fix and tests.** Those of [H20](H20-outage-explains-copies-that-never-existed.md): the member's return makes the partition suspect again.
 
-**Tests.** `TestOutageExplainsAMissingCopyOnlyIfTheMemberWasComplete`.
-
-**A member that reconciled alone** was complete although it had copied nothing, so its next outage still ended the suspicion. In the script's variant `alone`, `node remove` then dropped the last copies of 795 of 1,000 files. In a suspect partition, a reconciliation that skipped a holder now makes a member complete only when the check ends (`TestMemberThatSkippedAHolderIsNotCompleteWhileItsPartitionIsSuspect`).
-
-**Cost.** Such a partition stays suspect until its blocks have three copies.
+**Failed attempt.** First, only the outage of a complete member explained a missing copy. But a member that reconciled while both others were down was complete without having copied anything. In the script's variant `alone`, `node remove` then dropped the last copies of 795 of 1,000 files.

@@ -72,6 +72,7 @@ func (d *draft) planAssignments() {
 	input := d.makePlacementInput()
 	if len(d.Table) > 0 {
 		d.Table = d.Table.Plan(input)
+		d.renewSuspicions()
 	} else if len(input.Nodes) >= d.ExpectedStorageNodes {
 		// With too few domains the table stays empty until another node registers.
 		d.Table, _ = placement.NewTable(d.PartitionCount, input)
@@ -137,7 +138,7 @@ func (d *draft) applyReports(batch *controlpb.ReportBatch) {
 		case report.IsCopied:
 			*entry = (*entry).WithCopied(node.ID, report.Version)
 		default:
-			*entry = d.applyReconciliation(*entry, node.ID, report.Version)
+			*entry = (*entry).WithReconciled(node.ID, report.Version, d.getPlannedLiveness)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
@@ -41,17 +42,20 @@ func (d *draft) suspectAllPartitions() {
 	d.addSuspects(partitions)
 }
 
-// applyReconciliation returns partition after the report of member nodeID. In a suspect partition, a member
-// that skipped a holder may still lack any number of blocks, so it does not become complete before the check ends.
-func (d *draft) applyReconciliation(partition *placement.Partition, nodeID string, version uint64) *placement.Partition {
-	next := partition.WithReconciled(nodeID, version, d.getPlannedLiveness)
-	if next != partition && d.Losses.Suspects[partition.ID] != 0 && len(partition.ListUnreachable(d.getPlannedLiveness)) > 0 {
-		next.Complete = partition.Complete
+// renewSuspicions repeats the check of each partly checked partition to which a holder has returned, before its copies count.
+func (d *draft) renewSuspicions() {
+	var suspects []uint32
+	for index, partition := range d.Table {
+		if partition.IsPartlyChecked && slices.ContainsFunc(partition.Holders(), func(nodeID string) bool { return d.rejoined[nodeID] }) {
+			suspects = append(suspects, uint32(index))
+		}
 	}
-	return next
+	if len(suspects) > 0 {
+		d.addSuspects(suspects)
+	}
 }
 
-// applyLossReport keeps a partition suspect if that was reported again after the check began.
+// applyLossReport keeps a partition suspect if that was reported again, or its version changed, after the check began.
 func (d *draft) applyLossReport(report *controlpb.LossReport) {
 	switch summary := clustermap.CloneLossSummary(report.GetSummary()); {
 	case summary == nil:
@@ -61,9 +65,10 @@ func (d *draft) applyLossReport(report *controlpb.LossReport) {
 	}
 	d.Losses.Suspects = maps.Clone(d.Losses.Suspects)
 	for _, partition := range report.GetCheckedPartitions() {
-		if id := placement.PartitionID(partition); d.Losses.Suspects[id] != 0 && d.Losses.Suspects[id] <= report.MapVersion {
+		id := placement.PartitionID(partition)
+		if suspectVersion, isSuspect := d.Losses.Suspects[id]; isSuspect && max(suspectVersion, d.Table[id].Version) <= report.MapVersion {
 			delete(d.Losses.Suspects, id)
-			d.Table[id] = d.Table[id].WithChecked()
+			d.Table[id] = d.Table[id].WithChecked(d.getPlannedLiveness)
 		}
 	}
 }

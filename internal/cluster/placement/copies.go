@@ -86,15 +86,14 @@ func (p *Partition) WithReconciled(nodeID string, version uint64, liveness Liven
 	return &next
 }
 
-// WithChecked returns p after a check has ended its suspicion, which makes the reconciled members complete.
-func (p *Partition) WithChecked() *Partition {
-	if !slices.ContainsFunc(p.Reconciled, func(nodeID string) bool { return !p.IsComplete(nodeID) }) {
+// WithChecked returns p after a check has found the copies that CountCopies expects on the live holders.
+func (p *Partition) WithChecked(liveness Liveness) *Partition {
+	isPartlyChecked := !p.IsReconciled() && len(p.ListUnreachable(liveness)) > 0
+	if isPartlyChecked == p.IsPartlyChecked {
 		return p
 	}
 	next := *p
-	for _, nodeID := range p.Reconciled {
-		next.Complete = appendIfAbsent(next.Complete, nodeID)
-	}
+	next.IsPartlyChecked = isPartlyChecked
 	return &next
 }
 
@@ -124,7 +123,7 @@ func (p *Partition) WithRelabeled(nodeID string) *Partition {
 // clearIfMerged forgets the earlier disks once the members have merged a copy of every block.
 func (p *Partition) clearIfMerged(liveness Liveness) {
 	if p.IsReconciled() && !p.IsIncomplete(liveness) {
-		p.Unmerged, p.Lost, p.Replaced = nil, nil, nil
+		p.Unmerged, p.Lost, p.Replaced, p.IsPartlyChecked = nil, nil, nil, false
 		if countDistinctDomains(p.Members, liveness) == MemberCount {
 			p.Relabeled = nil
 		}
@@ -144,6 +143,6 @@ func (p *Partition) WithVerified(version uint64) *Partition {
 		return p
 	}
 	next := *p
-	next.Unmerged, next.Lost, next.Replaced = nil, nil, nil
+	next.Unmerged, next.Lost, next.Replaced, next.IsPartlyChecked = nil, nil, nil, false
 	return &next
 }

@@ -80,7 +80,7 @@ func (t Table) Plan(input Input) Table {
 // Every other holder, and the target of a cancelled move, becomes a former member unless it is removed.
 func (p *Partition) withHolders(members, standbys []string, move Move, input *Input, nodes map[string]*candidate) *Partition {
 	next := Partition{ID: p.ID, Version: input.Version, StampEpoch: input.GCEpoch, Members: members, Standbys: standbys, Lost: p.Lost, Move: move}
-	next.Relabeled = p.Relabeled
+	next.Relabeled, next.IsPartlyChecked = p.Relabeled, p.IsPartlyChecked
 	earlierHolders := slices.Concat(p.Members, p.Standbys, p.FormerMembers, p.Unmerged, input.Imported)
 	if p.IsMoving() && move.Target != p.Move.Target {
 		earlierHolders = append(earlierHolders, p.Move.Target)

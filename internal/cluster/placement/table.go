@@ -60,9 +60,11 @@ type Partition struct {
 	// Reconciled is the subset of Members that reported reconciliation at Version.
 	Reconciled []string
 	// Complete is the subset of Members that reported reconciliation at some version and have not
-	// restarted or returned from being down since. They lack recent blocks at most, so a
-	// reconciliation that skipped a holder does not count while the partition is suspect.
+	// restarted or returned from being down since. They lack recent blocks at most.
 	Complete []string
+	// IsPartlyChecked is set from a check for lost copies that skipped a holder until the members have
+	// merged every block. That holder may lack the copies that the check attributed to it.
+	IsPartlyChecked bool
 	// Move is the planned change of one member, or zero. Its start does not change Version.
 	Move Move
 }

@@ -42,7 +42,7 @@ type checkResult struct {
 
 type finding struct {
 	HasLostBlocks, HasUnreachableBlocks bool
-	// IsOvercounted is set if a block has copies, but fewer than countExpectedCopies.
+	// IsOvercounted is set if a block has copies, but fewer on the holders that are up than the map counts.
 	IsOvercounted bool
 }
 
@@ -236,15 +236,6 @@ func (c *check) inspectNode(ctx context.Context, holder *clustermap.Node, blocks
 	return nil
 }
 
-// countExpectedCopies is the map's count of copies once the stopped holders that may lack blocks have
-// returned. Only the outage of a complete member explains a missing copy.
-func countExpectedCopies(clusterMap *clustermap.Map, partition *placement.Partition) int {
-	return partition.CountCopies(func(nodeID string) (domain string, isLive bool) {
-		node := clusterMap.Nodes[nodeID]
-		return node.Domain, node.IsUp() || node.State != placement.Removed && !partition.IsComplete(nodeID)
-	})
-}
-
 func (c *check) recordDamage(damaged []blockCopies) {
 	addition := api.FsckReport{Damaged: len(damaged) > 0}
 	for _, copies := range damaged {
@@ -261,7 +252,8 @@ func (c *check) recordDamage(damaged []blockCopies) {
 			found.HasUnreachableBlocks = true
 		case domainCount < placement.MemberCount:
 			addition.UnderReplicatedBlocks++
-			found.IsOvercounted = found.IsOvercounted || domainCount < countExpectedCopies(clusterMap, clusterMap.Table[partition])
+			counted := blockCopies{valid: slices.DeleteFunc(slices.Clone(copies.valid), func(holder *clustermap.Node) bool { return !clusterMap.IsUp(holder.ID) })}
+			found.IsOvercounted = found.IsOvercounted || counted.countDomains() < clusterMap.CountCopies(clusterMap.Table[partition])
 		}
 		c.Findings[partition] = found
 		addition.Blocks = append(addition.Blocks, api.FsckBlock{

@@ -17,25 +17,30 @@ type fixedMapControl struct {
 
 func (c fixedMapControl) Map() *clustermap.Map { return c.clusterMap }
 
-func TestOutageExplainsAMissingCopyOnlyIfTheMemberWasComplete(t *testing.T) {
-	members := []string{"first", "second", "stopped"}
+func TestOnlyCopiesOnHoldersThatAreUpConfirmTheCountOfTheMap(t *testing.T) {
+	members := []string{"first", "second", "third"}
 	for _, testCase := range []struct {
-		state            placement.NodeState
-		complete, lost   []string
+		thirdState       placement.NodeState
+		validIDs         []string
 		expectsOvercount bool
 	}{
-		{placement.Down, members, nil, false},
-		{placement.Down, members[:2], nil, true},
-		{placement.Down, members[:2], members[2:], false},
-		{placement.Removed, members[:2], nil, false},
+		{placement.Up, members[:2], true},
+		{placement.Down, members[:2], false},
+		{placement.Removed, members[:2], false},
+		{placement.Down, members[:1], true},
+		{placement.Down, members[1:], true},
 	} {
-		clusterMap := &clustermap.Map{Nodes: map[string]*clustermap.Node{}, Table: placement.Table{{Members: members, Complete: testCase.complete, Lost: testCase.lost}}}
+		clusterMap := &clustermap.Map{Nodes: map[string]*clustermap.Node{}, Table: placement.Table{{Members: members, Complete: members}}}
 		for _, nodeID := range members {
 			clusterMap.Nodes[nodeID] = &clustermap.Node{Node: placement.Node{ID: nodeID, Domain: nodeID, State: placement.Up}}
 		}
-		clusterMap.Nodes["stopped"].State = testCase.state
+		clusterMap.Nodes["third"].State = testCase.thirdState
+		var copies blockCopies
+		for _, nodeID := range testCase.validIDs {
+			copies.valid = append(copies.valid, clusterMap.Nodes[nodeID])
+		}
 		actual := Checker{Control: fixedMapControl{clusterMap: clusterMap}}.newCheck(nil)
-		actual.recordDamage([]blockCopies{{valid: []*clustermap.Node{clusterMap.Nodes["first"], clusterMap.Nodes["second"]}, unreachable: members[2:]}})
+		actual.recordDamage([]blockCopies{copies})
 		require.Equal(t, testCase.expectsOvercount, actual.Findings[0].IsOvercounted, "%+v", testCase)
 	}
 }

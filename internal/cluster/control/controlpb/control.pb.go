@@ -688,26 +688,27 @@ func (x *Node) GetDiskBytes() uint64 {
 }
 
 type Partition struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ChangedAt      uint64                 `protobuf:"varint,1,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
-	Id             uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Version        uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	StampEpoch     uint64                 `protobuf:"varint,4,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
-	Members        []string               `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	Standbys       []string               `protobuf:"bytes,6,rep,name=standbys,proto3" json:"standbys,omitempty"`
-	FormerMembers  []string               `protobuf:"bytes,7,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
-	Unmerged       []string               `protobuf:"bytes,8,rep,name=unmerged,proto3" json:"unmerged,omitempty"`
-	Reconciled     []string               `protobuf:"bytes,9,rep,name=reconciled,proto3" json:"reconciled,omitempty"`
-	Complete       []string               `protobuf:"bytes,10,rep,name=complete,proto3" json:"complete,omitempty"`
-	Lost           []string               `protobuf:"bytes,11,rep,name=lost,proto3" json:"lost,omitempty"`
-	MergedStandbys []string               `protobuf:"bytes,12,rep,name=merged_standbys,json=mergedStandbys,proto3" json:"merged_standbys,omitempty"`
-	MoveSource     string                 `protobuf:"bytes,40,opt,name=move_source,json=moveSource,proto3" json:"move_source,omitempty"`
-	MoveTarget     string                 `protobuf:"bytes,41,opt,name=move_target,json=moveTarget,proto3" json:"move_target,omitempty"`
-	IsMoveCopied   bool                   `protobuf:"varint,42,opt,name=is_move_copied,json=isMoveCopied,proto3" json:"is_move_copied,omitempty"`
-	Replaced       []string               `protobuf:"bytes,43,rep,name=replaced,proto3" json:"replaced,omitempty"`
-	Relabeled      []string               `protobuf:"bytes,44,rep,name=relabeled,proto3" json:"relabeled,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ChangedAt       uint64                 `protobuf:"varint,1,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
+	Id              uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	StampEpoch      uint64                 `protobuf:"varint,4,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
+	Members         []string               `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Standbys        []string               `protobuf:"bytes,6,rep,name=standbys,proto3" json:"standbys,omitempty"`
+	FormerMembers   []string               `protobuf:"bytes,7,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
+	Unmerged        []string               `protobuf:"bytes,8,rep,name=unmerged,proto3" json:"unmerged,omitempty"`
+	Reconciled      []string               `protobuf:"bytes,9,rep,name=reconciled,proto3" json:"reconciled,omitempty"`
+	Complete        []string               `protobuf:"bytes,10,rep,name=complete,proto3" json:"complete,omitempty"`
+	Lost            []string               `protobuf:"bytes,11,rep,name=lost,proto3" json:"lost,omitempty"`
+	MergedStandbys  []string               `protobuf:"bytes,12,rep,name=merged_standbys,json=mergedStandbys,proto3" json:"merged_standbys,omitempty"`
+	MoveSource      string                 `protobuf:"bytes,40,opt,name=move_source,json=moveSource,proto3" json:"move_source,omitempty"`
+	MoveTarget      string                 `protobuf:"bytes,41,opt,name=move_target,json=moveTarget,proto3" json:"move_target,omitempty"`
+	IsMoveCopied    bool                   `protobuf:"varint,42,opt,name=is_move_copied,json=isMoveCopied,proto3" json:"is_move_copied,omitempty"`
+	Replaced        []string               `protobuf:"bytes,43,rep,name=replaced,proto3" json:"replaced,omitempty"`
+	Relabeled       []string               `protobuf:"bytes,44,rep,name=relabeled,proto3" json:"relabeled,omitempty"`
+	IsPartlyChecked bool                   `protobuf:"varint,45,opt,name=is_partly_checked,json=isPartlyChecked,proto3" json:"is_partly_checked,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Partition) Reset() {
@@ -857,6 +858,13 @@ func (x *Partition) GetRelabeled() []string {
 		return x.Relabeled
 	}
 	return nil
+}
+
+func (x *Partition) GetIsPartlyChecked() bool {
+	if x != nil {
+		return x.IsPartlyChecked
+	}
+	return false
 }
 
 // MapDelta holds the records that changed after base_version. With base_version 0 it is a whole map.
@@ -4346,7 +4354,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05fault\x18\x11 \x01(\tR\x05fault\x12\x10\n" +
 	"\x03url\x18\x1e \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18( \x01(\x04R\tdiskBytes\"\x89\x04\n" +
+	"disk_bytes\x18( \x01(\x04R\tdiskBytes\"\xb5\x04\n" +
 	"\tPartition\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -4371,7 +4379,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"moveTarget\x12$\n" +
 	"\x0eis_move_copied\x18* \x01(\bR\fisMoveCopied\x12\x1a\n" +
 	"\breplaced\x18+ \x03(\tR\breplaced\x12\x1c\n" +
-	"\trelabeled\x18, \x03(\tR\trelabeled\"\xe4\x01\n" +
+	"\trelabeled\x18, \x03(\tR\trelabeled\x12*\n" +
+	"\x11is_partly_checked\x18- \x01(\bR\x0fisPartlyChecked\"\xe4\x01\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
