@@ -71,7 +71,7 @@ type Map struct {
 	GCEpoch uint64
 	// GCEpochTime is the leader's wall time when GCEpoch was assigned.
 	GCEpochTime time.Time
-	// PinExpiryCount is the number of epochs, up to GCEpoch, that began without a GC cycle since the last one that began with one.
+	// PinExpiryCount is the number of epochs, up to GCEpoch, since a GC cycle last ended one that had lasted GCGracePeriod.
 	PinExpiryCount uint64
 	// GCSuspended is the value of the setting gc.suspended in this version.
 	GCSuspended bool
