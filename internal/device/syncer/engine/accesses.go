@@ -42,6 +42,8 @@ type accessLog struct {
 	writesBeforeRead map[*tree.Node]map[*tree.Node]bool
 	// removalsAfterRead has the files that left each of those packages after that read.
 	removalsAfterRead map[*tree.Node]map[*tree.Node]bool
+	// createdMembers has the files that were created here in each package since it was pinned. The value is true after a read of the file.
+	createdMembers map[*tree.Node]map[*tree.Node]bool
 	// movedDocuments indexes the documents by tree.Node.ReadPath.
 	movedDocuments map[string]*tree.Node
 	// storedPins are examined after the first scan, which finds those that have moved.
@@ -58,6 +60,7 @@ func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]map[*tree.Node]bool{},
 		modified: map[*tree.Node]struct{}{}, database: config.Database, movedDocuments: map[string]*tree.Node{},
 		writesBeforeRead: map[*tree.Node]map[*tree.Node]bool{}, removalsAfterRead: map[*tree.Node]map[*tree.Node]bool{},
+		createdMembers: map[*tree.Node]map[*tree.Node]bool{},
 	}
 }
 
@@ -104,6 +107,7 @@ func (l *accessLog) trackNode(node *tree.Node) {
 		delete(l.overwritten, node)
 		delete(l.writesBeforeRead, node)
 		delete(l.removalsAfterRead, node)
+		delete(l.createdMembers, node)
 	}
 	if node.ReadPath != nil && !isGone {
 		l.movedDocuments[*node.ReadPath] = node
@@ -124,7 +128,9 @@ func (l *accessLog) applyEventsBeforeScan() {
 
 func (l *accessLog) applyEventsAfterScan() {
 	l.applyEvents(l.unresolved)
-	l.unresolved = l.applyEvents(l.takeEvents())
+	events := l.takeEvents()
+	l.flushUnreportedWrites(events)
+	l.unresolved = l.applyEvents(events)
 	l.flushModified()
 }
 
@@ -213,6 +219,7 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 		case event.Kind != readbase.Written:
 			l.onDescriptorEvent(node, event.Kind)
 		case findDocument(node).Base.IsPinned():
+			l.recordCreatedMember(node)
 			l.setOverwritten(node, event.IsInPlace || !l.isSyncedOnDisk(node)) // A rename causes this event too.
 		}
 	}
@@ -226,6 +233,10 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 func (l *accessLog) recordRead(node *tree.Node) {
 	document := findDocument(node)
 	l.clearReadPath(document)
+	if _, isCreatedHere := l.createdMembers[document][node]; isCreatedHere {
+		l.createdMembers[document][node] = true
+		return
+	}
 	switch _, isOverwritten := l.overwritten[document][node]; {
 	case isOverwritten:
 		l.overwritten[document][node] = true
@@ -276,6 +287,7 @@ func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
 	}
 	delete(l.writesBeforeRead, document)
 	delete(l.removalsAfterRead, document)
+	delete(l.createdMembers, document)
 	if delete(l.overwritten, document); document.Base != base {
 		document.Base = base
 		l.trees.MarkChanged(document)

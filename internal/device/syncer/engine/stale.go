@@ -108,7 +108,7 @@ func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.No
 	if (c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)) && !member.Local.HasSameData(member.Remote.Content) {
 		return true, nil
 	}
-	if !c.accesses.isWrittenUnread(document, member) {
+	if !c.accesses.isWrittenUnread(document, member) || c.accesses.createdMembers[document][member] {
 		return false, nil
 	}
 	isAppend, err := c.isPureAppend(ctx, member)
