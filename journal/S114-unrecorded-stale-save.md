@@ -15,4 +15,4 @@ After either, an inode whose atime is still its birth time is unread. Events wai
 A save by rename deletes the inode whose atime would decide. Calling that stale after a clean stop too would give a conflict copy for ordinary edits, so it remains a documented limit.
 
 **Cost.** One needless conflict copy if a user opens an unread revision and saves it by rename between a crash and the restart.
-A stop before sync has read every file after a crash or reboot counts as a crash.
+The state gains `unrecorded_saves`.

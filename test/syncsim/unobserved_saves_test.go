@@ -88,3 +88,15 @@ func TestReadOfAnUnrecordedSaveDuringTheFirstScanLeavesTheBase(t *testing.T) {
 	ben.loadFile("poster")
 	require.Equal(t, snapshot{"poster": "ana", formatCopyName("poster", "ben", ""): "ben"}, w.requireConvergence())
 }
+
+func TestStopBeforeEveryFileIsVerifiedIsNoCrash(t *testing.T) {
+	requireConflictCountAfterRestart(t, 0, func(ben *device, filePath string) {
+		ben.crashClient()
+		ben.unreadPath = filePath
+		ben.restartClient()
+		ben.runStep() // No job runs, so nothing is verified.
+		ben.stopClient()
+		ben.unreadPath = ""
+		saveThroughTemporaryFile(ben, filePath, "ben")
+	})
+}

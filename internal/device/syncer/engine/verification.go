@@ -26,7 +26,8 @@ func (d *syncedDirectory) scheduleVerifications() {
 			node.Verification = verification
 		}
 	}
-	d.accesses.mayHaveCrashed, d.state.NeedsVerification = d.state.NeedsVerification, true
+	d.state.NeedsVerification = true
+	d.accesses.mayHaveCrashed, d.state.MayHaveUnrecordedSaves = d.state.MayHaveUnrecordedSaves, true
 }
 
 // verifyRemountedVolumes follows a scan. A volume that was mounted again may have lost power meanwhile, so its files are read.
@@ -78,6 +79,7 @@ func (e *Engine) Stop() error {
 	if !e.state.IsRestoreCheckPending {
 		e.state.StopTime = e.config.Now().UnixNano()
 	}
+	e.state.MayHaveUnrecordedSaves = e.accesses.mayHaveCrashed && !e.local.hasScanned
 	e.state.NeedsVerification = false
 	for node := range e.trees.All() {
 		e.state.NeedsVerification = e.state.NeedsVerification || isVerificationDue(node)

@@ -100,6 +100,8 @@ type Metadata struct {
 	PresenceTime int64 `json:"presence_time,omitempty"`
 	// NeedsVerification is set while a client runs, and after a crash until every file has been read.
 	NeedsVerification bool `json:"needs_verification,omitempty"`
+	// MayHaveUnrecordedSaves is set while a client runs, and after a crash until a client has scanned and stopped.
+	MayHaveUnrecordedSaves bool `json:"unrecorded_saves,omitempty"`
 	// MountIDs are the localfs.Info.MountID of the volumes at the last scan.
 	MountIDs []uint64 `json:"mount_ids,omitempty"`
 	// StopTime is the last clean shutdown, in Unix nanoseconds.
