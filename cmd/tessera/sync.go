@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +53,11 @@ func init() {
 
 func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err error) {
 	ctx, config := command.Context(), &f.config
+	if !signal.Ignored(syscall.SIGHUP) { // A closed terminal is a clean stop, except under nohup.
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	if len(arguments)%2 != 0 {
 		return newUsageError("namespace %q has no directory", arguments[len(arguments)-1])
 	}

@@ -33,7 +33,7 @@ func TestReadOfARenamedDocumentFreesItsFormerPath(t *testing.T) {
 }
 
 func TestDeletionInAPackageIsStaleOnlyBeforeTheRead(t *testing.T) {
-	files := snapshot{"book.scriv/text": "r1", "book.scriv/log": "log"}
+	files := snapshot{"book.scriv/text": "r1", "book.scriv/log": "log", "book.scriv/media": "media"}
 	type variant struct {
 		writtenPath string
 		interval    time.Duration
@@ -41,19 +41,22 @@ func TestDeletionInAPackageIsStaleOnlyBeforeTheRead(t *testing.T) {
 	variants := map[string]variant{
 		"append": {"book.scriv/log", 0}, "scanned append": {"book.scriv/log", time.Second}, "scanned new file": {"book.scriv/session", time.Second},
 	}
-	for name, expectedCount := range map[string]int{"read first": 0, "deletion first": 1} {
+	for name, expectedCount := range map[string]int{"read first": 0, "deletion first": 1, "read of an unchanged file": 1} {
 		t.Run(name, func(t *testing.T) {
 			runVariants(t, files, variants, func(t *testing.T, w *world, ana, ben *device, current variant) {
 				ben.loadFile("book.scriv/text")
+				ana.editFile("book.scriv/text", "ana")
 				ana.writeFile("book.scriv/index-ana", "ana")
 				w.requireConvergence()
-				if ben.writeFile(current.writtenPath, "log, longer"); expectedCount > 0 {
+				if ben.writeFile(current.writtenPath, "log, longer"); name == "deletion first" {
 					ben.removeEntry("book.scriv/index-ana")
 				}
 				w.runFor(current.interval)
-				ben.editFile("book.scriv/text", "ben")
+				if ben.loadFile("book.scriv/media"); name != "read of an unchanged file" {
+					ben.editFile("book.scriv/text", "ben")
+				}
 				ben.removeEntry("book.scriv/index-ana")
-				ben.writeFile("book.scriv/index-ben", "index")
+				ben.writeFile("book.scriv/index-ben", "ben")
 				requireContent(t, w.requireConvergence(), "ben")
 				require.Len(t, w.listConflicts(), expectedCount)
 			})

@@ -100,3 +100,12 @@ func TestStopBeforeEveryFileIsVerifiedIsNoCrash(t *testing.T) {
 		saveThroughTemporaryFile(ben, filePath, "ben")
 	})
 }
+
+func TestObservedReadSurvivesACrash(t *testing.T) {
+	requireConflictCountAfterRestart(t, 0, func(ben *device, filePath string) {
+		ben.loadFile(filePath)
+		ben.runStep()
+		ben.crashClient()
+		saveThroughTemporaryFile(ben, filePath, "ben")
+	})
+}

@@ -40,8 +40,10 @@ type accessLog struct {
 	database *statedb.Database
 	// writesBeforeRead has each pinned package that was read while it had uncommitted writes, with their files. Only those can be stale.
 	writesBeforeRead map[*tree.Node]map[*tree.Node]bool
-	// removalsAfterRead has the files that left each of those packages after that read.
+	// removalsAfterRead has the files that left each of those packages after a read of one of its revisedMembers.
 	removalsAfterRead map[*tree.Node]map[*tree.Node]bool
+	// revisedMembers has the files that the unread revisions of each pinned package have changed.
+	revisedMembers map[*tree.Node]map[*tree.Node]bool
 	// createdMembers has the files that were created here in each package since it was pinned. The value is true after a read of the file.
 	createdMembers map[*tree.Node]map[*tree.Node]bool
 	// movedDocuments indexes the documents by tree.Node.ReadPath.
@@ -60,7 +62,7 @@ func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]map[*tree.Node]bool{},
 		modified: map[*tree.Node]struct{}{}, database: config.Database, movedDocuments: map[string]*tree.Node{},
 		writesBeforeRead: map[*tree.Node]map[*tree.Node]bool{}, removalsAfterRead: map[*tree.Node]map[*tree.Node]bool{},
-		createdMembers: map[*tree.Node]map[*tree.Node]bool{},
+		createdMembers: map[*tree.Node]map[*tree.Node]bool{}, revisedMembers: map[*tree.Node]map[*tree.Node]bool{},
 	}
 }
 
@@ -108,6 +110,7 @@ func (l *accessLog) trackNode(node *tree.Node) {
 		delete(l.writesBeforeRead, node)
 		delete(l.removalsAfterRead, node)
 		delete(l.createdMembers, node)
+		delete(l.revisedMembers, node)
 	}
 	if node.ReadPath != nil && !isGone {
 		l.movedDocuments[*node.ReadPath] = node
@@ -244,6 +247,8 @@ func (l *accessLog) recordRead(node *tree.Node) {
 		l.setBase(document, readbase.Current)
 	case l.writesBeforeRead[document] == nil:
 		l.writesBeforeRead[document] = maps.Clone(l.overwritten[document])
+	}
+	if l.revisedMembers[document][node] && !l.isOverwritten(node) && l.removalsAfterRead[document] == nil {
 		l.removalsAfterRead[document] = map[*tree.Node]bool{}
 	}
 }
@@ -284,6 +289,7 @@ func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
 		base = readbase.Current
 	} else if document.Base.IsPinned() && !base.IsPinned() {
 		l.onUnpin(document)
+		delete(l.revisedMembers, document)
 	}
 	delete(l.writesBeforeRead, document)
 	delete(l.removalsAfterRead, document)
@@ -387,11 +393,26 @@ func (l *accessLog) recordReplacement(node *tree.Node) {
 	delete(l.changes, node)
 	if document := findDocument(node); document != node {
 		l.setBase(document, document.Base.ApplyReplacement(block.Hash{}))
+		if node.Local != nil { // The package is updated file by file.
+			l.recordRevisedMember(node)
+		}
 	} else if node.Local != nil {
 		l.setBase(node, node.Base.ApplyReplacement(node.Local.ID))
 	} else {
 		l.inheritBase(node, node.Remote.GetPath(tree.Local))
 	}
+}
+
+// recordRevisedMember runs before the local tree shows the installed version of member, which may equal the previous one.
+func (l *accessLog) recordRevisedMember(member *tree.Node) {
+	document := findDocument(member)
+	if !l.isObserving() || document == member || document.Base == readbase.Unused || member.Remote == nil || member.Local != nil && member.Local.HasSameData(member.Remote.Content) {
+		return
+	}
+	if l.revisedMembers[document] == nil {
+		l.revisedMembers[document] = map[*tree.Node]bool{}
+	}
+	l.revisedMembers[document][member] = true
 }
 
 // recordUnreadDownload is recordReplacement for an installation that a crash left unrecorded, before

@@ -59,6 +59,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	e.accesses.onUnpin = func(document *tree.Node) {
 		e.copies.releaseOwnCopy(document)
 		e.saves.releaseFormerPaths(document)
+		e.hasUnsyncedRead = true
 	}
 	e.scanner.GetPresenceTime = func() int64 { return e.state.PresenceTime }
 	e.scanner.OnDirectory, e.scanner.OnProgress = e.local.watchDirectory, e.local.saveScanProgress

@@ -100,6 +100,7 @@ func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node
 	if moved, err := r.getStagingArea(location.Parent).TakeSnapshot(location.GetPath(tree.Local)); err != nil || moved.ComputeChecksum() != snapshot.ComputeChecksum() {
 		// After a save just before the exchange, no event says which version a read has seen.
 		r.accesses.applyEventsBeforeScan()
+		defer r.accesses.recordSaveSinceInstallation(node)
 		conflictCopy.SetFlag(tree.OwnConflictCopy, false)
 	}
 	r.transferToCopy(node, conflictCopy, location)

@@ -42,6 +42,8 @@ type syncedDirectory struct {
 	durableCursor     api.Seq
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
 	unsyncedDirectories map[*tree.Node]struct{}
+	// hasUnsyncedRead means that a revision has become a base since the last fsync of the state. A crash would make its next save a conflict.
+	hasUnsyncedRead bool
 	// editedDirectories have entries that an application changed, and may not have fsynced.
 	editedDirectories  map[*tree.Node]struct{}
 	isDirectorySyncDue bool
@@ -78,7 +80,7 @@ func (d *syncedDirectory) saveState() error {
 	if err := d.syncEditedDirectories(); err != nil {
 		return err
 	}
-	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor
+	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor || d.hasUnsyncedRead
 	directories := listSortedNodes(d.unsyncedDirectories)
 	for index, err := range d.syncDirectories(directories) {
 		directory := directories[index]
@@ -94,7 +96,7 @@ func (d *syncedDirectory) saveState() error {
 		}
 		delete(d.unsyncedDirectories, directory)
 	}
-	d.durableCursor = d.state.Cursor
+	d.durableCursor, d.hasUnsyncedRead = d.state.Cursor, false
 	return errors.Join(d.config.Database.Save(d.state, isDurable), d.config.Database.GetFailure())
 }
 

@@ -188,10 +188,14 @@ func (g *changeGuard) rejectHeldChanges() error {
 	if err := g.saveStateDurably(); err != nil {
 		return err
 	}
+	g.accesses.applyEventsBeforeScan()
 	label := g.config.Now().UTC().Format("2006-01-02T150405Z")
 	for _, node := range rewritten {
 		if directory, err := g.getStagingArea(node.Local.Parent).RejectFile(node.GetPath(tree.Local), label); err == nil {
 			g.unsyncedDirectories[node.Local.Parent] = struct{}{}
+			if findDocument(node) == node { // An application may have loaded the rejected version. The download pins a package.
+				g.accesses.setBase(node, node.Base.ApplyReplacement(node.Local.ID))
+			}
 			g.trees.SetLocal(node, nil)
 			g.addNotice(directory, "holds the rejected versions of the files that are downloaded again; delete it when you no longer need them")
 		}

@@ -40,3 +40,10 @@ func (l *accessLog) flushUnreportedWrites(events []readbase.Event) {
 		}
 	}
 }
+
+// recordSaveSinceInstallation follows an installation whose event was applied early. The event of a later save may have been taken for it.
+func (l *accessLog) recordSaveSinceInstallation(node *tree.Node) {
+	if !node.IsDirectory() && node.Local != nil && !l.isSyncedOnDisk(node) {
+		l.setOverwritten(node, true)
+	}
+}
