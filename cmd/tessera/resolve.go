@@ -80,7 +80,10 @@ func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptV
 	if err != nil {
 		return err
 	}
-	if err := checkKeptVersion(conflict, keptVersion); err != nil {
+	listHistory := func(query client.Query) (api.Listing, error) {
+		return sdk.ListPage(command.Context(), target.namespace.ID, client.History, query)
+	}
+	if err := checkKeptVersion(conflict, keptVersion, listHistory); err != nil {
 		return err
 	}
 	if keptVersion == keepCopy && conflict.Original.Op == api.ChangeDelete {
@@ -105,9 +108,24 @@ func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptV
 }
 
 // checkKeptVersion refuses to keep a deletion that was a step of the save which created the copy. That would leave neither version.
-func checkKeptVersion(conflict api.Conflict, keptVersion string) error {
+func checkKeptVersion(conflict api.Conflict, keptVersion string, listHistory func(client.Query) (api.Listing, error)) error {
 	original, conflictCopy := conflict.Original, conflict.Copy
-	if keptVersion != keepOriginal || original.Op != api.ChangeDelete || original.Device != conflictCopy.Device || path.Base(original.Path) != path.Base(conflictCopy.Path) {
+	if keptVersion != keepOriginal || original.Op != api.ChangeDelete || path.Base(original.Path) != path.Base(conflictCopy.Path) {
+		return nil
+	}
+	for query := (client.Query{FileID: conflictCopy.FileID}); ; {
+		history, err := listHistory(query)
+		if err != nil {
+			return err
+		}
+		for _, revision := range history.Files { // The last one is the creation.
+			conflictCopy.Device = revision.Device
+		}
+		if query.PageToken = history.NextPageToken; query.PageToken == "" {
+			break
+		}
+	}
+	if original.Device != conflictCopy.Device {
 		return nil
 	}
 	return fmt.Errorf("the device that saved %q has also deleted its original; bring that back with \"tessera restore\" and --revision %d, or delete both with \"tessera rm\"",

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 )
 
 func TestOriginalThatTheSaveDeletedCannotBeKept(t *testing.T) {
@@ -13,8 +14,12 @@ func TestOriginalThatTheSaveDeletedCannotBeKept(t *testing.T) {
 		Copy:     api.FileInfo{FileState: api.FileState{FileID: 3, Path: "poster"}, Device: "laptop", Revision: 8},
 		Original: api.FileInfo{FileState: api.FileState{FileID: 2, Path: "poster"}, Device: "laptop", Revision: 7, Op: api.ChangeDelete},
 	}
-	require.ErrorContains(t, checkKeptVersion(conflict, keepOriginal), "--revision 6")
-	require.NoError(t, checkKeptVersion(conflict, keepCopy))
-	conflict.Original.Device = "desktop"
-	require.NoError(t, checkKeptVersion(conflict, keepOriginal))
+	creation := api.FileInfo{Device: "laptop"}
+	listHistory := func(client.Query) (api.Listing, error) {
+		return api.Listing{Files: []api.FileInfo{conflict.Copy, creation}}, nil
+	}
+	require.ErrorContains(t, checkKeptVersion(conflict, keepOriginal, listHistory), "--revision 6")
+	require.NoError(t, checkKeptVersion(conflict, keepCopy, listHistory))
+	creation.Device = "desktop"
+	require.NoError(t, checkKeptVersion(conflict, keepOriginal, listHistory))
 }

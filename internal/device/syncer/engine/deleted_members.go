@@ -1,6 +1,10 @@
 package engine
 
-import "github.com/tessera-drive/tessera/internal/device/syncer/tree"
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
 
 // recordUnreadMembers is recordUnreadDeparture for the deletion of root from a package, whose base applies to its members.
 func (c *saveChecker) recordUnreadMembers(root *tree.Node) {
@@ -8,7 +12,8 @@ func (c *saveChecker) recordUnreadMembers(root *tree.Node) {
 	if document == root || root.Remote.Parent.Local == nil || !hasUnreadRevision(document) {
 		return
 	}
-	if root.IsDirectory() || !root.HasFlag(tree.AuthoredHere) {
+	isForeign := func(member *tree.Node) bool { return !member.IsDirectory() && !member.HasFlag(tree.AuthoredHere) }
+	if slices.ContainsFunc(c.trees.ListSubtree(tree.Remote, root), isForeign) {
 		c.lastDeletionTime = c.config.Now()
 		c.unreadDeletions[root.Remote.GetPath(tree.Local)] = unreadDeletion{root.FileID, c.lastDeletionTime}
 	}

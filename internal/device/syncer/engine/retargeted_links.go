@@ -2,8 +2,10 @@ package engine
 
 import (
 	"io/fs"
+	"maps"
 	"path"
 
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -25,10 +27,23 @@ func (d *syncedDirectory) passBasesToTarget(link *tree.Node, newTarget string) {
 			continue
 		}
 		base, successorPath := document.Base.ApplyReplacement(document.Local.ID), path.Join(newPath, getRelativePath(tree.Local, oldRoot, document))
+		if remote := d.findByPath(tree.Remote, successorPath); remote != nil && (remote.Base != readbase.Unused ||
+			!document.Base.IsPinned() && maps.Equal(d.listDataIDs(tree.Local, document), d.listDataIDs(tree.Remote, remote))) {
+			continue // It has a base of its own, or the data that was loaded.
+		}
 		if successor := d.findByPath(tree.Local, successorPath); successor == nil {
 			d.config.Database.RecordVacatedBase(successorPath, base)
-		} else if successor.Base == readbase.Unused && successor.Kind == document.Kind && findDocument(successor) == successor && successor.IsInSync() {
+		} else if successor.Base == readbase.Unused && successor.Kind == document.Kind && findDocument(successor) == successor && successor.Local == successor.Synced {
 			d.accesses.setBase(successor, base)
 		}
 	}
+}
+
+// listDataIDs describes the subtree root on side, by relative path.
+func (d *syncedDirectory) listDataIDs(side tree.Side, root *tree.Node) map[string]block.Hash {
+	dataIDs := map[string]block.Hash{}
+	for _, member := range d.trees.ListSubtree(side, root) {
+		dataIDs[getRelativePath(side, root, member)] = getDataID(member.GetEntry(side).Content)
+	}
+	return dataIDs
 }
