@@ -27,9 +27,12 @@ func (d *syncedDirectory) passBasesToTarget(link *tree.Node, newTarget string) {
 			continue
 		}
 		base, successorPath := document.Base.ApplyReplacement(document.Local.ID), path.Join(newPath, getRelativePath(tree.Local, oldRoot, document))
-		if remote := d.findByPath(tree.Remote, successorPath); remote != nil && (remote.Base != readbase.Unused ||
-			!document.Base.IsPinned() && maps.Equal(d.listDataIDs(tree.Local, document), d.listDataIDs(tree.Remote, remote))) {
-			continue // It has a base of its own, or the data that was loaded.
+		switch remote := d.findByPath(tree.Remote, successorPath); {
+		case remote == nil:
+		case remote.Base != readbase.Unused:
+			continue
+		case document.IsDirectory() && maps.Equal(d.listDataIDs(tree.Local, document), d.listDataIDs(tree.Remote, remote)):
+			continue // A package has no content ID that would show the equality.
 		}
 		if successor := d.findByPath(tree.Local, successorPath); successor == nil {
 			d.config.Database.RecordVacatedBase(successorPath, base)
