@@ -11,7 +11,7 @@
 //	"t" file ID           time of this device's last revision
 //	"f" hash of a path    versions in a former history
 //	"d" file ID           time of the deletion, and the versions before it
-//	"p" hash of a path    Vacancy
+//	"p" hash of a name    Vacancy, by parent file ID and name
 //	"u" hash of a path    read base of the document that has left it
 //	"r" node ID           base revision and versions of saves that were refused without a record
 //
@@ -108,7 +108,7 @@ type Metadata struct {
 	StopTime int64 `json:"stop_time,omitempty"`
 	// RestoredEntries holds the identity of each entry that came from a backup and that the server lacks, until it has a conflict name.
 	RestoredEntries map[tree.NodeID]uint64 `json:"restored_entries,omitempty"`
-	// ReturnedEntries holds, by local path, the entries that would undo a deletion or move, until a user decides.
+	// ReturnedEntries holds, by parent node ID and name, the entries that would undo a deletion or move, until a user decides.
 	ReturnedEntries map[string]localfs.Fingerprint `json:"returned_entries,omitempty"`
 	// SuspectedChanges holds the deletions and rewrites that may come from a backup, until a user decides.
 	SuspectedChanges map[tree.NodeID]bool `json:"suspected_changes,omitempty"`
