@@ -38,7 +38,7 @@ test-browser:
 
 # Prints the outcome of each expected failure. Requires Python 3.11.
 test-open-bugs:
-	test/repro/run --open --jobs $(PACKAGE_PARALLELISM) --timeout 300
+	test/repro/run --open --jobs $$((2 * $(PACKAGE_PARALLELISM))) --timeout 300
 
 # Requires golangci-lint, npm and flake8 on PATH.
 lint:
