@@ -3,11 +3,13 @@ CPU_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A multi-process test runs about ten processes under the race detector.
 TEST_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
 # A package of such tests uses two to three cores on average, and more in bursts. Their time bounds assume unsaturated cores.
-PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 7) / 8 )))
+PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 11) / 12 )))
 # On two cores, these tests take over an hour with the race detector.
 CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
-# These start first, so that none of them runs alone at the end. The order separates those that load the disk most.
-SLOW_PACKAGES := $(addprefix ./test/,independent httpapi syncsim chaos sync repair storage e2e access)
+# These start first, so that none of them runs alone at the end.
+SLOW_PACKAGES := $(addprefix ./test/,chaos repair storage syncsim e2e access)
+# These write large files to one disk, so they run one at a time.
+DISK_BOUND_PACKAGES := $(addprefix ./test/,independent httpapi sync)
 # Each seed runs on one thread, so the race detector would only add time and memory.
 SIMULATIONS := ./internal/raft/simulation ./test/repairsim
 # These run on one thread with the race detector, so they run again without it.
@@ -15,7 +17,7 @@ THREADED_PACKAGES := ./internal/cluster/control ./internal/metadata/shard
 
 list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list -tags faults $(1)))
 
-.PHONY: build test test-units test-simulations test-clusters test-browser test-open-bugs lint cross-compile dist generate clean
+.PHONY: build test test-units test-simulations test-clusters test-disk-bound-clusters test-other-clusters test-browser test-open-bugs lint cross-compile dist generate clean
 
 build:
 	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -28,9 +30,16 @@ test-units:
 test-simulations:
 	go test -tags faults -timeout 60m $(SIMULATIONS) $(THREADED_PACKAGES)
 
-test-clusters:
-	@go test $(CLUSTER_RACE_FLAG) -tags faults -timeout 60m -count 1 -p $(PACKAGE_PARALLELISM) -parallel $(TEST_PARALLELISM) \
-		$(call list_packages,$(SLOW_PACKAGES) ./test/...,$(SIMULATIONS))
+CLUSTER_TEST_COMMAND = go test $(CLUSTER_RACE_FLAG) -tags faults -timeout 60m -count 1 -parallel $(TEST_PARALLELISM)
+
+test-clusters: test-disk-bound-clusters test-other-clusters
+
+test-disk-bound-clusters:
+	@$(CLUSTER_TEST_COMMAND) -p 1 $(DISK_BOUND_PACKAGES)
+
+test-other-clusters:
+	@$(CLUSTER_TEST_COMMAND) -p $(PACKAGE_PARALLELISM) \
+		$(call list_packages,$(SLOW_PACKAGES) ./test/...,$(SIMULATIONS) $(DISK_BOUND_PACKAGES))
 
 # Requires chromium on PATH.
 test-browser:
@@ -38,7 +47,7 @@ test-browser:
 
 # Prints the outcome of each expected failure. Requires Python 3.11.
 test-open-bugs:
-	test/repro/run --open --jobs $$((2 * $(PACKAGE_PARALLELISM))) --timeout 300
+	test/repro/run --open --jobs $$((3 * $(PACKAGE_PARALLELISM))) --timeout 300
 
 # Requires golangci-lint, npm and flake8 on PATH.
 lint:
