@@ -38,7 +38,24 @@ The feeds are late in turn, so the signal was mostly off, and the full load retu
 
 **Tests.** `TestManyGatesWithLateFeedsBoundTheQueueOfTheirBackend` fails without the lower limit. `TestFeedsAreLateAfterADelayButNotThroughoutAnOutage` covers the signal, and `test/repro/C27-overload-delays-deliveries` real processes.
 
-**Cost.** In the second set-up, 2,436 saves/s instead of 2,880. At a tenth of `failover`, one run each, the save p99 was 246 ms against 206, without errors. That cost is not measured at full size.
+**Cost.** In the second set-up, 2,436 saves/s instead of 2,880. At a tenth of `failover`, one run each, the save p99 was 246 ms against 206, without errors.
 
-**What remains.** Mass reconnection (also W3) was measured only at a tenth: slowest delivery 2.8 s on 596f63c and 3.0 s on 04f48c7, one run each. The latter had 353 failed requests, and the former none.
-A feed that misses three confirmations still leaves a slow leader for followers that may be slower.
+## At full size
+
+60,000 devices offered 36,000 saves/s for 20 s on an otherwise idle VM. `taskset` gave the servers 16 cores, and the devices the other 16. The versions alternated.
+
+```sh
+tessera-bench run workloads/peak.json --rate-scale 4 --duration 20s --set=repair.out_delay=5s --read-back-fraction 0.02
+```
+
+| Figure | 596f63c | ca0c69b |
+|---|---|---|
+| Late deliveries | 401,476; 3,958; 14 | 0; 0; 0 |
+| Slowest delivery, s | 41.7; 11.5; 6.5 | 3.0; 1.9; 2.5 |
+| Acknowledged saves/s | 4,432; 9,505; 8,371 | 9,590; 10,387; 9,622 |
+| Failed saves | 590,944; 567,008; 564,592 | 570,645; 560,706; 579,703 |
+| Longest scheduling delay of a device, s | 14.0; 5.1; 2.1 | 2.3; 2.0; 1.0 |
+
+The devices of 596f63c nearly saturated their own cores, so part of its lateness is theirs. Mass reconnection is in [W3](W3-mass-reconnection-delays-deliveries.md).
+
+**What remains.** A feed that misses three confirmations still leaves a slow leader for followers that may be slower.
