@@ -8,4 +8,5 @@
 
 **Tests.** `TestLocalReplicaGivesRolesUntilALeaderSendsAMap` and `test/repro/U24-*`.
 
-**Cost.** None. A metadata node without a replica of the control group still refuses such a gateway until that group has a leader. `--seeds` works then.
+**Cost.** None. A metadata node without a replica of the control group still refuses such a gateway until that group has a leader.
+The three commands still work, because a node with that replica relays the status and coordinates the recovery. `test/repro/U24-nodes-without-control-replica` checks that with seven nodes.

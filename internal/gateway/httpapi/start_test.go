@@ -22,3 +22,12 @@ func TestRequestWaitsForTheStartUntilItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestStartingGatewayTellsAnOperatorHowToReachTheMetadataNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		response := httptest.NewRecorder()
+		delayUntilStarted(nil, http.NotFoundHandler())(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/cluster/force-recover", nil))
+		require.Equal(t, http.StatusServiceUnavailable, response.Code)
+		require.Contains(t, response.Body.String(), "--seeds")
+	})
+}

@@ -67,6 +67,19 @@ func TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn(t *testing.T) {
 	})
 }
 
+func TestRetainedAccessCountsAsRevokedOnlyAfterASecondRevocation(t *testing.T) {
+	grant, current := accounts.Grant{Kind: accounts.GrantDevice, User: "admin", ID: "token"}, clustermap.Map{Version: 1}
+	gateway := newUnconnectedLog(t, &current, maxCountPerKind)
+	gateway.InsertGrant(grant)
+	require.True(t, gateway.ContainsGrant(grant))
+	current.RetainedGrants = map[uint64]uint64{computeDigest(grant): 7}
+	require.False(t, gateway.ContainsGrant(grant))
+	gateway.InsertGrant(grant)
+	require.True(t, gateway.ContainsGrant(grant))
+	current.RetainedGrants = nil
+	require.True(t, gateway.ContainsGrant(grant))
+}
+
 func TestRetentionDoesNotCoverASecondRevocation(t *testing.T) {
 	grant := accounts.Grant{Kind: accounts.GrantDevice, User: "admin", ID: "token"}
 	retaining := clustermap.Map{Version: 1, RetainedGrants: map[uint64]uint64{computeDigest(grant): 7}}

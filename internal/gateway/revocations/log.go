@@ -95,8 +95,10 @@ func (l *Log) Run(ctx context.Context) error {
 	})
 }
 
-// ContainsGrant implements accounts.GrantSet.
-func (l *Log) ContainsGrant(grant accounts.Grant) bool { return l.store.containsGrant(grant) }
+// ContainsGrant implements accounts.GrantSet. It is false for access that the map has retained since its last revocation.
+func (l *Log) ContainsGrant(grant accounts.Grant) bool {
+	return l.store.containsGrant(setRetentionID(grant, l.control.Map()))
+}
 
 func (l *Log) addRecord(added record) {
 	l.store.addRecord(added)
