@@ -6,6 +6,6 @@
 
 **Fix.** It is recorded under its file ID.
 
-**Not examined.** The same test saw conflict copies for a database that was renamed and then checkpointed, and from a device that was stopped from before such a save until after its resubmission. No content was lost.
+**Related.** The same test saw conflict copies for a database that was renamed and then checkpointed, and from a device that was stopped from before such a save until after its resubmission. No content was lost. They are [R64](R64-renamed-database-left-its-log.md) and [R63](R63-stopped-device-copied-a-superseded-package.md).
 
 **Tests.** `TestLostSavesAndMovesBesideADeletionSurviveAServerRestore` and `test/repro/R53-*`. **Cost.** None known.

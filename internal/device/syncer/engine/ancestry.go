@@ -36,7 +36,10 @@ func (r *restoreDetector) findLostBases(ctx context.Context, members []*tree.Nod
 			}
 		}
 	}
-	return isFound, nil
+	if isFound {
+		return true, nil
+	}
+	return r.findLaterDeletions(ctx, members)
 }
 
 // isUnseenRollback reports whether the remote version of node, an ancestor of the local one, has replaced a later ancestor after all that this device knew.

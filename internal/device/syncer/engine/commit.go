@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
@@ -175,7 +177,27 @@ func (c *committer) newMoveOperation(node *tree.Node, destination tree.Location)
 }
 
 func (c *committer) batchMove(kind planner.Kind, node *tree.Node, destination tree.Location) error {
-	return c.batch.addOperation(kind, node, c.newMoveOperation(node, destination), node.Synced.WithLocation(destination))
+	err := c.batch.addOperation(kind, node, c.newMoveOperation(node, destination), node.Synced.WithLocation(destination))
+	if err == nil && kind == planner.MoveRemote && planner.IsMovedAndEdited(node) {
+		return c.moveDeletedCompanions(node)
+	}
+	return err
+}
+
+// moveDeletedCompanions keeps the locally deleted companions of primary beside it on the server, so that its edit and their deletion are one commit.
+func (c *committer) moveDeletedCompanions(primary *tree.Node) (err error) {
+	for _, name := range companions.ListCompanionNames(primary.Remote.Name) {
+		companion := c.trees.FindChild(tree.Remote, tree.Location{Parent: primary.Remote.Parent, Name: name})
+		if companion == nil || companion.Kind != localfs.KindFile || !companion.IsDeletedLocally() || companion.Remote.DiffersFrom(companion.Synced) ||
+			c.batch.actions[companion] != planner.None || c.queue.isDelayed(companion) {
+			continue
+		}
+		destination := tree.Location{Parent: primary.Local.Parent, Name: companions.RenameCompanion(name, primary.Local.Name)}
+		if companions.GetPrimaryName(destination.Name) == primary.Local.Name && !c.isOccupied(tree.Remote, destination) && !c.isOccupied(tree.Local, destination) {
+			err = cmp.Or(err, c.batchMove(planner.VacateRemote, companion, destination))
+		}
+	}
+	return err
 }
 
 // batchDeletion checks once more that node is absent from a directory that is itself intact.

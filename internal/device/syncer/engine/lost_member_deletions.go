@@ -60,6 +60,10 @@ func (r *restoreDetector) findDeletedMembers(ctx context.Context, members []*tre
 	}
 	hasNoBase := func(node *tree.Node) bool { return node.Synced == nil }
 	for _, node := range slices.Backward(members[1:]) {
+		if hasFollowedPrimary(node, members[0]) {
+			r.trees.SetSynced(node, node.Remote)
+			isFound = true
+		}
 		if node.Remote == nil || node.Synced != nil || r.isExcluded(node) || !r.config.Database.IsDeletedMember(node) ||
 			slices.ContainsFunc(r.trees.ListChildren(tree.Remote, node), hasNoBase) {
 			continue
@@ -78,4 +82,11 @@ func (r *restoreDetector) findDeletedMembers(ctx context.Context, members []*tre
 		}
 	}
 	return isFound, nil
+}
+
+// hasFollowedPrimary reports whether a local save of primary has deleted companion, and the only remote change
+// of the two is the move of companion. Another device has then repeated their lost move first.
+func hasFollowedPrimary(companion, primary *tree.Node) bool {
+	return primary.Kind == localfs.KindFile && primary.Local != nil && primary.Synced != nil && !primary.Local.HasSameData(primary.Synced.Content) &&
+		!primary.Remote.DiffersFrom(primary.Synced) && companion.IsDeletedLocally() && companion.IsMoved(tree.Remote) && companion.Remote.HasSameData(companion.Synced.Content)
 }

@@ -92,6 +92,8 @@ func (p *Planner) decideWithGroup(node *tree.Node, action Action) Action {
 	case isConcurrent:
 		isDeletedLocally := primary.IsDeletedLocally() || !isOnDisk
 		kind = resolveDocument(isDeletedLocally, !isDeletedLocally && primary.Synced != nil && primary.Remote == nil, CopyGroup)
+	case action.Kind == DeleteRemote && IsMovedAndEdited(primary):
+		return Action{Kind: awaitNode, Node: node, Other: primary} // The move takes node along.
 	case isMoved || action.isDependency() || !isLocal && !isRemote:
 		return action
 	case isLocal:
@@ -101,6 +103,11 @@ func (p *Planner) decideWithGroup(node *tree.Node, action Action) Action {
 	}
 	p.groups[primary] = true // One attempt per pass.
 	return Action{Kind: kind, Node: primary, Members: members}
+}
+
+// IsMovedAndEdited reports whether the local file of node has neither the location nor the data of its base.
+func IsMovedAndEdited(node *tree.Node) bool {
+	return node.Kind == localfs.KindFile && node.IsMoved(tree.Local) && !node.Local.HasSameData(node.Synced.Content)
 }
 
 // isIncidentalChange reports whether the local change of companion is no edit. Reading a database creates

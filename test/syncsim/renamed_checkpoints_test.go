@@ -1,0 +1,45 @@
+package syncsim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/client"
+)
+
+func TestRenamedDatabaseKeepsItsLogUntilItsCheckpointIsCommitted(t *testing.T) {
+	for name, newPath := range map[string]string{"rename": "job/final.db", "move": "archive/draft.db", "while stopped": "job/final.db"} {
+		t.Run(name, func(t *testing.T) {
+			w, simulated := newSimulatedWorld(t, 2)
+			ana, _ := w.startWithFiles(snapshot{"job/draft.db": "r1", "job/draft.db-wal": "log", "job/notes": "notes"})
+			commitCount, firstSeq := len(simulated.commits), w.getSeq()
+			renameAndCheckpoint := func() {
+				ana.writeFile("archive/index", "index")
+				ana.moveEntry("job/draft.db", newPath)
+				ana.moveEntry("job/draft.db-wal", newPath+"-wal")
+				ana.editFile(newPath, "r2")
+				ana.removeEntry(newPath + "-wal")
+			}
+			if name == "while stopped" {
+				ana.editWhileStopped(renameAndCheckpoint)
+			} else {
+				renameAndCheckpoint()
+			}
+			expected := snapshot{newPath: "r2", "job/notes": "notes", "archive/index": "index"}
+			require.Equal(t, expected, w.requireConvergence())
+
+			database, err := ana.server.Stat(t.Context(), w.namespace, client.Query{Path: newPath})
+			require.NoError(t, err)
+			for seq := firstSeq; seq < database.Revision; seq++ {
+				past, err := ana.server.Stat(t.Context(), w.namespace, client.Query{FileID: database.FileID, Seq: seq})
+				require.NoError(t, err)
+				_, err = ana.server.Stat(t.Context(), w.namespace, client.Query{Path: past.Path + "-wal", Seq: seq})
+				require.NoError(t, err, "the log of %q at seq %d", past.Path, seq)
+			}
+
+			w.restoreServer(simulated, commitCount)
+			require.Equal(t, expected, w.requireConvergence())
+		})
+	}
+}
