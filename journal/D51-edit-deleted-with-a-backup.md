@@ -10,4 +10,16 @@
 
 **Test.** `TestEditThatFollowsABackupRenameIsNotDeletedUnread`.
 
-**Cost.** The record is in memory, so a restart of the client during the save loses it.
+## Across a restart
+
+**Cause.** The record was in memory, as was that of a deleted or moved unread revision. A backup that was deleted while sync was stopped also counted as read.
+
+**Fix.** Both records are written through to the state before the commit that they describe. A document that was renamed here and is missing at start-up keeps its base.
+A record of another history links no conflict, because its file ID means nothing there.
+
+**Test.** `TestBackupRenameIsRememberedAcrossARestart`, `TestDeletionOfAnUnreadRevisionIsRememberedAcrossARestart`.
+
+**Rejected.** Writing the records at a clean stop misses a crash. The metadata record is encoded at each step, so it cannot hold a mass rename.
+The server's history would need no new format, but costs a request for each deletion, and does not say what was read.
+
+**Cost.** Version 4 of the sync state, and one write without an fsync for each such move or deletion.

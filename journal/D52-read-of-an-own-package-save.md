@@ -12,4 +12,15 @@
 
 **Rejected.** Ignoring reads of every file that this device authored would make a conflict whenever a colleague has only added a file.
 
-**Cost.** The created files are not stored. A restart or a further revision between the creation and the read makes that read count again.
+## Across a restart or a further revision
+
+**Cause.** The set of created files was in memory, and each revision of the package emptied it.
+
+**Fix.** It is stored, and lasts until the package is read. A file leaves it when another device revises that file. The new files of the first scan join it,
+and a read that only the atime shows counts as one with an event does.
+
+**Test.** `TestReadOfACreatedMemberNeverCountsForThePackage`, `TestCreatedMemberConflictsOnlyWithARevisionOfItself`.
+
+**Rejected.** Deriving the set from revision numbers at start-up cannot see a revision that only deleted a file.
+
+**Cost.** One key of the sync state, in version 4, for each such file.

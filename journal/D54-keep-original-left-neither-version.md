@@ -8,7 +8,7 @@
 
 **Fix.** If one device made both at one name, the command refuses, and names the revision to restore. The browser already calls that choice "Keep deleted".
 
-**Test.** `TestOriginalThatTheSaveDeletedCannotBeKept`. The script also runs the suggested restore.
+**Test.** `TestOriginalThatTheSaveDeletedCannotBeKept`. It fails when the refusal is removed. The script also runs the suggested restore.
 
 **Rejected or failed.** An undeletion by sync would bring back a deliberately deleted file whenever its name is reused.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It uses the device that created the copy.
 
-**Test.** `TestOriginalThatTheSaveDeletedCannotBeKept`.
+**Test.** `TestOriginalThatTheSaveDeletedCannotBeKept`. It fails with the device of the last revision.
 
 **Cost.** The command reads the history of the copy.

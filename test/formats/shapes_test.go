@@ -39,6 +39,7 @@ var shapesByFixture = map[string][]string{
 	"version-1.zip": slices.Concat(shapesOfVersion1, []string{"ticket-keys keys"}),
 	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, []string{"ticket-keys keys"}),
 	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3),
+	"version-4.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3),
 }
 
 var shapesOfVersion1 = slices.Concat(

@@ -15,8 +15,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/names"
 )
 
-// formatVersion covers everything in the state directory. Versions 2 and 3 only add fields and keys, so an earlier one opens as it is.
-const formatVersion = 3
+// formatVersion covers everything in the state directory. Versions 2 to 4 only add fields and keys, so an earlier one opens as it is.
+const formatVersion = 4
 
 // Entries of the state directory.
 const (

@@ -38,6 +38,8 @@ type accessLog struct {
 	deferred []readbase.Event
 	// database holds the bases of documents that remote changes moved or deleted, because applications save by path.
 	database *statedb.Database
+	// partialSaves has the stored form of createdMembers.
+	partialSaves *statedb.PartialSaves
 	// writesBeforeRead has each pinned package that was read while it had uncommitted writes, with their files. Only those can be stale.
 	writesBeforeRead map[*tree.Node]map[*tree.Node]bool
 	// removalsAfterRead has the files that left each of those packages after a read of one of its revisedMembers.
@@ -109,7 +111,8 @@ func (l *accessLog) trackNode(node *tree.Node) {
 		delete(l.overwritten, node)
 		delete(l.writesBeforeRead, node)
 		delete(l.removalsAfterRead, node)
-		delete(l.createdMembers, node)
+		l.forgetCreatedMembers(node)
+		l.partialSaves.CreatedMembers.DeleteRecord(node.ID)
 		delete(l.revisedMembers, node)
 	}
 	if node.ReadPath != nil && !isGone {
@@ -236,8 +239,7 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 func (l *accessLog) recordRead(node *tree.Node) {
 	document := findDocument(node)
 	l.clearReadPath(document)
-	if _, isCreatedHere := l.createdMembers[document][node]; isCreatedHere {
-		l.createdMembers[document][node] = true
+	if l.recordCreatedMemberRead(document, node) {
 		return
 	}
 	switch _, isOverwritten := l.overwritten[document][node]; {
@@ -291,9 +293,11 @@ func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
 		l.onUnpin(document)
 		delete(l.revisedMembers, document)
 	}
+	if !base.IsPinned() {
+		l.forgetCreatedMembers(document)
+	}
 	delete(l.writesBeforeRead, document)
 	delete(l.removalsAfterRead, document)
-	delete(l.createdMembers, document)
 	if delete(l.overwritten, document); document.Base != base {
 		document.Base = base
 		l.trees.MarkChanged(document)
@@ -323,7 +327,7 @@ func (l *accessLog) listPinnedMembers() (members []pinnedMember) {
 // unpinBases follows a period without events. A document keeps its base only if all its members are unread.
 func (l *accessLog) unpinBases(members []pinnedMember) {
 	for _, member := range members {
-		if member.document.Base.IsPinned() && !l.isStillUnread(member.node, member.fingerprint) {
+		if member.document.Base.IsPinned() && !l.isStillUnread(member.node, member.fingerprint) && !l.recordCreatedMemberRead(member.document, member.node) {
 			l.setBase(member.document, readbase.Current)
 		}
 	}
@@ -347,6 +351,7 @@ func (l *accessLog) restoreBases() {
 			l.recordUse(node)
 		}
 	}
+	l.restoreCreatedMembers()
 	l.storedPins = l.listPinnedMembers()
 }
 
@@ -381,7 +386,12 @@ func (l *accessLog) finishRestoringBases() {
 	l.storedPins = nil
 	l.flushModified()
 	for node := range l.trees.All() {
-		if node.Local != nil && node.Synced == nil && l.isObserving() && l.wasReadWithoutEvent(node) {
+		if node.Kind != localfs.KindFile || node.Local == nil || node.Synced != nil || !l.isObserving() {
+			continue
+		}
+		if findDocument(node).Base.IsPinned() {
+			l.recordCreatedMember(node)
+		} else if l.wasReadWithoutEvent(node) {
 			l.recordUse(node)
 		}
 	}
@@ -393,6 +403,9 @@ func (l *accessLog) recordReplacement(node *tree.Node) {
 	delete(l.changes, node)
 	if document := findDocument(node); document != node {
 		l.setBase(document, document.Base.ApplyReplacement(block.Hash{}))
+		if !node.HasFlag(tree.AuthoredHere) {
+			l.forgetCreatedMember(document, node)
+		}
 		if node.Local != nil { // The package is updated file by file.
 			l.recordRevisedMember(node)
 		}

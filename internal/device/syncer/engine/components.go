@@ -3,7 +3,6 @@ package engine
 import (
 	"time"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
@@ -27,8 +26,8 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	e.aliases = &aliasTable{syncedDirectory: directory, copies: e.copies, filesystem: aliasedFilesystem}
 	e.saves = &saveChecker{
 		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, copies: e.copies, stagedChanges: map[*tree.Node]map[bool]stagedChange{},
-		unreadDeletions: map[string]unreadDeletion{}, formerPaths: map[api.FileID][]string{},
 	}
+	e.saves.deleteExpiredSteps()
 	e.disk = &diskWriter{syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
 	e.commits = &committer{syncedDirectory: directory, destinations: e.destinations, jobs: e.jobs}
 	e.journal = &journalFollower{syncedDirectory: directory, permissions: e.permissions, selection: e.selection, commits: e.commits}
@@ -55,6 +54,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 
 	directory.isBusy, directory.advanceMembers = conditions{e.executor}.IsBusy, e.executor.advanceMembers
 	directory.isBatched = func(node *tree.Node) bool { return e.commits.batch.actions[node] != planner.None }
+	e.accesses.partialSaves = &e.state.PartialSaves
 	e.accesses.onDescriptorEvent = e.usage.handleDescriptorEvent
 	e.accesses.onUnpin = func(document *tree.Node) {
 		e.copies.releaseOwnCopy(document)

@@ -14,14 +14,13 @@ func (c *saveChecker) recordUnreadMembers(root *tree.Node) {
 	}
 	isForeign := func(member *tree.Node) bool { return !member.IsDirectory() && !member.HasFlag(tree.AuthoredHere) }
 	if slices.ContainsFunc(c.trees.ListSubtree(tree.Remote, root), isForeign) {
-		c.lastDeletionTime = c.config.Now()
-		c.unreadDeletions[root.Remote.GetPath(tree.Local)] = unreadDeletion{root.FileID, c.lastDeletionTime}
+		c.recordFormerPath(root, root.Remote.GetPath(tree.Local))
 	}
 }
 
 // releaseMemberPath precedes the commit of node. A member that is created after its package was read is no stale save.
 func (c *saveChecker) releaseMemberPath(node *tree.Node) {
 	if document := findDocument(node); document != node && node.Local != nil && !hasUnreadRevision(document) {
-		delete(c.unreadDeletions, node.GetPath(tree.Local))
+		c.state.UnreadDepartures.DeleteRecord(node.GetPath(tree.Local))
 	}
 }

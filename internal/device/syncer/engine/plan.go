@@ -53,7 +53,6 @@ type executor struct {
 	rules       *ruleLoader
 
 	renamedFiles renamedFiles
-	backups      backupRenames
 }
 
 // planActions takes nodes from the queue until the job slots or the commit are full.

@@ -8,6 +8,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -17,10 +18,21 @@ import (
 // maxRecreationDelay is how long after a deletion a new entry at its path may belong to the same save.
 const maxRecreationDelay = 10 * time.Minute
 
-// unreadDeletion is the committed deletion of a document that had an unread revision.
-type unreadDeletion struct {
-	fileID api.FileID
-	time   time.Time
+func (c *saveChecker) isExpiredStep(stepTime time.Time) bool {
+	return c.config.Now().Sub(stepTime).Abs() > maxRecreationDelay
+}
+
+// deleteExpiredSteps also builds formerPaths. It does its work at start-up, and then at most once in maxRecreationDelay.
+func (c *saveChecker) deleteExpiredSteps() {
+	if !c.isExpiredStep(c.expiryCheckTime) {
+		return
+	}
+	c.state.BackupRenames.DeleteRecords(func(rename statedb.BackupRename) bool { return c.isExpiredStep(rename.Time) })
+	c.state.UnreadDepartures.DeleteRecords(func(departure statedb.UnreadDeparture) bool { return c.isExpiredStep(departure.Time) })
+	c.expiryCheckTime, c.formerPaths = c.config.Now(), map[api.FileID][]string{}
+	for formerPath, departure := range c.state.UnreadDepartures.All() {
+		c.formerPaths[departure.FileID] = append(c.formerPaths[departure.FileID], formerPath)
+	}
 }
 
 func hasUnreadRevision(document *tree.Node) bool {
@@ -65,20 +77,18 @@ func (c *saveChecker) checkReplacedMembers(document *tree.Node, members []*tree.
 }
 
 func (c *saveChecker) recordUnreadDeparture(root *tree.Node) {
-	now := c.config.Now()
-	if now.Sub(c.lastDeletionTime) > maxRecreationDelay {
-		clear(c.unreadDeletions)
-		clear(c.formerPaths)
-	}
 	for _, document := range c.trees.ListSubtree(tree.Remote, root) {
 		if hasUnreadRevision(document) {
-			c.lastDeletionTime = now
-			formerPath := path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, document))
-			c.unreadDeletions[formerPath] = unreadDeletion{document.FileID, now}
-			if !slices.Contains(c.formerPaths[document.FileID], formerPath) {
-				c.formerPaths[document.FileID] = append(c.formerPaths[document.FileID], formerPath)
-			}
+			c.recordFormerPath(document, path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, document)))
 		}
+	}
+}
+
+func (c *saveChecker) recordFormerPath(node *tree.Node, formerPath string) {
+	c.deleteExpiredSteps()
+	c.state.UnreadDepartures.SetRecord(formerPath, statedb.UnreadDeparture{HistoryID: c.state.HistoryID, FileID: node.FileID, Time: c.config.Now()})
+	if !slices.Contains(c.formerPaths[node.FileID], formerPath) {
+		c.formerPaths[node.FileID] = append(c.formerPaths[node.FileID], formerPath)
 	}
 }
 
@@ -86,8 +96,9 @@ func (c *saveChecker) recordUnreadDeparture(root *tree.Node) {
 func (c *saveChecker) releaseFormerPaths(document *tree.Node) {
 	for _, formerPath := range c.formerPaths[document.FileID] {
 		location, hasParent := c.usage.findLocalLocation(formerPath)
-		if c.unreadDeletions[formerPath].fileID == document.FileID && (!hasParent || c.trees.FindChild(tree.Local, location) == nil) {
-			delete(c.unreadDeletions, formerPath)
+		departure, _ := c.state.UnreadDepartures.FindRecord(formerPath)
+		if departure.FileID == document.FileID && (!hasParent || c.trees.FindChild(tree.Local, location) == nil) {
+			c.state.UnreadDepartures.DeleteRecord(formerPath)
 		}
 	}
 	delete(c.formerPaths, document.FileID)
@@ -95,7 +106,7 @@ func (c *saveChecker) releaseFormerPaths(document *tree.Node) {
 
 // linkRecreatedDocument precedes the commit of root. Each of its entries is listed as the conflict of an unread document that has left its path.
 func (c *saveChecker) linkRecreatedDocument(root *tree.Node) {
-	if len(c.unreadDeletions) == 0 || root.Local == nil || root.Synced != nil && !root.IsMoved(tree.Local) {
+	if c.state.UnreadDepartures.Len() == 0 || root.Local == nil || root.Synced != nil && !root.IsMoved(tree.Local) {
 		return
 	}
 	for _, node := range c.trees.ListSubtree(tree.Local, root) {
@@ -106,9 +117,10 @@ func (c *saveChecker) linkRecreatedDocument(root *tree.Node) {
 }
 
 func (c *saveChecker) linkRecreatedEntry(node *tree.Node) {
-	deletion := c.unreadDeletions[node.GetPath(tree.Local)]
-	if delete(c.unreadDeletions, node.GetPath(tree.Local)); deletion.fileID != node.FileID && c.config.Now().Sub(deletion.time) <= maxRecreationDelay {
-		node.ConflictOf = deletion.fileID
+	departure, _ := c.state.UnreadDepartures.FindRecord(node.GetPath(tree.Local))
+	c.state.UnreadDepartures.DeleteRecord(node.GetPath(tree.Local))
+	if departure.FileID != node.FileID && departure.HistoryID == c.state.HistoryID && !c.isExpiredStep(departure.Time) {
+		node.ConflictOf = departure.FileID
 		node.SetFlag(tree.UnsentConflict, true)
 		c.copies.reportConflictCopy(node, node.Local.Location, "was created in place of a revision that nothing here had read")
 		c.trees.MarkChanged(node)

@@ -39,9 +39,9 @@ type saveChecker struct {
 	permissions *permissionKeeper
 	copies      *copyRegistry
 
-	unreadDeletions  map[string]unreadDeletion // By local path.
-	formerPaths      map[api.FileID][]string   // The keys of unreadDeletions.
-	lastDeletionTime time.Time
+	formerPaths map[api.FileID][]string // The keys of state.UnreadDepartures.
+	// expiryCheckTime is when deleteExpiredSteps last did its work.
+	expiryCheckTime time.Time
 	// stagedChanges holds the refusals of dropCacheChange, by whether the change is local.
 	stagedChanges map[*tree.Node]map[bool]stagedChange
 }

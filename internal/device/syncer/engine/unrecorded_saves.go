@@ -24,14 +24,16 @@ func (o *localObserver) recordPendingSaves() error {
 	return o.updateLocalTree()
 }
 
-// mayBeUnrecordedSave reports whether the first scan has found a change of member that may be a stale save from before a crash.
+// mayBeUnrecordedSave reports whether the first scan has found a change of member that may be a stale save:
+// one from before a crash, or the deletion of the backup of a save that began before the client ended.
 func (l *accessLog) mayBeUnrecordedSave(member pinnedMember) bool {
 	switch node := member.node; {
-	case !l.mayHaveCrashed || !l.isObserving():
+	case !l.isObserving():
 		return false
 	case node.Local == nil:
-		return true
+		_, mayBeBackup := l.partialSaves.BackupRenames.FindRecord(member.document.FileID)
+		return l.mayHaveCrashed || mayBeBackup && member.document.Local == nil
 	default:
-		return node.Fingerprint != member.fingerprint && !l.isSyncedOnDisk(node) && !l.source.WasReadBeforeWrite(node.GetPath(tree.Local))
+		return l.mayHaveCrashed && node.Fingerprint != member.fingerprint && !l.isSyncedOnDisk(node) && !l.source.WasReadBeforeWrite(node.GetPath(tree.Local))
 	}
 }

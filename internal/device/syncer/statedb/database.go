@@ -14,6 +14,9 @@
 //	"p" hash of a name    Vacancy, by parent file ID and name
 //	"u" hash of a path    read base of the document that has left it
 //	"r" node ID           base revision and versions of saves that were refused without a record
+//	"e" local path        UnreadDeparture
+//	"k" file ID           BackupRename
+//	"w" node ID           CreatedMember
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -63,6 +66,10 @@ const (
 	vacancyPrefix       = 'p'
 	vacatedBasePrefix   = 'u'
 	refusedSavePrefix   = 'r'
+
+	unreadDeparturePrefix = 'e'
+	backupRenamePrefix    = 'k'
+	createdMemberPrefix   = 'w'
 )
 
 // ErrCorrupt means that the database is damaged. The state can be rebuilt from the disk and the server.
@@ -172,9 +179,10 @@ type storedCommit struct {
 	Effects        []byte          `json:"effects"` // Node ID, kind and entry of each.
 }
 
-// State is everything that Save writes atomically.
+// State is everything that Load reads. Save writes all but PartialSaves atomically.
 type State struct {
 	Metadata
+	PartialSaves
 	Trees  *tree.Tree
 	Commit *PendingCommit
 }
@@ -271,7 +279,7 @@ func (d *Database) readJSON(prefix byte, output any) error {
 // Load reads the state.
 func (d *Database) Load() (*State, error) {
 	state := &State{Trees: tree.New(), Metadata: Metadata{NodeIDLimit: defaultNodeIDLimit}}
-	if err := errors.Join(d.checkSaveCount(), d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state)); err != nil {
+	if err := errors.Join(d.checkSaveCount(), d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state), d.loadPartialSaves(&state.PartialSaves)); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()
