@@ -53,7 +53,7 @@ tessera-bench run workloads/peak.json --rate-scale 4 --duration 20s --set=repair
 | Late deliveries | 401,476; 3,958; 14 | 0; 0; 0 |
 | Slowest delivery, s | 41.7; 11.5; 6.5 | 3.0; 1.9; 2.5 |
 | Acknowledged saves/s | 4,432; 9,505; 8,371 | 9,590; 10,387; 9,622 |
-| Failed saves | 590,944; 567,008; 564,592 | 570,645; 560,706; 579,703 |
+| Failed saves and downloads | 590,944; 567,008; 564,592 | 570,645; 560,706; 579,703 |
 | Longest scheduling delay of a device, s | 14.0; 5.1; 2.1 | 2.3; 2.0; 1.0 |
 
 The devices of 596f63c nearly saturated their own cores, so part of its lateness is theirs. Mass reconnection is in [W3](W3-mass-reconnection-delays-deliveries.md).

@@ -16,7 +16,7 @@ tessera-bench run workloads/reconnect.json --set=repair.out_delay=5s --read-back
 |---|---|---|
 | Violations | 41,052; 1; 0 | 0; 0; 0 |
 | Slowest delivery, s | 38.4; 5.0; 4.1 | 3.3; 3.1; 3.0 |
-| Failed saves | 79,407; 0; 0 | 41; 0; 0 |
+| Failed saves and downloads | 79,407; 0; 0 | 41; 0; 0 |
 | Save p99, s | 24.0; 5.7; 4.6 | 6.8; 6.8; 6.3 |
 | Time that the vCPUs waited for the host, s | 61.7; 1.2; 1.1 | 7.0; 3.3; 2.8 |
 
