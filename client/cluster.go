@@ -44,7 +44,7 @@ func (c *Client) SetNodeDraining(ctx context.Context, nodeID string, isDraining 
 }
 
 // RemoveNode permanently removes a node that is drained or down.
-// force also removes one that may hold the last copy of a block.
+// force also removes one that may hold the last copy of a block, or that a group without a leader may need.
 func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool) error {
 	call := request{method: http.MethodDelete, path: clusterPath + "/nodes/" + nodeID, query: url.Values{"force": {strconv.FormatBool(force)}}}
 	_, err := callJSON[struct{}](ctx, c, call, nil)

@@ -64,7 +64,7 @@ A node that is down is declared destroyed. Its ID can be used again only to impo
 			return printResult(result, "Removed node %s.", arguments[0])
 		}),
 	}
-	command.Flags().BoolVar(&force, "force", false, "remove a node that is down even if it may hold the last copy of a block")
+	command.Flags().BoolVar(&force, "force", false, "remove a node that is down even if it may hold the last copy of a block, or a group waits for it")
 	addDestroyedFlags(command, &force)
 	return command
 }

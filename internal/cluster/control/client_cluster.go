@@ -52,13 +52,17 @@ func (c *Client) SetDraining(ctx context.Context, nodeID string, isDraining bool
 }
 
 // RemoveNode declares a node destroyed. A node that is up must be drained first. Without force, a
-// node that may hold the last copy of a block is refused.
+// node that may hold the last copy of a block, or that a group may need for its quorum, is refused.
 func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, events ...*accounts.AuditEvent) error {
 	// The map holds only the desired voters; the survey also counts the actual ones.
-	for _, node := range c.RunSurvey(ctx).describeNodes() {
+	survey := c.RunSurvey(ctx)
+	for _, node := range survey.describeNodes() {
 		if node.ID == nodeID && node.State == placement.Up.String() && node.AssignmentCount > 0 {
 			return newNotDrainedError(nodeID, node.AssignmentCount)
 		}
+	}
+	if err := survey.checkGroupsCanReplace(nodeID); err != nil && !force {
+		return err
 	}
 	update := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force}}
 	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -37,6 +38,29 @@ func (c *Client) CommitRemoval(ctx context.Context, update *controlpb.MapUpdate)
 // RemoveDestroyedNode is the function RemoveDestroyedNode for the client's cluster.
 func (c *Client) RemoveDestroyedNode(ctx context.Context, nodeID string, force bool, event *accounts.AuditEvent) error {
 	return RemoveDestroyedNode(ctx, c.pool, c.ListGroupAddresses(GroupID), nodeID, force, event)
+}
+
+// checkGroupsCanReplace fails if nodeID may be a member of a group that has no leader to replace it. A removed metadata node can never start again.
+func (s *Survey) checkGroupsCanReplace(nodeID string) error {
+	if node := s.Map.Nodes[nodeID]; node == nil || node.Role != clustermap.RoleMetadata || s.isRemoved(nodeID) {
+		return nil
+	}
+	var groupIDs []int
+	for groupID, desired := range s.Map.Groups {
+		var members []string
+		for _, host := range s.Hosts {
+			replica := FindReplica(host, uint32(groupID))
+			members = slices.Concat(members, replica.GetMembers(), replica.GetWaitingFor())
+		}
+		if _, leader := s.FindLeader(uint32(groupID)); leader == nil && (len(members) == 0 || slices.Contains(members, nodeID) || slices.Contains(desired.Voters, nodeID)) {
+			groupIDs = append(groupIDs, groupID)
+		}
+	}
+	if len(groupIDs) > 0 {
+		return rpc.Errorf(rpc.FailedPrecondition, "groups %v have no leader and may need node %q; start it, or restore their quorum "+
+			"with --destroyed or `tessera cluster force-recover`, or force the removal", groupIDs, nodeID)
+	}
+	return nil
 }
 
 // HasHeartbeat reports whether the control leader has a heartbeat of nodeID from its term, and has seen no disconnection since.

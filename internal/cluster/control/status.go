@@ -100,11 +100,10 @@ func (s *Survey) describeGroup(groupID uint32) api.Group {
 		}
 	}
 	for _, nodeID := range group.Voters {
-		if !slices.Contains(present, nodeID) {
+		if !slices.Contains(present, nodeID) && !s.isRemoved(nodeID) {
 			group.WaitingFor = append(group.WaitingFor, nodeID)
 		}
 	}
-	group.WaitingFor = slices.DeleteFunc(group.WaitingFor, s.isRemoved)
 	slices.Sort(group.WaitingFor)
 	group.WaitingFor = slices.Compact(group.WaitingFor)
 	return group
