@@ -6,7 +6,14 @@
 
 **Cause.** The save at the old path counts as a whole version.
 
-**Fix.** None. A whole save that drops a member, and a new document of that name, leave the same state.
-Adding the missing members would mix two documents in those cases. Not listing the save would leave a silent fork.
+**Fix.** A package that is listed as a conflict without a conflict name was written into an empty path, so nothing shows that it is whole.
+The command and the browser refuse to keep it while it lacks a file of the original, and name that file. The user adds the files, or deletes the original first.
+A copy with a conflict name was a device's whole package, and is not checked.
 
-**Test.** `S140-keep-copy-of-package-fragment-deletes-members`, as an expected failure.
+**Test.** `TestHistoryCommands/a_fragment_does_not_replace_its_package`, `TestFragmentDoesNotReplaceItsPackage`, and the script.
+
+**Rejected or failed.** Sync cannot decide: a whole save that drops a member, and a new document of that name, leave the same state.
+Adding the missing members would mix two documents in those cases. Not listing the save would leave a silent fork.
+Checking every copy would refuse the common conflict in which the colleague has added a member.
+
+**Cost.** Keeping a whole save at a former path that lacks a member, or such a conflict copy after a rename, takes one more command.

@@ -86,6 +86,11 @@ func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptV
 	if err := checkKeptVersion(conflict, keptVersion, listHistory); err != nil {
 		return err
 	}
+	if keptVersion == keepCopy {
+		if err := checkPackageMembers(command.Context(), sdk, target.namespace.ID, conflict); err != nil {
+			return err
+		}
+	}
 	if keptVersion == keepCopy && conflict.Original.Op == api.ChangeDelete {
 		// The listing has the path at the time of the deletion, and the parent may have been moved since.
 		parent, err := sdk.Stat(command.Context(), target.namespace.ID, client.Query{FileID: conflict.Original.ParentID})

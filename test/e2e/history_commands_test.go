@@ -24,6 +24,7 @@ func TestHistoryCommands(t *testing.T) {
 		"a revision follows a file to a reused name":      historyFixture.testRevisionAfterNameReuse,
 		"a revision follows a renamed directory":          historyFixture.testRevisionAfterDirectoryRename,
 		"a renamed database gets the log that it had":     historyFixture.testRevisionOfRenamedDatabase,
+		"a fragment does not replace its package":         historyFixture.testKeepCopyOfPackageFragment,
 		"a listed time selects its revision":              historyFixture.testListedTime,
 		"an interrupted undeletion is completed":          historyFixture.testInterruptedUndeletion,
 		"a directory is undeleted after one of its files": historyFixture.testUndeletionAfterOneFile,
@@ -224,4 +225,30 @@ func (f historyFixture) testKeepCopyOfDeletedOriginal() {
 	f.runAsAdmin(0, "resolve", f.formatRemote("renamed/copy"), "--keep", "copy")
 	f.requirePaths("renamed", "renamed/cut", "renamed/cut-wal")
 	f.requireText("renamed/cut", "copy")
+}
+
+func (f historyFixture) testKeepCopyOfPackageFragment() {
+	keepCopy := func(expectedExitCode int, copyPath string, memberPaths ...string) string {
+		for _, memberPath := range memberPaths {
+			f.writeText(copyPath+"/"+memberPath, copyPath)
+		}
+		f.moveEntry(copyPath, copyPath, f.findFile("final.key").FileID)
+		return f.runAsAdmin(expectedExitCode, "resolve", f.formatRemote(copyPath), "--keep", "copy")
+	}
+	f.writeText("final.key/index", "original")
+	f.writeText("final.key/data/slides", "original")
+	require.Contains(f.t, keepCopy(1, "deck.key", "index", "data/other"), `lacks "data/slides"`)
+	f.requireText("final.key/data/slides", "original")
+	f.requireText("deck.key/index", "deck.key")
+
+	keepCopy(0, "deck.key", "data/slides")
+	f.requireText("final.key/data/slides", "deck.key")
+
+	keepCopy(0, "final (conflict ana laptop 2027-01-08).key", "index")
+	f.requirePaths("final.key", "final.key/index")
+
+	keepCopy(1, "draft.key", "new-index")
+	f.runAsAdmin(0, "rm", "-r", f.formatRemote("final.key"))
+	f.runAsAdmin(0, "resolve", f.formatRemote("draft.key"), "--keep", "copy")
+	f.requirePaths("final.key", "final.key/new-index")
 }

@@ -2,11 +2,11 @@
 // Drag and drop of files and directories.
 
 /** @import {DirectoryResolver, Namespace} from './types.js' */
-/** @import {Selection} from './uploads.js' */
+/** @import {Selection, TaskOutcome} from './uploads.js' */
 
-import {commitOperations, session} from './api.js';
-import {joinPath} from './format.js';
-import {findSibling, formatConflictName} from './save.js';
+import {commitOperations, readNamespace, session} from './api.js';
+import {getBaseName, joinPath} from './format.js';
+import {addLabel, findSibling, formatConflictName} from './save.js';
 import {isPackageName} from './upload-groups.js';
 import {confirmPackageCopy, enqueueTask, enqueueUploads} from './uploads.js';
 
@@ -28,26 +28,33 @@ function createSubdirectoryResolver(namespace, resolveParent, name) {
 }
 
 /**
- * Creates an empty directory for the package called name, as a conflict copy if that name is in use. Returns null if the user skips it.
+ * Returns null if the user skips the package called name. Otherwise its files go to a directory with a temporary name, so that an
+ * interrupted upload is no version of the package. publishPackage gives that directory the name, or a conflict name if that is in use.
  * @param {Namespace} namespace
  * @param {DirectoryResolver} resolveParent
  * @param {string} name
  * @param {Selection} selection
- * @returns {Promise<{fileID: number, isCopy: boolean} | null>}
  */
-async function createPackage(namespace, resolveParent, name, selection) {
+async function preparePackage(namespace, resolveParent, name, selection) {
   const parent = {namespace, resolveDirectory: resolveParent};
   const existing = await findSibling(parent, name);
   if (existing && !await confirmPackageCopy(existing, selection)) return null;
-  let destination = name;
-  for (let attempt = 1; existing && await findSibling(parent, destination); attempt++) destination = formatConflictName(name, session.identity, attempt);
-  // mkdir accepts a directory that another user has just created, and move does not.
-  const temporary = {parent_id: await resolveParent(), path: crypto.randomUUID()};
-  const {files} = await commitOperations(namespace, [
-    {op: 'mkdir', ...temporary, conflict_of: existing?.file_id},
-    {op: 'move', ...temporary, destination_parent_id: temporary.parent_id, destination},
-  ]);
-  return {fileID: files[0].file_id, isCopy: Boolean(existing)};
+  const temporaryName = addLabel(name, `incomplete upload ${crypto.randomUUID().slice(0, 8)}`);
+  const resolveDirectory = createSubdirectoryResolver(namespace, resolveParent, temporaryName);
+  /** @type {(memberOutcomes: TaskOutcome[]) => Promise<TaskOutcome>} */
+  async function publishPackage(memberOutcomes) {
+    if (memberOutcomes.some((outcome) => outcome === 'canceled' || outcome === 'unknown')) {
+      throw new Error(`The upload of ${name} is incomplete. Any files that were saved are in ${temporaryName}. Delete that folder, and drop ${name} again.`);
+    }
+    const {file_id, path, revision, conflict_of} = await readNamespace(namespace, 'stat', {file_id: await resolveDirectory()});
+    if (getBaseName(path).normalize() !== temporaryName.normalize()) return conflict_of ? 'conflict' : 'saved'; // An unanswered commit has moved it.
+    const original = await findSibling(parent, name);
+    let destination = name;
+    for (let attempt = 1; original && await findSibling(parent, destination); attempt++) destination = formatConflictName(name, session.identity, attempt);
+    await commitOperations(namespace, [{op: 'move', file_id, base_revision: revision, destination_parent_id: await resolveParent(), destination, conflict_of: original?.file_id}]);
+    return original ? 'conflict' : 'saved';
+  }
+  return {resolveDirectory, publishPackage};
 }
 
 const formatLabel = (/** @type {FileSystemEntry} */ entry) => joinPath(...entry.fullPath.split('/'));
@@ -70,33 +77,44 @@ async function listEntries(directory) {
  * @param {DirectoryResolver} resolveParent
  * @param {FileSystemEntry} entry
  * @param {Selection} selection
+ * @param {Promise<TaskOutcome>[]} [packageOutcomes] Receives the outcome of each task if entry is in a package.
  */
-async function enqueueEntry(namespace, resolveParent, entry, selection) {
+async function enqueueEntry(namespace, resolveParent, entry, selection, packageOutcomes) {
   const label = formatLabel(entry);
   if (!entry.name) {
     // Chromium gives no name to an entry whose name is not UTF-8. The entry then denotes its parent.
-    enqueueTask(`${label}/?`, () => Promise.reject(new Error(`A name in ${label} is not valid UTF-8. Rename that file or folder, and drop it again.`)));
+    const outcome = enqueueTask(`${label}/?`, () => Promise.reject(new Error(`A name in ${label} is not valid UTF-8. Rename that file or folder, and drop it again.`)));
+    packageOutcomes?.push(outcome);
     return;
   }
-  let resolveDirectory = isPackageName(entry.name) ? null : createSubdirectoryResolver(namespace, resolveParent, entry.name);
   async function enqueueChildren() {
     const children = await listEntries(/** @type {FileSystemDirectoryEntry} */ (entry));
     if (children.length === 0) return 'saved';
-    let isCopy = false;
-    if (!resolveDirectory) {
-      const created = await createPackage(namespace, resolveParent, entry.name, selection);
-      if (!created) return 'skipped';
-      resolveDirectory = async () => created.fileID;
-      isCopy = created.isCopy;
-    }
+    const packageUpload = !packageOutcomes && isPackageName(entry.name) ? await preparePackage(namespace, resolveParent, entry.name, selection) : undefined;
+    if (packageUpload === null) return 'skipped';
+    const resolveDirectory = packageUpload?.resolveDirectory ?? createSubdirectoryResolver(namespace, resolveParent, entry.name);
+    const memberOutcomes = packageUpload ? [] : packageOutcomes;
     const isNamedFile = (/** @type {FileSystemEntry} */ child) => child.isFile && child.name;
-    enqueueUploads(namespace, resolveDirectory, children.filter(isNamedFile).map((child) => ({label: formatLabel(child), openFile: () => openEntry(child)})), selection);
-    for (const child of children) if (!isNamedFile(child)) await enqueueEntry(namespace, resolveDirectory, child, selection);
-    return isCopy ? 'conflict' : 'saved';
+    const files = children.filter(isNamedFile).map((child) => ({label: formatLabel(child), openFile: () => openEntry(child)}));
+    for (const outcome of enqueueUploads(namespace, resolveDirectory, files, selection)) memberOutcomes?.push(outcome);
+    for (const child of children) if (!isNamedFile(child)) await enqueueEntry(namespace, resolveDirectory, child, selection, memberOutcomes);
+    if (packageUpload && memberOutcomes) collectOutcomes(memberOutcomes).then((outcomes) => enqueueTask(label, () => packageUpload.publishPackage(outcomes)));
+    return 'saved';
   }
-  // A directory that cannot be read gets a row of its own, so that its failure stays visible.
-  const outcome = await enqueueChildren().catch(() => enqueueTask(label, enqueueChildren));
-  if (outcome && outcome !== 'saved') enqueueTask(label, async () => outcome);
+  try {
+    if (await enqueueChildren() === 'skipped') enqueueTask(label, async () => 'skipped');
+  } catch {
+    // A directory that cannot be read gets a row of its own, so that its failure stays visible.
+    const outcome = enqueueTask(label, enqueueChildren);
+    packageOutcomes?.push(outcome);
+  }
+}
+
+/** Unlike Promise.all, it also waits for the elements that a retried directory appends to pendingOutcomes. */
+async function collectOutcomes(/** @type {Promise<TaskOutcome>[]} */ pendingOutcomes) {
+  const outcomes = /** @type {TaskOutcome[]} */ ([]);
+  for (const outcome of pendingOutcomes) outcomes.push(await outcome);
+  return outcomes;
 }
 
 /**

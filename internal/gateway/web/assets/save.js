@@ -26,16 +26,25 @@ function truncateText(text, maxBytes) {
 }
 
 /**
+ * Inserts " (label)" before the extension of name.
+ * @param {string} name
+ * @param {string} label
+ */
+export function addLabel(name, label) {
+  const [, stem, extension = ''] = name.match(/^(.+?)(\.\w{1,31})?$/s) ?? [];
+  const suffix = ` (${label})${extension}`;
+  return truncateText(stem, MAX_NAME_BYTES - '-journal'.length - new TextEncoder().encode(suffix).length) + suffix;
+}
+
+/**
  * Follows the sync client's convention: "cut (conflict ana browser 2027-01-08).prproj".
  * @param {string} name
  * @param {Upload['identity']} identity
  * @param {number} attempt
  */
 export function formatConflictName(name, identity, attempt) {
-  const [, stem, extension = ''] = name.match(/^(.+?)(\.\w{1,31})?$/s) ?? [];
   const author = [identity.user, identity.device_name].map((text) => truncateText(text.replace(/[^\p{L}\p{Nd}_@]/gu, '-'), MAX_LABEL_BYTES));
-  const suffix = ` (conflict ${author.join(' ')} ${new Date().toISOString().slice(0, 10)}${attempt > 1 ? ` ${attempt}` : ''})${extension}`;
-  return truncateText(stem, MAX_NAME_BYTES - '-journal'.length - new TextEncoder().encode(suffix).length) + suffix;
+  return addLabel(name, `conflict ${author.join(' ')} ${new Date().toISOString().slice(0, 10)}${attempt > 1 ? ` ${attempt}` : ''}`);
 }
 
 /**

@@ -14,6 +14,7 @@ import {displayRow} from './upload-panel.js';
 const MAX_CONCURRENT_UPLOADS = 3;
 const BADGE_LABELS = {saved: 'Saved', conflict: 'Saved as a conflict copy', skipped: 'Skipped', canceled: 'Canceled', unknown: 'Result unknown'};
 
+/** @typedef {keyof BADGE_LABELS} TaskOutcome */
 /** @typedef {{label: string, openFile: () => Promise<File>}} LocalFile label is the path of the file within its selection. */
 /**
  * The files of one drop or pick. choice is the answer for all of them. It replaces no revision after choiceSeq.
@@ -79,8 +80,12 @@ async function drainQueue() {
  * Queues task, and displays it in a row until the user clears that. A failed task can be retried.
  * @param {string} label
  * @param {(signal: AbortSignal, progress: HTMLProgressElement) => Promise<keyof BADGE_LABELS>} task
+ * @returns {Promise<TaskOutcome>} It stays pending while a failed task can be retried.
  */
 export function enqueueTask(label, task) {
+  /** @type {(outcome: TaskOutcome) => void} */
+  let resolveOutcome;
+  const finalOutcome = new Promise((resolve) => { resolveOutcome = resolve; });
   const controller = new AbortController();
   let isUnknown = false;
   const row = createElement('div', {onretry: scheduleTask});
@@ -92,6 +97,7 @@ export function enqueueTask(label, task) {
   function finishTask(outcome) {
     renderRow([createBadge(BADGE_LABELS[outcome], outcome === 'saved' ? '' : 'warning')]);
     displayRow(row, outcome);
+    resolveOutcome(outcome);
   }
   async function runTask() {
     displayRow(row, 'running');
@@ -116,6 +122,7 @@ export function enqueueTask(label, task) {
     drainQueue();
   }
   scheduleTask();
+  return finalOutcome;
 }
 
 /**
@@ -128,7 +135,7 @@ function enqueueGroup(namespace, resolveDirectory, group, selection) {
   /** @type {Upload[] | undefined} */
   let uploads;
   const {identity} = session;
-  enqueueTask(group.map(({label}) => label).join(', '), async (signal, progress) => {
+  return enqueueTask(group.map(({label}) => label).join(', '), async (signal, progress) => {
     let totalBytes = 0;
     uploads ??= (await Promise.all(group.map(({openFile}) => openFile()))).map((content) => {
       const offset = totalBytes;
@@ -148,5 +155,5 @@ function enqueueGroup(namespace, resolveDirectory, group, selection) {
  * @param {Selection} selection
  */
 export function enqueueUploads(namespace, resolveDirectory, files, selection) {
-  for (const group of groupFiles(files)) enqueueGroup(namespace, resolveDirectory, group, selection);
+  return groupFiles(files).map((group) => enqueueGroup(namespace, resolveDirectory, group, selection));
 }
