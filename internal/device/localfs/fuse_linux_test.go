@@ -53,3 +53,21 @@ func TestCaseOnlyRenameOnExfatKeepsOneDirectory(t *testing.T) {
 	_, err = root.Stat("Job/cut")
 	require.NoError(t, err)
 }
+
+func TestRenamedFileStaysOpenOnLibfuse(t *testing.T) {
+	root := openFuseRoot(t, "bindfs", "mkdir backing; bindfs backing mount")
+	filePath := "job/cut"
+	file, err := root.OpenWritable(filePath)
+	require.NoError(t, err)
+	defer file.Close()
+	for _, newPath := range []string{names.StateDirectory + "/swap", "job/copy", "job/final"} {
+		require.NoError(t, root.Rename(filePath, newPath))
+		require.True(t, root.IsOpen(newPath, OpenForWriting), newPath)
+		filePath = newPath
+	}
+	for _, directoryPath := range []string{"job", names.StateDirectory} { // The second has the probe of OpenRoot.
+		entries, err := root.ReadDirectory(directoryPath)
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+	}
+}

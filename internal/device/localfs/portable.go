@@ -49,6 +49,8 @@ func OpenRootForReading(directory string) (Root, error) {
 type portableRoot struct {
 	root   *os.Root
 	traits Traits
+	// isOpen, if set, is the IsOpen of the platform.
+	isOpen func(path string, usage Usage) bool
 }
 
 func openPortableRoot(directory string) (*portableRoot, error) {
@@ -247,12 +249,13 @@ func (p *portableRoot) Rename(oldPath, newPath string) error {
 		}
 		return &fs.PathError{Op: "rename", Path: newPath, Err: fs.ErrExist}
 	}
-	if source.Kind == KindDirectory { // rename(2) lets it replace only an empty directory.
+	// rename(2) lets a directory replace only an empty one, and no application creates files in the state directory.
+	if source.Kind == KindDirectory || isInStateDirectory(newPath) {
 		return p.runChecked(func() error { return p.root.Rename(oldPath, newPath) }, newPath)
 	}
 	// Unlinking oldPath could remove a save that has just replaced it, so the entry first gets a name that no application uses.
 	temporaryPath := getTemporaryPath(oldPath, source)
-	if strings.Contains("/"+oldPath, "/"+names.StateDirectory+"/") {
+	if isInStateDirectory(oldPath) {
 		temporaryPath = oldPath + ".link"
 	} else if _, err := p.statEntry(temporaryPath); err == nil {
 		return &fs.PathError{Op: "rename", Path: temporaryPath, Err: fs.ErrExist}
@@ -264,6 +267,10 @@ func (p *portableRoot) Rename(oldPath, newPath string) error {
 		return errors.Join(err, p.renameByLink(temporaryPath, oldPath))
 	}
 	return nil
+}
+
+func isInStateDirectory(entryPath string) bool {
+	return strings.Contains("/"+entryPath, "/"+names.StateDirectory+"/")
 }
 
 func getTemporaryPath(entryPath string, source Info) string {
@@ -293,7 +300,13 @@ func (p *portableRoot) renameCase(oldPath, newPath string, source Info) error {
 // renameByLink relies on link(2), which fails atomically if newPath exists. Without hard links, it can only check first.
 func (p *portableRoot) renameByLink(oldPath, newPath string) error {
 	if p.MakeHardLink(oldPath, newPath) == nil {
-		return p.root.Remove(oldPath)
+		// libfuse gives each name its own kernel inode, so a lease on newPath would miss the descriptors of oldPath.
+		// A rename moves that inode. The volume ignores it, because both names have one file.
+		isRenamed := p.isOpen != nil && p.isOpen(oldPath, OpenForReading) && p.root.Rename(oldPath, newPath) == nil
+		if err := p.root.Remove(oldPath); !isRenamed || !IsAbsent(err) {
+			return err
+		}
+		return nil
 	}
 	if _, err := p.Stat(newPath); !IsAbsent(err) {
 		return &fs.PathError{Op: "rename", Path: newPath, Err: cmp.Or(err, fs.ErrExist)}

@@ -29,7 +29,9 @@ func wrapPortableRoot(portable *portableRoot) (Root, error) {
 	if info, err := portable.statEntry("."); err == nil {
 		portable.traits.MayHideOpenFiles = unix.Major(info.Device) == 0 // The volume has no block device.
 	}
-	return &linuxRoot{portableRoot: portable, directory: directory, descriptor: int(directory.Fd())}, nil
+	root := &linuxRoot{portableRoot: portable, directory: directory, descriptor: int(directory.Fd())}
+	portable.isOpen = root.IsOpen
+	return root, nil
 }
 
 func addPlatformInfo(info *Info, _ *os.Root, _ string, source fs.FileInfo) {
