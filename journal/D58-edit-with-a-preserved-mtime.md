@@ -10,4 +10,23 @@
 
 **Test.** `TestMemberEditThatKeepsSizeAndMtimeSurvivesAnInstallation`, `TestLoserWithTheSizeAndMtimeOfTheWinnerSurvivesACrash`.
 
-**Cost.** Such a crash can leave a needless recovered copy. An edit of a single file that opens, writes, resets the mtime and closes between the last check and the exchange is still missed, as is one of a file with other hard links during the assembly.
+**Cost.** Such a crash can leave a needless recovered copy.
+
+## The client's own renames and links
+
+**Symptom.** Such an edit was still destroyed between the last check and the exchange or removal of a single file, and in a member with other hard links.
+Just after an exchange, or in an unchanged member during the assembly, it stayed on the disk but counted as synced.
+
+**Cause.** The client's rename or link overwrote the ctime, which was the only trace. Every file with a second link was exempt from the comparison, not only those that the client had linked.
+
+**Fix.** Only the files that the client links are exempt, and a removal compares the ctime too. In Linux, inotify watches on the inodes span each replacement and removal.
+A displaced file that had a writer is kept. An installed one gets no fingerprint, so it is hashed again.
+
+**Test.** `TestEditThatKeepsSizeAndMtimeIsNeitherDestroyedNorHidden`, whose 11 interleavings all failed before.
+
+**Rejected or failed.** A lease across the exchange makes an application's `open` with `O_NONBLOCK` fail. Reading the displaced bytes doubles the reads of every update, and misses linked members.
+
+**Cost.** One more inotify instance for each process, up to 2,048 watches during an installation, and one more listing of a package.
+
+**Open.** The evidence is in memory, so a crash between the exchange and its examination loses it: variant `instant-crash`. Keeping every displaced file after a crash would leave needless copies after most crashes during a download.
+There is no evidence outside Linux, beyond 1,024 directories and linked files of a package, or for a write through a working directory in a package that is already being discarded.

@@ -15,3 +15,5 @@
 **Open.** A volume with neither that flag nor hard links, such as exFAT through FUSE, keeps a window of a few system calls. `S76-rename-without-hard-links-overwrites-save` shows it.
 Only three calls create a name there. `rename` replaces any file. `mkdir` is exclusive, but no file can be renamed onto a directory. `open` with `O_EXCL` creates an empty file:
 a later rename onto it has the same window, and filling it shows a partial file and interleaves with an application that opens it with `O_TRUNC`. So no sequence is both exclusive and atomic.
+
+Keeping a descriptor of the placeholder across the rename would let the client copy out a save in place. It would not see a save by rename, and a crash would leave an empty file that is committed, so it was not built.

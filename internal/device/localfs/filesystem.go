@@ -171,6 +171,8 @@ type Filesystem interface {
 	SyncDirectory(path string) error
 	// IsOpen reports whether a process holds a file open with at least usage. It is false where the platform cannot tell.
 	IsOpen(path string, usage Usage) bool
+	// WatchWrites watches each file of paths, and the files in each directory of paths. The caller closes the result.
+	WatchWrites(paths []string) WriteWatch
 	// GetFreeBytes returns the space available on the volume of a directory, or math.MaxInt64 if unknown.
 	GetFreeBytes(path string) int64
 	// HidesMappedWrites reports whether a write through a mapping can leave the fingerprint of a file unchanged

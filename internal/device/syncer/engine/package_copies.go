@@ -20,8 +20,8 @@ func (d *packageDownloader) canCopyPackage(root *tree.Node, version packageVersi
 	if root.Local == nil || d.config.Filesystem.Traits().MayHideOpenFiles || d.getStagingArea(root.Local.Parent).VolumePath != "." {
 		return false
 	}
-	for _, info := range current {
-		if info.HasOtherOwner || info.Kind == localfs.KindDirectory && info.Permissions&0o200 == 0 { // A read-only directory accepts no copy either.
+	for relativePath, info := range current {
+		if info.HasOtherOwner || relativePath == "." && info.Permissions&0o200 == 0 { // A read-only root accepts no copy either.
 			return false
 		}
 	}

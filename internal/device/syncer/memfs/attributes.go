@@ -12,3 +12,6 @@ func (FS) HidesMappedWrites(string) bool { return false }
 
 // InheritAttributes implements localfs.Filesystem. Directories have nothing to inherit.
 func (FS) InheritAttributes(_, _ string) error { return nil }
+
+// WatchWrites implements localfs.Filesystem, as on a platform that reports no writes.
+func (FS) WatchWrites([]string) localfs.WriteWatch { return localfs.EmptyWriteWatch{} }

@@ -87,14 +87,19 @@ func (a Area) resumeDiscard(discardPath, originalPath string) (isKept bool, err 
 	return a.removeExamined(discardPath, originalPath, examined, func(info localfs.Info) bool { return info.HasOtherLinks })
 }
 
-func (a Area) removeExamined(rootPath, originalPath string, examined Snapshot, isShared func(localfs.Info) bool) (isKept bool, err error) {
+// allowRemovals makes a read-only directory writable.
+func (a Area) allowRemovals(entryPath string, info localfs.Info) {
 	const ownerAccess, ownerWrite fs.FileMode = 0o700, 0o200
+	if info.Kind == localfs.KindDirectory && info.Permissions&ownerWrite == 0 {
+		_ = a.Filesystem.SetPermissions(entryPath, info.Permissions|ownerAccess) // The removal reports the error.
+	}
+}
+
+func (a Area) removeExamined(rootPath, originalPath string, examined Snapshot, isShared func(localfs.Info) bool) (isKept bool, err error) {
 	relativePaths := slices.DeleteFunc(slices.Sorted(maps.Keys(examined)), func(relativePath string) bool { return relativePath == "." })
 	relativePaths = slices.Insert(relativePaths, 0, ".") // Parents come first, although some names sort before ".".
 	for _, relativePath := range relativePaths {
-		if info := examined[relativePath]; info.Kind == localfs.KindDirectory && info.Permissions&ownerWrite == 0 {
-			_ = a.Filesystem.SetPermissions(path.Join(rootPath, relativePath), info.Permissions|ownerAccess) // The removal reports the error.
-		}
+		a.allowRemovals(path.Join(rootPath, relativePath), examined[relativePath])
 	}
 	for _, relativePath := range slices.Backward(relativePaths) {
 		if entryPath, info := path.Join(rootPath, relativePath), examined[relativePath]; info.Kind != localfs.KindDirectory {

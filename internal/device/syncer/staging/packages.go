@@ -32,7 +32,17 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 	if err != nil {
 		return nil, err
 	}
+	earlierWrites := a.watchEntry(targetPath, current)
+	defer earlierWrites.Close()
+	if current != nil && a.CopyPath == "" && !a.hasMetadata(targetPath, current) { // The links overwrite the ctimes.
+		return nil, localfs.ErrChanged
+	}
 	staged, err := a.assemblePackage(entries, assemblyPath, targetPath, current)
+	laterWrites := a.watchEntry(assemblyPath, staged.selectDirectories())
+	defer laterWrites.Close()
+	if err == nil && a.CopyPath == "" && earlierWrites.hasWrittenFile(current) {
+		err = localfs.ErrChanged
+	}
 	for relativePath, info := range staged {
 		if info.Kind == localfs.KindDirectory && a.WatchDirectory != nil {
 			a.WatchDirectory(path.Join(assemblyPath, relativePath), info.GetWatchKey())
@@ -53,12 +63,15 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 		if previous := current[entry.Path]; entry.Kind == localfs.KindFile && previous.Identity == expected.Identity {
 			expected = previous // A linked file may have changed during the assembly.
 		}
-		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), expected)
+		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), expected, func() bool {
+			isLinked := entry.Kind == localfs.KindFile && !entry.IsDownload
+			return laterWrites.hasEvidence(entry.Path, localfs.WriterClosed) || isLinked && earlierWrites.GetEvidence(entry.Source) != localfs.NoWriteSeen
+		})
 	}
 	return fingerprints, nil
 }
 
-// markLinkedFiles returns current with HasOtherLinks set for each file that entries link to. Not every platform reports it.
+// markLinkedFiles returns current with unknownChangeTime for each file that entries link to.
 func markLinkedFiles(entries []PackageEntry, targetPath string, current Snapshot) Snapshot {
 	isLinked, marked := map[uint64]bool{}, Snapshot{}
 	for _, entry := range entries {
@@ -67,28 +80,33 @@ func markLinkedFiles(entries []PackageEntry, targetPath string, current Snapshot
 		}
 	}
 	for relativePath, info := range current {
-		info.HasOtherLinks = info.HasOtherLinks || isLinked[info.Identity]
+		if isLinked[info.Identity] {
+			info.ChangeTime = unknownChangeTime
+		}
 		marked[relativePath] = info
 	}
 	return marked
 }
 
 func (a Area) assemblePackage(entries []PackageEntry, assemblyPath, targetPath string, current Snapshot) (Snapshot, error) {
-	for _, entry := range entries {
-		stagedPath := path.Join(assemblyPath, entry.Path)
-		if err := a.createEntry(entry, stagedPath); err != nil {
-			return nil, err
-		}
-		if entry.Kind == localfs.KindFile && !entry.IsDownload {
-			continue // A hard link keeps its attributes.
-		}
-		inheritingPath := stagedPath
-		if entry.Path == "." {
-			inheritingPath = targetPath
-		}
+	setAttributes := func(entry PackageEntry, inheritingPath string) error {
 		previous, exists := current[entry.Path]
-		if err := a.setLocalAttributes(entry.Kind, stagedPath, inheritingPath, path.Join(targetPath, entry.Path), exists && previous.Kind == entry.Kind); err != nil {
+		return a.setLocalAttributes(entry.Kind, path.Join(assemblyPath, entry.Path), inheritingPath, path.Join(targetPath, entry.Path), exists && previous.Kind == entry.Kind)
+	}
+	for _, entry := range entries {
+		err := a.createEntry(entry, path.Join(assemblyPath, entry.Path))
+		if err == nil && entry.Path == "." { // A read-only root accepts no entry, and could not be exchanged either.
+			err = setAttributes(entry, targetPath)
+		}
+		if err != nil {
 			return nil, err
+		}
+	}
+	for _, entry := range entries { // A directory may be read-only from here on.
+		if isHardLink := entry.Kind == localfs.KindFile && !entry.IsDownload; !isHardLink && entry.Path != "." {
+			if err := setAttributes(entry, path.Join(assemblyPath, entry.Path)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, entry := range entries {

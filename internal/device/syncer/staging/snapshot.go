@@ -3,6 +3,8 @@ package staging
 import (
 	"fmt"
 	"hash/fnv"
+	"maps"
+	"math"
 	"path"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -42,6 +44,10 @@ func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
 			return false
 		}
 	}
+	return a.hasMetadata(rootPath, expected)
+}
+
+func (a Area) hasMetadata(rootPath string, expected Snapshot) bool {
 	actual, err := a.TakeSnapshot(rootPath)
 	if err != nil || len(actual) != len(expected) {
 		return false
@@ -57,9 +63,12 @@ func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
 	return true
 }
 
-// isChangedInPlace detects a write that keeps the size and the mtime. A link or unlink of another name also changes the ctime.
+// unknownChangeTime is the expected ctime of a file that the client itself has linked.
+const unknownChangeTime = math.MinInt64
+
+// isChangedInPlace detects a write that keeps the size and the mtime.
 func isChangedInPlace(actual, expected localfs.Info) bool {
-	return actual.Kind == localfs.KindFile && actual.ChangeTime != expected.ChangeTime && !actual.HasOtherLinks && !expected.HasOtherLinks
+	return actual.Kind == localfs.KindFile && actual.ChangeTime != expected.ChangeTime && expected.ChangeTime != unknownChangeTime
 }
 
 // hasNewChangeTime requires that the entry at entryPath was not renamed since it had the metadata expected.
@@ -74,6 +83,12 @@ func (s Snapshot) indexIdentities() map[uint64]bool {
 		identities[info.Identity] = true
 	}
 	return identities
+}
+
+func (s Snapshot) selectDirectories() Snapshot {
+	directories := maps.Clone(s)
+	maps.DeleteFunc(directories, func(_ string, info localfs.Info) bool { return info.Kind != localfs.KindDirectory })
+	return directories
 }
 
 // ComputeChecksum covers the paths, sizes and mtimes of the files and symlinks, in any order.

@@ -91,6 +91,12 @@ func (a Area) InstallFile(stagedPath, targetPath string, current *localfs.Info) 
 	if err := a.setLocalAttributes(staged.Kind, stagedPath, targetPath, targetPath, current != nil); err != nil {
 		return localfs.Fingerprint{}, err
 	}
+	var watched Snapshot
+	if current != nil { // The file is at targetPath while its predecessor is examined and removed.
+		watched = Snapshot{".": staged}
+	}
+	writes := a.watchEntry(stagedPath, watched)
+	defer writes.Close()
 	if current == nil {
 		err = a.Filesystem.Rename(stagedPath, targetPath)
 	} else {
@@ -99,12 +105,13 @@ func (a Area) InstallFile(stagedPath, targetPath string, current *localfs.Info) 
 	if err != nil {
 		return localfs.Fingerprint{}, convertRaceError(err)
 	}
-	return a.getInstalledFingerprint(targetPath, staged), nil
+	return a.getInstalledFingerprint(targetPath, staged, func() bool { return writes.hasEvidence(".", localfs.WriterClosed) }), nil
 }
 
 // getInstalledFingerprint returns a fingerprint that cannot match if the entry was, or may unnoticeably be, changed right after its installation.
-func (a Area) getInstalledFingerprint(targetPath string, staged localfs.Info) localfs.Fingerprint {
-	if installed, err := a.Filesystem.Stat(targetPath); err == nil && installed.MatchesAfterRename(staged) && installed.IsExecutable() == staged.IsExecutable() && !installed.MayHideNextWrite() {
+func (a Area) getInstalledFingerprint(targetPath string, staged localfs.Info, mayBeWritten func() bool) localfs.Fingerprint {
+	installed, err := a.Filesystem.Stat(targetPath)
+	if err == nil && installed.MatchesAfterRename(staged) && installed.IsExecutable() == staged.IsExecutable() && !installed.MayHideNextWrite() && !mayBeWritten() {
 		return installed.Fingerprint()
 	}
 	return localfs.Fingerprint{Identity: staged.Identity}
@@ -119,6 +126,8 @@ func convertRaceError(err error) error {
 
 // exchangeEntries replaces the entry at targetPath with the one at stagedPath.
 func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Snapshot) error {
+	writes := a.watchRootFile(targetPath, current)
+	defer writes.Close()
 	var swapPath string
 	switch {
 	case a.CopyPath == "":
@@ -141,7 +150,7 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 		}
 		return a.keepEntry(swapPath, a.CopyPath)
 	} else if err == nil {
-		if a.matchesSnapshot(swapPath, current) {
+		if a.matchesSnapshot(swapPath, current) && !writes.hasEvidence(".", localfs.WriterClosed) {
 			_ = a.discardEntry(swapPath, targetPath, current, staged) // The exchange stands; RecoverDisplaced removes what is left.
 			return nil
 		}
@@ -179,11 +188,16 @@ func (a Area) RemoveEntry(targetPath string, current Snapshot) error {
 	if err := localfs.MakeDirectories(a.Filesystem, a.getDirectory()); err != nil {
 		return err
 	}
+	writes := a.watchRootFile(targetPath, current)
+	defer writes.Close()
+	if info, err := a.Filesystem.Stat(targetPath); err == nil && isChangedInPlace(info, current["."]) {
+		return localfs.ErrChanged
+	}
 	swapPath := a.getSwapPath(targetPath, current, current)
 	if err := a.Filesystem.Rename(targetPath, swapPath); err != nil {
 		return convertRaceError(err)
 	}
-	if a.matchesSnapshot(swapPath, current) {
+	if a.matchesSnapshot(swapPath, current) && !writes.hasEvidence(".", localfs.WriterClosed) {
 		return a.discardEntry(swapPath, targetPath, current, nil)
 	}
 	if a.Filesystem.Rename(swapPath, targetPath) != nil {
@@ -200,6 +214,7 @@ func (a Area) removeRecursively(entryPath string) error {
 	if info.Kind != localfs.KindDirectory {
 		return a.Filesystem.RemoveFile(entryPath)
 	}
+	a.allowRemovals(entryPath, info)
 	entries, err := a.Filesystem.ReadDirectory(entryPath)
 	for _, entry := range entries {
 		err = errors.Join(err, a.removeRecursively(entryPath+"/"+entry.Name))
