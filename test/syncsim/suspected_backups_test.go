@@ -61,6 +61,11 @@ func TestAmbiguousChangeKeepsBothVersionsUntilAUserDecides(t *testing.T) {
 			ben.removeEntry("job/new")
 			ben.setModifiedTimes(backupTime, "job")
 		}, "job/new", []string{"job/new"}},
+		"deletion beside an uncommitted file": {func(ben *device, backupTime time.Time) {
+			ben.removeEntry("job/new")
+			ben.writeFile("job/uncommitted", "r1")
+			ben.setModifiedTimes(backupTime, "job/uncommitted", "job")
+		}, "job/new", []string{"job/new"}},
 		"rewrite in a package": {func(ben *device, _ time.Time) {
 			ben.writeFiles(snapshot{"Deck.key/index": "r1", "Deck.key/media": "r1"})
 		}, "Deck.key/index", []string{"Deck.key/index"}},
@@ -111,7 +116,7 @@ func TestSaveOverASuspectedRevertStaysHeld(t *testing.T) {
 	require.Equal(t, "ana", w.readServer()["cut"])
 }
 
-func TestDeletionBeforeAnImportIsCommitted(t *testing.T) {
+func TestDeletionBeforeAnImportIsCommittedOnceConfirmed(t *testing.T) {
 	files := snapshot{"job/draft": "r1", "job/day/notes": "r1"}
 	runVariants(t, files, map[string]string{"child": "job/clip", "descendant": "job/day/clip"}, func(t *testing.T, w *world, ana, _ *device, clipPath string) {
 		ana.editWhileStopped(func() {
@@ -119,6 +124,10 @@ func TestDeletionBeforeAnImportIsCommitted(t *testing.T) {
 			ana.writeFile(clipPath, "clip")
 			ana.setModifiedTimes(w.now.Add(-time.Hour), clipPath, "job/day", "job")
 		})
+		ana.requireBlockedPaths("job/draft")
+		require.Equal(t, "clip", w.readServer()[clipPath])
+		require.NotContains(t, ana.takeSnapshot("."), "job/draft")
+		ana.engine.ConfirmDeletions()
 		require.Equal(t, snapshot{"job/day/notes": "r1", clipPath: "clip"}, w.requireConvergence())
 	})
 }

@@ -32,6 +32,7 @@ func (r *restoreDetector) listUnwatchedDeletions() map[*tree.Node][]*tree.Node {
 }
 
 // findSuspectedDeletions returns the deletions in each directory that is older than one of its missing entries.
+// A new entry there does not show an import, because a backup may have files that were never committed.
 func (r *restoreDetector) findSuspectedDeletions(ctx context.Context) (suspected []*tree.Node, _ error) {
 	missing := r.listUnwatchedDeletions()
 	for _, directory := range listSortedNodes(missing) {
@@ -44,24 +45,9 @@ func (r *restoreDetector) findSuspectedDeletions(ctx context.Context) (suspected
 		if code := api.GetCode(err); err != nil && code != api.CodeNotFound && code != api.CodePurged {
 			return nil, err
 		}
-		if err == nil && localfs.ConvertTime(file.Time) > backupTime && !r.hasImportedEntry(ctx, directory) {
+		if err == nil && localfs.ConvertTime(file.Time) > backupTime {
 			suspected = append(suspected, missing[directory]...)
 		}
 	}
 	return suspected, nil
-}
-
-// hasImportedEntry reports whether the copy that set the mtime of directory brought an entry that neither
-// the server nor the previous run had. Its source was then no backup of directory.
-func (r *restoreDetector) hasImportedEntry(ctx context.Context, directory *tree.Node) bool {
-	if _, isFound := r.findBackupTime(directory); !isFound {
-		return false
-	}
-	return slices.ContainsFunc(r.trees.ListChildren(tree.Local, directory), func(child *tree.Node) bool {
-		if _, isWatched := r.watchedEdits[child]; isWatched || !isNewEntry(child) {
-			return child.IsDirectory() && child.Remote != nil && r.hasImportedEntry(ctx, child)
-		}
-		_, isVacated := r.findVacancy(child)
-		return !isVacated && !r.wasOnServer(ctx, child)
-	})
 }
