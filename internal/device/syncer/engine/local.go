@@ -43,14 +43,23 @@ func (w *diskWriter) convertCreationError(path string, err error) error {
 	return localfs.ErrChanged
 }
 
-// checkReplaceable returns the metadata of a local file or symlink that is unchanged and that no application has open.
+// checkReplaceable is checkUnchangedAndUnused for the last check before node is replaced or removed.
 func (w *diskWriter) checkReplaceable(node *tree.Node) (localfs.Info, error) {
+	info, err := w.checkUnchangedAndUnused(node)
+	if err != nil {
+		return info, err
+	}
+	return info, w.jobs.requireFinalRead(node, info)
+}
+
+// checkUnchangedAndUnused returns the metadata of a local file or symlink that is unchanged and that no application has open.
+func (w *diskWriter) checkUnchangedAndUnused(node *tree.Node) (localfs.Info, error) {
 	path := node.GetPath(tree.Local)
 	info, err := localfs.StatExpected(w.config.Filesystem, path, node.Fingerprint)
 	if err != nil || node.Kind != localfs.KindFile {
 		return info, err
 	}
-	return info, w.usage.checkUnused(node)
+	return info, w.jobs.checkUnusedSinceRead(node)
 }
 
 // downloadNode executes planner.Download. A file needs two passes: a job stages it first.
@@ -63,7 +72,7 @@ func (w *diskWriter) downloadNode(ctx context.Context, node *tree.Node) error {
 	}
 	var current *localfs.Info
 	if node.Local != nil {
-		info, err := w.checkReplaceable(node)
+		info, err := w.checkUnchangedAndUnused(node)
 		if err != nil {
 			return err
 		}
@@ -79,6 +88,11 @@ func (w *diskWriter) downloadNode(ctx context.Context, node *tree.Node) error {
 	version, stagedPath := w.jobs.findInstallableDownload(node)
 	if stagedPath == "" {
 		return w.jobs.startJob(ctx, downloadJob, node)
+	}
+	if current != nil {
+		if err := w.jobs.requireFinalRead(node, *current); err != nil {
+			return err
+		}
 	}
 	inheritedPath := w.jobs.staged[node].InheritedPath
 	delete(w.jobs.staged, node)
@@ -117,6 +131,7 @@ func (w *diskWriter) setInstalledEntry(node *tree.Node, version *tree.Entry, fin
 	w.usage.recordStaleLock(version.Location)
 	if node.Fingerprint.Identity != fingerprint.Identity { // A package keeps the inodes of its unchanged files.
 		node.Verification = tree.Verified
+		delete(w.jobs.requestedFinalReads, node)
 	}
 	node.Fingerprint, node.Device = fingerprint, version.Parent.Device
 	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove|tree.PresumedUnwritten, false)

@@ -68,10 +68,13 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 	}
 	var current staging.Snapshot
 	if root.Local != nil {
-		if err := d.usage.checkUnused(root); err != nil {
+		if err := d.jobs.checkUnusedSinceRead(root); err != nil {
 			return err
 		}
 		if current, err = d.takeVerifiedSnapshot(root); err != nil {
+			return err
+		}
+		if err := d.jobs.requireFinalReads(root, current); err != nil {
 			return err
 		}
 	}
@@ -97,11 +100,14 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 
 // deletePackage removes a package in one step, unless it has ignored entries, which stay.
 func (d *packageDownloader) deletePackage(ctx context.Context, root *tree.Node, members []*tree.Node) error {
-	if err := d.usage.checkUnused(root); err != nil {
+	if err := d.jobs.checkUnusedSinceRead(root); err != nil {
 		return err
 	}
 	current, err := d.getStagingArea(root.Local.Parent).TakeSnapshot(root.GetPath(tree.Local))
 	if err = cmp.Or(err, d.checkScanned(root)); err != nil {
+		return err
+	}
+	if err := d.jobs.requireFinalReads(root, current); err != nil {
 		return err
 	}
 	differs := func(member *tree.Node) bool {
