@@ -49,4 +49,7 @@ func TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs(t *testing.T) {
 	_, err = cluster.Admin.Commit(ctx, namespace.ID, client.Commit{HistoryID: namespace.HistoryID, Operations: newPut(edit)})
 	assert.Equal(t, api.CodeConflict, api.GetCode(err), "edit through the SDK")
 	assert.Equal(t, 200, sendCommit(object{}, edit), "edit by version 1")
+	log, err := cluster.Admin.Stat(ctx, namespace.ID, client.Query{Path: "db-journal"})
+	require.NoError(t, err)
+	assert.Equal(t, api.Seq(2), log.Revision, "no commit may change the log")
 }

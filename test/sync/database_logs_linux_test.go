@@ -67,6 +67,7 @@ func testDatabaseReplacement(t *testing.T, ana, _ *device) {
 		{"put", false, func() { apply(newPut("db", signature+"new")) }},
 		{"put of many blocks", false, func() {
 			_, err := ana.WriteFile(t.Context(), ana.namespace, directory+"db", statFile("db").Revision, []byte(signature+strings.Repeat("x", 3<<20)))
+			require.ErrorContains(t, err, "db-wal")
 			hasConflict = api.GetCode(err) == api.CodeConflict
 		}},
 		{"copy", false, func() { apply(newCopy("other")) }},

@@ -2,8 +2,8 @@
 from lib.clientloss_support import *
 
 
-def check_turns(steps: list[str], expected_files: dict[str, bytes | None]) -> None:
-    """Each step is "a" or "b", then STOP, START or a shell command. Require expected_files on b (None is absent), and no conflict."""
+def check_turns(steps: list[str], expected_files: dict[str, bytes | None], expected_conflict_count: int = 0) -> None:
+    """Each step is "a" or "b", then STOP, START or a shell command. Require expected_files on b (None is absent)."""
     def check(a: Device, b: Device) -> str:
         start_devices(a, b)
         for step in steps:
@@ -20,6 +20,6 @@ def check_turns(steps: list[str], expected_files: dict[str, bytes | None]) -> No
                 wait_until_synced(a, b, timeout_s=8)
         actual_files = {path: read_file(b.root / path) for path in expected_files}
         summary = f"B has {actual_files}; A: {describe_status(a)}"
-        assert actual_files == expected_files and not list_conflicts(b), summary
+        assert actual_files == expected_files and len(list_conflicts(b)) == expected_conflict_count, summary
         return summary
     run_check(check)
