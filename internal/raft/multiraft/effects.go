@@ -72,7 +72,7 @@ func (e *effects) complete(err error, done func()) {
 
 func (e *effects) Send(to Peer, batch *replicapb.Batch) {
 	e.host.metrics.sentBatches.Inc()
-	_ = e.host.messagePool.Send(to.Address, methodMessages, batch) // the protocol repeats lost messages
+	e.host.sender.sendBatch(to.Address, batch)
 }
 
 func (e *effects) WriteLog(records []*replicapb.LogRecord, isCheckpoint bool, done func()) {

@@ -65,6 +65,7 @@ type Host struct {
 	factory      StateMachineFactory
 	messagePool  *rpc.Pool
 	snapshotPool *rpc.Pool
+	sender       *messageSender
 	metrics      *metrics
 	requestMeter *pacing.Meter
 	// driver is nil while the storage is closed.
@@ -105,6 +106,7 @@ func NewHost(runtime *node.Runtime, factory StateMachineFactory) (*Host, error) 
 		runtime:      runtime, factory: factory, messagePool: runtime.NewPool(), snapshotPool: runtime.NewPool(),
 		started: make(chan struct{}), groups: make(map[GroupID]*Group), placements: make(map[GroupID]Placement),
 	}
+	host.sender = newMessageSender(host.messagePool, runtime.NewPool())
 	host.markStarted = sync.OnceFunc(func() { close(host.started) })
 	host.peers.Store(new(peerSummary))
 	host.storageStatus.Store(new(StorageStatus))
