@@ -28,7 +28,7 @@ type entry struct {
 // undecidedOpen has the evidence that an open without an access is no mapping either.
 type undecidedOpen struct {
 	hasNewAttributes bool
-	isRsyncBasis     bool
+	isBeingReplaced  bool
 }
 
 type tracker struct {
@@ -39,6 +39,8 @@ type tracker struct {
 	events    []readbase.Event
 	// undecided are the files that another process has opened, and has neither read nor written yet.
 	undecided map[entry]undecidedOpen
+	// lastOpened is the file of the latest open by another process.
+	lastOpened entry
 	// openCounts holds the opens, less the closes, since the last TakeEvents.
 	openCounts map[entry]int
 	openFiles  map[entry]openFile
@@ -131,12 +133,12 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 		return
 	}
 	if mask&unix.IN_OPEN != 0 {
-		t.undecided[file] = undecidedOpen{}
+		t.undecided[file], t.lastOpened = undecidedOpen{}, file
 		t.openCounts[file]++
 		return
 	}
 	if mask&unix.IN_CREATE != 0 {
-		t.recordRsyncBasis(file)
+		t.recordReplacedFile(file)
 	}
 	open, isUndecided := t.undecided[file]
 	if mask&unix.IN_ATTRIB != 0 && mask&writeMask == 0 {
@@ -150,7 +152,7 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 	case mask&writeMask != 0:
 		t.appendDetailedEvent(readbase.Event{Kind: readbase.Written, IsInPlace: mask&unix.IN_MODIFY != 0}, file)
 	case !isUndecided, open.hasNewAttributes && mask&unix.IN_CLOSE_WRITE != 0: // The latter is touch, which also sets the atime.
-	case open.isRsyncBasis && mask&unix.IN_CLOSE != 0:
+	case open.isBeingReplaced && mask&unix.IN_CLOSE != 0:
 	case mask&unix.IN_CLOSE != 0:
 		t.appendDetailedEvent(readbase.Event{Kind: readbase.Read, UnreadIdentity: localfs.FindUnreadIdentity(filepath.Join(t.root, directoryPath, file.name))}, file)
 	default:
@@ -166,19 +168,24 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 	}
 }
 
-var rsyncTemporaryName = regexp.MustCompile(`^\.(.+)\.[0-9A-Za-z]{6}$`)
+var (
+	rsyncTemporaryName = regexp.MustCompile(`^\.(.+)\.[0-9A-Za-z]{6}$`)
+	gioTemporaryName   = regexp.MustCompile(`^\.goutputstream-[0-9A-Za-z]{6}$`)
+)
 
-// recordRsyncBasis marks the open file that temporary is to replace. rsync never maps that file,
-// and replaces it too soon after the close for its atime to show that.
-func (t *tracker) recordRsyncBasis(temporary entry) {
-	match := rsyncTemporaryName.FindStringSubmatch(temporary.name)
-	if match == nil {
-		return
+// recordReplacedFile marks the open file that temporary is to replace. rsync and GIO never map
+// that file, and replace it too soon after the close for its atime to show that.
+func (t *tracker) recordReplacedFile(temporary entry) {
+	var replacedNames []string
+	if match := rsyncTemporaryName.FindStringSubmatch(temporary.name); match != nil {
+		replacedNames = []string{match[1], "." + match[1]}
+	} else if gioTemporaryName.MatchString(temporary.name) && t.lastOpened.directoryIdentity == temporary.directoryIdentity {
+		replacedNames = []string{t.lastOpened.name}
 	}
-	for _, name := range [...]string{match[1], "." + match[1]} {
-		basis := entry{temporary.directoryIdentity, name}
-		if _, isUndecided := t.undecided[basis]; isUndecided {
-			t.undecided[basis] = undecidedOpen{isRsyncBasis: true}
+	for _, name := range replacedNames {
+		replaced := entry{temporary.directoryIdentity, name}
+		if _, isUndecided := t.undecided[replaced]; isUndecided {
+			t.undecided[replaced] = undecidedOpen{isBeingReplaced: true}
 		}
 	}
 }
