@@ -197,13 +197,12 @@ func (u *uploader) uploadNode(ctx context.Context, node *tree.Node) error {
 	case localfs.KindSymlink:
 		return u.commits.batchVersion(node, node.Local, api.Operation{Op: api.OpSymlink, Attributes: api.Attributes{Target: node.Local.Target}})
 	}
-	if err := u.saves.checkFileSave(ctx, node); err != nil {
+	identity, isInstalled := u.jobs.unreadIdentities[node]
+	if err := u.saves.checkTruncation(ctx, node, isInstalled && identity != node.Fingerprint.Identity); err != nil {
 		return err
 	}
-	if identity, isInstalled := u.jobs.unreadIdentities[node]; isInstalled && identity != node.Fingerprint.Identity {
-		if err := u.saves.checkTruncation(ctx, node); err != nil {
-			return err
-		}
+	if err := u.saves.checkFileSave(ctx, node); err != nil {
+		return err
 	}
 	uploaded, isUploaded := u.jobs.findUpload(node)
 	if !isUploaded && u.planned != nil {

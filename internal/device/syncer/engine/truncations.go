@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
@@ -16,10 +17,13 @@ import (
 // maxBaseSearchLength bounds the revisions in which the base of each append is sought.
 const maxBaseSearchLength = 100
 
-// checkTruncation takes a save with a new inode that isPureAppend may have accepted. It returns errStaleSave if the remote content is
-// a proper prefix of the base. An emptied file, as after a log rotation, has no content that the save could undo.
-func (c *saveChecker) checkTruncation(ctx context.Context, node *tree.Node) error {
-	if !isRewritten(node) || findDocument(node) != node || !hasUnreadRevision(node) || node.Remote.Size == 0 || c.isDerivedCompanion(node) {
+// maxComparedLineLength bounds the bytes that restoresRemovedLine reads at each end of a range.
+const maxComparedLineLength = 4096
+
+// checkTruncation precedes checkFileSave, which accepts an append. It returns errStaleSave if the remote content is a proper prefix of the base,
+// and the save has a new inode or restores a removed line. An emptied file, as after a log rotation, has no content that the save could undo.
+func (c *saveChecker) checkTruncation(ctx context.Context, node *tree.Node, hasNewInode bool) error {
+	if !isRewritten(node) || findDocument(node) != node || !hasUnreadRevision(node) || node.Remote.Size == 0 || node.Local.Size <= node.Remote.Size || c.isDerivedCompanion(node) {
 		return nil
 	}
 	history, err := c.config.Server.ListPage(ctx, c.config.Namespace, client.History, client.Query{FileID: node.FileID, Limit: maxBaseSearchLength})
@@ -28,10 +32,70 @@ func (c *saveChecker) checkTruncation(ctx context.Context, node *tree.Node) erro
 			if isPrefix, err := c.sharesPrefix(ctx, node, revision, node.Remote.Size); err != nil || !isPrefix {
 				return err
 			}
+			if !hasNewInode {
+				if isRestored, err := c.restoresRemovedLine(ctx, node, revision); err != nil || !isRestored {
+					return err
+				}
+			}
 			return c.discardBase(node)
 		}
 	}
 	return err
+}
+
+// restoresRemovedLine compares what base and the local file node have beyond the remote content. It reports whether
+// their first or their last lines are equal. An edit of base keeps one of them, unless it changes both.
+func (c *saveChecker) restoresRemovedLine(ctx context.Context, node *tree.Node, base api.FileInfo) (bool, error) {
+	refs, err := c.config.Server.GetBlockList(ctx, c.config.Namespace, base)
+	if err != nil {
+		return false, err
+	}
+	removed, err := readOuterLines(node.Remote.Size, base.Size, func(data []byte, offset int64) (int, error) {
+		return len(data), c.fetchRange(ctx, refs, data, offset)
+	})
+	if err != nil {
+		return false, err
+	}
+	file, err := c.openLocalFile(node)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	added, err := readOuterLines(node.Remote.Size, node.Local.Size, file.ReadAt)
+	return removed.first != "" && removed.first == added.first || removed.last != "" && removed.last == added.last, err
+}
+
+// outerLines are the first and the last line of a range that are not blank.
+type outerLines struct{ first, last string }
+
+func readOuterLines(startOffset, endOffset int64, readAt func(data []byte, offset int64) (int, error)) (outerLines, error) {
+	length := max(0, min(maxComparedLineLength, endOffset-startOffset))
+	head, tail := make([]byte, length), make([]byte, length)
+	_, headErr := readAt(head, startOffset)
+	_, tailErr := readAt(tail, endOffset-length)
+	head, _, _ = bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
+	tail = bytes.TrimSpace(tail)
+	tail = tail[bytes.LastIndexByte(tail, '\n')+1:]
+	return outerLines{string(bytes.TrimSpace(head)), string(bytes.TrimSpace(tail))}, errors.Join(headErr, tailErr)
+}
+
+// fetchRange fills data with the bytes at offset of the content refs.
+func (c *saveChecker) fetchRange(ctx context.Context, refs block.List, data []byte, offset int64) error {
+	for index := 0; index < len(refs) && len(data) > 0; index++ {
+		size := int64(refs[index].Size)
+		if offset >= size {
+			offset -= size
+			continue
+		}
+		if err := c.config.Server.FetchBlocks(ctx, c.config.Namespace, refs[index:index+1], func(_ int, fetched []byte) error {
+			copy(data, fetched[offset:])
+			return nil
+		}); err != nil {
+			return err
+		}
+		data, offset = data[min(int64(len(data)), size-offset):], 0
+	}
+	return nil
 }
 
 // sharesPrefix reports whether the first length bytes of the local file node are those of revision. It fetches at most one block.
