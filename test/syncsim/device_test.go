@@ -110,8 +110,9 @@ func (d *device) startClient() {
 			}
 			return err
 		},
-		StoreOnlyPaths: func(onlyPaths []string) error { d.options.OnlyPaths = onlyPaths; return nil },
-		StartJob:       func(job func()) { d.jobs = append(d.jobs, job) },
+		FindRelativePath: func(target string) (string, bool) { return strings.CutPrefix(target, "/synced/") },
+		StoreOnlyPaths:   func(onlyPaths []string) error { d.options.OnlyPaths = onlyPaths; return nil },
+		StartJob:         func(job func()) { d.jobs = append(d.jobs, job) },
 	}, inbox)
 	require.NoError(d.world.t, err)
 }

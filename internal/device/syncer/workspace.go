@@ -64,6 +64,7 @@ func (o workspaceOpener) openWorkspace(ctx context.Context) (_ *workspace, err e
 	config := o.config
 	config.Namespace, config.ExcludedPaths, config.Filesystem, config.Now = o.directory.Namespace, o.directory.ExcludedPaths, opened.filesystem, time.Now
 	config.RootID, config.OnlyPaths, config.IsUploadOnly = o.directory.RootID, o.directory.OnlyPaths, o.directory.isImport()
+	config.FindRelativePath = o.directory.findRelativePath
 	openDatabase := statedb.Open
 	if config.IsReadOnly {
 		openDatabase = statedb.OpenReadOnly

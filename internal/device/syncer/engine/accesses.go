@@ -50,6 +50,8 @@ type accessLog struct {
 	createdMembers map[*tree.Node]map[*tree.Node]bool
 	// movedDocuments indexes the documents by tree.Node.ReadPath.
 	movedDocuments map[string]*tree.Node
+	// successors have inherited a base since the last unpinEqualPackages.
+	successors []*tree.Node
 	// storedPins are examined after the first scan, which finds those that have moved.
 	storedPins []pinnedMember
 	// mayHaveCrashed means that the previous run may have ended without recording a stale save.
@@ -128,6 +130,7 @@ func (l *accessLog) applyEventsBeforeScan() {
 	if len(l.storedPins) > 0 {
 		return // Only the first scan shows whether a read concerns the revision or a later save.
 	}
+	l.unpinEqualPackages()
 	l.flushModified()
 	l.unresolved = l.applyEvents(append(l.unresolved, l.takeEvents()...))
 }
@@ -484,7 +487,7 @@ func (l *accessLog) recordMove(node *tree.Node, location tree.Location) {
 func (l *accessLog) inheritBase(node *tree.Node, path string) {
 	base := node.Base
 	if vacated := l.database.TakeVacatedBase(path); vacated != readbase.Unused {
-		base = vacated
+		base, l.successors = vacated, append(l.successors, node)
 	} else if moved := l.movedDocuments[path]; moved != nil && moved != node && moved.Kind == node.Kind {
 		base = readbase.Pin(block.Hash{})
 	}

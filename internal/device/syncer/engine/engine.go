@@ -90,6 +90,8 @@ type Config struct {
 	IsWatched func() bool
 	// Accesses, if set, reports what applications read. Without it, a save is based on the revision on disk.
 	Accesses accesswatch.Tracker
+	// FindRelativePath, if set, returns what follows the synced directory in the absolute target of a symlink.
+	FindRelativePath func(target string) (relativePath string, isInside bool)
 	// IsUploadOnly omits the remote entries that have no local one.
 	IsUploadOnly bool
 	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
