@@ -1,11 +1,14 @@
 package accesswatch
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
@@ -24,11 +27,12 @@ func (f foreignFilesystem) Stat(path string) (localfs.Info, error) {
 	return info, err
 }
 
-func TestEventsShowTheOpenFilesOfAnotherUser(t *testing.T) {
+// watchForeignFile returns the tracked file "f", with functions that open it and check its usage.
+func watchForeignFile(t *testing.T) (localfs.Filesystem, string, func(flags int) *os.File, func(localfs.Usage)) {
 	directory, tracker := startTracker(t)
 	root, err := localfs.OpenRoot(directory, false)
 	require.NoError(t, err)
-	defer root.Close()
+	t.Cleanup(func() { require.NoError(t, root.Close()) })
 	info, err := root.Stat(".")
 	require.NoError(t, err)
 	tracker.WatchDirectory(".", info.GetWatchKey())
@@ -41,10 +45,14 @@ func TestEventsShowTheOpenFilesOfAnotherUser(t *testing.T) {
 	requireUsage := func(expected localfs.Usage) {
 		t.Helper()
 		for _, usage := range []localfs.Usage{localfs.OpenForWriting, localfs.OpenForReading} {
-			require.Equal(t, expected >= usage, filesystem.IsOpen("f", usage), "usage %d", usage)
+			require.Equal(t, expected >= usage, filesystem.IsOpen("f", usage) || filesystem.IsOpen("renamed", usage), "usage %d", usage)
 		}
 	}
+	return filesystem, filePath, openFile, requireUsage
+}
 
+func TestEventsShowTheOpenFilesOfAnotherUser(t *testing.T) {
+	filesystem, filePath, openFile, requireUsage := watchForeignFile(t)
 	writer := openFile(os.O_WRONLY)
 	own, err := filesystem.Open("f")
 	require.NoError(t, err)
@@ -69,4 +77,46 @@ func TestEventsShowTheOpenFilesOfAnotherUser(t *testing.T) {
 	require.NoError(t, os.WriteFile(filePath+".tmp", nil, 0o644))
 	require.NoError(t, os.Rename(filePath+".tmp", filePath))
 	requireUsage(localfs.Unused)
+}
+
+func TestFileOfAnotherUserIsOpenUntilItsLastClose(t *testing.T) {
+	for _, operation := range []string{"read", "write", "rename", "own read"} {
+		for _, isProbedFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(operation, " ", isProbedFirst), func(t *testing.T) {
+				filesystem, filePath, openFile, requireUsage := watchForeignFile(t)
+				document := openFile(os.O_RDWR)
+				_, err := document.Read(make([]byte, 1)) // The kernel would merge two consecutive opens.
+				if require.NoError(t, err); isProbedFirst {
+					requireUsage(localfs.OpenForReading)
+				}
+				switch operation {
+				case "read":
+					require.NoError(t, openFile(os.O_RDONLY).Close())
+				case "write":
+					require.NoError(t, os.WriteFile(filePath, []byte("r2"), 0))
+				case "rename":
+					require.NoError(t, os.Rename(filePath, filepath.Join(filepath.Dir(filePath), "renamed")))
+				default:
+					own, err := filesystem.Open("f")
+					require.NoError(t, err)
+					requireUsage(localfs.OpenForReading)
+					require.NoError(t, own.Close())
+				}
+				requireUsage(localfs.OpenForReading)
+				require.NoError(t, document.Close())
+				requireUsage(localfs.Unused)
+			})
+		}
+	}
+}
+
+func TestOnlyDescriptorsWhoseCloseMayBeMissedExpire(t *testing.T) {
+	now := time.Now()
+	laterTime, file := now.Add(2*uncertaintyTimeout), openFile{descriptorCount: 1}
+	require.Equal(t, localfs.OpenForReading, file.getUsage(laterTime))
+	file.markUncertain(now)
+	require.Equal(t, localfs.OpenForReading, file.getUsage(now))
+	require.Equal(t, localfs.Unused, file.getUsage(laterTime))
+	file.applyEvent(unix.IN_OPEN, now)
+	require.Equal(t, localfs.OpenForReading, file.getUsage(laterTime))
 }

@@ -18,9 +18,11 @@ const drainInterval = 5 * time.Millisecond
 type monitor struct {
 	descriptor int
 
-	mutex   sync.Mutex
-	watches map[int32]watch
-	buffer  [64 << 10]byte
+	mutex        sync.Mutex
+	watches      map[int32]watch
+	inodeWatches map[int32]*inodeWatch
+	lastMoved    movedFile
+	buffer       [64 << 10]byte
 }
 
 type watch struct {
@@ -35,7 +37,7 @@ var getMonitor = sync.OnceValues(func() (*monitor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create an inotify instance (raise fs.inotify.max_user_instances): %w", err)
 	}
-	shared := &monitor{descriptor: descriptor, watches: map[int32]watch{}}
+	shared := &monitor{descriptor: descriptor, watches: map[int32]watch{}, inodeWatches: map[int32]*inodeWatch{}}
 	go shared.drainContinuously()
 	return shared, nil
 })
@@ -63,19 +65,28 @@ func (m *monitor) hideEvents(filePath string, ownMask uint32, operation func()) 
 func (m *monitor) drainQueue(ownName string, ownMask uint32) {
 	const maxEventSize = unix.SizeofInotifyEvent + unix.NAME_MAX + 1
 	isProbe := ownMask == probeMask // It lasts long enough for the close of another process to merge with its own.
+	var ownInodeMask uint32         // The watch of a file repeats the event of its directory.
 	for length := len(m.buffer); length > len(m.buffer)-maxEventSize; {
 		length, _ = unix.Read(m.descriptor, m.buffer[:]) // -1 if the queue is empty.
 		for data := m.buffer[:max(0, length)]; len(data) > 0; {
 			watchID, mask := int32(binary.NativeEndian.Uint32(data)), binary.NativeEndian.Uint32(data[4:])
 			size := unix.SizeofInotifyEvent + binary.NativeEndian.Uint32(data[12:])
 			name := bytes.TrimRight(data[unix.SizeofInotifyEvent:size], "\x00")
+			if m.inodeWatches[watchID] != nil {
+				if data = data[size:]; mask&ownInodeMask == 0 {
+					m.trackInode(watchID, mask)
+				}
+				ownInodeMask = 0
+				continue
+			}
 			isOwn := mask&ownMask != 0 && mask&unix.IN_ISDIR == 0 && string(name) == ownName
 			if target, isWatched := m.watches[watchID]; isWatched && mask&(unix.IN_ISDIR|unix.IN_ACCESS) == 0 && (!isOwn || isProbe) {
-				target.tracker.trackDescriptors(entry{target.identity, string(name)}, mask)
+				target.tracker.trackDescriptors(entry{target.identity, string(name)}, mask, binary.NativeEndian.Uint32(data[8:]))
 			}
 			if data = data[size:]; isOwn {
-				ownMask &^= mask
+				ownMask, ownInodeMask = ownMask&^mask, mask
 			} else {
+				ownInodeMask = 0
 				m.dispatchEvent(watchID, mask, name)
 			}
 		}

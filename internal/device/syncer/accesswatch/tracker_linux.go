@@ -44,6 +44,8 @@ type tracker struct {
 	// openCounts holds the opens, less the closes, since the last TakeEvents.
 	openCounts map[entry]int
 	openFiles  map[entry]openFile
+	// inodeWatchIDs is indexed by the watch key of a file.
+	inodeWatchIDs map[uint64]int32
 }
 
 // Start returns a tracker of the directory root.
@@ -52,12 +54,13 @@ func Start(root string) (Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tracker{monitor: shared, root: root, undecided: map[entry]undecidedOpen{}, openCounts: map[entry]int{}, openFiles: map[entry]openFile{}}, nil
+	return &tracker{monitor: shared, root: root, undecided: map[entry]undecidedOpen{}, openCounts: map[entry]int{}, openFiles: map[entry]openFile{}, inodeWatchIDs: map[uint64]int32{}}, nil
 }
 
 func (t *tracker) Close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.forgetDescriptors()
 	for watchID, target := range t.watches {
 		if target.tracker == t {
 			delete(t.watches, watchID)
@@ -206,7 +209,7 @@ func (t *tracker) appendDetailedEvent(event readbase.Event, file entry) {
 func (t *tracker) discardEvents() {
 	t.events = []readbase.Event{{Kind: readbase.Lost}}
 	clear(t.undecided)
-	clear(t.openFiles)
+	t.forgetDescriptors()
 }
 
 func (t *tracker) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
@@ -228,7 +231,7 @@ func (h hiddenFilesystem) IsOpen(path string, usage localfs.Usage) (isOpen bool)
 	if usage == localfs.OpenForUpdate { // Slow, and opens nothing.
 		return h.Filesystem.IsOpen(path, usage)
 	}
-	if known := h.findForeignUsage(path); known != localfs.Unused { // The close of another descriptor would end that knowledge.
+	if known := h.findForeignUsage(path); known != localfs.Unused { // The events of a probe could merge with those of others.
 		return known >= usage || h.Filesystem.IsOpen(path, localfs.OpenForUpdate)
 	}
 	h.tracker.hideEvents(path, probeMask, func() { isOpen = h.Filesystem.IsOpen(path, usage) })
