@@ -10,4 +10,16 @@
 
 **Test.** `TestBaseFollowsARetargetedSymlink`.
 
-**Cost.** Overwriting such a file without a read conflicts by any path. Absolute targets and chains of symlinks pass no base.
+**Cost.** Overwriting such a file without a read conflicts by any path.
+
+## Absolute targets and chains
+
+**Fix.** The old target is resolved in the local tree, and the new one in the remote tree, through up to 40 symlinks. So are the symlinks beneath them.
+An absolute target is inside the directory if it starts with its real path, or with the path that the user gave.
+
+**Test.** `TestBaseFollowsAbsoluteAndChainedSymlinks`, `TestAbsoluteTargetIsRelativeToEitherPathOfTheDirectory`.
+
+**Rejected.** Resolving on disk would let a colleague's symlink block the client on a hung mount, and misses what is not yet downloaded.
+
+**Open.** No base passes if the symlink is deleted and created in separate commits, if a later link of the new chain arrives afterwards, or if the chain leaves the directory.
+Events name the file that was read, never the symlinks on the way. The first two would need a record, without an expiry, of each path by which a used file was reachable; that was not built.

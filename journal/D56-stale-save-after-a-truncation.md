@@ -14,4 +14,15 @@
 
 **Cost.** One history request for each such save. Members of packages, and bases more than 100 revisions back, are not checked.
 
-**Open.** A stale save in place, or after a restart of the client, still passes. Rewriting a file and appending to it leave the same bytes and inode, and the kernel merges their events.
+## In place, or after a restart
+
+**Fix.** The save also conflicts if what it adds has the first or the last line that the colleague removed, blank lines aside. An edit of the old buffer keeps one of them, unless it changes both.
+The check now precedes the one that advances the base, so reading the save back does not bypass it.
+
+**Test.** `TestSaveInPlaceThatRestoresARemovedLineConflicts`; `TestAppendsAfterAnUnreadTruncationAreCommitted` for the other side.
+
+**Rejected.** Counting events: a truncation and a write give the same two as an append in two writes.
+
+**Cost.** One history request for each append to an unread revision, and a few blocks after a truncation. An append that repeats such a line is a conflict.
+
+**Open, with no fix possible.** Let the base be `1 2`, and the revision `1`. A stale save of `1 x` and an append of `x` leave the same bytes, inode, timestamps and events. Refusing both was S170.

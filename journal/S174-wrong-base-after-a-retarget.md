@@ -10,4 +10,15 @@
 
 **Test.** `TestSymlinkThatArrivesWithItsTargetPassesOnlyAStaleBase`.
 
-**Open.** An identical package that is committed after the symlink still counts as unread, so its save becomes a needless conflict copy. Passing no base then would let a stale save replace an edited package, as in D55.
+## An identical package
+
+**Symptom.** One that arrived after the symlink counted as unread. One that arrived before it got no base, so a stale save replaced a later edit of it.
+So it did if the source of the copy had an unread revision.
+
+**Fix.** A package that was read passes a digest of its paths and data as the base. Once the successor is on disk with that digest, it counts as read. This replaces the comparison with the remote tree.
+
+**Test.** `TestCopiedPackageBehindASymlinkConflictsOnlyIfItDiffersFromWhatWasRead`.
+
+**Rejected.** Passing no base to an absent package would let a stale save replace an edited one, as in D55.
+
+**Cost.** Two walks of the package in memory.
