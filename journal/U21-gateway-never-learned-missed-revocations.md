@@ -6,6 +6,7 @@
 
 **Fix.** Each gateway fetches the new records of the others when it starts, and then every 5 s.
 
-**Tests.** `TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn` and `test/repro/U21-*`.
+**Tests.** `TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn` and `test/repro/U21-*`. The former fails without the fetch, but passes if a gateway never starts it; `TestNewGatewayStoresAnEarlierRevocation` fails then.
 
-**Cost.** One request to each other gateway every 5 s. Sessions are not fetched, and neither is a kind that has 100,000 records: records have no common order, so an old one could evict a newer one.
+**Cost.** One request to each other gateway every 5 s. Sessions are not fetched: the accounts, which a starting gateway loads, keep a revoked session until it has expired.
+For a kind that has 100,000 records, see [R62](R62-full-list-fetched-no-revocation.md).

@@ -87,3 +87,18 @@ func TestRestoreKeepsTheRevocationsThatAGatewayHasStored(t *testing.T) {
 		}
 	}
 }
+
+func TestNewGatewayStoresAnEarlierRevocation(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t), t.Context()
+	f.saveFile("file")
+	link, err := f.alice.CreateShareLink(ctx, f.namespace, "file", time.Hour)
+	require.NoError(t, err)
+	require.NoError(t, f.alice.RevokeShareLink(ctx, f.namespace, link.ID))
+	gateway, err := f.AddNode(ctx, node.RoleGateway, "")
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "the new gateway has stored the revocation", func() bool {
+		content, _ := os.ReadFile(filepath.Join(gateway.DataDirectory, "revocations"))
+		return strings.Contains(string(content), link.ID)
+	})
+}

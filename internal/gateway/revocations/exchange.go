@@ -17,6 +17,8 @@ const (
 	fetchInterval   = 5 * time.Second
 	fetchTimeout    = 5 * time.Second
 	grantPageLength = 2000
+	// One fetch evicts at most 1/evictionDivisor of the stored grants of a kind.
+	evictionDivisor = 10
 )
 
 // grantCursor is a version of the store of one gateway process.
@@ -50,26 +52,41 @@ func (l *Log) fetchFromPeers(ctx context.Context) {
 	}
 }
 
-// fetchGrants stores the grants after cursor of the gateway at address, and returns the cursor at its end or at the first failure.
-func (l *Log) fetchGrants(ctx context.Context, address string, cursor grantCursor) grantCursor {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	for {
-		request, _ := json.Marshal(cursor) // Integers always encode.
-		var reply rpc.Bytes
-		var page grantPage
-		if l.pool.Call(ctx, address, methodListGrants, rpc.Bytes(request), &reply) != nil || json.Unmarshal(reply, &page) != nil {
-			return cursor
+// fetchGrants stores the grants after start of the gateway at address. It returns the cursor at their end, or start after a failure.
+func (l *Log) fetchGrants(ctx context.Context, address string, start grantCursor) grantCursor {
+	cursor, excessByKind := start, map[accounts.GrantKind][]accounts.Grant{}
+	for hasMore := true; hasMore; {
+		page, err := l.fetchPage(ctx, address, cursor)
+		if err != nil {
+			return start
 		}
 		for _, grant := range page.Grants {
-			if l.store.hasRoom(grant.Kind) { // A fetched grant may be older than every stored one, so it evicts none.
+			if l.store.hasRoom(grant.Kind) {
 				l.addRecord(record{Revoked: grant})
+			} else {
+				excessByKind[grant.Kind] = append(excessByKind[grant.Kind], grant)
 			}
 		}
-		if cursor = page.Next; len(page.Grants) < grantPageLength {
-			return cursor
+		cursor, hasMore = page.Next, len(page.Grants) == grantPageLength
+	}
+	// The whole list of a gateway that was down for long may be older than the stored one, so only its end evicts grants.
+	for _, excess := range excessByKind {
+		for _, grant := range excess[max(0, len(excess)-l.store.maxCountPerKind/evictionDivisor):] {
+			l.addRecord(record{Revoked: grant})
 		}
 	}
+	return cursor
+}
+
+func (l *Log) fetchPage(ctx context.Context, address string, cursor grantCursor) (page grantPage, err error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	request, _ := json.Marshal(cursor) // Integers always encode.
+	var reply rpc.Bytes
+	if err = l.pool.Call(ctx, address, methodListGrants, rpc.Bytes(request), &reply); err == nil {
+		err = json.Unmarshal(reply, &page)
+	}
+	return page, err
 }
 
 // listPeers returns the other gateways that are up.

@@ -3,6 +3,7 @@ package revocations
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,6 +65,30 @@ func TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn(t *testing.T) {
 		require.True(t, full.ContainsGrant(own))
 		ofEarlierProcess := grantCursor{StoreID: peer.store.id + 1, Version: uint64(grantCount)}
 		require.Equal(t, "1", peer.store.listGrantsAfter(ofEarlierProcess, 1).Grants[0].ID)
+	})
+}
+
+func TestGatewayWithAFullListFetchesOnlyTheNewestRevocations(t *testing.T) {
+	defer racedetector.LimitThreads()()
+	synctest.Test(t, func(t *testing.T) {
+		const maxCount = 20
+		peer, full := newUnconnectedLog(t, &clustermap.Map{Version: 1}, maxCount), newUnconnectedLog(t, &clustermap.Map{Version: 1}, maxCount)
+		network, server := simnet.New(), rpc.NewServer(rpc.ServerOptions{})
+		rpc.HandleUnary(server, methodListGrants, peer.handleListGrants)
+		go server.Serve(t.Context(), network.Listen("peer"))
+		full.pool = rpc.NewPool(rpc.PoolOptions{Dial: network.NewDialer("gateway")})
+		defer full.pool.Close()
+		for index := range maxCount {
+			full.InsertGrant(accounts.Grant{Kind: accounts.GrantLink, ID: fmt.Sprint("own", index)})
+			peer.InsertGrant(accounts.Grant{Kind: accounts.GrantLink, ID: fmt.Sprint("missed", index)})
+		}
+		own, _ := full.store.listGrants()
+		missed, _ := peer.store.listGrants()
+		for range 2 { // Each restart fetches everything again.
+			full.fetchGrants(t.Context(), "peer", grantCursor{})
+			actual, _ := full.store.listGrants()
+			require.Equal(t, slices.Concat(own[2:], missed[maxCount-2:]), actual)
+		}
 	})
 }
 

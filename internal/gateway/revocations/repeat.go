@@ -67,15 +67,16 @@ func (l *Log) repeatRevocations(ctx context.Context, historyID string) {
 			}
 			return grant.Kind == accounts.GrantMembership
 		})
+		var shards sync.WaitGroup
+		defer shards.Wait()
+		for _, memberships := range membershipsByShard {
+			shards.Go(func() { l.revokeGrants(ctx, memberships, l.repeatRemoval) })
+		}
 		if l.repeatInControlGroup(ctx, grants); ctx.Err() != nil {
 			return
 		}
 		l.accounts.MarkRepeated(historyID)
 		l.progress.Store(controlGroupRepeated)
-		var shards sync.WaitGroup
-		for _, memberships := range membershipsByShard {
-			shards.Go(func() { l.revokeGrants(ctx, memberships, l.repeatRemoval) })
-		}
 		if shards.Wait(); ctx.Err() != nil {
 			return
 		}
@@ -104,7 +105,7 @@ func (l *Log) repeatInControlGroup(ctx context.Context, grants []accounts.Grant)
 func (l *Log) revokeGrants(ctx context.Context, grants []accounts.Grant, revoke func(context.Context, accounts.Grant) error) {
 	var calls errgroup.Group
 	calls.SetLimit(maxParallelRepetitions)
-	for _, grant := range grants {
+	for _, grant := range slices.Backward(grants) { // A new history lacks the newest revocations.
 		calls.Go(func() error {
 			return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error {
 				if isRetained(grant, l.control.Map()) {
