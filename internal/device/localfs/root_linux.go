@@ -194,7 +194,10 @@ func (l *linuxRoot) Rename(oldPath, newPath string) error {
 }
 
 func (l *linuxRoot) Exchange(stagedPath, targetPath string) error {
-	err := l.renameWithFlags(stagedPath, targetPath, unix.RENAME_EXCHANGE)
+	err := errors.ErrUnsupported
+	if l.canExchange(path.Dir(stagedPath)) {
+		err = l.renameWithFlags(stagedPath, targetPath, unix.RENAME_EXCHANGE)
+	}
 	if isFlagUnsupported(err) {
 		return l.portableRoot.Exchange(stagedPath, targetPath)
 	}
@@ -259,10 +262,10 @@ func (l *linuxRoot) IsOpen(filePath string, usage Usage) bool {
 		leaseType = unix.F_RDLCK
 	}
 	_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, leaseType)
-	if err == nil || errors.Is(err, unix.EAGAIN) && !isNetworkVolume(descriptor) {
-		return err != nil
+	if err == nil {
+		return usage == OpenForReading && isMappedOnOverlay(descriptor)
 	}
-	return openDescriptors.isOpenElsewhere(descriptor, usage)
+	return errors.Is(err, unix.EAGAIN) && !isNetworkVolume(descriptor) || openDescriptors.isOpenElsewhere(descriptor, usage)
 }
 
 // isNetworkVolume reports whether descriptor is on NFS or SMB, which refuse leases without a delegation.
