@@ -17,3 +17,6 @@ The first version made a conflict of some local runs of `rsync`, which opens its
 **Still open.** Without the atime (`noatime`, FUSE, network volumes), or if the inode is replaced within milliseconds of the close, nothing tells an open from a mapping. It then counts as a read.
 
 **Cost.** One `statx` for each open without a read or write. A program that writes a colleague's exact bytes without reading them, and later other bytes, gets a conflict copy.
+
+**Why the rest stays open.** `open, close` and `open, mmap, close` cause the same events, and differ only in the atime. Without it, refusing the first makes a conflict copy of each turn in an application that maps its files.
+The two programs that are known to open a file just before they replace it are recognized by their temporary names: rsync, and [GIO](S190-stale-save-through-gio.md).

@@ -16,3 +16,6 @@ The fix for D15 had made it uniform by counting that open as a read.
 **Not changed.** A delta transfer, the default between machines, does read the file, as an indexer does. With `--temp-dir`, rsync is a case of D15.
 
 **Cost.** A mirror that overwrites a colleague's edit makes a conflict copy.
+
+**Why a delta transfer stays open.** Its generator opens, reads and closes the file, and its receiver then replaces it. If no block matches, `cp f source/f`, an edit there and `rsync --whole-file` cause the same events in the same order.
+inotify names no process. That second history is an ordinary turn, and so is one that ends in a delta transfer, so ignoring the read would make conflict copies of turns by rsync.

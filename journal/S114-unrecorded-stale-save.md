@@ -16,3 +16,14 @@ A save by rename deletes the inode whose atime would decide. Calling that stale 
 
 **Cost.** One needless conflict copy if a user opens an unread revision and saves it by rename between a crash and the restart.
 The state gains `unrecorded_saves`.
+
+## A save by rename after a clean stop
+
+**Fix, in part.** If the save has kept the replaced inode under a backup name, and that was never read, the document keeps its base. Test: `TestSaveWhileStoppedConflictsIfItsBackupWasNeverRead`.
+
+**Why the rest stays open.** `cat f; echo x > t; mv t f` and `echo x > t; mv t f` differ only in the atime of an inode that no longer exists. The first is an ordinary turn, and the second a stale save.
+
+| Attempt | Result |
+|---|---|
+| Apply the rule for a crash after a clean stop too | `TestEditAroundACleanStopIsNoConflict` fails: each such turn becomes a conflict copy |
+| Keep the inode by a hard link while sync is stopped | Tried in a shell only: `gzip` and `xz` then refuse the user's file |

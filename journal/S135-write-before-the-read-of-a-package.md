@@ -13,3 +13,5 @@
 **Rejected.** Exempting appends would accept a stale save that extends one file and deletes another, and would not cover a new lock or session file.
 
 **Cost.** One more event for each deleted or renamed file.
+
+**Across a restart.** The order of the events is in memory; see [S191](S191-edit-after-an-uncommitted-append.md).

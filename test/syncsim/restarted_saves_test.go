@@ -104,3 +104,19 @@ func TestCreatedMemberConflictsOnlyWithARevisionOfItself(t *testing.T) {
 		require.Equal(t, revisedPath == notesPath, len(w.listConflicts()) > 0)
 	})
 }
+
+func TestSaveWhileStoppedConflictsIfItsBackupWasNeverRead(t *testing.T) {
+	runVariants(t, snapshot{"poster": "r1", "other": "r1"}, map[string]int{"unread": 1, "read": 0}, func(t *testing.T, w *world, ana, ben *device, expectedCount int) {
+		ben.loadFile("poster")
+		ana.editFile("poster", "ana")
+		w.requireConvergence()
+		ben.stopClient()
+		ben.moveEntry("poster", "poster.bak")
+		if ben.writeFile("poster", "ben"); expectedCount > 0 {
+			ben.unreadPath = "poster.bak"
+		}
+		ben.startClient()
+		requireContent(t, w.requireConvergence(), "ben")
+		require.Len(t, w.listConflicts(), expectedCount)
+	})
+}

@@ -385,7 +385,7 @@ func (l *accessLog) recordLocalMove(node *tree.Node) {
 
 // finishRestoringBases follows the first scan, which finds the new and moved files.
 func (l *accessLog) finishRestoringBases() {
-	l.unpinBases(slices.DeleteFunc(l.storedPins, l.mayBeUnrecordedSave))
+	l.unpinBases(l.omitUnreadBackups(slices.DeleteFunc(l.storedPins, l.mayBeUnrecordedSave)))
 	l.storedPins = nil
 	l.flushModified()
 	for node := range l.trees.All() {

@@ -1,6 +1,11 @@
 package engine
 
-import "github.com/tessera-drive/tessera/internal/device/syncer/tree"
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
 
 // Events show that a save is stale, and they end with the process. A clean stop therefore records each
 // such save. After a crash, a save over an unread revision is stale unless an atime shows an earlier read.
@@ -36,4 +41,20 @@ func (l *accessLog) mayBeUnrecordedSave(member pinnedMember) bool {
 	default:
 		return l.mayHaveCrashed && node.Fingerprint != member.fingerprint && !l.isSyncedOnDisk(node) && !l.source.WasReadBeforeWrite(node.GetPath(tree.Local))
 	}
+}
+
+// omitUnreadBackups omits each member that a save has replaced, if its former inode remains under another name and was never read.
+func (l *accessLog) omitUnreadBackups(members []pinnedMember) []pinnedMember {
+	isUnread := map[uint64]bool{} // By former identity.
+	for _, member := range members {
+		if member.node.Fingerprint.Identity != member.fingerprint.Identity {
+			isUnread[member.fingerprint.Identity] = false
+		}
+	}
+	for node := range l.trees.All() {
+		if _, isFormer := isUnread[node.Fingerprint.Identity]; isFormer && node.Kind == localfs.KindFile && node.Local != nil {
+			isUnread[node.Fingerprint.Identity] = l.isObserving() && l.source.WasNeverRead(node.GetPath(tree.Local))
+		}
+	}
+	return slices.DeleteFunc(members, func(member pinnedMember) bool { return isUnread[member.fingerprint.Identity] })
 }
