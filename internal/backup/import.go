@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/route"
 )
+
+// importChunkTimeout ends an import into a group that has lost its quorum.
+const importChunkTimeout = 2 * time.Minute
 
 // Import copies the backup that summary describes from input into empty groups,
 // except for the keys that isExcluded selects. A group refuses all other commands
@@ -17,6 +21,8 @@ func Import(ctx context.Context, router *route.Router, input io.Reader, summary 
 	chunkCounts := map[uint32]uint64{}
 	isIncluded := func(group uint32, key []byte) bool { return !isExcluded(group, key) }
 	importChunk := func(chunk *Chunk) error {
+		ctx, cancel := context.WithTimeout(ctx, importChunkTimeout)
+		defer cancel()
 		request := &backuppb.ImportRequest{BackupId: summary.BackupID, ChunkIndex: chunkCounts[chunk.Group], Chunk: FilterChunk(chunk, isIncluded)}
 		if err := router.Call(ctx, chunk.Group, methodImport, request, nil); err != nil {
 			return fmt.Errorf("import chunk %d of group %d: %w", request.ChunkIndex, chunk.Group, err)

@@ -28,6 +28,9 @@ import (
 const (
 	methodCreateGroups rpc.Method = 603
 
+	// bootstrapStepTimeout bounds each step of a bootstrap or restore whose duration does not depend on the size of a backup.
+	bootstrapStepTimeout = 2 * time.Minute
+
 	bootstrapRetryDelay = 50 * time.Millisecond
 	maxShardCount       = 1024
 	maxPartitionCount   = 65536
@@ -62,7 +65,7 @@ type BootstrapSpec struct {
 	AdministratorToken string
 }
 
-// Bootstrap forms a cluster from empty metadata nodes, waiting for them until ctx ends.
+// Bootstrap forms a cluster from empty metadata nodes, waiting for them up to bootstrapStepTimeout.
 // After a failure it may be called again with the same spec.
 func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
 	first, err := spec.buildMap()
@@ -124,8 +127,10 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 	}), nil
 }
 
-// callEachNode runs call for all nodes in parallel, and retries it while a node is unavailable.
+// callEachNode runs call for all nodes in parallel, and retries it for up to bootstrapStepTimeout while a node is unavailable.
 func callEachNode(ctx context.Context, nodes []BootstrapNode, call func(ctx context.Context, address string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
+	defer cancel()
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, target := range nodes {
 		calls.Go(func() error {

@@ -73,6 +73,8 @@ func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nod
 	if err := backup.Import(ctx, router, file, summary, isReplacedKey); err != nil {
 		return RestoreResult{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
+	defer cancel()
 	historyID, err := control.InitializeFromBackup(ctx, router, backedUp, &planned, summary.BackupID)
 	return RestoreResult{Backup: summary, HistoryID: historyID}, err
 }
