@@ -60,6 +60,11 @@ func getFile(ctx context.Context, source remote, file api.FileInfo, localPath st
 		}
 		return errors.Join(download(output), output.Close())
 	} else if err == nil {
+		if output, err := openDescriptorPath(localPath); err != nil {
+			return err
+		} else if output != nil {
+			return errors.Join(download(output), output.Close())
+		}
 		mode &= existing.Mode().Perm() | 0o700
 		if localPath, err = filepath.EvalSymlinks(localPath); err != nil {
 			return err

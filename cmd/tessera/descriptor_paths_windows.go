@@ -1,0 +1,5 @@
+package main
+
+import "os"
+
+func openDescriptorPath(string) (*os.File, error) { return nil, nil }
