@@ -11,9 +11,13 @@ import (
 // On a volume without ctimes, such as exFAT, an edit that keeps the size and the mtime also keeps the fingerprint.
 // A file there is therefore read again once nothing else delays its replacement or removal.
 
+func lacksChangeTime(info localfs.Info) bool {
+	return info.HasWeakIdentity && info.ChangeTime <= info.ModifiedTime
+}
+
 // requireFinalRead returns errPostponed until node, whose metadata is info, has had that read.
 func (s *jobScheduler) requireFinalRead(node *tree.Node, info localfs.Info) error {
-	if !info.HasWeakIdentity || info.ChangeTime > info.ModifiedTime || node.Local == nil || !hasSyncedData(node) {
+	if !lacksChangeTime(info) || node.Local == nil || !hasSyncedData(node) {
 		return nil
 	}
 	if node.Remote != nil && node.Local.HasSameData(node.Remote.Content) && !s.isExcluded(node) {

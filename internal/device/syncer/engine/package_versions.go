@@ -16,6 +16,8 @@ type packageVersion struct {
 	downloadCounts map[*tree.Node]int
 	// isCopied means that a hard link has failed, so the version is staged like a winner.
 	isCopied bool
+	// requestedReads holds the local files for which verifyDiscardedMembers has scheduled a verification.
+	requestedReads map[*tree.Node]bool
 }
 
 func (v packageVersion) isWinner() bool { return v.downloadCounts != nil }
@@ -34,7 +36,7 @@ func (d *packageDownloader) selectPackageVersion(root *tree.Node, members []*tre
 	if isStarted && version.isWinner() == isWinner && len(version.nodes) > 0 && !slices.ContainsFunc(version.nodes, isObsolete) {
 		return version
 	}
-	version = packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]nodeState{}}
+	version = packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]nodeState{}, requestedReads: map[*tree.Node]bool{}}
 	if isWinner {
 		version.downloadCounts = map[*tree.Node]int{}
 	}

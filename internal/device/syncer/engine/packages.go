@@ -66,9 +66,13 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 	if err := cmp.Or(d.stageMembers(ctx, version), d.stageCrossings(ctx, crossings)); err != nil {
 		return err
 	}
+	if d.isReadingMembers(version) {
+		return errPostponed
+	}
 	var current staging.Snapshot
 	if root.Local != nil {
 		if err := d.jobs.checkUnusedSinceRead(root); err != nil {
+			clear(version.requestedReads)
 			return err
 		}
 		if current, err = d.takeVerifiedSnapshot(root); err != nil {
@@ -78,10 +82,14 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 			return err
 		}
 	}
-	delete(d.versions, root)
 	if len(crossings) > 0 {
+		delete(d.versions, root)
 		return d.applyCrossings(ctx, crossings, members)
 	}
+	if err := d.verifyDiscardedMembers(d.trees.ListSubtree(tree.Local, root), version); err != nil {
+		return err
+	}
+	delete(d.versions, root)
 	err = d.installPackage(root, version, current)
 	if errors.Is(err, staging.ErrCannotLink) && !version.isCopied && d.canCopyPackage(root, version, current) {
 		version.isCopied, version.downloadCounts = true, map[*tree.Node]int{}
