@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
+
+const historyReadTimeout = 5 * time.Second
 
 func init() {
 	var access directAccess
@@ -29,6 +32,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 			if !options.AcceptDataLoss {
 				return newUsageError("a forced recovery can lose acknowledged commits; pass --yes to confirm")
 			}
+			formerHistoryID := readHistoryID(command.Context(), &access)
 			result, err := callCluster(command.Context(), &access,
 				func(sdk *client.Client, ctx context.Context) (api.ForceRecoverResult, error) {
 					return sdk.ForceRecover(ctx, options)
@@ -39,10 +43,10 @@ garbage collection is suspended until gc.suspended is set to false.`,
 			if err != nil {
 				return err
 			}
-			warnOfUndoneRecovery(result.Groups)
 			if len(result.Groups) == 0 {
-				return printResult(result, "Every group has a leader. The history ID is %s.", result.HistoryID)
+				return reportRecoveryWithoutGroups(result, formerHistoryID)
 			}
+			warnOfUndoneRecovery(result.Groups)
 			return printResult(result, "Recovered groups %v. The new history ID is %s. Garbage collection is suspended.", result.Groups, result.HistoryID)
 		},
 	}
@@ -51,4 +55,26 @@ garbage collection is suspended until gc.suspended is set to false.`,
 	command.Flags().BoolVar(&options.AssumeStopped, "assume-stopped", false, "confirm that the absent metadata nodes are stopped, where the network does not show it")
 	access.addFlags(command)
 	clusterCommand.AddCommand(command)
+}
+
+// readHistoryID returns "" if no node reports one within historyReadTimeout.
+func readHistoryID(ctx context.Context, access *directAccess) string {
+	ctx, cancel := context.WithTimeout(ctx, historyReadTimeout)
+	defer cancel()
+	cluster, _ := callCluster(ctx, access, (*client.Client).GetCluster, func(pool *rpc.Pool) (api.Cluster, error) {
+		return api.Cluster{HistoryID: control.RunSurvey(ctx, pool, access.seeds).Map.HistoryID}, nil
+	})
+	return cluster.HistoryID
+}
+
+// reportRecoveryWithoutGroups allows for a retry, whose result lacks the groups that the first attempt recovered.
+func reportRecoveryWithoutGroups(result api.ForceRecoverResult, formerHistoryID string) error {
+	if result.HistoryID == formerHistoryID {
+		return printResult(result, "Every group has a leader. The history ID is %s.", result.HistoryID)
+	}
+	warnOfUndoneChanges("while the surviving metadata nodes were behind any absent ones", true, true)
+	if formerHistoryID == "" {
+		return printResult(result, "Every group has a leader. The history ID is %s. If it is new, garbage collection is suspended.", result.HistoryID)
+	}
+	return printResult(result, "Every group has a leader. The new history ID is %s. Garbage collection is suspended.", result.HistoryID)
 }
