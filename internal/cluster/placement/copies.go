@@ -19,16 +19,21 @@ func (p *Partition) ListUnreachable(liveness Liveness) []string {
 }
 
 // countAbsentDomains returns the number of copies that one block can have on unreachable and lost disks.
-// Every acknowledged block has copies in MemberCount domains among the members, standbys, Unmerged and Lost,
-// by the labels of its time. So a relabeled node counts as a domain of its own.
+// Every acknowledged block has copies in MemberCount domains among the members, standbys, Unmerged and Lost.
 func (p *Partition) countAbsentDomains(liveness Liveness) int {
-	absent, relabeledCount := append(p.ListUnreachable(liveness), p.Lost...), 0
+	return p.countWriteDomains(append(p.ListUnreachable(liveness), p.Lost...), liveness)
+}
+
+// countWriteDomains returns the number of copies that one write can have stored on nodeIDs, which it modifies.
+// The write used the labels of its time, so a relabeled node counts as a domain of its own.
+func (p *Partition) countWriteDomains(nodeIDs []string, liveness Liveness) int {
+	relabeledCount := 0
 	for _, nodeID := range p.Relabeled {
-		if slices.Contains(absent, nodeID) {
-			absent, relabeledCount = slices.DeleteFunc(absent, func(other string) bool { return other == nodeID }), relabeledCount+1
+		if slices.Contains(nodeIDs, nodeID) {
+			nodeIDs, relabeledCount = slices.DeleteFunc(nodeIDs, func(other string) bool { return other == nodeID }), relabeledCount+1
 		}
 	}
-	return relabeledCount + countDistinctDomains(absent, liveness)
+	return relabeledCount + countDistinctDomains(nodeIDs, liveness)
 }
 
 func countDistinctDomains(nodeIDs []string, liveness Liveness) int {
@@ -61,6 +66,18 @@ func (p *Partition) CountCopies(liveness Liveness) int {
 		}
 	}
 	return max(MemberCount-absentCount, reconciledCount)
+}
+
+// IsOvercounted reports whether CountCopies can exceed the live copies of a block that is only on holderIDs,
+// now or after further failures. It tests the invariant of countAbsentDomains. A copy in a domain that is
+// absent already, or on a merged former member, does not support it: its loss would not lower the count.
+func (p *Partition) IsOvercounted(holderIDs []string, liveness Liveness) bool {
+	countedIDs := slices.DeleteFunc(slices.Clone(holderIDs), func(nodeID string) bool {
+		_, isLive := liveness(nodeID)
+		return !isLive || !p.isWriter(nodeID)
+	})
+	return countDistinctDomains(countedIDs, liveness) < p.CountCopies(liveness) ||
+		p.countWriteDomains(slices.Concat(countedIDs, p.ListUnreachable(liveness), p.Lost), liveness) < MemberCount
 }
 
 // IsHealthy reports whether every block has MemberCount live copies and no repair is pending. A standby

@@ -42,7 +42,7 @@ type checkResult struct {
 
 type finding struct {
 	HasLostBlocks, HasUnreachableBlocks bool
-	// IsOvercounted is set if a block has copies, but fewer on the holders that are up than the map counts.
+	// IsOvercounted is set if a block has copies, but not those that the map counts on.
 	IsOvercounted bool
 }
 
@@ -70,6 +70,24 @@ func (b blockCopies) isIntact() bool {
 
 // isLost is true only if every holder has answered.
 func (b blockCopies) isLost() bool { return len(b.valid) == 0 && len(b.unreachable) == 0 }
+
+// isOvercounted is placement.Partition.IsOvercounted for the valid copies.
+func (b blockCopies) isOvercounted(clusterMap *clustermap.Map) bool {
+	partition := clusterMap.Table.Locate(b.ref.Hash)
+	if b.isIntact() && !slices.ContainsFunc(b.valid, func(holder *clustermap.Node) bool { return !partition.IsMember(holder.ID) }) {
+		return false // The common case needs no allocation.
+	}
+	holderIDs := make([]string, len(b.valid))
+	for index, holder := range b.valid {
+		holderIDs[index] = holder.ID
+	}
+	return len(holderIDs) > 0 && partition.IsOvercounted(holderIDs, clusterMap.GetLiveness)
+}
+
+// isSound reports whether copies need no finding. Only the automatic check compares them with the map's count.
+func (c *check) isSound(copies blockCopies) bool {
+	return copies.isIntact() && (!c.recordsLosses || !copies.isOvercounted(c.Control.Map()))
+}
 
 func (c Checker) newCheck(nodes Nodes) *check {
 	return &check{Checker: c, nodes: nodes, checkResult: checkResult{newReport(), map[placement.PartitionID]finding{}}}
@@ -113,7 +131,7 @@ func (c *check) checkWindow(ctx context.Context, window *references.Window) erro
 	var batch []blockCopies
 	c.Report.CheckedBlocks += uint64(len(blocks))
 	for _, copies := range blocks {
-		if copies.isIntact() {
+		if c.isSound(copies) {
 			c.countCopies(copies)
 		} else {
 			c.suspects = append(c.suspects, copies)
@@ -150,7 +168,7 @@ func (c *check) confirmDamage(ctx context.Context, suspects []blockCopies) error
 	for _, copies := range suspects {
 		c.countCopies(copies)
 	}
-	for batch := range slices.Chunk(slices.DeleteFunc(suspects, blockCopies.isIntact), requestLength) {
+	for batch := range slices.Chunk(slices.DeleteFunc(suspects, c.isSound), requestLength) {
 		isReferenced, err := c.findReferenced(ctx, listRefs(batch))
 		if err != nil {
 			return err
@@ -252,9 +270,8 @@ func (c *check) recordDamage(damaged []blockCopies) {
 			found.HasUnreachableBlocks = true
 		case domainCount < placement.MemberCount:
 			addition.UnderReplicatedBlocks++
-			counted := blockCopies{valid: slices.DeleteFunc(slices.Clone(copies.valid), func(holder *clustermap.Node) bool { return !clusterMap.IsUp(holder.ID) })}
-			found.IsOvercounted = found.IsOvercounted || counted.countDomains() < clusterMap.CountCopies(clusterMap.Table[partition])
 		}
+		found.IsOvercounted = found.IsOvercounted || copies.isOvercounted(clusterMap)
 		c.Findings[partition] = found
 		addition.Blocks = append(addition.Blocks, api.FsckBlock{
 			Hash: copies.ref.Hash.String(), ValidCopies: describeCopies(copies.valid),
