@@ -26,7 +26,9 @@ const eventCount = 120
 type faultSequence struct {
 	*copyModel
 	faultProbability float64
-	events           []loggedEvent
+	// maxBlockCount is often small, because one block that keeps the partition suspect hides the others.
+	maxBlockCount int
+	events        []loggedEvent
 }
 
 type loggedEvent struct {
@@ -98,12 +100,14 @@ func (s *faultSequence) removeNode(node *modelNode, isForced bool) {
 
 func (s *faultSequence) applyEvent(node *modelNode) (eventName string) {
 	switch draw := s.random.IntN(40); {
+	case s.Current.Nodes[node.id].State == placement.Removed && draw >= 10:
+		return "refused start"
 	case s.Current.Nodes[node.id].State == placement.Removed:
 		require.NoError(s.t, s.ApplyUpdate(&controlpb.MapUpdate{Update: &controlpb.MapUpdate_ImportNodeId{ImportNodeId: node.id}}))
 		return "import"
 	case s.random.Float64() < s.faultProbability:
 		return s.injectFault(node)
-	case draw < 3:
+	case draw < 3 && len(s.blocks) < s.maxBlockCount:
 		s.saveFile()
 		return "save"
 	case draw < 4:
@@ -212,13 +216,13 @@ func (s *faultSequence) checkConvergence() {
 
 func runFaultSequence(t *testing.T, seed uint64) {
 	s := &faultSequence{copyModel: newCopyModel(t, seed), faultProbability: []float64{0.1, 0.2, 0.4}[seed%3]}
+	s.maxBlockCount = []int{1, 1, 2, 3, 10}[seed%5]
 	s.beforeMessage = func() {
 		s.checkEvent("message of a check", "")
 		for s.random.Float64() < []float64{0, 0.1, 0.4, 0.7}[seed%4] {
 			s.applyRandomEvent()
 		}
 	}
-	s.saveFile()
 	s.saveFile()
 	for range eventCount {
 		if s.applyRandomEvent(); s.random.IntN(4) == 0 {

@@ -105,7 +105,7 @@ func (p *Partition) WithReconciled(nodeID string, version uint64, liveness Liven
 
 // WithChecked returns p after a check has found the copies that CountCopies expects on the live holders.
 func (p *Partition) WithChecked(liveness Liveness) *Partition {
-	isPartlyChecked := !p.IsReconciled() && len(p.ListUnreachable(liveness)) > 0
+	isPartlyChecked := len(p.ListUnreachable(liveness)) > 0
 	if isPartlyChecked == p.IsPartlyChecked {
 		return p
 	}

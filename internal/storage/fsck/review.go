@@ -9,6 +9,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/references"
 )
 
@@ -24,7 +25,11 @@ func (m *Monitor) reviewLosses(ctx context.Context, previous *clustermap.LossSum
 	reviewPending := func() error {
 		isReferenced, err := check.findReferenced(ctx, listRefs(pending))
 		var recovered block.List
+		var suspects []placement.PartitionID
 		for _, copies := range pending {
+			if len(copies.valid) > 0 {
+				suspects = append(suspects, m.Control.Map().Table.Locate(copies.ref.Hash).ID)
+			}
 			if len(copies.valid) > 0 || !isReferenced[copies.ref.Hash] {
 				recovered = append(recovered, copies.ref)
 				continue
@@ -34,6 +39,10 @@ func (m *Monitor) reviewLosses(ctx context.Context, previous *clustermap.LossSum
 			if len(sample) < api.MaxFsckBlocks {
 				sample = append(sample, copies.ref.Hash)
 			}
+		}
+		// The map's count does not cover a block that was lost, which may have a single copy.
+		if err == nil && len(suspects) > 0 {
+			err = m.Control.ReportSuspects(ctx, slices.Compact(suspects))
 		}
 		if pending = nil; err != nil {
 			return err
