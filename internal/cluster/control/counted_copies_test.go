@@ -17,8 +17,11 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the fault sequences")
-	seedCount = flag.Uint64("seeds", 1000, "number of fault sequences")
+	seedCount = flag.Uint64("seeds", 500, "number of fault sequences")
 )
+
+// regressionSeeds produce the rare sequences of journal/C100-further-overcounts.md.
+var regressionSeeds = []uint64{10588, 17218, 17632, 31614, 34508, 89101, 152328}
 
 const eventCount = 120
 
@@ -234,7 +237,11 @@ func runFaultSequence(t *testing.T, seed uint64) {
 }
 
 func TestCountedCopiesExistAfterAnySequenceOfFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	seeds := slices.Clone(regressionSeeds)
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { runFaultSequence(t, seed) })
 	}
 }

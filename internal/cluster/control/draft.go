@@ -133,6 +133,8 @@ func (d *draft) applyReports(batch *controlpb.ReportBatch) {
 			continue
 		}
 		switch entry := &d.Table[report.Partition]; {
+		case report.IsEmpty && slices.Contains((*entry).ListUnreachable(d.getPlannedLiveness), node.ID):
+			// A check may have attributed copies to this node, and only its return repeats that check.
 		case report.IsEmpty:
 			*entry = (*entry).WithoutFormerMember(node.ID, report.Version, d.getPlannedLiveness)
 		case report.IsCopied:

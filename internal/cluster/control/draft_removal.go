@@ -25,13 +25,29 @@ func (d *draft) setDraining(nodeID string, isDraining bool) error {
 
 // checkDrain returns an error if a drain of node could not finish.
 func (d *draft) checkDrain(node *clustermap.Node) error {
-	if err := d.checkReplaceable(node); err != nil || node.Role != clustermap.RoleStorage {
+	if err := d.checkReplaceable(node); err != nil || node.Role == clustermap.RoleGateway {
 		return err
+	}
+	if node.Role == clustermap.RoleMetadata {
+		return d.checkVoterDrain(node)
 	}
 	input := d.makePlacementInput()
 	input.Nodes[slices.Index(input.Nodes, node.Node)].IsDraining = true
 	if err := d.Table.CheckDrain(node.ID, input); err != nil {
 		return rpc.Errorf(rpc.FailedPrecondition, "%v", err)
+	}
+	return nil
+}
+
+// checkVoterDrain returns an error unless nodes that are up can replace node in all its groups.
+func (d *draft) checkVoterDrain(node *clustermap.Node) error {
+	nodes := d.ListPlacementNodes(node.Role)
+	nodes[slices.Index(nodes, node.Node)].IsDraining = true
+	for groupID, group := range placement.PlanGroups(d.Groups, nodes) {
+		if slices.Contains(group.Voters, node.ID) {
+			return rpc.Errorf(rpc.FailedPrecondition,
+				"no metadata node outside the other voters' failure domains is available to replace node %q in group %d; start or add a node first", node.ID, groupID)
+		}
 	}
 	return nil
 }
@@ -123,7 +139,7 @@ func (d *draft) countPartitionsAtRisk(nodeID string) int {
 	for _, partition := range d.Table {
 		isUnmerged := slices.Contains(partition.ListUnreachable(d.getPlannedLiveness), nodeID)
 		if (isUnmerged && (partition.CountCopies(d.getPlannedLiveness) <= 1 || d.CountUp(partition.Complete) == 0)) ||
-			(partition.IsHolder(nodeID) && d.Losses.Suspects[partition.ID] != 0) {
+			(partition.IsHolder(nodeID) && (d.Losses.Suspects[partition.ID] != 0 || partition.IsIncomplete(d.getPlannedLiveness))) {
 			count++
 		}
 	}

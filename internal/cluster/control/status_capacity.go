@@ -125,4 +125,15 @@ func (s *Survey) addCapacityAlarms(alarms *alarmList) {
 	}
 	alarms.addIf(unplacedCount > 0, api.AlarmUnplaced, "%d partitions cannot leave %s, because no node outside their other members' domains has space; add a node",
 		unplacedCount, joinNodeIDs(slices.Sorted(maps.Keys(unplacedNodes))))
+
+	drainingVoters := map[string]bool{}
+	for _, group := range s.Map.Groups {
+		for _, nodeID := range group.Voters {
+			if node := s.Map.Nodes[nodeID]; node != nil && node.IsDraining {
+				drainingVoters[nodeID] = true
+			}
+		}
+	}
+	alarms.addIf(len(drainingVoters) > 0, api.AlarmUnplaced, "groups cannot leave %s, because no metadata node outside their other voters' domains is available; start or add one",
+		joinNodeIDs(slices.Sorted(maps.Keys(drainingVoters))))
 }

@@ -140,10 +140,6 @@ func (p *Partition) WithoutFormerMember(nodeID string, version uint64, liveness 
 	if version != p.Version || !p.IsFormerMember(nodeID) {
 		return p
 	}
-	// A check may have attributed copies to an unreachable node, and only its return repeats that check.
-	if slices.Contains(p.ListUnreachable(liveness), nodeID) {
-		return p
-	}
 	isReporter := func(other string) bool { return other == nodeID }
 	next := *p
 	next.FormerMembers = slices.DeleteFunc(slices.Clone(p.FormerMembers), isReporter)
