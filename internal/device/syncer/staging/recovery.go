@@ -45,7 +45,7 @@ func (a Area) separateFromSuccessor(swapPath, originalPath string) {
 			}
 		}
 	}
-	if snapshot["."].Kind == localfs.KindDirectory {
+	if snapshot["."].Kind == localfs.KindDirectory && !a.isRenewing {
 		_ = a.renewDirectories(swapPath, originalPath)
 	}
 }
@@ -80,6 +80,7 @@ func (a Area) renewDirectories(swapPath, originalPath string) error {
 			return err
 		}
 	} else if err == nil {
+		a.isRenewing = true
 		return a.discardEntry(assemblyPath, originalPath, previous, snapshot)
 	}
 	return errors.Join(err, a.removeRecursively(assemblyPath))

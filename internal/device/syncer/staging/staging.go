@@ -46,6 +46,9 @@ type Area struct {
 	FindVacatedPath func(name string) string
 	// WatchDirectory, if set, is called for each directory of an assembled package before an application can open it.
 	WatchDirectory func(path string, identity uint64)
+
+	// isRenewing is set while renewDirectories discards the old directories. What it must keep of those is not renewed again.
+	isRenewing bool
 }
 
 func (a Area) getDirectory() string {
