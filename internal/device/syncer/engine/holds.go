@@ -77,7 +77,7 @@ func (g *changeGuard) trackDestructiveChange(node *tree.Node) {
 	} else if g.deletions.IsPending(node) {
 		g.deletions.RemovePending(node, g.state.Commit != nil && node.Synced == nil, g.config.Now())
 	}
-	if g.isRewritten(node) && !isRepositoryInternal(node) {
+	if g.isRewritten(node) && !isRepositoryInternal(node) && !g.isResubmitted(node) {
 		g.rewrites.AddPending(node, 0)
 	} else if g.rewrites.IsPending(node) {
 		g.rewrites.RemovePending(node, g.state.Commit != nil && node.Local != nil, g.config.Now())
@@ -87,6 +87,11 @@ func (g *changeGuard) trackDestructiveChange(node *tree.Node) {
 // isRepositoryInternal exempts the files that git deletes and rewrites in bulk by itself. node has a remote entry.
 func isRepositoryInternal(node *tree.Node) bool {
 	return names.IsRepositoryInternal(node.GetPath(tree.Remote))
+}
+
+// isResubmitted reports whether a former history has acknowledged the local entry of node, which is then no change by this device's user.
+func (g *changeGuard) isResubmitted(node *tree.Node) bool {
+	return g.state.FormerCursorTime != 0 && g.config.Database.IsLastFormerVersion(g.trees.LookupLocalPath(node.ID), node.Local.Content)
 }
 
 // isRewritten reports whether a synced file has a new name, or new content that is not the output of a render.

@@ -121,6 +121,12 @@ func (d *Database) IsFormerVersion(path string, content tree.Content) bool {
 	return containsVersion(versions, content)
 }
 
+// IsLastFormerVersion reports whether content is what the local file at path had synced when its history was archived.
+func (d *Database) IsLastFormerVersion(path string, content tree.Content) bool {
+	versions, _ := d.readValue(encodeFormerVersionKey(path))
+	return hasLastVersion(versions, content)
+}
+
 // IsLaterFormerVersion reports whether the archived versions at path have content after the last occurrence of earlier.
 func (d *Database) IsLaterFormerVersion(path string, content, earlier tree.Content) bool {
 	versions, _ := d.readValue(encodeFormerVersionKey(path))
