@@ -2,6 +2,7 @@ package syncsim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +41,31 @@ func TestRenamedDatabaseKeepsItsLogUntilItsCheckpointIsCommitted(t *testing.T) {
 
 			w.restoreServer(simulated, commitCount)
 			require.Equal(t, expected, w.requireConvergence())
+		})
+	}
+}
+
+func TestRenamedDatabaseAndItsLogChangeInOneCommit(t *testing.T) {
+	for name, change := range map[string]func(ana *device){
+		"rename": func(ana *device) {
+			ana.moveEntry("draft.db", "final.db")
+			ana.moveEntry("draft.db-wal", "final.db-wal")
+		},
+		"checkpoint and new log": func(ana *device) {
+			ana.editFile("draft.db", "r2")
+			ana.removeEntry("draft.db-wal")
+			ana.moveEntry("draft.db", "final.db")
+			ana.world.runFor(time.Second)
+			ana.writeFile("final.db-wal", "log of r2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := newSimulatedWorld(t, 2)
+			ana, _ := w.startWithFiles(snapshot{"draft.db": "r1", "draft.db-wal": "log of r1"})
+			change(ana)
+			require.Equal(t, ana.takeSnapshot("."), w.requireConvergence())
+			database, log := w.listFiles(client.History, client.Query{Path: "final.db"})[0], w.listFiles(client.History, client.Query{Path: "final.db-wal"})[0]
+			require.Equal(t, database.Revision, log.Revision)
 		})
 	}
 }

@@ -65,7 +65,11 @@ func (p *Planner) decideWithGroup(node *tree.Node, action Action) Action {
 			return p.decideNode(member)
 		}
 	}
-	if p.groups[primary] || slices.ContainsFunc(members, p.isMemberUnsettled) {
+	isAwaited := func(member *tree.Node) bool {
+		sharesCommit := action.Kind == MoveRemote && p.conditions.GetBatchedAction(member) == MoveRemote
+		return !sharesCommit && p.isMemberUnsettled(member)
+	}
+	if p.groups[primary] || slices.ContainsFunc(members, isAwaited) {
 		return Action{Kind: Wait, Node: node}
 	}
 	var isLocal, isRemote, isMoved, isOnDisk bool
@@ -92,8 +96,8 @@ func (p *Planner) decideWithGroup(node *tree.Node, action Action) Action {
 	case isConcurrent:
 		isDeletedLocally := primary.IsDeletedLocally() || !isOnDisk
 		kind = resolveDocument(isDeletedLocally, !isDeletedLocally && primary.Synced != nil && primary.Remote == nil, CopyGroup)
-	case action.Kind == DeleteRemote && IsMovedAndEdited(primary):
-		return Action{Kind: awaitNode, Node: node, Other: primary} // The move takes node along.
+	case action.Kind == DeleteRemote && IsMovedAndEdited(primary), action.Kind == Upload && node != primary && primary.IsMoved(tree.Local):
+		return Action{Kind: awaitNode, Node: node, Other: primary} // After the move, the changes of the group are one commit.
 	case isMoved || action.isDependency() || !isLocal && !isRemote:
 		return action
 	case isLocal:
