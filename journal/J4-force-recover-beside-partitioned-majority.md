@@ -18,7 +18,8 @@ A majority that is cut off from every other node is not detected, and acknowledg
 **No fix is possible for a wrong `--assume-stopped`.** Take two runs in which the survivor receives nothing from any other node. In one they are destroyed, and the command must succeed.
 In the other they serve behind a partition. They have a quorum, a gateway and storage, and cannot tell that partition from one dead node, so they must acknowledge saves.
 The survivor sees the same in both runs, so it recovers in both, and two histories exist. Only the operator knows which run it is. Step 4 keeps the other history's commits, and devices resubmit their files.
-The variant `assume-stopped` of the script shows it.
+The variant `assume-stopped` of the script shows it. `J4-force-recover-beside-unknown-gateway` shows the case without the flag, which R31 left.
+Only a refusal whenever a metadata node is absent would close that. Every recovery would then need the flag, which also turns off the checks that do work.
 
 **Tests.** `TestAbsentNodesMustBeUnableToAcknowledgeCommits`, `TestReplicasAheadOfAForcedRecoveryAreKeptAndUsable`, and that of R12.
 

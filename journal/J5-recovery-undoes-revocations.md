@@ -19,7 +19,7 @@ The manual recorded this limit. A stolen token worked again after a restore, or 
 | Keep the copy on storage nodes | They may not change accounts, and a revocation would have to wait for them |
 
 **Still open.** No copy survives if every gateway loses its disk too; the variant `gateways-lost` of the script shows that. A lowered role is not repeated, because raising it again leaves no record.
-A purge is not repeated, because a late replay would erase revisions that were saved in the new history. The last administrator and a namespace's last owner keep their access.
+A purge is not repeated, because a late replay would erase revisions that were saved in the new history. The variants `lowered-role` and `purge` show those two. The last administrator and a namespace's last owner keep their access.
 After a forced recovery, a link or membership works until a gateway has repeated its revocation.
 
 **Tests.** `TestForcedRecoveryKeepsTheRevocationsThatAGatewayHasSeen`, `TestRestoreKeepsTheRevocationsThatAGatewayHasStored`, `TestForcedRecoveryKeepsMemberRemovalsAndInterruptionsOfAccess`.

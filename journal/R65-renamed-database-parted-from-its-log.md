@@ -7,6 +7,8 @@ A new log could also be uploaded at the new name before the database had moved t
 
 **Fix.** The moves of a group share a commit, and the upload of a companion waits for the move of its primary file. The latter alone left 8 seeds failing; both left none.
 
+**Limit.** A device follows the move with two renames, since siblings cannot move in one. In 2 of 1,500 seeds a user checkpointed the database between them, and its conflict copy had the old log. The current version was whole.
+
 **Wrong guess.** That the simulation split the commits for lack of job capacity. The real client split them too.
 
 **Tests.** `TestRenamedDatabaseAndItsLogChangeInOneCommit` and `test/repro/R65-*`. **Cost.** None known.
