@@ -116,6 +116,18 @@ func TestEditThatKeepsSizeAndMtimeIsNeitherDestroyedNorHidden(t *testing.T) {
 	}
 }
 
+func TestOpenWithoutAWriteKeepsNoDisplacedFile(t *testing.T) {
+	f, area := newDiskFixture(t)
+	f.hooks["before exchange"] = func() {
+		file, err := f.OpenWritable("p/f")
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	_, err := area.InstallFile(f.entries[1].Source, "p/f", new(f.takeSnapshot("p")["f"]))
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"peer", "clip"}, readAllFiles(t, area))
+}
+
 // enforcePermissions removes CAP_DAC_OVERRIDE from this thread, which ends with the test.
 func enforcePermissions(t *testing.T) {
 	runtime.LockOSThread()

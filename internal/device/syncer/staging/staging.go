@@ -153,7 +153,7 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 		}
 		return a.keepEntry(swapPath, a.CopyPath)
 	} else if err == nil {
-		if a.matchesSnapshot(swapPath, current) && !writes.hasEvidence(".", localfs.WriterClosed) {
+		if a.matchesSnapshot(swapPath, current) && !writes.hasEvidence(".", localfs.Written) {
 			_ = a.discardEntry(swapPath, targetPath, current, staged) // The exchange stands; RecoverDisplaced removes what is left.
 			return nil
 		}
