@@ -107,7 +107,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 		AreFeedsLate:     func() bool { return g.hub.AreFeedsLate() },
 	})
 	shardPool := runtime.NewPool()
-	g.shards = shard.NewClient(shardPool, g.control.Router(), func() shard.Cluster {
+	g.shards = shard.NewClientWithListingPool(shardPool, runtime.NewPool(), g.control.Router(), func() shard.Cluster {
 		clusterMap := g.control.Map()
 		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID}
 	})

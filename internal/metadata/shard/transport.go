@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,9 @@ const (
 	// maxBatchBytes leaves room for the framing of a batch.
 	maxBatchBytes = multiraft.MaxCommandBytes - 64<<10
 
+	// maxSmallListingLength is the highest limit of a listing that shares its connection with feeds and commits.
+	maxSmallListingLength = 100
+
 	// A client with minPacedCallCount calls in progress sends its requests once
 	// per round, at most maxRoundLeadTime before the round starts.
 	minPacedCallCount = 8
@@ -36,15 +40,25 @@ const (
 // ForwardedMethods are the methods that a client sends through a relay.
 var ForwardedMethods = []rpc.Method{methodExecute, methodQuery}
 
+var listingTypes = []journalpb.Query_Type{
+	journalpb.Query_LIST_CHILDREN, journalpb.Query_LIST_TREE, journalpb.Query_LIST_DELETED, journalpb.Query_LIST_HISTORY, journalpb.Query_LIST_CONFLICTS,
+}
+
 // NewClient returns a client that reaches shards through pool, at the addresses that router finds.
 func NewClient(pool *rpc.Pool, router *route.Router, getCluster func() Cluster) *Client {
-	return NewClientWithTransport(&rpcTransport{pool: pool, router: router, getCluster: getCluster}, getCluster)
+	return NewClientWithListingPool(pool, pool, router, getCluster)
+}
+
+// NewClientWithListingPool is NewClient whose large listings use listingPool, so that feeds and commits do not wait behind them.
+func NewClientWithListingPool(pool, listingPool *rpc.Pool, router *route.Router, getCluster func() Cluster) *Client {
+	return NewClientWithTransport(&rpcTransport{pool: pool, listingPool: listingPool, router: router, getCluster: getCluster}, getCluster)
 }
 
 type rpcTransport struct {
-	pool       *rpc.Pool
-	router     *route.Router
-	getCluster func() Cluster
+	pool        *rpc.Pool
+	listingPool *rpc.Pool
+	router      *route.Router
+	getCluster  func() Cluster
 	// followerAddresses maps a group to the follower that serves its feed while
 	// the leader is unreachable. Reads go there too, so that watchers can catch up.
 	followerAddresses sync.Map
@@ -64,7 +78,7 @@ func (c *Client) GetRoundInterval() time.Duration {
 }
 
 // callLeader is Pool.Call that also ends with leaderContext.
-func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, address string,
+func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, pool *rpc.Pool, address string,
 	method rpc.Method, request rpc.Bytes, response rpc.Unmarshaler, needsRound bool) error {
 	if fault.IsMethodBlocked(uint32(method)) {
 		return rpc.Errorf(rpc.Unavailable, "an injected fault blocks method %d", method)
@@ -79,7 +93,7 @@ func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, address st
 	send := func() {
 		if ctx.Err() == nil && leaderContext.Err() == nil {
 			address, method, request := t.router.RouteRequest(address, method, request)
-			t.pool.Start(address, method, request, func(body []byte, err error) {
+			pool.Start(address, method, request, func(body []byte, err error) {
 				reply.body, reply.err = body, err
 				close(finished)
 			})
@@ -136,7 +150,7 @@ func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalp
 		if credentialError = checkCredential(ctx, command); credentialError != nil {
 			return rpc.Errorf(rpc.PermissionDenied, "%v", credentialError)
 		}
-		err := t.callLeader(ctx, leaderContext, address, methodExecute, request, result, true)
+		err := t.callLeader(ctx, leaderContext, t.pool, address, methodExecute, request, result, true)
 		isOutcomeKnown = isOutcomeKnown && rpc.GetCode(err) != rpc.Unavailable
 		return err
 	})
@@ -164,16 +178,23 @@ func (t *rpcTransport) Query(ctx context.Context, shard int, query *journalpb.Qu
 	}
 	answer := &journalpb.Answer{}
 	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
-		return t.callLeader(ctx, leaderContext, address, methodQuery, request, answer, !query.AllowsStale)
+		return t.callLeader(ctx, leaderContext, t.selectPool(query), address, methodQuery, request, answer, !query.AllowsStale)
 	})
 	return answer, convertOverload(err)
+}
+
+func (t *rpcTransport) selectPool(query *journalpb.Query) *rpc.Pool {
+	if slices.Contains(listingTypes, query.Type) && (query.Limit == 0 || query.Limit > maxSmallListingLength) {
+		return t.listingPool
+	}
+	return t.pool
 }
 
 func (t *rpcTransport) queryFollower(ctx context.Context, address string, group uint32, query *journalpb.Query) (*journalpb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	answer := &journalpb.Answer{}
-	return answer, t.pool.Call(ctx, address, methodQuery, &shardpb.QueryRequest{Group: group, Query: query, AllowsFollower: true}, answer)
+	return answer, t.selectPool(query).Call(ctx, address, methodQuery, &shardpb.QueryRequest{Group: group, Query: query, AllowsFollower: true}, answer)
 }
 
 // queryAnyReplica returns the first answer of any replica of group.
