@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/status"
 )
@@ -57,4 +58,48 @@ func TestIncomingChangeInterruptsAnUnansweredCommit(t *testing.T) {
 	require.Contains(t, ben.takeSnapshot("."), "job")
 	require.Equal(t, status.Pending, ben.engine.BuildReport().State)
 	require.Equal(t, snapshot{"cut": "r2"}, w.requireConvergence())
+}
+
+// unavailableStorage refuses uploads while isDown is set.
+type unavailableStorage struct {
+	serverAPI
+	isDown *bool
+}
+
+func (s unavailableStorage) UploadBlocks(ctx context.Context, namespace api.NamespaceID, blocks []block.Block) ([]string, error) {
+	if *s.isDown {
+		return nil, api.NewProblem(api.CodeUnavailable, "the storage nodes are down")
+	}
+	return s.serverAPI.UploadBlocks(ctx, namespace, blocks)
+}
+
+func TestCommitTimeoutGrowsOnlyWhileStorageAcceptsBlocks(t *testing.T) {
+	for name, isDown := range map[string]bool{"outage": true, "slow commit": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, _ := newSimulatedWorld(t, 2)
+			_, ben := w.startWithFiles(snapshot{"cut": "r1"})
+			var timeouts []time.Duration
+			ben.server = stallingServer{unavailableStorage{ben.server, &isDown}, func(ctx context.Context) error {
+				if len(timeouts) == 2 {
+					return nil
+				}
+				if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+					if timeouts = append(timeouts, time.Until(deadline)); len(timeouts) == 1 {
+						<-ctx.Done()
+						return ctx.Err()
+					}
+				}
+				return api.NewProblem(api.CodeUnavailable, "the commit is unavailable")
+			}}
+			ben.restartClient()
+			ben.editFile("cut", "r2")
+			for len(timeouts) < 2 {
+				w.runFor(roundDuration)
+			}
+			require.Equal(t, isDown, timeouts[1] <= 2*time.Second, "timeouts: %v", timeouts)
+			isDown = false
+			require.Equal(t, snapshot{"cut": "r2"}, w.requireConvergence())
+		})
+	}
 }

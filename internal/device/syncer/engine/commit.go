@@ -120,6 +120,7 @@ type committer struct {
 	probeTimeout time.Duration
 	// interruptionCount doubles the time for which journal entries wait for a commit, so that a slow one completes in the end.
 	interruptionCount int
+	probe             storageProbe
 }
 
 const initialProbeTimeout = 2 * time.Second
@@ -229,7 +230,9 @@ func (c *committer) sendPendingCommit(ctx context.Context) error {
 	result, err := c.sendCommit(ctx, commit)
 	if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && (isRefusalOfOperations(problem) || errors.Is(err, errCommitCanceled)) {
 		c.recordRefusedSaves(commit, problem)
-		c.handleRefusal(commit, problem)
+		if c.handleRefusal(commit, problem); problem.Code == api.CodeUnavailable {
+			c.suspendSaves(ctx, commit)
+		}
 	} else if err != nil {
 		return err
 	} else {
@@ -265,8 +268,15 @@ func (c *committer) sendCommit(ctx context.Context, commit *statedb.PendingCommi
 func (c *committer) attemptCommit(ctx context.Context, request client.Commit) (api.CommitResult, error) {
 	attemptContext, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
-	delay := initialProbeTimeout << c.interruptionCount
-	c.watchEntries(c.state.Cursor, func() { time.AfterFunc(delay, func() { interrupt(errInterrupted) }) })
+	delay, hasContent := initialProbeTimeout<<c.interruptionCount, slices.ContainsFunc(request.Operations, needsStorage)
+	c.watchEntries(c.state.Cursor, func() {
+		time.AfterFunc(delay, func() { interrupt(errInterrupted) })
+		time.AfterFunc(initialProbeTimeout, func() {
+			if hasContent && c.probe.isRunning.Load() {
+				interrupt(errInterrupted)
+			}
+		})
+	})
 	defer c.watchEntries(0, nil)
 	if c.probeTimeout > 0 {
 		var cancel context.CancelFunc
