@@ -10,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -26,7 +27,7 @@ type laterMove struct {
 func (f *journalFollower) findLaterMoves(ctx context.Context) (moves []laterMove, _ error) {
 	for remote := range f.trees.All() {
 		former, isKnown := f.formerEntries[remote.FileID]
-		if !isKnown || remote.Remote == nil || remote.Local != nil || remote.Remote.Parent.FileID == former.parentID && remote.Remote.Name == former.name ||
+		if !isKnown || remote.Remote == nil || remote.Local != nil || remote.Remote.Parent.FileID == former.ParentID && remote.Remote.Name == former.Name ||
 			!f.canFollowMove(former, remote) {
 			continue
 		}
@@ -35,16 +36,16 @@ func (f *journalFollower) findLaterMoves(ctx context.Context) (moves []laterMove
 			return nil, err
 		}
 		if isFound {
-			moves = append(moves, laterMove{former.node, remote, base})
+			moves = append(moves, laterMove{former.Node, remote, base})
 		}
 	}
 	return moves, nil
 }
 
 // canFollowMove is false if the move would split a package, or change which entries this device leaves out.
-func (f *journalFollower) canFollowMove(former formerEntry, remote *tree.Node) bool {
-	local := former.node
-	if local.Local == nil || local.FileID != 0 || local.Fingerprint.Identity != former.identity || local.Kind != remote.Kind {
+func (f *journalFollower) canFollowMove(former statedb.FormerEntry, remote *tree.Node) bool {
+	local := former.Node
+	if local.Local == nil || local.FileID != 0 || local.Fingerprint.Identity != former.Identity || local.Kind != remote.Kind {
 		return false
 	}
 	if local.GetPath(tree.Local) == remote.GetPath(tree.Remote) || f.isExcluded(remote) {
@@ -60,8 +61,8 @@ func (f *journalFollower) changesSelection(oldPath, newPath string) bool {
 }
 
 // findBaseAtFormerLocation returns the base of the local entry of former among the revisions of fileID, if one of its ancestors there has its location.
-func (f *journalFollower) findBaseAtFormerLocation(ctx context.Context, fileID api.FileID, former formerEntry) (base tree.Content, isFound bool, _ error) {
-	localPath, hasBase, isSeen := former.node.GetPath(tree.Local), false, false
+func (f *journalFollower) findBaseAtFormerLocation(ctx context.Context, fileID api.FileID, former statedb.FormerEntry) (base tree.Content, isFound bool, _ error) {
+	localPath, hasBase, isSeen := former.Node.GetPath(tree.Local), false, false
 	for query := (client.Query{FileID: fileID}); ; {
 		history, err := f.config.Server.ListPage(ctx, f.config.Namespace, client.History, query)
 		if code := api.GetCode(err); err != nil && code != api.CodeNotFound && code != api.CodePurged {
@@ -69,7 +70,7 @@ func (f *journalFollower) findBaseAtFormerLocation(ctx context.Context, fileID a
 		}
 		for _, revision := range history.Files {
 			content := convertContent(revision, nil)
-			if !former.node.IsDirectory() && !f.config.Database.IsFormerVersion(localPath, content) {
+			if !former.Node.IsDirectory() && !f.config.Database.IsFormerVersion(localPath, content) {
 				continue
 			}
 			// A newer revision that is an earlier ancestor is a rollback.
@@ -77,7 +78,7 @@ func (f *journalFollower) findBaseAtFormerLocation(ctx context.Context, fileID a
 				base, hasBase = content, true
 			}
 			isSeen = localfs.ConvertTime(revision.Time) <= f.state.FormerCursorTime
-			if isFound = isFound || revision.ParentID == former.parentID && path.Base(revision.Path) == former.name; isFound && isSeen {
+			if isFound = isFound || revision.ParentID == former.ParentID && path.Base(revision.Path) == former.Name; isFound && isSeen {
 				return base, true, nil
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -31,33 +32,27 @@ func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Chang
 	return nil
 }
 
-// formerEntry is where a file, whose local entry is that of node, was in the former history.
-type formerEntry struct {
-	node     *tree.Node
-	identity uint64
-	revision api.Seq
-	parentID api.FileID
-	name     string
-}
-
-// recordFormerEntries runs before the trees of the former history are discarded. A restart before the next listing ends loses the result.
-func (f *journalFollower) recordFormerEntries() {
-	f.formerEntries = map[api.FileID]formerEntry{}
+// recordFormerEntries runs before the trees of the former history are discarded.
+func (f *journalFollower) recordFormerEntries() error {
+	f.formerEntries = map[api.FileID]statedb.FormerEntry{}
 	for node := range f.trees.All() {
 		if node.Local != nil && node.Synced != nil && node.Remote != nil && node.Local.Location == node.Remote.Location {
-			f.formerEntries[node.FileID] = formerEntry{node, node.Fingerprint.Identity, node.Revision, node.Remote.Parent.FileID, node.Remote.Name}
+			f.formerEntries[node.FileID] = statedb.FormerEntry{
+				Node: node, Identity: node.Fingerprint.Identity, Revision: node.Revision, ParentID: node.Remote.Parent.FileID, Name: node.Remote.Name,
+			}
 		}
 	}
+	return f.config.Database.ReplaceFormerEntries(f.formerEntries)
 }
 
 // findLostMove returns the local node of a listed file that the former history has moved since, or nil.
 func (f *journalFollower) findLostMove(file api.FileInfo) *tree.Node {
 	former := f.formerEntries[file.FileID]
-	if file.Revision >= former.revision || localfs.ConvertTime(file.Time) > f.state.FormerCursorTime || file.ParentID == former.parentID && path.Base(file.Path) == former.name {
+	if file.Revision >= former.Revision || localfs.ConvertTime(file.Time) > f.state.FormerCursorTime || file.ParentID == former.ParentID && path.Base(file.Path) == former.Name {
 		return nil
 	}
-	node := former.node
-	if node.Local == nil || node.Fingerprint.Identity != former.identity || node.Kind != localKinds[file.Kind] ||
+	node := former.Node
+	if node.Local == nil || node.Fingerprint.Identity != former.Identity || node.Kind != localKinds[file.Kind] ||
 		!node.IsDirectory() && !f.config.Database.IsFormerVersion(node.GetPath(tree.Local), convertContent(file, nil)) {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -37,7 +38,7 @@ type journalFollower struct {
 	commits     *committer
 
 	// formerEntries is set from a change of history until the end of the next listing.
-	formerEntries map[api.FileID]formerEntry
+	formerEntries map[api.FileID]statedb.FormerEntry
 }
 
 // updateRemoteTree settles the pending commit and brings the remote tree up to date. It reports whether planning may follow.
@@ -52,8 +53,7 @@ func (f *journalFollower) updateRemoteTree(ctx context.Context) bool {
 	err := f.exchangeChanges(ctx, delivered.entries)
 	if code := api.GetCode(err); code == api.CodeHistoryMismatch || code == api.CodeFutureCursor || errors.Is(err, errInconsistentJournal) {
 		f.addNotice(".", "the server's history changed; nothing is deleted, and the saves and moves that it lacks are committed again")
-		if err = f.config.Database.ArchiveVersions(f.trees); err == nil {
-			f.recordFormerEntries()
+		if err = errors.Join(f.config.Database.ArchiveVersions(f.trees), f.recordFormerEntries()); err == nil {
 			f.state.HasRemoteTree, f.state.Commit, f.state.FormerCursorTime = false, nil, max(1, f.state.CursorTime)
 			err = f.exchangeChanges(ctx, nil)
 		}
@@ -111,7 +111,12 @@ func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.Jour
 
 // listRemoteTree replaces the remote tree with a listing. It discards the synced
 // tree, so entries are matched by path and an absence on either side is no deletion; but see applyListedFile.
-func (f *journalFollower) listRemoteTree(ctx context.Context) error {
+func (f *journalFollower) listRemoteTree(ctx context.Context) (err error) {
+	if f.formerEntries == nil { // A restart may have interrupted the listing.
+		if f.formerEntries, err = f.config.Database.LoadFormerEntries(f.trees); err != nil {
+			return err
+		}
+	}
 	// Children come first, because each change is reported to components that resolve remote paths.
 	nodes := append(slices.Collect(f.trees.All()), f.trees.ListSubtree(tree.Remote, f.trees.Root())[1:]...)
 	for _, node := range slices.Backward(nodes) {
@@ -148,8 +153,11 @@ func (f *journalFollower) listRemoteTree(ctx context.Context) error {
 			f.applyLaterMoves(moves)
 			f.state.HasRemoteTree, f.state.HistoryID, f.state.Cursor = true, page.HistoryID, page.Seq
 		}
-		if err := f.saveState(); err != nil || f.state.HasRemoteTree {
+		if err := f.saveState(); err != nil {
 			return err
+		}
+		if f.state.HasRemoteTree {
+			return f.config.Database.ReplaceFormerEntries(nil)
 		}
 	}
 }
