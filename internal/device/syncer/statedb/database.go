@@ -17,6 +17,7 @@
 //	"e" local path        UnreadDeparture
 //	"k" file ID           BackupRename
 //	"w" node ID           CreatedMember
+//	"o" file ID           FormerEntry
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -66,6 +67,7 @@ const (
 	vacancyPrefix       = 'p'
 	vacatedBasePrefix   = 'u'
 	refusedSavePrefix   = 'r'
+	formerEntryPrefix   = 'o'
 
 	unreadDeparturePrefix = 'e'
 	backupRenamePrefix    = 'k'

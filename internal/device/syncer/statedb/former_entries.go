@@ -9,8 +9,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-const formerEntryPrefix = 'e'
-
 // FormerEntry is where a file, whose local entry is that of Node, was in the former history.
 type FormerEntry struct {
 	Node     *tree.Node
