@@ -43,6 +43,8 @@ type subscription struct {
 	// confirmedAddress sent the last confirmation. leaderTerm is the newest term that the router has reported.
 	confirmedAddress string
 	leaderTerm       uint64
+	// hasAbandonedMessage is set if a stream has ended during the transfer of the message after position.
+	hasAbandonedMessage bool
 }
 
 // Subscribe implements Transport.
@@ -87,8 +89,18 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 	if historyID := s.transport.getCluster().HistoryID; historyID != s.historyID {
 		s.position, s.historyID = nil, historyID
 	}
+	subscriptionContext := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	// A message is abandoned once, because another replica may have a faster link. If its transfer
+	// exceeds feedTimeout there too, it is completed, because every replica would send it again.
+	getDrainContext := func() context.Context {
+		if s.hasAbandonedMessage {
+			return subscriptionContext
+		}
+		s.hasAbandonedMessage = true
+		return ctx
+	}
 	watchdog := time.AfterFunc(feedTimeout, func() { cancel(errFeedTimeout) })
 	defer watchdog.Stop()
 	stopSearch := s.startLeaderSearch(ctx, address, cancel)
@@ -108,7 +120,11 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 	})
 	var delays delayEstimator
 	var previousDelay time.Duration // of the previous confirmation
-	err := rpc.Stream(ctx, s.transport.pool, address, methodFeed, request, func(message *shardpb.FeedMessage) error {
+	err := rpc.StreamWithDrain(ctx, s.transport.pool, address, methodFeed, request, func(message *shardpb.FeedMessage) error {
+		if s.hasAbandonedMessage = false; ctx.Err() != nil {
+			message.IsConfirmed = false // Its age is unknown.
+			return s.deliverMessage(message, 0)
+		}
 		if startUpdates(); message.IsConfirmed {
 			s.transport.lastRoundInterval.Store(message.RoundIntervalNs)
 			s.transport.roundIntervals.Store(address, time.Duration(message.RoundIntervalNs))
@@ -126,7 +142,7 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 		}
 		previousDelay = delay
 		return s.followLeader(address, message.LeaderAddress)
-	})
+	}, getDrainContext)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

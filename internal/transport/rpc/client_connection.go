@@ -28,6 +28,8 @@ type clientConnection struct {
 
 	hasSentSinceReceive atomic.Bool
 	silentTickCount     atomic.Int32
+	// incomingCallID is that of the frame whose body is being read, or 0.
+	incomingCallID atomic.Uint64
 
 	mutex      sync.Mutex
 	calls      map[uint64]pendingCall
@@ -164,6 +166,7 @@ func (c *clientConnection) readFrames(reader *bufio.Reader) error {
 		}
 		c.silentTickCount.Store(0)
 		c.hasSentSinceReceive.Store(false)
+		c.incomingCallID.Store(frame.callID)
 		body := make([]byte, size)
 		for part := range slices.Chunk(body, livenessChunkSize) {
 			if _, err := io.ReadFull(reader, part); err != nil {
@@ -171,6 +174,7 @@ func (c *clientConnection) readFrames(reader *bufio.Reader) error {
 			}
 			c.silentTickCount.Store(0)
 		}
+		c.incomingCallID.Store(0)
 		if frame.kind == kindError && frame.callID == 0 {
 			return decodeError(body)
 		}

@@ -14,6 +14,13 @@ import (
 // receive or ctx. A slow receiver blocks only its own stream's handler.
 func Stream[Item any, ItemPointer Pointer[Item]](ctx context.Context, pool *Pool, address string, method Method,
 	request Marshaler, receive func(ItemPointer) error) error {
+	return StreamWithDrain(ctx, pool, address, method, request, receive, func() context.Context { return ctx })
+}
+
+// StreamWithDrain is Stream, except that it calls getDrainContext if ctx ends while a message is partly received.
+// That message is still passed to receive if it is complete before the returned context ends.
+func StreamWithDrain[Item any, ItemPointer Pointer[Item]](ctx context.Context, pool *Pool, address string, method Method,
+	request Marshaler, receive func(ItemPointer) error, getDrainContext func() context.Context) error {
 	// The stream window bounds bodies.
 	type backlog struct {
 		bodies     [][]byte
@@ -47,11 +54,22 @@ func Stream[Item any, ItemPointer Pointer[Item]](ctx context.Context, pool *Pool
 
 	var current backlog
 	consumedBytes := 0
-	for !current.isFinished {
+	for isDrained := false; !current.isFinished; {
+		if isDrained {
+			return ctx.Err()
+		}
 		select {
 		case <-signal:
 		case <-ctx.Done():
-			return ctx.Err()
+			if connection.incomingCallID.Load() != callID {
+				return ctx.Err()
+			}
+			select {
+			case <-signal:
+				isDrained = true
+			case <-getDrainContext().Done():
+				return ctx.Err()
+			}
 		}
 		mutex.Lock()
 		current, pending = pending, backlog{bodies: current.bodies[:0]}
