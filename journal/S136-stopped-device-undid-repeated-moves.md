@@ -11,4 +11,21 @@ Following deletions too: a file that returns is the lesser fault; see [S130](S13
 
 **Tests.** `test/syncsim/later_moves_test.go`, whose random test passed 2,500 seeds, and `test/repro/S136-*`.
 
-**Cost.** One request for each moved entry. A move into, out of or within a package still leaves both paths, and so does one that involves an excluded or selected path.
+**Cost.** One request for each moved entry. A move into a package still leaves both paths, and so does one that involves an excluded or selected path.
+
+## Moves across the boundary of a package
+
+A move out of a package is now repeated and followed, unless it takes another package along. The case `out of a package` of both tables of moves failed before.
+
+Three designs ran the same 2,626 random restores, in which two devices change two packages, and one is stopped in half of the runs:
+
+| Moves that are matched by file ID | Tree as before the restore | A member got a conflict name |
+|---|--:|--:|
+| None | 1,022 | 0 |
+| Out of a package (chosen) | 1,119 | 0 |
+| In both directions | 1,338 | 15 |
+
+With the chosen design, no run lost a path or gained a conflict that it did not before. The last design was rejected, because a renamed member damages the document, and a returning path does not.
+Moving nested packages too never converged in 1 of 2,000 seeds.
+
+**Still open.** The old path returns after a move into a package, or of an excluded file. A stopped device also does not follow a move within a package.

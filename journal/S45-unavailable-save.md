@@ -15,5 +15,15 @@ Test: `TestIncomingChangeInterruptsAnUnansweredCommit`.
 
 **Rejected or failed.** Canceling only after a 503 failed the script, because the gateway takes 10 s to send one.
 
-**Cost.** The wait doubles with each consecutive cancellation, so that a slow commit completes. In a long outage with busy colleagues, some changes therefore still wait longer than 5 s.
-That stays open; `S45-long-outage-delays-later-changes` shows it. A fix must apply the journal while a commit has no outcome.
+## Long outages
+
+**Cause.** Both timeouts doubled with each cancellation, so that a slow commit completes. In an outage, the third change therefore waited 8 s.
+
+**Fix.** After a cancellation, a job uploads one small block, and the commit's saves wait for its result. The timeouts grow only if that upload succeeds.
+
+**Test.** `TestCommitTimeoutGrowsOnlyWhileStorageAcceptsBlocks`, and `test/repro/S45-long-outage-delays-later-changes`.
+
+**Rejected.** Applying the journal while a commit has no outcome: the result binds file IDs, and every planned action assumes that it is known.
+Repeating the file's upload as the probe discards the progress of a large file.
+
+**Cost.** One unreferenced block of 13 bytes per cluster, which garbage collection removes. While storage accepts that block, a commit that needs more than 4 s still delays incoming changes.

@@ -16,6 +16,7 @@ func TestStoppedDeviceFollowsTheMovesOfANewHistory(t *testing.T) {
 		"directory move":     {func(ana *device) { ana.writeFile("archive/notes", "r1"); ana.moveEntry("job", "archive/job") }},
 		"nested moves":       {func(ana *device) { ana.moveEntry("job/day", "day") }, func(ana *device) { ana.moveEntry("job", "day/job") }},
 		"package rename":     {func(ana *device) { ana.moveEntry("talk.key", "final.key") }},
+		"out of a package":   {func(ana *device) { ana.moveEntry("talk.key/slide", "slide") }},
 		"database rename":    {func(ana *device) { ana.moveEntry("db", "shots"); ana.moveEntry("db-wal", "shots-wal") }},
 	} {
 		t.Run(name, func(t *testing.T) {

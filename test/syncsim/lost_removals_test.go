@@ -25,6 +25,7 @@ func TestLostMovesAreRepeatedAfterAServerRestore(t *testing.T) {
 		"rename, then reuse": {func(ana *device) { ana.moveEntry("a", "c") }, func(ana *device) { ana.writeFile("a", "new") }},
 		"directory move":     {func(ana *device) { ana.writeFile("archive/notes", "r1"); ana.moveEntry("job", "archive/job") }},
 		"package rename":     {func(ana *device) { ana.moveEntry("talk.key", "final.key") }},
+		"out of a package":   {func(ana *device) { ana.moveEntry("talk.key/slide", "slide") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, simulated := newSimulatedWorld(t, 2)

@@ -42,7 +42,7 @@ func (f *journalFollower) findLaterMoves(ctx context.Context) (moves []laterMove
 	return moves, nil
 }
 
-// canFollowMove is false if the move would split a package, or change which entries this device leaves out.
+// canFollowMove is false if the move would end in a package, or change which entries this device leaves out.
 func (f *journalFollower) canFollowMove(former statedb.FormerEntry, remote *tree.Node) bool {
 	local := former.Node
 	if local.Local == nil || local.FileID != 0 || local.Fingerprint.Identity != former.Identity || local.Kind != remote.Kind {
@@ -51,8 +51,8 @@ func (f *journalFollower) canFollowMove(former statedb.FormerEntry, remote *tree
 	if local.GetPath(tree.Local) == remote.GetPath(tree.Remote) || f.isExcluded(remote) {
 		return false
 	}
-	return planner.FindPackage(tree.Local, local.Local.Parent) == nil && planner.FindPackage(tree.Remote, remote.Remote.Parent) == nil &&
-		!f.changesSelection(local.GetPath(tree.Local), remote.GetPath(tree.Remote))
+	isMember := planner.FindPackage(tree.Local, local.Local.Parent) != nil || planner.FindPackage(tree.Remote, remote.Remote.Parent) != nil
+	return (!isMember || f.canLeavePackage(local, remote, tree.Remote)) && !f.changesSelection(local.GetPath(tree.Local), remote.GetPath(tree.Remote))
 }
 
 func (f *journalFollower) changesSelection(oldPath, newPath string) bool {

@@ -2,9 +2,11 @@ package engine
 
 import (
 	"path"
+	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -75,7 +77,7 @@ func (f *journalFollower) applyListedFile(file api.FileInfo) error {
 	return nil
 }
 
-// finishListing withdraws the moves that would collide with other entries or split a package. Those are matched by path instead.
+// finishListing withdraws the moves that would collide with other entries or enter a package. Those are matched by path instead.
 func (f *journalFollower) finishListing() {
 	if f.formerEntries = nil; f.state.FormerCursorTime == 0 {
 		return
@@ -86,11 +88,24 @@ func (f *journalFollower) finishListing() {
 			continue
 		}
 		crossesBoundary := findPackagePath(tree.Local, node.Local.Parent) != findPackagePath(tree.Remote, node.Remote.Parent)
-		if occupant := f.findByPath(tree.Remote, node.GetPath(tree.Local)); crossesBoundary || occupant != nil && occupant.Synced == nil {
+		if occupant := f.findByPath(tree.Remote, node.GetPath(tree.Local)); crossesBoundary && !f.canLeavePackage(node, node, tree.Local) || occupant != nil && occupant.Synced == nil {
 			f.transferLocal(node, f.trees.AddNode(node.Kind))
 			f.trees.SetSynced(node, nil)
 		}
 	}
+}
+
+// canLeavePackage reports whether a move between the nodes local and remote, whose destination is on side destination, ends outside all packages and moves none.
+// A collision at the destination would otherwise rename a member, and the saves of two packages could wait for each other.
+func (f *journalFollower) canLeavePackage(local, remote *tree.Node, destination tree.Side) bool {
+	moved := local
+	if destination == tree.Remote {
+		moved = remote
+	}
+	hasPackage := func(side tree.Side, root *tree.Node) bool {
+		return slices.ContainsFunc(f.trees.ListSubtree(side, root), func(node *tree.Node) bool { return node.IsDirectory() && names.IsPackage(node.GetEntry(side).Name) })
+	}
+	return planner.FindPackage(destination, moved) == nil && !hasPackage(tree.Local, local) && !hasPackage(tree.Remote, remote)
 }
 
 // findPackagePath returns "" if directory is in no package.
