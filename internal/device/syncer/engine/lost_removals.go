@@ -38,10 +38,14 @@ func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Chang
 func (f *journalFollower) recordFormerEntries() error {
 	f.formerEntries = map[api.FileID]statedb.FormerEntry{}
 	for node := range f.trees.All() {
-		if node.Local != nil && node.Synced != nil && node.Remote != nil && node.Local.Location == node.Remote.Location {
+		switch {
+		case node.Local == nil || node.Synced == nil || node.Remote == nil:
+		case node.Local.Location == node.Remote.Location:
 			f.formerEntries[node.FileID] = statedb.FormerEntry{
 				Node: node, Identity: node.Fingerprint.Identity, Revision: node.Revision, ParentID: node.Remote.Parent.FileID, Name: node.Remote.Name,
 			}
+		case node.Synced.Location == node.Remote.Location: // The uncommitted move follows node.Revision, and no history has its location.
+			f.formerEntries[node.FileID] = statedb.FormerEntry{Node: node, Identity: node.Fingerprint.Identity, Revision: node.Revision + 1}
 		}
 	}
 	return f.config.Database.ReplaceFormerEntries(f.formerEntries)
