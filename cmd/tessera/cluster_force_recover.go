@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-const historyReadTimeout = 5 * time.Second
+const formerStatusTimeout = 5 * time.Second
 
 func init() {
 	var access directAccess
@@ -32,7 +33,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 			if !options.AcceptDataLoss {
 				return newUsageError("a forced recovery can lose acknowledged commits; pass --yes to confirm")
 			}
-			formerHistoryID := readHistoryID(command.Context(), &access)
+			former := readFormerStatus(command.Context(), &access)
 			result, err := callCluster(command.Context(), &access,
 				func(sdk *client.Client, ctx context.Context) (api.ForceRecoverResult, error) {
 					return sdk.ForceRecover(ctx, options)
@@ -44,7 +45,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 				return err
 			}
 			if len(result.Groups) == 0 {
-				return reportRecoveryWithoutGroups(result, formerHistoryID)
+				return reportRecoveryWithoutGroups(result, former)
 			}
 			warnOfUndoneRecovery(result.Groups)
 			return printResult(result, "Recovered groups %v. The new history ID is %s. Garbage collection is suspended.", result.Groups, result.HistoryID)
@@ -57,24 +58,29 @@ garbage collection is suspended until gc.suspended is set to false.`,
 	clusterCommand.AddCommand(command)
 }
 
-// readHistoryID returns "" if no node reports one within historyReadTimeout.
-func readHistoryID(ctx context.Context, access *directAccess) string {
-	ctx, cancel := context.WithTimeout(ctx, historyReadTimeout)
+// readFormerStatus returns a status without a history ID if no node reports one within formerStatusTimeout.
+func readFormerStatus(ctx context.Context, access *directAccess) api.Cluster {
+	ctx, cancel := context.WithTimeout(ctx, formerStatusTimeout)
 	defer cancel()
 	cluster, _ := callCluster(ctx, access, (*client.Client).GetCluster, func(pool *rpc.Pool) (api.Cluster, error) {
-		return api.Cluster{HistoryID: control.RunSurvey(ctx, pool, access.seeds).Map.HistoryID}, nil
+		return control.RunSurvey(ctx, pool, access.seeds).DescribeCluster(), nil
 	})
-	return cluster.HistoryID
+	return cluster
 }
 
-// reportRecoveryWithoutGroups allows for a retry, whose result lacks the groups that the first attempt recovered.
-func reportRecoveryWithoutGroups(result api.ForceRecoverResult, formerHistoryID string) error {
-	if result.HistoryID == formerHistoryID {
-		return printResult(result, "Every group has a leader. The history ID is %s.", result.HistoryID)
+// reportRecoveryWithoutGroups allows for a retry or a repeated command, whose result lacks the groups that the first attempt recovered.
+// Garbage collection stays suspended until the operator has finished the steps that follow a recovery.
+func reportRecoveryWithoutGroups(result api.ForceRecoverResult, former api.Cluster) error {
+	format := "Every group has a leader. The new history ID is %s. Garbage collection is suspended."
+	switch former.HistoryID {
+	case "":
+		format = "Every group has a leader. The history ID is %s. If it is new, garbage collection is suspended."
+	case result.HistoryID:
+		if !slices.ContainsFunc(former.Alarms, func(alarm api.Alarm) bool { return alarm.Kind == api.AlarmGCSuspended }) {
+			return printResult(result, "Every group has a leader. The history ID is %s.", result.HistoryID)
+		}
+		format = "Every group has a leader. The history ID is %s. Garbage collection is suspended, possibly by an earlier recovery."
 	}
 	warnOfUndoneChanges("while the surviving metadata nodes were behind any absent ones", true, true)
-	if formerHistoryID == "" {
-		return printResult(result, "Every group has a leader. The history ID is %s. If it is new, garbage collection is suspended.", result.HistoryID)
-	}
-	return printResult(result, "Every group has a leader. The new history ID is %s. Garbage collection is suspended.", result.HistoryID)
+	return printResult(result, format, result.HistoryID)
 }

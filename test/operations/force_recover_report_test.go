@@ -14,4 +14,9 @@ func TestForceRecoverReportsANewHistoryWithoutRecoveredGroups(t *testing.T) {
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Regexp(t, "new history ID.*suspended", result.Stdout)
 	require.Contains(t, result.Stderr, "revoked access may work again")
+
+	repeated := f.RunCLI(f.AdminToken, "cluster", "force-recover", "--yes")
+	require.Zero(t, repeated.ExitCode, repeated.Stderr)
+	require.Contains(t, repeated.Stdout, "suspended")
+	require.Contains(t, repeated.Stderr, "revoked access may work again")
 }
