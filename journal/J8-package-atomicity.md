@@ -18,7 +18,6 @@
 Each save repeats that copy. With 1,000 files on exFAT through FUSE, on a loaded machine, a save arrived after 10 s, so the limits are 256 files and 256 MiB.
 It applies only to a local disk in Linux: elsewhere an unchanged file may be open undetected, and its later writes would be lost with its inode.
 
-Ignored files have no blocks, so the assembly copies them itself: at most 32 closed files of 8 MiB in all, because deliveries wait meanwhile. See `TestIgnoredFilesAreCopiedWithTheirPackageAtEveryCrashPoint`.
-Moving them instead would need no limit, but a crash would leave their only copy among the temporary files.
+Copying small ignored files too (b836eaf) was reverted, because it caused [S221](S221-ignored-file-made-a-package-copy.md).
 
-**Open.** Beyond those limits, or if a moved entry has ignored files or a concurrent edit, a receiver still renames the files one by one, once all are downloaded and none is open.
+**Open.** Beyond those limits, if such a package has ignored files, or if a moved entry has ignored files or a concurrent edit, a receiver still renames the files one by one, once all are downloaded and none is open.

@@ -2,7 +2,6 @@ package syncsim
 
 import (
 	"io/fs"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,38 +43,6 @@ func TestCrashWhileAPackageIsCopiedCommitsNothing(t *testing.T) {
 		operationCount = crashIndex + 1
 		ben.restartClient()
 		require.Equal(t, snapshot{"deck.key/index": "r2", "deck.key/clip": "clip"}, w.requireConvergence(), "crashIndex %d", crashIndex)
-		require.Equal(t, expectedSeq, w.getSeq(), "crashIndex %d", crashIndex)
-	}
-}
-
-func TestIgnoredFilesAreCopiedWithTheirPackageAtEveryCrashPoint(t *testing.T) {
-	for crashIndex, hasCrashed := int64(0), true; hasCrashed; crashIndex += 3 {
-		w, _ := newSimulatedWorld(t, 2)
-		ana, ben := w.startWithFiles(snapshot{".tesseraignore": "cache", "deck.key/index": "r1", "deck.key/slides": "r1"})
-		ben.writeFiles(snapshot{"deck.key/.DS_Store": "view", "deck.key/cache/preview": "preview"})
-		w.runUntilSynced()
-		expectedSeq := w.getSeq() + 1
-		var operationCount atomic.Int64
-		hasCrashed = false
-		ben.intercept = func(operation, _ string) error {
-			if files := ben.takeSnapshot("."); files["deck.key/index"] != files["deck.key/slides"] {
-				t.Errorf("crashIndex %d: the package is a mixture: %v", crashIndex, files)
-			}
-			// The count starts with the assembly, because the downloads before it are concurrent.
-			if (operation == "link" || operationCount.Load() > 0) && operationCount.Add(1) == crashIndex+1 {
-				hasCrashed = true
-				ben.crashClient()
-			}
-			return map[string]error{"link": fs.ErrPermission}[operation]
-		}
-		ana.writeFiles(snapshot{"deck.key/index": "r2", "deck.key/slides": "r2"})
-		w.runFor(10 * time.Second)
-		operationCount.Store(crashIndex + 1)
-		ben.restartClient()
-		w.runUntilSynced()
-		for relativePath, expected := range map[string]string{"index": "r2", ".DS_Store": "view", "cache/preview": "preview"} {
-			require.Equal(t, expected, ben.readFile("deck.key/"+relativePath), "crashIndex %d", crashIndex)
-		}
 		require.Equal(t, expectedSeq, w.getSeq(), "crashIndex %d", crashIndex)
 	}
 }

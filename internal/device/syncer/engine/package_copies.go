@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"path"
-
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -14,19 +12,22 @@ const (
 	maxCopiedPackageBytes     = 256 << 20
 	maxCopiedPackageFileCount = 256
 	copiedPackageSpaceDivisor = 4
-	// Ignored files have no blocks, so the engine's own goroutine copies them during the assembly.
-	maxCopiedIgnoredBytes     = 8 << 20
-	maxCopiedIgnoredFileCount = 32
 )
 
 // canCopyPackage reports whether the local package root can be replaced with a version that shares no file with it.
 func (d *packageDownloader) canCopyPackage(root *tree.Node, version packageVersion, current staging.Snapshot) bool {
-	if root.Local == nil || !d.canCopyIgnoredFiles(root, current) {
+	// A write through an undetected descriptor of an unchanged file would be lost with its inode.
+	if root.Local == nil || d.config.Filesystem.Traits().MayHideOpenFiles || d.getStagingArea(root.Local.Parent).VolumePath != "." {
 		return false
+	}
+	for relativePath, info := range current {
+		if info.HasOtherOwner || relativePath == "." && info.Permissions&0o200 == 0 { // A read-only root accepts no copy either.
+			return false
+		}
 	}
 	var fileCount, byteCount int64
 	for _, member := range d.trees.ListSubtree(tree.Local, root) {
-		if member.HasFlag(tree.MountPoint) || isVerificationDue(member) {
+		if member.HasFlag(tree.MountPoint) || d.scanner.HasOmittedEntries(member) || isVerificationDue(member) {
 			return false
 		}
 	}
@@ -35,29 +36,8 @@ func (d *packageDownloader) canCopyPackage(root *tree.Node, version packageVersi
 			fileCount, byteCount = fileCount+1, byteCount+member.Local.Size
 		}
 	}
-	return fileCount <= maxCopiedPackageFileCount &&
+	return fileCount > 0 && fileCount <= maxCopiedPackageFileCount &&
 		byteCount <= min(maxCopiedPackageBytes, d.config.Filesystem.GetFreeBytes(root.GetPath(tree.Local))/copiedPackageSpaceDivisor)
-}
-
-// canCopyIgnoredFiles reports whether the volume, the permissions and the ignored files of the local package root allow a copy.
-func (d *packageDownloader) canCopyIgnoredFiles(root *tree.Node, current staging.Snapshot) bool {
-	// A write through an undetected descriptor of an unchanged file would be lost with its inode.
-	if d.config.Filesystem.Traits().MayHideOpenFiles || d.getStagingArea(root.Local.Parent).VolumePath != "." {
-		return false
-	}
-	var fileCount, byteCount int64
-	for relativePath, info := range current {
-		if info.HasOtherOwner || info.IsMountRoot || relativePath == "." && info.Permissions&0o200 == 0 { // A read-only root accepts no copy either.
-			return false
-		}
-		if entryPath := path.Join(root.GetPath(tree.Local), relativePath); info.Kind == localfs.KindFile && !d.scanner.IsSyncable(entryPath, info) {
-			fileCount, byteCount = fileCount+1, byteCount+info.Size
-			if fileCount > maxCopiedIgnoredFileCount || byteCount > maxCopiedIgnoredBytes || d.config.Filesystem.IsOpen(entryPath, localfs.OpenForReading) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // hasFailedDownload reports whether a file of version has failed maxWinnerDownloadCount times.

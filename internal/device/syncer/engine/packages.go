@@ -202,8 +202,7 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 			delete(untracked, getRelativePath(tree.Local, root, member))
 		}
 	}
-	mayCopy := version.isCopied && root.Local != nil && d.canCopyIgnoredFiles(root, current)
-	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked, mayCopy); err != nil {
+	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked); err != nil {
 		return err
 	}
 	d.accesses.recordMissedReads(root)
@@ -248,7 +247,7 @@ func (d *packageDownloader) recordInstalledPackage(root *tree.Node, version pack
 }
 
 // appendUnsyncedEntries carries the ignored entries of the current package over into the new one.
-func (d *packageDownloader) appendUnsyncedEntries(entries []staging.PackageEntry, rootPath string, current staging.Snapshot, mayCopy bool) ([]staging.PackageEntry, error) {
+func (d *packageDownloader) appendUnsyncedEntries(entries []staging.PackageEntry, rootPath string, current staging.Snapshot) ([]staging.PackageEntry, error) {
 	isDirectory := map[string]bool{}
 	for _, entry := range entries {
 		isDirectory[entry.Path] = entry.Kind == localfs.KindDirectory
@@ -262,7 +261,7 @@ func (d *packageDownloader) appendUnsyncedEntries(entries []staging.PackageEntry
 			return nil, errCannotAssemble
 		}
 		isDirectory[relativePath] = info.Kind == localfs.KindDirectory
-		entries = append(entries, staging.PackageEntry{Path: relativePath, Kind: info.Kind, Source: fullPath, MayCopy: mayCopy})
+		entries = append(entries, staging.PackageEntry{Path: relativePath, Kind: info.Kind, Source: fullPath})
 	}
 	return entries, nil
 }

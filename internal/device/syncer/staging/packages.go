@@ -22,8 +22,6 @@ type PackageEntry struct {
 	// IsDownload means that Source is a temporary file, which is moved. If it were
 	// linked and a crash left the link, a resumed download would write into the user's file.
 	IsDownload bool
-	// MayCopy allows a copy of Source if a hard link fails.
-	MayCopy bool
 }
 
 // InstallPackage assembles entries (parents first) from hard links, and puts the result
@@ -142,26 +140,8 @@ func (a Area) createEntry(entry PackageEntry, entryPath string) error {
 		return convertRaceError(a.Filesystem.Rename(entry.Source, entryPath))
 	}
 	err := a.Filesystem.MakeHardLink(entry.Source, entryPath)
-	if err != nil && entry.MayCopy {
-		err = a.copyFile(entry.Source, entryPath)
-	}
 	if err != nil && !localfs.IsAbsent(err) {
 		return fmt.Errorf("%w: %w", ErrCannotLink, err)
 	}
 	return convertRaceError(err)
-}
-
-func (a Area) copyFile(sourcePath, targetPath string) error {
-	info, err := a.Filesystem.Stat(sourcePath)
-	if err != nil {
-		return err
-	}
-	copyPath, err := a.stageCopy(sourcePath, info)
-	if err == nil {
-		err = a.Filesystem.CopyAttributes(copyPath, sourcePath)
-	}
-	if err != nil {
-		return err
-	}
-	return a.Filesystem.Rename(copyPath, targetPath)
 }
