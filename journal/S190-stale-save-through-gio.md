@@ -6,7 +6,7 @@
 
 **Cause.** strace shows that GIO opens the file for writing, creates `.goutputstream-XXXXXX`, closes the file and renames over it. The inode was gone before its atime was checked, so the open counted as a read.
 
-**Fix.** That temporary name marks the file that was last opened in its directory, as rsync's marks its basis file. The close is then no read.
+**Fix.** After that temporary name appears, the next close of an unused writable descriptor in its directory is no read.
 
 **Test.** `TestOpenOfTheFileThatGIOReplacesIsNoRead`. The script now finds 20 conflicts, and none when the users take turns.
 

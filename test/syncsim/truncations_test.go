@@ -36,3 +36,16 @@ func TestSaveInPlaceThatRestoresARemovedLineConflicts(t *testing.T) {
 		})
 	}
 }
+
+func TestDelimitersOfRecordsAreNoRestoredLines(t *testing.T) {
+	formatRecord := func(name string) string { return "BEGIN\n  " + name + "\nEND\n" }
+	files := snapshot{"crew": formatRecord("kept") + formatRecord("removed")}
+	runVariants(t, files, map[string]string{"append": "new", "stale save": "removed"}, func(t *testing.T, w *world, ana, ben *device, name string) {
+		ben.loadFile("crew")
+		ana.editFile("crew", formatRecord("kept"))
+		w.requireConvergence()
+		ben.writeFile("crew", formatRecord("kept")+formatRecord(name))
+		w.requireConvergence()
+		require.Equal(t, name == "removed", len(w.listConflicts()) > 0)
+	})
+}

@@ -36,7 +36,9 @@ func (f *openFile) applyEvent(mask uint32, now time.Time) {
 	case mask&unix.IN_OPEN != 0:
 		f.descriptorCount++
 	case mask&unix.IN_MODIFY != 0:
-		f.isWritten, f.expiryTime = true, now.Add(uncertaintyTimeout)
+		if f.isWritten = true; f.descriptorCount == f.uncertainCount { // No later descriptor explains the write.
+			f.expiryTime = now.Add(uncertaintyTimeout)
+		}
 	case mask&unix.IN_CLOSE != 0:
 		f.descriptorCount--
 		f.uncertainCount, f.isWritten = min(f.uncertainCount, f.descriptorCount), f.isWritten && mask&unix.IN_CLOSE_WRITE == 0

@@ -119,4 +119,7 @@ func TestOnlyDescriptorsWhoseCloseMayBeMissedExpire(t *testing.T) {
 	require.Equal(t, localfs.Unused, file.getUsage(laterTime))
 	file.applyEvent(unix.IN_OPEN, now)
 	require.Equal(t, localfs.OpenForReading, file.getUsage(laterTime))
+	file.applyEvent(unix.IN_MODIFY, laterTime)
+	file.applyEvent(unix.IN_CLOSE_WRITE, laterTime)
+	require.Equal(t, localfs.Unused, file.getUsage(laterTime))
 }

@@ -3,6 +3,7 @@ package accesswatch
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,12 +23,15 @@ func TestOpenOfTheFileThatGIOReplacesIsNoRead(t *testing.T) {
 			require.NoError(t, err)
 			files = append(files, file)
 		}
+		require.NoError(t, os.WriteFile(filepath.Join(root, "unrelated"), []byte("r1"), 0o600))
 		temporaryPath := filepath.Join(root, ".goutputstream-AB12CD")
-		require.NoError(t, os.WriteFile(temporaryPath, []byte("r2"), 0o600))
-		for _, file := range files {
+		temporary, err := os.Create(temporaryPath)
+		require.NoError(t, err)
+		for _, file := range slices.Backward(files) {
 			require.NoError(t, file.Close())
 		}
 		require.NoError(t, os.Rename(temporaryPath, filepath.Join(root, replacedName)))
+		require.NoError(t, temporary.Close())
 		require.Equal(t, expectedKinds, takeContentEvents(tracker), replacedName)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -39,8 +40,8 @@ type tracker struct {
 	events    []readbase.Event
 	// undecided are the files that another process has opened, and has neither read nor written yet.
 	undecided map[entry]undecidedOpen
-	// lastOpened is the file of the latest open by another process.
-	lastOpened entry
+	// gioTemporaries are the temporary files of GIO whose replaced file is still open.
+	gioTemporaries []entry
 	// openCounts holds the opens, less the closes, since the last TakeEvents.
 	openCounts map[entry]int
 	openFiles  map[entry]openFile
@@ -131,12 +132,15 @@ func isEarlier(left, right unix.StatxTimestamp) bool {
 }
 
 func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
+	if mask&(departureMask|unix.IN_CLOSE_WRITE) != 0 {
+		t.gioTemporaries = slices.DeleteFunc(t.gioTemporaries, func(temporary entry) bool { return temporary == file })
+	}
 	if mask&departureMask != 0 {
 		t.appendEvent(readbase.Removed, file)
 		return
 	}
 	if mask&unix.IN_OPEN != 0 {
-		t.undecided[file], t.lastOpened = undecidedOpen{}, file
+		t.undecided[file] = undecidedOpen{}
 		t.openCounts[file]++
 		return
 	}
@@ -156,6 +160,7 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 		t.appendDetailedEvent(readbase.Event{Kind: readbase.Written, IsInPlace: mask&unix.IN_MODIFY != 0}, file)
 	case !isUndecided, open.hasNewAttributes && mask&unix.IN_CLOSE_WRITE != 0: // The latter is touch, which also sets the atime.
 	case open.isBeingReplaced && mask&unix.IN_CLOSE != 0:
+	case mask&unix.IN_CLOSE_WRITE != 0 && t.takeGIOTemporary(file.directoryIdentity):
 	case mask&unix.IN_CLOSE != 0:
 		t.appendDetailedEvent(readbase.Event{Kind: readbase.Read, UnreadIdentity: localfs.FindUnreadIdentity(filepath.Join(t.root, directoryPath, file.name))}, file)
 	default:
@@ -182,8 +187,8 @@ func (t *tracker) recordReplacedFile(temporary entry) {
 	var replacedNames []string
 	if match := rsyncTemporaryName.FindStringSubmatch(temporary.name); match != nil {
 		replacedNames = []string{match[1], "." + match[1]}
-	} else if gioTemporaryName.MatchString(temporary.name) && t.lastOpened.directoryIdentity == temporary.directoryIdentity {
-		replacedNames = []string{t.lastOpened.name}
+	} else if gioTemporaryName.MatchString(temporary.name) {
+		t.gioTemporaries = append(t.gioTemporaries, temporary)
 	}
 	for _, name := range replacedNames {
 		replaced := entry{temporary.directoryIdentity, name}
@@ -191,6 +196,15 @@ func (t *tracker) recordReplacedFile(temporary entry) {
 			t.undecided[replaced] = undecidedOpen{isBeingReplaced: true}
 		}
 	}
+}
+
+// takeGIOTemporary reports whether GIO is about to close a replaced file in a directory. It does so right after it creates its temporary file.
+func (t *tracker) takeGIOTemporary(directoryIdentity uint64) bool {
+	index := slices.IndexFunc(t.gioTemporaries, func(temporary entry) bool { return temporary.directoryIdentity == directoryIdentity })
+	if index >= 0 {
+		t.gioTemporaries = slices.Delete(t.gioTemporaries, index, index+1)
+	}
+	return index >= 0
 }
 
 func (t *tracker) appendEvent(kind readbase.EventKind, file entry) {
@@ -208,6 +222,7 @@ func (t *tracker) appendDetailedEvent(event readbase.Event, file entry) {
 
 func (t *tracker) discardEvents() {
 	t.events = []readbase.Event{{Kind: readbase.Lost}}
+	t.gioTemporaries = nil
 	clear(t.undecided)
 	t.forgetDescriptors()
 }

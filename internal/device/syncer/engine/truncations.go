@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
@@ -19,6 +20,9 @@ const maxBaseSearchLength = 100
 
 // maxComparedLineLength bounds the bytes that restoresRemovedLine reads at each end of a range.
 const maxComparedLineLength = 4096
+
+// maxRetainedLength bounds the bytes that it reads at the end of the remote content.
+const maxRetainedLength = 64 << 10
 
 // checkTruncation precedes checkFileSave, which accepts an append. It returns errStaleSave if the remote content is a proper prefix of the base,
 // and the save has a new inode or restores a removed line. An emptied file, as after a log rotation, has no content that the save could undo.
@@ -50,33 +54,48 @@ func (c *saveChecker) restoresRemovedLine(ctx context.Context, node *tree.Node, 
 	if err != nil {
 		return false, err
 	}
-	removed, err := readOuterLines(node.Remote.Size, base.Size, func(data []byte, offset int64) (int, error) {
-		return len(data), c.fetchRange(ctx, refs, data, offset)
-	})
-	if err != nil {
-		return false, err
-	}
 	file, err := c.openLocalFile(node)
 	if err != nil {
 		return false, err
 	}
 	defer file.Close()
-	added, err := readOuterLines(node.Remote.Size, node.Local.Size, file.ReadAt)
+	retained := make([]byte, min(maxRetainedLength, node.Remote.Size))
+	if _, err := file.ReadAt(retained, node.Remote.Size-int64(len(retained))); err != nil {
+		return false, err
+	}
+	removed, err := readOuterLines(node.Remote.Size, base.Size, retained, func(data []byte, offset int64) (int, error) {
+		return len(data), c.fetchRange(ctx, refs, data, offset)
+	})
+	if err != nil {
+		return false, err
+	}
+	added, err := readOuterLines(node.Remote.Size, node.Local.Size, retained, file.ReadAt)
 	return removed.first != "" && removed.first == added.first || removed.last != "" && removed.last == added.last, err
 }
 
-// outerLines are the first and the last line of a range that are not blank.
+// outerLines are the first and the last line of a range, apart from blank lines and those that the retained content has too, such as delimiters.
 type outerLines struct{ first, last string }
 
-func readOuterLines(startOffset, endOffset int64, readAt func(data []byte, offset int64) (int, error)) (outerLines, error) {
+func readOuterLines(startOffset, endOffset int64, retained []byte, readAt func(data []byte, offset int64) (int, error)) (lines outerLines, _ error) {
+	isOmitted := map[string]bool{"": true}
+	for line := range strings.Lines(string(retained)) {
+		isOmitted[strings.TrimSpace(line)] = true
+	}
 	length := max(0, min(maxComparedLineLength, endOffset-startOffset))
 	head, tail := make([]byte, length), make([]byte, length)
 	_, headErr := readAt(head, startOffset)
 	_, tailErr := readAt(tail, endOffset-length)
-	head, _, _ = bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
-	tail = bytes.TrimSpace(tail)
-	tail = tail[bytes.LastIndexByte(tail, '\n')+1:]
-	return outerLines{string(bytes.TrimSpace(head)), string(bytes.TrimSpace(tail))}, errors.Join(headErr, tailErr)
+	for line := range strings.Lines(string(head)) {
+		if line = strings.TrimSpace(line); lines.first == "" && !isOmitted[line] {
+			lines.first = line
+		}
+	}
+	for line := range strings.Lines(string(tail)) {
+		if line = strings.TrimSpace(line); !isOmitted[line] {
+			lines.last = line
+		}
+	}
+	return lines, errors.Join(headErr, tailErr)
 }
 
 // fetchRange fills data with the bytes at offset of the content refs.
