@@ -14,4 +14,6 @@ A count that had a close or rename before that watch existed may be too high. It
 **Rejected.** Counting alone: a process that exits with two descriptors would block the file until a restart. A watch for each file of another user would use up the watches of the directories.
 
 **Cost.** One watch for each such open file. Merged closes delay its replacement by 10 minutes, or until a restart if two cores close it at the same instant.
-Two opens that merge, or an expired count, still hide a descriptor (J3).
+
+**Open.** Two opens that merge, or an expired count, still hide a descriptor. So does an open in a new directory before that has a watch. As in J3, it leaves no trace that an unprivileged client can read.
+Presuming such files open would block each directory that another user has just filled.
