@@ -3,11 +3,13 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/loopback"
 	"github.com/tessera-drive/tessera/internal/base/pacing"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/transport/eventloop"
@@ -58,6 +60,9 @@ type Pool struct {
 func NewPool(options PoolOptions) *Pool {
 	if options.Dial == nil {
 		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if host, _, err := net.SplitHostPort(address); err == nil && options.TLS == nil && !loopback.ContainsHost(host) {
+				return nil, fmt.Errorf("%q is not a loopback address, which --plaintext requires", address)
+			}
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
