@@ -10,5 +10,7 @@
 
 **Test.** The variant `copied` of the script.
 
-**Open.** With hard links the write reaches both packages. The exchange is undone, and the assembly then differs from its snapshot too, so it is kept as a recovered copy: variant `linked`.
-Discarding an assembly whose only changed files are shared should fix it. That change removes files, and there was no time for an independent test of it.
+**With hard links** an older bug left a recovered copy. The write reached both packages, so the exchange was undone, and the assembly then differed from its snapshot too.
+That comparison now takes the current metadata of each file whose inode is also in the user's package. See `TestWriteToALinkedMemberKeepsNoAssembly` and the variant `linked`.
+
+**Cost.** The assembly is still kept if such a file is open for writing during that comparison.

@@ -128,6 +128,15 @@ func TestOpenWithoutAWriteKeepsNoDisplacedFile(t *testing.T) {
 	require.ElementsMatch(t, []string{"peer", "clip"}, readAllFiles(t, area))
 }
 
+func TestWriteToALinkedMemberKeepsNoAssembly(t *testing.T) {
+	f, area := newDiskFixture(t)
+	f.hooks["before exchange"] = func() { f.writeWithFixedTime("p/media/clip", "user, longer") }
+	_, err := area.InstallPackage(f.entries, "p", f.takeSnapshot("p"))
+	require.ErrorIs(t, err, localfs.ErrChanged)
+	require.NoError(t, area.RemoveDownloads())
+	require.ElementsMatch(t, []string{"base", "user"}, readAllFiles(t, area))
+}
+
 // enforcePermissions removes CAP_DAC_OVERRIDE from this thread, which ends with the test.
 func enforcePermissions(t *testing.T) {
 	runtime.LockOSThread()

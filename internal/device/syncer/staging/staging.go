@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 
 	"github.com/tessera-drive/tessera/api"
@@ -169,10 +170,24 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 		_, recoveryErr := a.recoverEntry(swapPath+localfs.ExchangeSuffix, targetPath)
 		err = errors.Join(err, recoveryErr)
 	}
-	if a.matchesSnapshot(swapPath, staged) {
+	if a.matchesSnapshot(swapPath, a.refreshSharedFiles(staged, targetPath)) {
 		return errors.Join(err, a.Filesystem.Rename(swapPath, stagedPath))
 	}
 	return errors.Join(err, a.keepEntry(swapPath, targetPath))
+}
+
+// refreshSharedFiles returns staged with the current metadata of each member whose inode is also in the package at targetPath, which keeps its writes.
+func (a Area) refreshSharedFiles(staged Snapshot, targetPath string) Snapshot {
+	refreshed := maps.Clone(staged)
+	for relativePath, info := range staged {
+		if relativePath == "." || !info.HasOtherLinks {
+			continue
+		}
+		if shared, err := a.Filesystem.Stat(path.Join(targetPath, relativePath)); err == nil && shared.Identity == info.Identity {
+			refreshed[relativePath] = shared
+		}
+	}
+	return refreshed
 }
 
 // hasChangedSharedFile reports whether a write to the displaced package at swapPath has also reached staged, through a hard link.
