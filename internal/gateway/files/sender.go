@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tessera-drive/tessera/block"
 )
@@ -31,6 +32,7 @@ type blockSender struct {
 
 	queue       []*pendingRead
 	queuedBytes int64
+	window      transferWindow
 	// reservedBytes covers the one large block that is not read ahead.
 	reservedBytes int64
 	reads         sync.WaitGroup
@@ -56,7 +58,7 @@ func (s *blockSender) addBlock(ref block.Ref) error {
 }
 
 func (s *blockSender) tryReadAhead(read *pendingRead) bool {
-	if len(s.queue) >= readAheadBlocks || s.queuedBytes >= readAheadBytes ||
+	if len(s.queue) >= readAheadBlocks || s.queuedBytes >= s.window.getLimit() ||
 		!s.service.buffers.TryAcquireSpare(s.request.User, int64(read.ref.Size)) {
 		return false
 	}
@@ -66,19 +68,25 @@ func (s *blockSender) tryReadAhead(read *pendingRead) bool {
 		return true
 	}
 	s.reads.Go(func() {
-		read.data, read.err = s.service.cache.Read(s.ctx, read.ref)
+		s.fetchBlock(read)
 		close(read.done)
 	})
 	return true
 }
 
+func (s *blockSender) fetchBlock(read *pendingRead) {
+	startTime := time.Now()
+	read.data, read.err = s.service.cache.Read(s.ctx, read.ref)
+	s.window.recordCompletion(int64(read.ref.Size), time.Since(startTime), readAheadBytes)
+}
+
 func (s *blockSender) sendFirst() error {
 	read := s.queue[0]
 	defer s.removeFirst()
-	if read.done == nil {
-		read.data, read.err = s.service.cache.Read(s.ctx, read.ref)
-	} else {
+	if read.done != nil {
 		<-read.done
+	} else if read.data = s.service.cache.Find(read.ref); read.data == nil {
+		s.fetchBlock(read)
 	}
 	if read.err != nil {
 		return s.service.explainReadError(s.ctx, read.ref, read.err, s.sink.CheckAccess)

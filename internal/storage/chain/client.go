@@ -49,6 +49,7 @@ type Client struct {
 
 	smallWrites, bulkWrites, pins, reads lane
 	bulkWriteBudget                      *semaphore.Weighted
+	readHedges                           readHedgeLimiter
 
 	hedgeCount        *prometheus.CounterVec
 	standbyWriteCount prometheus.Counter
@@ -65,6 +66,7 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 		smallWrites: lane{pool: latencyPool}, pins: lane{pool: latencyPool},
 		bulkWrites: lane{pool: runtime.NewPool()}, reads: lane{pool: runtime.NewPool()},
 		bulkWriteBudget: semaphore.NewWeighted(maxBulkBytesInFlight),
+		readHedges:      readHedgeLimiter{budget: byteBudget{limit: maxHedgedReadBytes}},
 		hedgeCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tessera_block_hedges_total", Help: "Block requests that exceeded the hedge delay.",
 		}, []string{"operation"}),

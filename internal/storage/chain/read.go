@@ -74,7 +74,7 @@ type readReply struct {
 	latency time.Duration
 }
 
-// readFromHolders asks the next holder after each failure and each hedge delay.
+// readFromHolders asks the next holder after each failure and, within the limit of c.readHedges, each hedge delay.
 func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref block.Ref, holders []holder, deadline time.Time) ([]byte, error) {
 	request := rpc.Bytes(ref.AppendPacked(make([]byte, 0, block.PackedRefSize)))
 	replies := make(chan readReply, len(holders))
@@ -87,20 +87,23 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 	}
 	var failure error
 	absence := ErrNotFound
+	firstStartTime, nextReservedBytes, shouldAskNext := time.Now(), 0, true
 	for unansweredCount := len(holders); unansweredCount > 0; {
-		if len(holders) > 0 {
-			source, startTime := holders[0], time.Now()
+		if len(holders) > 0 && shouldAskNext {
+			source, startTime, reservedBytes := holders[0], time.Now(), nextReservedBytes
 			holders = holders[1:]
 			pool.Start(source.Address, method, request, func(body []byte, err error) {
+				c.readHedges.finishHedge(reservedBytes)
 				source.health.recordResult(startTime, err)
 				replies <- readReply{source, body, err, time.Since(startTime)}
 			})
 		}
 		select {
 		case reply := <-replies:
-			unansweredCount--
+			unansweredCount, nextReservedBytes, shouldAskNext = unansweredCount-1, 0, true
 			if c.verifyReply(ref, request, reply) {
 				c.reads.latency.observe(reply.latency)
+				c.readHedges.recordLatency(ref.Size, reply.latency)
 				return reply.data, nil
 			}
 			if reply.err != nil && rpc.GetCode(reply.err) != rpc.NotFound {
@@ -117,7 +120,9 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 				return nil, errIsolated
 			}
 			if len(holders) > 0 {
-				c.hedgeCount.WithLabelValues("read").Inc()
+				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(ref.Size, time.Since(firstStartTime)); shouldAskNext {
+					c.hedgeCount.WithLabelValues("read").Inc()
+				}
 			}
 			timer.Reset(delay)
 		case <-ctx.Done():

@@ -1,0 +1,69 @@
+package chain
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const limitedReadSize, limitedReadCount = maxFreeHedgeSize + 1, 48
+
+// throttledConn shares the rate of link with other connections.
+type throttledConn struct {
+	net.Conn
+	link *rate.Limiter
+}
+
+func (c throttledConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), c.link.Burst())])
+	time.Sleep(c.link.ReserveN(time.Now(), byteCount).Delay())
+	return byteCount, err
+}
+
+// measureConcurrentReads reads blocks limitedReadCount times in all, with a budget of two hedges.
+func (c *testCluster) measureConcurrentReads(blocks []Block) time.Duration {
+	c.client.readHedges.budget.limit = 2 * (limitedReadSize + requestOverhead)
+	startTime := time.Now()
+	var readers sync.WaitGroup
+	for index := range limitedReadCount {
+		readers.Go(func() {
+			_, err := c.client.Read(c.t.Context(), blocks[index%len(blocks)].Ref())
+			assert.NoError(c.t, err)
+		})
+		time.Sleep(time.Microsecond) // The simulated clock then fixes the order of the requests.
+	}
+	readers.Wait()
+	return time.Since(startTime)
+}
+
+func TestHedgesDoNotSaturateTheLinkOfTheReader(t *testing.T) {
+	runWithTopology(t, TopologyChain, func(t *testing.T, cluster *testCluster) {
+		const linkSeconds = 5
+		blocks, link := cluster.writeBlocks(12, limitedReadSize), rate.NewLimiter(limitedReadCount*limitedReadSize/linkSeconds, 32<<10)
+		cluster.client.reads.pool.Close()
+		cluster.client.reads.pool = rpc.NewPool(rpc.PoolOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := cluster.network.NewDialer("gateway")(ctx, address)
+			return throttledConn{conn, link}, err
+		}})
+		for range 2 {
+			cluster.measureConcurrentReads(blocks)
+		}
+	})
+}
+
+func TestReadsBeyondTheHedgeBudgetBypassTwoPausedHolders(t *testing.T) {
+	runWithTopology(t, TopologyChain, func(t *testing.T, cluster *testCluster) {
+		blocks := cluster.writeBlocks(12, limitedReadSize)
+		cluster.setPaused("a", true)
+		cluster.setPaused("b", true)
+		require.Less(t, cluster.measureConcurrentReads(blocks), 2*minOverdueReadAge)
+	})
+}
