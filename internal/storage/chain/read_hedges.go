@@ -1,7 +1,7 @@
 package chain
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -15,21 +15,36 @@ const (
 
 // readHedgeLimiter keeps the duplicates of large reads from filling the client's own link, which delays all reads alike.
 type readHedgeLimiter struct {
-	budget      byteBudget
-	lastLatency atomic.Int64
+	budget byteBudget
+
+	mutex sync.Mutex
+	// peakLatency is the highest recent latency, observed at peakTime. The queues of the connections differ in length.
+	peakLatency time.Duration
+	peakTime    time.Time
 }
 
 func (l *readHedgeLimiter) recordLatency(size uint32, latency time.Duration) {
-	if size > maxFreeHedgeSize {
-		l.lastLatency.Store(int64(latency))
+	if size <= maxFreeHedgeSize {
+		return
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if latency > l.peakLatency || time.Since(l.peakTime) > minOverdueReadAge {
+		l.peakLatency, l.peakTime = latency, time.Now()
+	}
+}
+
+func (l *readHedgeLimiter) getOverdueAge() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(minOverdueReadAge, 2*l.peakLatency)
 }
 
 // admitHedge reports whether a read of size bytes that has waited for age may ask another holder.
 // The caller passes reservedBytes to finishHedge when that holder replies.
 func (l *readHedgeLimiter) admitHedge(size uint32, age time.Duration) (reservedBytes int, isAdmitted bool) {
 	switch {
-	case size <= maxFreeHedgeSize || age >= max(minOverdueReadAge, 2*time.Duration(l.lastLatency.Load())):
+	case size <= maxFreeHedgeSize || age >= l.getOverdueAge():
 		return 0, true
 	case l.budget.tryAcquire(int(size)):
 		return int(size), true
