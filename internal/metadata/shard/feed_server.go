@@ -22,7 +22,8 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 	id := multiraft.GroupID(request.Group)
 	source := s.getReplica(id)
 	if source == nil {
-		return rpc.Errorf(rpc.NotLeader, "this node has no replica of group %d", id)
+		// Without the backoff of this code, the client would prefer this node to replicas that timed out once.
+		return rpc.Errorf(rpc.Unavailable, "this node has no replica of group %d", id)
 	}
 	// After the barrier this replica has reached any position that the client received from another.
 	group := host.Group(id)

@@ -120,7 +120,7 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 				return nil, errIsolated
 			}
 			if len(holders) > 0 {
-				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(ref.Size, time.Since(firstStartTime)); shouldAskNext {
+				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(ref.Size, time.Since(firstStartTime), time.Until(deadline)); shouldAskNext {
 					c.hedgeCount.WithLabelValues("read").Inc()
 				}
 			}

@@ -40,11 +40,11 @@ func (l *readHedgeLimiter) getOverdueAge() time.Duration {
 	return max(minOverdueReadAge, 2*l.peakLatency)
 }
 
-// admitHedge reports whether a read of size bytes that has waited for age may ask another holder.
-// The caller passes reservedBytes to finishHedge when that holder replies.
-func (l *readHedgeLimiter) admitHedge(size uint32, age time.Duration) (reservedBytes int, isAdmitted bool) {
+// admitHedge reports whether a read of size bytes that has waited for age may ask another holder. It always may
+// in the second half of its timeout. The caller passes reservedBytes to finishHedge when that holder replies.
+func (l *readHedgeLimiter) admitHedge(size uint32, age, remainingTime time.Duration) (reservedBytes int, isAdmitted bool) {
 	switch {
-	case size <= maxFreeHedgeSize || age >= l.getOverdueAge():
+	case size <= maxFreeHedgeSize || age >= min(l.getOverdueAge(), remainingTime):
 		return 0, true
 	case l.budget.tryAcquire(int(size)):
 		return int(size), true
