@@ -53,7 +53,7 @@ func Call[Response any, Pointer rpc.Pointer[Response]](ctx context.Context, endp
 		abort(endpoint.newDownError())
 	}).Stop()
 	response := new(Response)
-	if err := endpoint.Pool.Call(ctx, clusterMap.Nodes[endpoint.NodeID].Address, method, request, Pointer(response)); err != nil {
+	if err := endpoint.Pool.CallNode(ctx, endpoint.NodeID, clusterMap.Nodes[endpoint.NodeID].Address, method, request, Pointer(response)); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return response, nil

@@ -25,6 +25,9 @@ type clientConnection struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	queue   *sendQueue
+	// established is closed after the TLS handshake has set peerNodeID.
+	established chan struct{}
+	peerNodeID  string
 
 	hasSentSinceReceive atomic.Bool
 	silentTickCount     atomic.Int32
@@ -37,7 +40,7 @@ type clientConnection struct {
 }
 
 func newClientConnection(ctx context.Context, address string, options PoolOptions) *clientConnection {
-	connection := &clientConnection{address: address, queue: newSendQueue(), calls: map[uint64]pendingCall{}}
+	connection := &clientConnection{address: address, queue: newSendQueue(), established: make(chan struct{}), calls: map[uint64]pendingCall{}}
 	connection.ctx, connection.fail = context.WithCancelCause(ctx)
 	connection.sendControl(header{kind: kindHello}, Bytes(options.ClusterID+fieldSeparator+options.Address))
 	return connection
@@ -144,7 +147,26 @@ func (c *clientConnection) dial(options PoolOptions, loop *eventloop.Loop) (*tra
 	}
 	stream := tls.Client(connection.socket, options.TLS)
 	connection.stream = stream
-	return connection, stream.HandshakeContext(ctx)
+	if err = stream.HandshakeContext(ctx); err == nil {
+		c.peerNodeID = stream.ConnectionState().PeerCertificates[0].Subject.CommonName // A client always has the server's certificate.
+		close(c.established)
+	}
+	return connection, err
+}
+
+// checkPeer waits for the TLS handshake, and returns an error unless the peer's certificate names nodeID.
+func (c *clientConnection) checkPeer(ctx context.Context, nodeID string) error {
+	select {
+	case <-c.established:
+	case <-c.ctx.Done():
+		return c.getFailure()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if c.peerNodeID != nodeID {
+		return Errorf(Unavailable, "node %q answers at %s, expected node %q", c.peerNodeID, c.address, nodeID)
+	}
+	return nil
 }
 
 // enforceDialTimeout fails the connection after dialTimeout, unless ctx ends first.

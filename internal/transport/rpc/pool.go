@@ -86,6 +86,12 @@ func (p *Pool) Close() {
 // Call sends request and decodes the reply into response, which may be nil.
 // It returns an *Error or ctx.Err(). Cancellation reaches the handler's context.
 func (p *Pool) Call(ctx context.Context, address string, method Method, request Marshaler, response Unmarshaler) error {
+	return p.CallNode(ctx, "", address, method, request, response)
+}
+
+// CallNode is Call, but sends nothing if a node other than nodeID has taken over address.
+// An empty nodeID, or a pool without TLS, accepts any peer.
+func (p *Pool) CallNode(ctx context.Context, nodeID, address string, method Method, request Marshaler, response Unmarshaler) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -95,6 +101,11 @@ func (p *Pool) Call(ctx context.Context, address string, method Method, request 
 	}
 	results := make(chan result, 1)
 	connection := p.getConnection(address)
+	if nodeID != "" && p.options.TLS != nil {
+		if err := connection.checkPeer(ctx, nodeID); err != nil {
+			return err
+		}
+	}
 	callID, err := connection.startCall(method, request, pendingCall{finish: func(body []byte, err error) {
 		results <- result{body, err}
 	}})
