@@ -54,7 +54,7 @@ lint:
 	go vet ./...
 	golangci-lint run --build-tags faults,browser ./...
 	scripts/lint-web
-	flake8 --select=E9,F --extend-ignore=F401,F403,F405,F841 test/repro/run test/repro/lib test/repro/check-* test/repro/[A-Z][0-9]*
+	flake8 --select=E9,F --extend-ignore=F401,F403,F405,F841 test/repro/run test/repro/lib test/repro/check-* test/repro/*/[A-Z][0-9]*
 
 cross-compile:
 	GOOS=darwin GOARCH=arm64 go build -o /dev/null ./cmd/tessera

@@ -42,4 +42,4 @@ ade2a42 also holds speed work, so these figures do not isolate the fixes. It lac
 
 The first `peak` run of 596f63c was ended after 200 s; its devices had taken 155 s to connect.
 
-In the quietest pair of runs, `hot-folder` costs 27% more CPU per save. Both versions missed the 5 s bound in every `reconnect` run; [W3](W3-mass-reconnection-delays-deliveries.md) has later runs. No run broke another guarantee.
+In the quietest pair of runs, `hot-folder` costs 27% more CPU per save. Both versions missed the 5 s bound in every `reconnect` run; [W3](bugs/W3-mass-reconnection-delays-deliveries.md) has later runs. No run broke another guarantee.

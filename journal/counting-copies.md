@@ -58,5 +58,5 @@ modification time, lists the directory if that changed, and returns its disk ID,
 
 ## Limits
 
-- A disk that is replaced during the upgrade from 596f63c has no recorded ID, so its loss is found only by [a check](U4-empty-disks-at-the-upgrade.md).
+- A disk that is replaced during the upgrade from 596f63c has no recorded ID, so its loss is found only by [a check](bugs/U4-empty-disks-at-the-upgrade.md).
 - The second copy that a mass failure allows avoids full nodes, but reserves no space.

@@ -20,4 +20,4 @@ or if the source of a copy or restore had an equal log.
 Sync, the mount and tree restores send `keep_logs`: after a partial checkpoint the database changes, and its unchanged log still holds transactions.
 The 0.1.0 sync client cannot send the field and would delete the local log, so the gateway recognizes its edits by their shape.
 
-[M25](M25-save-deletes-unseen-log.md) later replaced the deletion with a conflict.
+[M25](bugs/M25-save-deletes-unseen-log.md) later replaced the deletion with a conflict.

@@ -24,9 +24,9 @@ A comparison of the brief with the manual of 596f63c found twelve such places. T
 
 | Limit | State |
 |---|---|
-| Reused blocks were confirmed from the index | Up to 16 MiB are now verified before the acknowledgement, and the rest afterwards. Verifying all would read a 100 GB file three times for each small edit, and [already saturated hard disks](C61-seeks-of-verified-pins.md) for small files |
+| Reused blocks were confirmed from the index | Up to 16 MiB are now verified before the acknowledgement, and the rest afterwards. Verifying all would read a 100 GB file three times for each small edit, and [already saturated hard disks](bugs/C61-seeks-of-verified-pins.md) for small files |
 | An application can save from a stale buffer | The server cannot see this. Sync on Linux now tracks what was read. The README's known issues list what it misses |
-| 5 s did not hold on a saturated machine | Servers now [delay or refuse saves](C27-late-deliveries-under-overload.md). That was measured at a tenth of the size |
+| 5 s did not hold on a saturated machine | Servers now [delay or refuse saves](bugs/C27-late-deliveries-under-overload.md). That was measured at a tenth of the size |
 
 ## Not done
 

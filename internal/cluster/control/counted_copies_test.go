@@ -20,7 +20,7 @@ var (
 	seedCount = flag.Uint64("seeds", 500, "number of fault sequences")
 )
 
-// regressionSeeds produce the rare sequences of journal/C100-further-overcounts.md.
+// regressionSeeds produce the rare sequences of journal/bugs/C100-further-overcounts.md.
 var regressionSeeds = []uint64{10588, 17218, 17632, 31614, 34508, 89101, 152328}
 
 const eventCount = 120

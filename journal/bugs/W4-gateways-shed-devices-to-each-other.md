@@ -1,0 +1,13 @@
+# W4: busy gateways sent devices to each other (open)
+
+**Found by** a [30-minute run](../aged-cluster.md) of an unreleased build at 18,000 saves/s on separate machines.
+
+**Symptom.** Without a fault, 333,662 saves failed and deliveries took up to 66 s.
+
+**Cause.** A gateway that was 85 ms slower than its peers sent all its devices away, which slowed the others. A saturated tunnel of one load machine contributed.
+
+**Fix.** A gateway keeps its devices up to a delay of 200 ms, and at most a quarter of the gateways shed for slowness at a time.
+
+**Tests.** `TestGatewayShedsOnlyWhatItsPeersServeBetter` covers the rule. `test/repro/delivery/C27-*` overloads twelve gateways, and [eight with 60,000 devices](C27-late-deliveries-under-overload.md#at-full-size) had no late delivery.
+
+**What remains.** Gateways on one machine slow down together, so those runs may lack the trigger. The run on separate machines has not been repeated.
