@@ -15,8 +15,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/names"
 )
 
-// formatVersion covers everything in the state directory. Versions 2 to 4 only add fields and keys, so an earlier one opens as it is.
-const formatVersion = 4
+// formatVersion covers everything in the state directory. Versions 2 to 5 only add fields, keys and files, so an earlier one opens as it is.
+const formatVersion = 5
 
 // Entries of the state directory.
 const (
