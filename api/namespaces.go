@@ -30,6 +30,8 @@ type Identity struct {
 	Gateways []string `json:"gateways,omitempty"`
 	// Time is the cluster's time, to which journal times and expiries refer.
 	Time time.Time `json:"time"`
+	// ClusterVersion is absent, and means BaseClusterVersion, if the gateway's release has no later one.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 }
 
 // CreateNamespaceRequest names a new namespace. Names need not be unique.

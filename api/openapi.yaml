@@ -1594,7 +1594,7 @@ components:
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     InvalidState:
-      description: "`future_cursor`, `history_mismatch`, `missing_blocks`, `already_exists` or `invalid_state`."
+      description: "`future_cursor`, `history_mismatch`, `missing_blocks`, `already_exists`, `invalid_state`, or `upgrade_pending` for a feature that waits for `tessera cluster finalize`."
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Purged:
@@ -1670,7 +1670,7 @@ components:
       enum: [invalid_request, invalid_path, invalid_block, unauthenticated, forbidden, not_found,
         namespace_not_found, method_not_allowed, already_exists, invalid_state, future_cursor, history_mismatch,
         missing_blocks, purged, conflict, too_large, range_not_satisfiable, idempotency_key_reused, locked,
-        precondition_required, overloaded, internal, block_lost, unavailable, storage_full]
+        precondition_required, overloaded, internal, block_lost, unavailable, storage_full, upgrade_pending]
     BackupPlan:
       description: Describes a backup whose groups are downloaded separately.
       type: object
@@ -2387,6 +2387,9 @@ components:
           description: The cluster's time, to which journal times and expiries refer.
           type: string
           format: date-time
+        cluster_version:
+          description: Selects the features that the cluster offers. It is 3 if absent.
+          type: integer
     CreateNamespaceRequest:
       description: Names a new namespace. Names need not be unique. A blank or space-padded name, a control character and the form of an ID are refused.
       type: object

@@ -23,6 +23,7 @@ const (
 	CodeMethodNotAllowed     Code = "method_not_allowed"
 	CodeAlreadyExists        Code = "already_exists"
 	CodeInvalidState         Code = "invalid_state"    // Valid in form, but refused in the current state.
+	CodeUpgradePending       Code = "upgrade_pending"  // The feature needs a later cluster version.
 	CodeFutureCursor         Code = "future_cursor"    // The seq is beyond the end of the journal.
 	CodeHistoryMismatch      Code = "history_mismatch" // The history ID is not the cluster's.
 	CodeMissingBlocks        Code = "missing_blocks"   // Upload MissingBlocks, stage MissingPages and retry.
@@ -51,6 +52,7 @@ var statusByCode = map[Code]int{
 	CodeMethodNotAllowed:     http.StatusMethodNotAllowed,
 	CodeAlreadyExists:        http.StatusConflict,
 	CodeInvalidState:         http.StatusConflict,
+	CodeUpgradePending:       http.StatusConflict,
 	CodeFutureCursor:         http.StatusConflict,
 	CodeHistoryMismatch:      http.StatusConflict,
 	CodeMissingBlocks:        http.StatusConflict,

@@ -87,6 +87,8 @@ type Client struct {
 	switchLimiter *rate.Limiter
 	chunking      atomic.Pointer[block.Chunking]
 
+	clusterVersion atomic.Pointer[cachedClusterVersion]
+
 	searchMutex sync.Mutex
 	search      *channelSearch // nil unless one is running
 }

@@ -21,6 +21,7 @@ func (c *Client) GetIdentity(ctx context.Context) (api.Identity, error) {
 	identity, err := callJSON[api.Identity](ctx, c, request{method: http.MethodGet, path: "/v1/me"}, nil)
 	if err == nil {
 		c.chunking.Store(new(identity.Chunking))
+		c.cacheClusterVersion(identity.ClusterVersion)
 		c.followGateways(identity.Gateways)
 	}
 	return identity, err

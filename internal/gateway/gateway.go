@@ -109,7 +109,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	shardPool := runtime.NewPool()
 	g.shards = shard.NewClientWithListingPool(shardPool, runtime.NewPool(), g.control.Router(), func() shard.Cluster {
 		clusterMap := g.control.Map()
-		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID}
+		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID, Version: clusterMap.GetClusterVersion()}
 	})
 	g.revocations = revocations.NewLog(runtime, g.control, g.control.Accounts, g.shards)
 	g.reach = newReachMonitor(runtime, g.control, shardPool)

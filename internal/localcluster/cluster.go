@@ -50,6 +50,8 @@ type Options struct {
 	StorageNodeCount, MetadataNodeCount, GatewayCount, DomainCount int
 	// These counts apply to a new cluster only.
 	ShardCount, VoterCount, PartitionCount int
+	// ClusterVersion applies to a new cluster only, and defaults to api.LatestClusterVersion.
+	ClusterVersion uint32
 
 	Settings    map[string]string
 	IsPlaintext bool
@@ -153,7 +155,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 func (c *Cluster) bootstrap(ctx context.Context) error {
 	spec := metadata.BootstrapSpec{
 		ShardCount: c.options.ShardCount, VoterCount: c.options.VoterCount, PartitionCount: c.options.PartitionCount,
-		ExpectedStorageNodes: len(c.ListNodes(node.RoleStorage)), AdministratorToken: c.AdminToken,
+		ExpectedStorageNodes: len(c.ListNodes(node.RoleStorage)), AdministratorToken: c.AdminToken, ClusterVersion: c.options.ClusterVersion,
 		Settings: map[string]string{settings.BlockSize.Key: fmt.Sprint(DefaultBlockSize)},
 	}
 	maps.Copy(spec.Settings, c.options.Settings)

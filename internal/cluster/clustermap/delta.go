@@ -77,6 +77,7 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 		PartitionCount: uint32(m.PartitionCount), RecoveryEpoch: m.RecoveryEpoch, Losses: m.Losses.encode(),
 		PartitionsPerCopyset: uint32(m.PartitionsPerCopyset), PinExpiryCount: m.PinExpiryCount,
 		Lineage: m.Lineage, AncestorLineages: m.AncestorLineages, GroupEpochs: m.GroupEpochs, HistoryUnixMs: m.HistoryUnixMs,
+		FinalizedVersion: m.FinalizedVersion, TargetVersion: m.TargetVersion,
 	}
 	for _, key := range slices.Sorted(maps.Keys(m.Settings)) {
 		cluster.Settings = append(cluster.Settings, &controlpb.Setting{Key: key, Value: m.Settings[key]})
@@ -93,6 +94,7 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 func (m *Map) decodeCluster(cluster *controlpb.Cluster) {
 	m.HistoryID, m.Secret = InternString(cluster.HistoryId), bytes.Clone(cluster.UploadTokenKey)
 	m.RecoveryEpoch, m.Losses = cluster.RecoveryEpoch, decodeLosses(cluster.Losses)
+	m.FinalizedVersion, m.TargetVersion = cluster.FinalizedVersion, cluster.TargetVersion
 	m.AncestorLineages = slices.Clone(cluster.AncestorLineages)
 	m.Lineage, m.GroupEpochs, m.HistoryUnixMs = cluster.Lineage, slices.Clone(cluster.GroupEpochs), cluster.HistoryUnixMs
 	m.GCEpoch, m.GCEpochTime = cluster.GcEpoch, time.UnixMilli(cluster.GcEpochUnixMs)

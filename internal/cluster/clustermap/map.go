@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 )
@@ -53,6 +54,9 @@ type Group = placement.Group
 type Map struct {
 	// Version increases with every change. It is 0 until a node has received its first map.
 	Version uint64
+	// FinalizedVersion is 0 at api.BaseClusterVersion; see GetClusterVersion. TargetVersion is the version of the last
+	// finalization that has started, or 0. No node of a release below it may run.
+	FinalizedVersion, TargetVersion uint32
 	// HistoryID changes when committed metadata may have been lost.
 	HistoryID string
 	// HistoryUnixMs is when a restore or forced recovery assigned HistoryID, or 0.
@@ -92,6 +96,9 @@ type Map struct {
 	// PartitionsPerCopyset is that of placement.Input. It is 0 in a cluster that version 1 created.
 	PartitionsPerCopyset int
 }
+
+// GetClusterVersion returns the version of the formats that nodes write. Every node supports it.
+func (m *Map) GetClusterVersion() uint32 { return max(m.FinalizedVersion, api.BaseClusterVersion) }
 
 // ShardCount returns the number of journal shards.
 func (m *Map) ShardCount() int { return max(len(m.Groups)-1, 0) }

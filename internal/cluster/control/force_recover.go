@@ -50,7 +50,7 @@ func (c *Client) BuildRecoveryCommands(ctx context.Context, survey *Survey) ([][
 	commands := []*controlpb.Command{{AuditEvent: &accounts.AuditEvent{Action: "cluster.recover_control_group", Target: "cluster"}}}
 	var encodedCommands [][]byte
 	for _, command := range append(commands, c.Accounts.ReadRecentRevocations(ctx, survey.Map)...) {
-		command.FormatVersion, command.UnixMs = formatVersion, c.Clock.Now().UnixMilli()
+		command.FormatVersion, command.UnixMs = survey.Map.GetClusterVersion(), c.Clock.Now().UnixMilli()
 		encoded, err := command.MarshalVT()
 		if err != nil {
 			return nil, err

@@ -105,6 +105,7 @@ func runCluster(t *testing.T, storageCount, domainCount int, test func(t *testin
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{t: t, network: simnet.New(), statusChanged: make(chan struct{}), maxCommandBytes: 4 << 20}
 		first := clustermap.Map{Nodes: map[string]*clustermap.Node{}, Groups: []clustermap.Group{{Voters: metadataIDs}}, ExpectedStorageNodes: storageCount, PartitionCount: 64}
+		first.FinalizedVersion, first.TargetVersion = formatVersion, formatVersion
 		for _, nodeID := range metadataIDs {
 			runtime := h.newRuntime(node.RoleMetadata, nodeID, nodeID)
 			h.replicas = append(h.replicas, &fakeReplica{harness: h, nodeID: nodeID, service: NewService(runtime), store: kv.NewMemory()})

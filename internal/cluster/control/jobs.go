@@ -137,5 +137,5 @@ func (c *Client) UpdateJob(ctx context.Context, job *Job, event *accounts.AuditE
 // changeJob needs no request ID, because a repetition has no further effect.
 func (c *Client) changeJob(ctx context.Context, command *controlpb.Command) error {
 	command.UnixMs = c.Clock.Now().UnixMilli()
-	return c.router.Call(ctx, GroupID, methodExecuteUserCommand, command, &controlpb.Receipt{})
+	return c.sendUserCommand(ctx, command, &controlpb.Receipt{})
 }

@@ -217,7 +217,9 @@ func (s *Service) executeCommand(ctx context.Context, command *controlpb.Command
 			return nil, err
 		}
 	}
-	command.FormatVersion = formatVersion
+	if err := s.stampCommand(ctx, command); err != nil {
+		return nil, err
+	}
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"maps"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/fieldversion"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/control/records"
@@ -12,8 +14,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// formatVersion is the version of the control group's Raft entries.
-const formatVersion = 3
+// formatVersion is the highest version of the control group's Raft entries.
+const formatVersion = api.LatestClusterVersion
 
 // Keys of the control group's state. Numbers in keys and counters are big-endian uint64.
 // Package accounts declares further keys.
@@ -127,6 +129,9 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 	if command.FormatVersion > formatVersion { // Skipping the unknown fields would make this replica diverge.
 		panic(fmt.Sprintf("command has format version %d, this release supports %d", command.FormatVersion, formatVersion))
 	}
+	// A leader may have stamped the command before it applied the finalization.
+	command.FormatVersion = max(command.FormatVersion, m.state.clusterRecord.GetFinalizedVersion())
+	fieldversion.HideLaterFields(&command, command.FormatVersion)
 	if original := records.Read[controlpb.Receipt](batch, prefixRequest+command.RequestId); original != nil {
 		return original
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,7 @@ func TestCommandOfALaterFormatVersionStopsTheReplica(t *testing.T) {
 	store := kv.NewMemory()
 	machine, err := loadStateMachine(store, func(*appliedState) {})
 	require.NoError(t, err)
-	encoded, err := (&controlpb.Command{FormatVersion: 4}).MarshalVT()
+	encoded, err := (&controlpb.Command{FormatVersion: formatVersion + 1}).MarshalVT()
 	require.NoError(t, err)
-	require.PanicsWithValue(t, "command has format version 4, this release supports 3", func() { machine.Apply(store, 1, encoded) })
+	require.PanicsWithValue(t, fmt.Sprintf("command has format version %d, this release supports %d", formatVersion+1, formatVersion), func() { machine.Apply(store, 1, encoded) })
 }

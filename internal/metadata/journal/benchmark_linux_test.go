@@ -56,7 +56,7 @@ func (n *benchmarkNode) applyBatch(commands ...*journalpb.Command) []*journalpb.
 	}
 	batch := n.engine.NewBatch()
 	defer batch.Close()
-	results, _ := n.machines[commands[0].Namespace%benchmarkShardCount].Apply(&keyspaceState{Reader: batch, Writer: batch}, journal.EncodeBatch(time.Now().UnixNano(), 0, encodedCommands))
+	results, _ := n.machines[commands[0].Namespace%benchmarkShardCount].Apply(&keyspaceState{Reader: batch, Writer: batch}, journal.EncodeBatch(journal.FormatVersion, time.Now().UnixNano(), 0, encodedCommands))
 	require.NoError(n, batch.Commit())
 	for _, result := range results {
 		if result.Refusal != nil {

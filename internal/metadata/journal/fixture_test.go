@@ -37,7 +37,7 @@ func newFixture(t testing.TB) *fixture {
 		viewer: shard.Scope{Namespace: namespace, User: "vera", Device: "vera-laptop"},
 	}
 	f.transport = shardtest.NewTransport(1, func() time.Time { return f.now })
-	f.client = shard.NewClientWithTransport(f.transport, func() shard.Cluster { return shard.Cluster{ShardCount: 1} })
+	f.client = shard.NewClientWithTransport(f.transport, func() shard.Cluster { return shard.Cluster{ShardCount: 1, Version: api.LatestClusterVersion} })
 	_, err := f.client.CreateNamespace(f.ctx, f.owner, "project")
 	require.NoError(t, err)
 	require.NoError(t, f.client.SetMember(f.ctx, f.owner, f.editor.User, api.RoleEditor))

@@ -16,7 +16,7 @@ func TestNewHistoryRefusesThePinsOfTheOldOne(t *testing.T) {
 		machine, err := NewMachine(state) // The fence must survive a restart.
 		require.NoError(t, err)
 		command.User = "olga"
-		results, _ := machine.Apply(state, EncodeBatch(0, 0, [][]byte{encodeRecord(command)}))
+		results, _ := machine.Apply(state, EncodeBatch(FormatVersion, 0, 0, [][]byte{encodeRecord(command)}))
 		return results[0].Refusal.GetCode()
 	}
 	stagePage := func(pinEpoch uint64) string {

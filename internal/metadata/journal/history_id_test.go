@@ -18,7 +18,7 @@ func TestForcedRecoveryVoidsTheHistoryOfAShard(t *testing.T) {
 		require.NoError(t, err)
 		encoded, err := command.MarshalVT()
 		require.NoError(t, err)
-		results, _ := machine.Apply(state, journal.EncodeBatch(0, recoveryEpoch, [][]byte{encoded}))
+		results, _ := machine.Apply(state, journal.EncodeBatch(journal.FormatVersion, 0, recoveryEpoch, [][]byte{encoded}))
 		return api.Code(results[0].Refusal.GetCode())
 	}
 	setHistory := func(history *journalpb.History) {

@@ -20,13 +20,14 @@ import (
 	"fmt"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/fieldversion"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
 
-// FormatVersion is the version of the stored state and of Raft entries.
+// FormatVersion is the highest version of the stored state and of Raft entries.
 // Entries of an earlier version apply as they did in its release.
-const FormatVersion = 3
+const FormatVersion = api.LatestClusterVersion
 
 // maxTypicalFrameBytes bounds the feed memory that is reserved for each command.
 const maxTypicalFrameBytes = 384
@@ -89,6 +90,9 @@ func getShardState(state *writeBuffer) *journalpb.ShardState {
 // FeedPosition returns the number of batches that have produced events. It is equal on all replicas.
 func (m *Machine) FeedPosition() uint64 { return m.shard.FeedPosition }
 
+// GetFormatVersion returns the highest version of an applied entry.
+func (m *Machine) GetFormatVersion() uint32 { return m.shard.FormatVersion }
+
 // Age returns the number of accepted AdvanceAge commands.
 func (m *Machine) Age() uint64 { return m.shard.Age }
 
@@ -113,6 +117,9 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 		if err := command.UnmarshalVTUnsafe(encodedCommand); err != nil {
 			results[index] = &journalpb.Result{Refusal: convertValidationError(err)}
 			continue
+		}
+		if fieldversion.FindLaterEncodedField(command, encodedCommand, m.shard.FormatVersion) != "" {
+			fieldversion.HideLaterFields(command, m.shard.FormatVersion) // A leader of an earlier release does not check the fields.
 		}
 		if reason := CheckHistory(m.getValidHistory(batch.FormatVersion), batch.RecoveryEpoch, command.HistoryId); reason != nil {
 			results[index] = &journalpb.Result{Refusal: reason}
@@ -149,7 +156,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 	return results, events
 }
 
-// EncodeBatch returns the Raft entry for encodedCommands at the leader's time and recovery epoch.
-func EncodeBatch(timeUnixNano int64, recoveryEpoch uint64, encodedCommands [][]byte) []byte {
-	return encodeRecord(&journalpb.Batch{FormatVersion: FormatVersion, TimeUnixNano: timeUnixNano, RecoveryEpoch: recoveryEpoch, Commands: encodedCommands})
+// EncodeBatch returns the Raft entry of formatVersion for encodedCommands at the leader's time and recovery epoch.
+func EncodeBatch(formatVersion uint32, timeUnixNano int64, recoveryEpoch uint64, encodedCommands [][]byte) []byte {
+	return encodeRecord(&journalpb.Batch{FormatVersion: formatVersion, TimeUnixNano: timeUnixNano, RecoveryEpoch: recoveryEpoch, Commands: encodedCommands})
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
@@ -61,6 +62,8 @@ type BootstrapSpec struct {
 	// ExpectedStorageNodes must register before the cluster accepts saves.
 	ExpectedStorageNodes int
 	Settings             map[string]string
+	// ClusterVersion defaults to api.LatestClusterVersion.
+	ClusterVersion uint32
 	// AdministratorToken becomes the token of the first device of control.AdministratorName.
 	AdministratorToken string
 }
@@ -155,6 +158,8 @@ func (spec BootstrapSpec) Validate() error {
 		return fmt.Errorf("the voter count is %d, expected 3 or 5", spec.VoterCount)
 	case spec.ExpectedStorageNodes < 0:
 		return fmt.Errorf("the storage node count is %d, expected at least 0", spec.ExpectedStorageNodes)
+	case spec.ClusterVersion != 0 && (spec.ClusterVersion < api.BaseClusterVersion || spec.ClusterVersion > api.LatestClusterVersion):
+		return fmt.Errorf("the cluster version is %d, expected %d to %d", spec.ClusterVersion, api.BaseClusterVersion, api.LatestClusterVersion)
 	case len(spec.AdministratorToken) < minTokenLength:
 		return fmt.Errorf("the administrator token has %d characters, expected at least %d", len(spec.AdministratorToken), minTokenLength)
 	}
@@ -169,6 +174,9 @@ func (spec BootstrapSpec) buildMap() (clustermap.Map, error) {
 	first := clustermap.Map{
 		Nodes: make(map[string]*clustermap.Node), Settings: spec.Settings, ExpectedStorageNodes: spec.ExpectedStorageNodes,
 		PartitionCount: cmp.Or(spec.PartitionCount, 1<<bits.Len(uint(partitionCount-1))),
+	}
+	if version := cmp.Or(spec.ClusterVersion, api.LatestClusterVersion); version > api.BaseClusterVersion {
+		first.FinalizedVersion, first.TargetVersion = version, version
 	}
 	var nodes []placement.Node
 	for _, initial := range spec.Nodes {

@@ -17,7 +17,7 @@ func TestNodeWithoutAControlReplicaDerivesItsLineageFromAShard(t *testing.T) {
 		command := &journalpb.Command{Action: &journalpb.Command_SetHistory{SetHistory: &journalpb.History{Id: historyID, MapVersion: mapVersion}}}
 		encoded, err := command.MarshalVT()
 		require.NoError(t, err)
-		return journal.EncodeBatch(0, 0, [][]byte{encoded})
+		return journal.EncodeBatch(journal.FormatVersion, 0, 0, [][]byte{encoded})
 	}
 	deriveFromLog := func(commands ...[]byte) multiraft.Lineage {
 		lineage, err := deriveLineage([]multiraft.StoredReplica{{Group: 1, State: kv.NewMemory(), Commands: commands}})

@@ -16,6 +16,10 @@ type historySource struct{ *server }
 
 func (h historySource) GetCachedHistoryID() string { return h.controlClient.Map().HistoryID }
 
+func (h historySource) GetCachedClusterVersion() uint32 {
+	return h.controlClient.Map().GetClusterVersion()
+}
+
 func (h historySource) ReadHistory(ctx context.Context, groupID multiraft.GroupID, recoveryEpoch uint64) (*journalpb.History, error) {
 	current, err := h.controlClient.ClaimGroup(ctx, uint32(groupID), recoveryEpoch)
 	if err != nil {

@@ -141,7 +141,7 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 	pool := s.runtime.NewPool()
 	shards := shard.NewClient(pool, s.controlClient.Router(), func() shard.Cluster {
 		current := s.controlClient.Map()
-		return shard.Cluster{ShardCount: current.ShardCount(), HistoryID: current.HistoryID}
+		return shard.Cluster{ShardCount: current.ShardCount(), HistoryID: current.HistoryID, Version: current.GetClusterVersion()}
 	})
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -30,6 +30,8 @@ type pendingCommand struct {
 	encoded   []byte
 	cost      int
 	requester requester
+	// formatVersion is the lowest version of the entry that holds the command.
+	formatVersion uint32
 }
 
 // admissionQueue orders the commands of a shard fairly among namespaces. It is not safe for concurrent use.

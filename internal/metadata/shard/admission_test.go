@@ -50,7 +50,7 @@ func TestEveryCommandLeavesInBatchThatFitsRaftEntry(t *testing.T) {
 	for !queue.isEmpty() {
 		batch := convertAll(queue.popBatch(), func(command pendingCommand) []byte { return command.encoded })
 		require.NotEmpty(t, batch)
-		require.LessOrEqual(t, len(journal.EncodeBatch(1, 1, batch)), multiraft.MaxCommandBytes)
+		require.LessOrEqual(t, len(journal.EncodeBatch(journal.FormatVersion, 1, 1, batch)), multiraft.MaxCommandBytes)
 		remainingCount -= len(batch)
 	}
 	require.Zero(t, remainingCount)

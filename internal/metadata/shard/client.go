@@ -46,6 +46,8 @@ type Cluster struct {
 	// ShardCount is 0 until the map is known, and constant afterwards.
 	ShardCount int
 	HistoryID  string
+	// Version is the cluster version. 0 means api.BaseClusterVersion.
+	Version uint32
 }
 
 // Client reads and changes namespaces. It is safe for concurrent use.
@@ -126,6 +128,11 @@ func (c *Client) Subscribe(ctx context.Context, shard int, filter *FeedFilter, r
 
 // ShardCount returns the number of shards, or 0 until the cluster map is known.
 func (c *Client) ShardCount() int { return c.getCluster().ShardCount }
+
+// GetClusterVersion returns the cluster version. Every later command of this client is applied at that version or above.
+func (c *Client) GetClusterVersion() uint32 {
+	return max(c.getCluster().Version, api.BaseClusterVersion)
+}
 
 // GetShard returns the index of the shard that holds namespace, or -1 until the cluster map is known.
 func (c *Client) GetShard(namespace api.NamespaceID) int {

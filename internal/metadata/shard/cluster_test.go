@@ -106,7 +106,7 @@ func (c *testCluster) newClientInHistory(address, historyID string) *shard.Clien
 	pool := c.newPool(address)
 	router := route.New(pool, func(uint32) []string { return c.addresses })
 	return shard.NewClient(pool, router, func() shard.Cluster {
-		return shard.Cluster{ShardCount: 1, HistoryID: historyID}
+		return shard.Cluster{ShardCount: 1, HistoryID: historyID, Version: api.LatestClusterVersion}
 	})
 }
 

@@ -32,7 +32,8 @@ func TestDeferredCommandsAreProposedAgainAndAnsweredOnce(t *testing.T) {
 			done(results, nil)
 		})
 	}
-	encodeBatch := func(commands [][]byte) []byte {
+	encodeBatch := func(batch []pendingCommand) []byte {
+		commands := convertAll(batch, func(command pendingCommand) []byte { return command.encoded })
 		return convertAll(commands, func(command []byte) byte { return command[0] })
 	}
 	shardProposer := newProposer(propose, encodeBatch, &replyQueue{isBusy: func() bool { return false }}, newServiceMetrics(prometheus.NewRegistry()))

@@ -26,10 +26,12 @@ const (
 
 var errOtherHistory = errors.New("the cached cluster map and the shard disagree on the history")
 
-// HistorySource reads the cluster's history ID from the control group.
+// HistorySource reads the cluster's history ID and version from the control group.
 type HistorySource interface {
 	// GetCachedHistoryID does not block. It returns "" until the map is known.
 	GetCachedHistoryID() string
+	// GetCachedClusterVersion does not block. It returns api.BaseClusterVersion until the map is known.
+	GetCachedClusterVersion() uint32
 	// ReadHistory returns the record for a shard in recoveryEpoch, from a linearizable read.
 	// It fails if a restore or a forced recovery has replaced the local replica.
 	ReadHistory(ctx context.Context, groupID multiraft.GroupID, recoveryEpoch uint64) (*journalpb.History, error)
@@ -39,7 +41,7 @@ func (r *replica) checkHistory(group *multiraft.Group, historyID string) *journa
 	return journal.CheckHistory(r.history.Load(), group.Status().RecoveryEpoch, historyID)
 }
 
-// recordHistories updates the history records of the shards that this node leads, until ctx ends.
+// recordHistories updates the history records and format versions of the shards that this node leads, until ctx ends.
 // A shard whose record is current does not need the control group.
 func (s *Service) recordHistories(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
 	for wait.Sleep(ctx, historyCheckInterval) == nil {
@@ -49,7 +51,13 @@ func (s *Service) recordHistories(ctx context.Context, getEndpoint func(group ui
 		var updates sync.WaitGroup
 		for id, replica := range replicas {
 			target, err := getEndpoint(uint32(id))
-			if err != nil || target.group.Status().Role != multiraft.RoleLeader || replica.checkHistory(target.group, s.histories.GetCachedHistoryID()) == nil {
+			if err != nil || target.group.Status().Role != multiraft.RoleLeader {
+				continue
+			}
+			if replica.checkHistory(target.group, s.histories.GetCachedHistoryID()) == nil {
+				if max(replica.getFormatVersion(), api.BaseClusterVersion) < s.histories.GetCachedClusterVersion() {
+					target.group.ProposeAsync(target.encodeBatch(nil), func(any, error) {}) // An empty entry raises the version of an idle shard.
+				}
 				continue
 			}
 			updates.Go(func() {

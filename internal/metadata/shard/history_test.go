@@ -22,6 +22,8 @@ type historySource struct {
 	isUnavailable atomic.Bool
 }
 
+func (h *historySource) GetCachedClusterVersion() uint32 { return api.LatestClusterVersion }
+
 func (h *historySource) GetCachedHistoryID() string {
 	return fmt.Sprint("history-", h.mapVersion.Load())
 }

@@ -19,7 +19,7 @@ type proposeFunc func(build func() []byte, done func(result any, err error))
 // goroutine: an arrival or a completion proposes the next batch.
 type proposer struct {
 	propose     proposeFunc
-	encodeBatch func(encodedCommands [][]byte) []byte
+	encodeBatch func([]pendingCommand) []byte
 	replies     *replyQueue
 	metrics     *serviceMetrics
 
@@ -32,7 +32,7 @@ type proposer struct {
 	hasDeferredCommands bool
 }
 
-func newProposer(propose proposeFunc, encodeBatch func([][]byte) []byte, replies *replyQueue, metrics *serviceMetrics) *proposer {
+func newProposer(propose proposeFunc, encodeBatch func([]pendingCommand) []byte, replies *replyQueue, metrics *serviceMetrics) *proposer {
 	return &proposer{propose: propose, encodeBatch: encodeBatch, replies: replies, metrics: metrics, queue: newAdmissionQueue()}
 }
 
@@ -60,7 +60,7 @@ func (p *proposer) requestBatch() {
 	startTime := time.Now()
 	p.propose(func() []byte {
 		batch = p.takeBatch()
-		return p.encodeBatch(convertAll(batch, func(command pendingCommand) []byte { return command.encoded }))
+		return p.encodeBatch(batch)
 	}, func(result any, err error) {
 		if batch == nil {
 			batch = p.takeBatch()

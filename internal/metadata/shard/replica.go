@@ -26,10 +26,11 @@ var errReplicaClosed = rpc.Errorf(rpc.NotLeader, "the replica was closed")
 // Every replica retains recent events, so a feed resumes on any of them.
 type replica struct {
 	// machine and unpublished belong to the Raft runtime's goroutine.
-	machine     *journal.Machine
-	unpublished []journal.Events
-	age         atomic.Uint64
-	history     atomic.Pointer[journalpb.History]
+	machine       *journal.Machine
+	unpublished   []journal.Events
+	age           atomic.Uint64
+	history       atomic.Pointer[journalpb.History]
+	formatVersion atomic.Uint32
 
 	mutex sync.Mutex
 	// retained holds consecutive batches, of which the last has the feed position lastPosition.
@@ -45,7 +46,16 @@ func newReplica(machine *journal.Machine) *replica {
 	created := &replica{machine: machine, lastPosition: machine.FeedPosition()}
 	created.age.Store(machine.Age())
 	created.history.Store(machine.History())
+	created.formatVersion.Store(machine.GetFormatVersion())
 	return created
+}
+
+// getFormatVersion returns the version of the shard's state, or 0 for a nil replica.
+func (r *replica) getFormatVersion() uint32 {
+	if r == nil {
+		return 0
+	}
+	return r.formatVersion.Load()
 }
 
 // Apply implements multiraft.StateMachine. It returns []*journalpb.Result.
@@ -61,6 +71,7 @@ func (r *replica) Apply(state kv.ReadWriter, _ uint64, entry []byte) any {
 func (r *replica) Publish(uint64) {
 	r.age.Store(r.machine.Age())
 	r.history.Store(r.machine.History())
+	r.formatVersion.Store(r.machine.GetFormatVersion())
 	if len(r.unpublished) == 0 {
 		return
 	}

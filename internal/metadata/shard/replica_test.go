@@ -26,7 +26,7 @@ func TestFeedResumesOnlyFromRetainedPositions(t *testing.T) {
 		require.NoError(t, err)
 		encoded, err := command.MarshalVT()
 		require.NoError(t, err)
-		source.Apply(state, 0, journal.EncodeBatch(0, 0, [][]byte{encoded}))
+		source.Apply(state, 0, journal.EncodeBatch(journal.FormatVersion, 0, 0, [][]byte{encoded}))
 		source.Publish(0)
 	}
 	applyCommand(&journalpb.Command{User: "olga", Action: &journalpb.Command_CreateNamespace{CreateNamespace: &journalpb.CreateNamespace{Name: "project"}}}, nil)

@@ -46,16 +46,22 @@ type endpoint struct {
 	group    *multiraft.Group
 	proposer *proposer
 	queries  chan pendingQuery
+	// getFormatVersion returns the higher of the shard's version and that of this node's map.
+	getFormatVersion func() uint32
 }
 
-func (e *endpoint) encodeBatch(encodedCommands [][]byte) []byte {
-	return journal.EncodeBatch(e.clock.Now().UnixNano(), e.group.Status().RecoveryEpoch, encodedCommands)
+func (e *endpoint) encodeBatch(batch []pendingCommand) []byte {
+	formatVersion, encodedCommands := e.getFormatVersion(), make([][]byte, len(batch))
+	for index, command := range batch {
+		formatVersion, encodedCommands[index] = max(formatVersion, command.formatVersion), command.encoded
+	}
+	return journal.EncodeBatch(formatVersion, e.clock.Now().UnixNano(), e.group.Status().RecoveryEpoch, encodedCommands)
 }
 
 // proposeWithoutResult bypasses the admission queue. The command may be lost.
 func (e *endpoint) proposeWithoutResult(command *journalpb.Command) {
-	if encoded, err := command.MarshalVT(); err == nil {
-		e.group.ProposeAsync(e.encodeBatch([][]byte{encoded}), func(any, error) {})
+	if encoded, err := command.MarshalVT(); err == nil && journal.CheckCommandVersion(encoded, e.getFormatVersion()) == nil {
+		e.group.ProposeAsync(e.encodeBatch([]pendingCommand{{encoded: encoded}}), func(any, error) {})
 	}
 }
 
@@ -147,6 +153,7 @@ func (s *Service) getEndpoint(ctx context.Context, host *multiraft.Host, id mult
 	}
 	if s.endpoints[id] == nil {
 		created := &endpoint{clock: s.Clock, group: group, queries: make(chan pendingQuery, maxQueuedQueries)}
+		created.getFormatVersion = func() uint32 { return max(s.getReplica(id).getFormatVersion(), s.histories.GetCachedClusterVersion()) }
 		created.proposer = newProposer(group.ProposeDeferred, created.encodeBatch, &s.replies, s.metrics)
 		s.endpoints[id] = created
 		s.workers.Go(func() { s.answerQueries(ctx, created) })
@@ -169,7 +176,15 @@ func enqueueCommand(request *rpc.Request, getEndpoint func(group uint32) (*endpo
 	if !target.clock.IsCompared() && len(target.group.Status().Members) > 1 {
 		return rpc.Errorf(rpc.Unavailable, "this node has not yet compared its clock with another voter's")
 	}
-	return target.proposer.submitCommand(input.Namespace, pendingCommand{encoded: input.Command, cost: int(input.Cost), requester: request})
+	formatVersion := max(target.getFormatVersion(), input.ClusterVersion)
+	if formatVersion > journal.FormatVersion {
+		return rpc.Errorf(rpc.Unavailable, "the cluster version is %d, and this node supports up to %d", formatVersion, journal.FormatVersion)
+	}
+	if refusal := journal.CheckCommandVersion(input.Command, formatVersion); refusal != nil {
+		request.Reply(&journalpb.Result{Refusal: refusal}, nil)
+		return nil
+	}
+	return target.proposer.submitCommand(input.Namespace, pendingCommand{encoded: input.Command, cost: int(input.Cost), requester: request, formatVersion: formatVersion})
 }
 
 // advanceAgesPeriodically expires idempotency records in the shards that this node leads, until ctx ends.

@@ -138,8 +138,12 @@ func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalp
 	if err != nil {
 		return nil, err
 	}
+	clusterVersion := t.getCluster().Version
+	if refusal := journal.CheckCommandVersion(encoded, clusterVersion); refusal != nil {
+		return &journalpb.Result{Refusal: refusal}, nil
+	}
 	group, cost := getGroup(shard), uint32(journal.EstimateCost(command))
-	request, err := (&shardpb.ExecuteRequest{Group: group, Namespace: command.Namespace, Cost: cost, Command: encoded}).MarshalVT()
+	request, err := (&shardpb.ExecuteRequest{Group: group, Namespace: command.Namespace, Cost: cost, Command: encoded, ClusterVersion: clusterVersion}).MarshalVT()
 	if err != nil {
 		return nil, err
 	}

@@ -43,8 +43,11 @@ type Cluster struct {
 	HistoryUnixMs        int64            `protobuf:"varint,62,opt,name=history_unix_ms,json=historyUnixMs,proto3" json:"history_unix_ms,omitempty"`
 	AncestorLineages     []uint64         `protobuf:"fixed64,63,rep,packed,name=ancestor_lineages,json=ancestorLineages,proto3" json:"ancestor_lineages,omitempty"` // Added in version 3.
 	RetainedGrants       []*RetainedGrant `protobuf:"bytes,64,rep,name=retained_grants,json=retainedGrants,proto3" json:"retained_grants,omitempty"`                // Added in version 3. Ordered by digest.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// These two are set only once every node supports them, so an entry of version 3 may have them.
+	FinalizedVersion uint32 `protobuf:"varint,65,opt,name=finalized_version,json=finalizedVersion,proto3" json:"finalized_version,omitempty"`
+	TargetVersion    uint32 `protobuf:"varint,66,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -201,6 +204,20 @@ func (x *Cluster) GetRetainedGrants() []*RetainedGrant {
 		return x.RetainedGrants
 	}
 	return nil
+}
+
+func (x *Cluster) GetFinalizedVersion() uint32 {
+	if x != nil {
+		return x.FinalizedVersion
+	}
+	return 0
+}
+
+func (x *Cluster) GetTargetVersion() uint32 {
+	if x != nil {
+		return x.TargetVersion
+	}
+	return 0
 }
 
 // An element of clustermap.Map.RetainedGrants.
@@ -4287,7 +4304,7 @@ var File_internal_cluster_control_controlpb_control_proto protoreflect.FileDescr
 
 const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\x8d\x06\n" +
+	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xe1\x06\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -4309,7 +4326,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\fgroup_epochs\x18= \x03(\x04R\vgroupEpochs\x12&\n" +
 	"\x0fhistory_unix_ms\x18> \x01(\x03R\rhistoryUnixMs\x12+\n" +
 	"\x11ancestor_lineages\x18? \x03(\x06R\x10ancestorLineages\x12G\n" +
-	"\x0fretained_grants\x18@ \x03(\v2\x1e.tessera.control.RetainedGrantR\x0eretainedGrants\"J\n" +
+	"\x0fretained_grants\x18@ \x03(\v2\x1e.tessera.control.RetainedGrantR\x0eretainedGrants\x12+\n" +
+	"\x11finalized_version\x18A \x01(\rR\x10finalizedVersion\x12%\n" +
+	"\x0etarget_version\x18B \x01(\rR\rtargetVersion\"J\n" +
 	"\rRetainedGrant\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
 	"\fretention_id\x18\x02 \x01(\x04R\vretentionId\"\xb4\x01\n" +

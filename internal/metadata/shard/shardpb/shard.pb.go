@@ -24,13 +24,14 @@ const (
 
 // ExecuteRequest is answered with a tessera.journal.v1.Result.
 type ExecuteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Namespace     uint64                 `protobuf:"fixed64,2,opt,name=namespace,proto3" json:"namespace,omitempty"` // Selects the admission queue.
-	Cost          uint32                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`            // See journal.EstimateCost.
-	Command       []byte                 `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`       // An encoded tessera.journal.v1.Command.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Group          uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Namespace      uint64                 `protobuf:"fixed64,2,opt,name=namespace,proto3" json:"namespace,omitempty"`                                // Selects the admission queue.
+	Cost           uint32                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`                                           // See journal.EstimateCost.
+	Command        []byte                 `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`                                      // An encoded tessera.journal.v1.Command.
+	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // That of the sender's map, which may be ahead of the leader's.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExecuteRequest) Reset() {
@@ -89,6 +90,13 @@ func (x *ExecuteRequest) GetCommand() []byte {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *ExecuteRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // QueryRequest is answered with a tessera.journal.v1.Answer.
@@ -519,12 +527,13 @@ var File_internal_metadata_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\"r\n" +
+	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\"\x9b\x01\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\rR\x04cost\x12\x18\n" +
-	"\acommand\x18\x04 \x01(\fR\acommand\"~\n" +
+	"\acommand\x18\x04 \x01(\fR\acommand\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"~\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x05query\x18\x02 \x01(\v2\x19.tessera.journal.v1.QueryR\x05query\x12'\n" +

@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
@@ -19,12 +21,21 @@ const HistoryID = "test-history"
 
 // NewClient returns a client of shardCount new shards, whose commands take their time from now.
 func NewClient(shardCount int, now func() time.Time) *shard.Client {
-	cluster := shard.Cluster{ShardCount: shardCount, HistoryID: HistoryID}
-	return shard.NewClientWithTransport(NewTransport(shardCount, now), func() shard.Cluster { return cluster })
+	return NewTransport(shardCount, now).NewClient()
+}
+
+// NewClient returns a client of t that follows its cluster version.
+func (t *Transport) NewClient() *shard.Client {
+	return shard.NewClientWithTransport(t, func() shard.Cluster {
+		return shard.Cluster{ShardCount: len(t.shards), HistoryID: HistoryID, Version: t.ClusterVersion.Load()}
+	})
 }
 
 // Transport is a shard.Transport that runs the real state machine on the caller's goroutine.
 type Transport struct {
+	// ClusterVersion is that of new entries. Raising it simulates a finalization.
+	ClusterVersion atomic.Uint32
+
 	now    func() time.Time
 	mutex  sync.Mutex
 	shards []memoryShard
@@ -40,7 +51,13 @@ type memoryShard struct {
 
 // NewTransport returns the transport of NewClient.
 func NewTransport(shardCount int, now func() time.Time) *Transport {
+	return NewTransportAtVersion(api.LatestClusterVersion, shardCount, now)
+}
+
+// NewTransportAtVersion is NewTransport for a cluster at clusterVersion.
+func NewTransportAtVersion(clusterVersion uint32, shardCount int, now func() time.Time) *Transport {
 	transport := &Transport{now: now}
+	transport.ClusterVersion.Store(clusterVersion)
 	for index := range shardCount {
 		state := kv.NewMemory()
 		machine, err := journal.NewMachine(state)
@@ -60,10 +77,14 @@ func (t *Transport) Execute(_ context.Context, shardIndex int, command *journalp
 	if err != nil {
 		return nil, err
 	}
+	clusterVersion := t.ClusterVersion.Load()
+	if refusal := journal.CheckCommandVersion(encoded, clusterVersion); refusal != nil {
+		return &journalpb.Result{Refusal: refusal}, nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	target := &t.shards[shardIndex]
-	results, events := target.machine.Apply(target.state, journal.EncodeBatch(t.now().UnixNano(), 0, [][]byte{encoded}))
+	results, events := target.machine.Apply(target.state, journal.EncodeBatch(clusterVersion, t.now().UnixNano(), 0, [][]byte{encoded}))
 	if !events.IsEmpty() {
 		target.events = append(target.events, events)
 		close(target.changed)
