@@ -29,7 +29,7 @@
 //	GET    NS/locks                                           LockList
 //	PUT    NS/locks/{path}                                    Lock
 //	DELETE NS/locks/{path}?force
-//	GET    NS/conflicts                                       ConflictList
+//	GET    NS/conflicts?include                               ConflictList
 //	POST   NS/purge                PurgeRequest               FileResult
 //	GET    /v1/watch?cursor                                   server-sent events, or watch frames
 //

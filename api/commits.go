@@ -22,7 +22,8 @@ const (
 	// new revision. With BaseRevision 0 it undeletes, keeping the FileID. For a
 	// directory it restores only the directory entry; the SDK restores subtrees.
 	OpRestore Op = "restore"
-	// OpResolve clears the target's ConflictOf, as a new revision.
+	// OpResolve clears the target's ConflictOf, as a new revision. With SupersededRevision it ends that
+	// mark instead, which makes no revision; BaseRevision is then 0 if the target is deleted.
 	OpResolve Op = "resolve"
 	// OpCheck changes nothing. The commit conflicts unless the target exists with BaseRevision.
 	OpCheck Op = "check"
@@ -51,6 +52,11 @@ type Operation struct {
 	// ConflictOf marks the target of a put, symlink, mkdir, move, copy or undeletion as a conflict
 	// copy of another entry, which may be deleted. Later revisions keep the mark.
 	ConflictOf FileID `json:"conflict_of,omitzero"`
+	// SupersededRevision adds a supersession mark to a put, symlink, copy or move: the result may not contain the change
+	// of that revision. It is a revision of the target, or of the file or symlink SupersededFileID if the save
+	// replaces another entry. It needs MarksClusterVersion.
+	SupersededRevision Seq    `json:"superseded_revision,omitempty"`
+	SupersededFileID   FileID `json:"superseded_file_id,omitzero"`
 
 	// Destination is relative to DestinationParentID or to the root.
 	DestinationParentID FileID `json:"destination_parent_id,omitzero"`

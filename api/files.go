@@ -89,20 +89,6 @@ type LockList struct {
 	Locks []Lock `json:"locks"`
 }
 
-// Conflict links an unresolved conflict copy to its original. Deleting the
-// copy, or OpResolve on it, ends the conflict.
-type Conflict struct {
-	Copy FileInfo `json:"copy"`
-	// Original has Op ChangeDelete if it is deleted, as when an edit outlived a concurrent delete.
-	Original FileInfo `json:"original"`
-}
-
-// ConflictList is one page of the unresolved conflicts of a namespace.
-type ConflictList struct {
-	Conflicts     []Conflict `json:"conflicts"`
-	NextPageToken string     `json:"next_page_token,omitempty"`
-}
-
 // PurgeRequest asks to erase every revision of one file. It has a FileID, or a Path that only one file has had.
 type PurgeRequest struct {
 	Path        string `json:"path,omitempty"`

@@ -16,6 +16,7 @@ const (
 	ChangeLock      ChangeOp = "lock"
 	ChangeUnlock    ChangeOp = "unlock"
 	ChangeBreakLock ChangeOp = "break_lock"
+	ChangeResolve   ChangeOp = "resolve" // The end of a supersession mark. Like a lock, it is not a revision.
 )
 
 // Change is the effect of a commit on one entry, with the entry's state after it.
@@ -23,6 +24,9 @@ type Change struct {
 	Op ChangeOp `json:"op"`
 	FileState
 	OldPath string `json:"old_path,omitempty"`
+	// SupersededRevision of SupersededFileID identifies the supersession mark that the change adds, or that ChangeResolve ends.
+	SupersededRevision Seq    `json:"superseded_revision,omitempty"`
+	SupersededFileID   FileID `json:"superseded_file_id,omitzero"`
 }
 
 // JournalEntry is one commit.

@@ -622,6 +622,10 @@ paths:
       summary: List unresolved conflicts
       description: "Without `limit`, a page has up to 10,000 conflicts."
       parameters:
+        - name: include
+          in: query
+          description: With `superseded`, the supersession marks follow the conflict copies.
+          schema: {type: string, enum: [superseded]}
         - $ref: "#/components/parameters/page_token"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1652,7 +1656,8 @@ components:
         succeeds if the directory exists. `delete` includes everything beneath a directory. `move` needs an
         unoccupied `destination`. `copy` takes `source` as of `source_revision` (0 is current). `restore` gives
         the target its state at `source_revision`, and undeletes it if `base_revision` is 0. `resolve` clears
-        `conflict_of`. `check` changes nothing, and conflicts unless the target exists with `base_revision`.
+        `conflict_of`, or with `superseded_revision` ends that mark, which makes no revision; `base_revision` is then 0
+        if the target is deleted. `check` changes nothing, and conflicts unless the target exists with `base_revision`.
         For a directory, it also conflicts if anything beneath it has changed since.
       enum: [put, symlink, mkdir, delete, move, copy, restore, resolve, check]
     Kind:
@@ -1660,8 +1665,8 @@ components:
       enum: [file, directory, symlink]
     ChangeOp:
       type: string
-      description: Readers skip values that they do not know. Moving or deleting a directory is one change.
-      enum: [create, update, delete, move, mkdir, purge, lock, unlock, break_lock]
+      description: Readers skip values that they do not know. Moving or deleting a directory is one change. `resolve` is the end of a supersession mark; like a lock, it is not a revision.
+      enum: [create, update, delete, move, mkdir, purge, lock, unlock, break_lock, resolve]
     Role:
       type: string
       enum: [viewer, editor, owner]
@@ -1990,6 +1995,14 @@ components:
             Marks the target of a put, symlink, mkdir or move as a conflict copy of another entry, which may be
             deleted. Later revisions keep the mark.
           allOf: [{$ref: "#/components/schemas/FileID"}]
+        superseded_revision:
+          description: >-
+            Adds a supersession mark to a put, symlink, copy or move: the result may not contain the change of this
+            revision of the target. It needs cluster version 4.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        superseded_file_id:
+          description: The file or symlink that has `superseded_revision`, if it is not the target.
+          allOf: [{$ref: "#/components/schemas/FileID"}]
         destination_parent_id:
           description: "`destination` is relative to `destination_parent_id` or to the root."
           allOf: [{$ref: "#/components/schemas/FileID"}]
@@ -2148,15 +2161,26 @@ components:
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
     Conflict:
       description: >-
-        Links an unresolved conflict copy to its original. Deleting the copy, or `resolve` on it, ends the
-        conflict.
+        Two versions of which a user has not chosen one yet. Each has the user, device and time of its save.
+        Kind `copy` links a conflict copy to its original; deleting the copy, or `resolve` on it, ends the conflict.
+        Kind `superseded` is a supersession mark: a save replaced a revision whose change it may not contain. Only
+        `resolve` with its `superseded_revision`, or a purge of that revision, ends it.
       type: object
-      required: [copy, original]
+      required: [kind, copy, original]
       properties:
-        copy: {$ref: "#/components/schemas/FileInfo"}
-        original:
-          description: "Has `op` `delete` if it is deleted, as when an edit outlived a concurrent delete."
+        kind: {type: string, enum: [copy, superseded]}
+        copy:
+          description: The current state of the entry that received the later save. In a mark it has `op` `delete` or `purge` if that entry no longer exists.
           allOf: [{$ref: "#/components/schemas/FileInfo"}]
+        original:
+          description: "Has `op` `delete` if it is deleted, as when an edit outlived a concurrent delete. In a mark it is the superseded revision."
+          allOf: [{$ref: "#/components/schemas/FileInfo"}]
+        superseded_revision:
+          description: The `revision` of `original` in a mark.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        superseded_seq:
+          description: The last `seq` at which `superseded_revision` was current. The rest of its package or database is read at this `seq`.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
     ConflictList:
       description: One page of the unresolved conflicts of a namespace.
       type: object
@@ -2180,6 +2204,10 @@ components:
       properties:
         op: {$ref: "#/components/schemas/ChangeOp"}
         old_path: {type: string}
+        superseded_revision:
+          description: With `superseded_file_id`, identifies the supersession mark that the change adds, or that `resolve` ends.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        superseded_file_id: {$ref: "#/components/schemas/FileID"}
     JournalEntry:
       description: One commit.
       type: object

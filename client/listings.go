@@ -82,17 +82,3 @@ func (c *Client) FindSeq(ctx context.Context, namespace api.NamespaceID, instant
 	result, err := callJSON[api.SeqResult](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/seq", query), nil)
 	return result.Seq, err
 }
-
-// ListConflicts returns every unresolved conflict of a namespace.
-func (c *Client) ListConflicts(ctx context.Context, namespace api.NamespaceID) ([]api.Conflict, error) {
-	conflicts := []api.Conflict{}
-	for query := (Query{}); ; {
-		page, err := callJSON[api.ConflictList](ctx, c, newNamespaceRequest(http.MethodGet, namespace, "/conflicts", query.encode("seq")), nil)
-		if err != nil {
-			return nil, err
-		}
-		if conflicts, query.PageToken = append(conflicts, page.Conflicts...), page.NextPageToken; query.PageToken == "" {
-			return conflicts, nil
-		}
-	}
-}

@@ -53,7 +53,7 @@ type changedPaths struct {
 
 func (c changedPaths) addChanges(changes []api.Change) {
 	for _, change := range changes {
-		if change.Op == api.ChangeLock || change.Op == api.ChangeUnlock || change.Op == api.ChangeBreakLock {
+		if change.Op == api.ChangeLock || change.Op == api.ChangeUnlock || change.Op == api.ChangeBreakLock || change.Op == api.ChangeResolve {
 			continue
 		}
 		for _, changedPath := range [...]string{api.FoldName(change.Path), api.FoldName(change.OldPath)} {

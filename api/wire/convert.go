@@ -35,6 +35,9 @@ func NewChange(change *api.Change) *Change {
 		Executable: change.IsExecutable,
 		Target:     change.Target,
 		OldPath:    change.OldPath,
+
+		SupersededRevision: uint64(change.SupersededRevision),
+		SupersededFileId:   uint64(change.SupersededFileID),
 	}
 	if !change.ContentID.IsZero() {
 		compact.ContentId = change.ContentID[:]
@@ -46,8 +49,10 @@ func NewChange(change *api.Change) *Change {
 // ToAPI converts c to its public form.
 func (c *Change) ToAPI() (change api.Change, err error) {
 	change = api.Change{
-		Op:      api.ChangeOp(c.Op),
-		OldPath: c.OldPath,
+		Op:                 api.ChangeOp(c.Op),
+		OldPath:            c.OldPath,
+		SupersededRevision: api.Seq(c.SupersededRevision),
+		SupersededFileID:   api.FileID(c.SupersededFileId),
 		FileState: api.FileState{
 			FileID:     api.FileID(c.FileId),
 			ParentID:   api.FileID(c.ParentId),

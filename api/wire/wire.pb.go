@@ -111,13 +111,15 @@ type Change struct {
 	Blocks     []byte                 `protobuf:"bytes,8,opt,name=blocks,proto3" json:"blocks,omitempty"` // A packed block.List.
 	ConflictOf uint64                 `protobuf:"varint,9,opt,name=conflict_of,json=conflictOf,proto3" json:"conflict_of,omitempty"`
 	// Seconds since 0001-01-01T00:00:00Z, so that the default is Go's zero time.
-	MtimeSeconds  int64  `protobuf:"varint,10,opt,name=mtime_seconds,json=mtimeSeconds,proto3" json:"mtime_seconds,omitempty"`
-	MtimeNanos    uint32 `protobuf:"varint,11,opt,name=mtime_nanos,json=mtimeNanos,proto3" json:"mtime_nanos,omitempty"`
-	Executable    bool   `protobuf:"varint,12,opt,name=executable,proto3" json:"executable,omitempty"`
-	Target        string `protobuf:"bytes,13,opt,name=target,proto3" json:"target,omitempty"`
-	OldPath       string `protobuf:"bytes,14,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MtimeSeconds       int64  `protobuf:"varint,10,opt,name=mtime_seconds,json=mtimeSeconds,proto3" json:"mtime_seconds,omitempty"`
+	MtimeNanos         uint32 `protobuf:"varint,11,opt,name=mtime_nanos,json=mtimeNanos,proto3" json:"mtime_nanos,omitempty"`
+	Executable         bool   `protobuf:"varint,12,opt,name=executable,proto3" json:"executable,omitempty"`
+	Target             string `protobuf:"bytes,13,opt,name=target,proto3" json:"target,omitempty"`
+	OldPath            string `protobuf:"bytes,14,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
+	SupersededRevision uint64 `protobuf:"varint,15,opt,name=superseded_revision,json=supersededRevision,proto3" json:"superseded_revision,omitempty"`
+	SupersededFileId   uint64 `protobuf:"varint,16,opt,name=superseded_file_id,json=supersededFileId,proto3" json:"superseded_file_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -248,6 +250,20 @@ func (x *Change) GetOldPath() string {
 	return ""
 }
 
+func (x *Change) GetSupersededRevision() uint64 {
+	if x != nil {
+		return x.SupersededRevision
+	}
+	return 0
+}
+
+func (x *Change) GetSupersededFileId() uint64 {
+	if x != nil {
+		return x.SupersededFileId
+	}
+	return 0
+}
+
 // Listing is the compact form of api.Listing.
 type Listing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -328,7 +344,7 @@ const file_api_wire_wire_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06device\x18\x03 \x01(\tR\x06device\x12$\n" +
 	"\x0etime_unix_nano\x18\x04 \x01(\x10R\ftimeUnixNano\x121\n" +
-	"\achanges\x18\x05 \x03(\v2\x17.tessera.wire.v1.ChangeR\achanges\"\xfb\x02\n" +
+	"\achanges\x18\x05 \x03(\v2\x17.tessera.wire.v1.ChangeR\achanges\"\xda\x03\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -349,7 +365,9 @@ const file_api_wire_wire_proto_rawDesc = "" +
 	"executable\x18\f \x01(\bR\n" +
 	"executable\x12\x16\n" +
 	"\x06target\x18\r \x01(\tR\x06target\x12\x19\n" +
-	"\bold_path\x18\x0e \x01(\tR\aoldPath\"x\n" +
+	"\bold_path\x18\x0e \x01(\tR\aoldPath\x12/\n" +
+	"\x13superseded_revision\x18\x0f \x01(\x04R\x12supersededRevision\x12,\n" +
+	"\x12superseded_file_id\x18\x10 \x01(\x04R\x10supersededFileId\"x\n" +
 	"\aListing\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x1d\n" +
 	"\n" +

@@ -120,6 +120,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupersededFileId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededFileId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.SupersededRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.OldPath) > 0 {
 		i -= len(m.OldPath)
 		copy(dAtA[i:], m.OldPath)
@@ -357,6 +369,12 @@ func (m *Change) SizeVT() (n int) {
 	l = len(m.OldPath)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupersededRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupersededRevision))
+	}
+	if m.SupersededFileId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupersededFileId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -958,6 +976,44 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OldPath = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededRevision", wireType)
+			}
+			m.SupersededRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededFileId", wireType)
+			}
+			m.SupersededFileId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededFileId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1737,6 +1793,44 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OldPath = stringValue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededRevision", wireType)
+			}
+			m.SupersededRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededFileId", wireType)
+			}
+			m.SupersededFileId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededFileId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ func (t *transaction) executeCommit(commit *journalpb.Commit) *refusal {
 	missingBlocks := t.findMissingBlocks(commit.Pins.GetClaimedBlocks())
 	hasBlocks := false
 	for index, step := range commit.Operations {
-		target, reason := t.executeOperation(step)
+		target, reason := t.executeMarkedOperation(step)
 		if reason == nil && target.isDirectory() {
 			t.lastDirectory = resolvedDirectory{}
 		}

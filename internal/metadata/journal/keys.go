@@ -38,6 +38,7 @@ const (
 	prefixPurgedBlock    = 'X' // namespace, block hash                       empty; without the hash: the next page hash of the sweep
 	prefixSpelling       = 'Y' // namespace, directory ID, incarnation, name by cherokee.CompleteFolding  last spelling
 	prefixLostBlock      = 'Z' // block hash                                  packed block reference
+	prefixMark           = 's' // namespace, superseded file ID, revision     Mark
 )
 
 const (

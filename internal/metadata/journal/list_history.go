@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
-	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
 
 func (v *view) listHistory(query *journalpb.Query, answer *journalpb.Answer) *refusal {
@@ -78,36 +77,4 @@ func (v *view) scanDeletions(token pageToken) iter.Seq2[*entry, string] {
 			}
 		}
 	}
-}
-
-// listConflicts adds each conflict copy followed by its original. Each page describes the current state.
-func (v *view) listConflicts(query *journalpb.Query, answer *journalpb.Answer) *refusal {
-	_, token, reason := v.parsePageToken(query)
-	if reason != nil {
-		return reason
-	}
-	prefix := newKey(prefixConflict, v.namespace)
-	_, firstID := cutLastInteger([]byte(token.position))
-	for key := range v.state.Scan(newKey(prefixConflict, v.namespace, firstID), kv.PrefixEnd(prefix)) {
-		_, fileID := cutLastInteger(key)
-		conflictCopy := v.findByID(fileID)
-		if conflictCopy == nil {
-			continue // An ancestor is deleted.
-		}
-		if len(answer.Entries) == 2*getLimit(query, api.MaxListLimit) {
-			answer.NextPageToken = pageToken{seq: v.seq, position: string(appendInteger(nil, fileID))}.String()
-			break
-		}
-		original, op := v.findByID(conflictCopy.ConflictOf), ""
-		if original == nil {
-			original, op = v.findLastEvent(conflictCopy.ConflictOf), string(api.ChangeDelete)
-		}
-		if original == nil { // See isSkippedID. The copy is listed like a conflict with a deletion.
-			original, op = conflictCopy, ""
-		}
-		conflictCopy, original = v.attributeConflict(conflictCopy, original)
-		appendFileInfo(answer, conflictCopy, "")
-		appendFileInfo(answer, original, op)
-	}
-	return nil
 }

@@ -117,6 +117,7 @@ func (t *transaction) eraseRevisionsFrom(fileID, firstRevision uint64) {
 			t.buffer.setValue(progressKey, appendInteger(nil, revision.Revision))
 			return
 		}
+		t.eraseMark(revision)
 		t.replaceContent(revision, &node{})
 		maskRevision(revision)
 		t.buffer.setRecord(newKey(prefixOldNode, t.namespace, fileID, revision.Revision), revision)

@@ -112,6 +112,9 @@ func validateOperation(operation *journalpb.Operation) error {
 	case mtimeSeconds < minMtimeSeconds || mtimeSeconds > maxMtimeSeconds:
 		return api.NewProblem(api.CodeInvalidRequest, "mtime is outside the years 0 to 9999 in UTC")
 	}
+	if err := validateMark(operation); err != nil {
+		return err
+	}
 	switch op {
 	case api.OpPut:
 		return validateContent(operation)

@@ -142,16 +142,6 @@ func (c *Client) ListHistory(ctx context.Context, scope Scope, selector Selector
 	return c.queryListing(ctx, scope, selector.newQuery(journalpb.Query_LIST_HISTORY), pagination)
 }
 
-// ListConflicts returns one page of the unresolved conflicts, ordered by the copy's file ID.
-func (c *Client) ListConflicts(ctx context.Context, scope Scope, pagination Pagination) (api.ConflictList, error) {
-	listing, err := c.queryListing(ctx, scope, &journalpb.Query{Type: journalpb.Query_LIST_CONFLICTS}, pagination)
-	page := api.ConflictList{Conflicts: make([]api.Conflict, len(listing.Files)/2), NextPageToken: listing.NextPageToken}
-	for index := range page.Conflicts {
-		page.Conflicts[index] = api.Conflict{Copy: listing.Files[2*index], Original: listing.Files[2*index+1]}
-	}
-	return page, err
-}
-
 // ListCompact is ListChildren, or with isRecursive a depth-first listing of directory, without decoding the entries.
 func (c *Client) ListCompact(ctx context.Context, scope Scope, directory Selector, isRecursive bool, pagination Pagination) (*wire.Listing, error) {
 	query := directory.newQuery(journalpb.Query_LIST_CHILDREN)

@@ -700,6 +700,8 @@ type Operation struct {
 	SourceRevision      uint64                 `protobuf:"varint,13,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
 	SourceFileId        uint64                 `protobuf:"varint,14,opt,name=source_file_id,json=sourceFileId,proto3" json:"source_file_id,omitempty"`
 	OtherBaseRevisions  []uint64               `protobuf:"varint,15,rep,packed,name=other_base_revisions,json=otherBaseRevisions,proto3" json:"other_base_revisions,omitempty"` // Each is accepted in place of base_revision, which is not 0.
+	SupersededRevision  uint64                 `protobuf:"varint,16,opt,name=superseded_revision,json=supersededRevision,proto3" json:"superseded_revision,omitempty"`          // Added in version 4, as is the next field.
+	SupersededFileId    uint64                 `protobuf:"varint,17,opt,name=superseded_file_id,json=supersededFileId,proto3" json:"superseded_file_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -837,6 +839,20 @@ func (x *Operation) GetOtherBaseRevisions() []uint64 {
 		return x.OtherBaseRevisions
 	}
 	return nil
+}
+
+func (x *Operation) GetSupersededRevision() uint64 {
+	if x != nil {
+		return x.SupersededRevision
+	}
+	return 0
+}
+
+func (x *Operation) GetSupersededFileId() uint64 {
+	if x != nil {
+		return x.SupersededFileId
+	}
+	return 0
 }
 
 type StagePage struct {
@@ -1837,7 +1853,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x12duckdb_content_ids\x18\x03 \x01(\fR\x10duckdbContentIds\x12@\n" +
 	"\x1cclassifies_previous_versions\x18\x04 \x01(\bR\x1aclassifiesPreviousVersions\x123\n" +
 	"\x16sqlite_log_content_ids\x18\x05 \x01(\fR\x13sqliteLogContentIds\x12,\n" +
-	"\x12refuses_stale_logs\x18\x06 \x01(\bR\x10refusesStaleLogs\"\x93\x04\n" +
+	"\x12refuses_stale_logs\x18\x06 \x01(\bR\x10refusesStaleLogs\"\xf2\x04\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\tR\x02op\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12\x1b\n" +
@@ -1858,7 +1874,9 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06source\x18\f \x01(\tR\x06source\x12'\n" +
 	"\x0fsource_revision\x18\r \x01(\x04R\x0esourceRevision\x12$\n" +
 	"\x0esource_file_id\x18\x0e \x01(\x04R\fsourceFileId\x120\n" +
-	"\x14other_base_revisions\x18\x0f \x03(\x04R\x12otherBaseRevisions\"Q\n" +
+	"\x14other_base_revisions\x18\x0f \x03(\x04R\x12otherBaseRevisions\x12/\n" +
+	"\x13superseded_revision\x18\x10 \x01(\x04R\x12supersededRevision\x12,\n" +
+	"\x12superseded_file_id\x18\x11 \x01(\x04R\x10supersededFileId\"Q\n" +
 	"\tStagePage\x12\x16\n" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"%\n" +

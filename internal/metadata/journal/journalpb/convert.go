@@ -45,6 +45,8 @@ func NewOperation(operation *api.Operation) *Operation {
 		SourceFileId:        uint64(operation.SourceFileID),
 		Source:              operation.Source,
 		SourceRevision:      uint64(operation.SourceRevision),
+		SupersededRevision:  uint64(operation.SupersededRevision),
+		SupersededFileId:    uint64(operation.SupersededFileID),
 	}
 	for index := range operation.Blocks {
 		compact.Blocks = operation.Blocks[index].AppendPacked(compact.Blocks)

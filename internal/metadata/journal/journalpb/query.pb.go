@@ -155,6 +155,7 @@ type Query struct {
 	// Lets any replica answer a LIST_NAMESPACES, and the leader a PREVIEW_COMMIT, from its own state without a quorum.
 	AllowsStale   bool   `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
 	Offset        uint64 `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
+	IncludesMarks bool   `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"` // For LIST_CONFLICTS.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +309,13 @@ func (x *Query) GetOffset() uint64 {
 	return 0
 }
 
+func (x *Query) GetIncludesMarks() bool {
+	if x != nil {
+		return x.IncludesMarks
+	}
+	return false
+}
+
 // Answer is the result of a Query.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -335,6 +343,7 @@ type Answer struct {
 	NextLostRange        *LostRange        `protobuf:"bytes,31,opt,name=next_lost_range,json=nextLostRange,proto3" json:"next_lost_range,omitempty"` // Only file_id and offset are set.
 	UndeletionSteps      []*UndeletionStep `protobuf:"bytes,32,rep,name=undeletion_steps,json=undeletionSteps,proto3" json:"undeletion_steps,omitempty"`
 	EarlierDeletionCount uint64            `protobuf:"varint,33,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
+	SupersededSeqs       []uint64          `protobuf:"varint,40,rep,packed,name=superseded_seqs,json=supersededSeqs,proto3" json:"superseded_seqs,omitempty"` // For LIST_CONFLICTS: one for each supersession mark. Marks follow the conflict copies.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -521,6 +530,13 @@ func (x *Answer) GetEarlierDeletionCount() uint64 {
 		return x.EarlierDeletionCount
 	}
 	return 0
+}
+
+func (x *Answer) GetSupersededSeqs() []uint64 {
+	if x != nil {
+		return x.SupersededSeqs
+	}
+	return nil
 }
 
 // UndeletionStep is the compact form of api.UndeletionStep. An omitted entry has no operation.
@@ -888,7 +904,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xda\a\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x81\b\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -909,7 +925,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
-	"\x06offset\x18\x1e \x01(\x04R\x06offset\"\xd5\x03\n" +
+	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12%\n" +
+	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\"\xd5\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -936,7 +953,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x18FILTER_REFERENCED_BLOCKS\x10\x1e\x12\x14\n" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
-	"\x0fPLAN_UNDELETION\x10!\"\xcb\b\n" +
+	"\x0fPLAN_UNDELETION\x10!\"\xf4\b\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -962,7 +979,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"lostRanges\x12E\n" +
 	"\x0fnext_lost_range\x18\x1f \x01(\v2\x1d.tessera.journal.v1.LostRangeR\rnextLostRange\x12M\n" +
 	"\x10undeletion_steps\x18  \x03(\v2\".tessera.journal.v1.UndeletionStepR\x0fundeletionSteps\x124\n" +
-	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\"u\n" +
+	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\x12'\n" +
+	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\"u\n" +
 	"\x0eUndeletionStep\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12;\n" +

@@ -677,6 +677,59 @@ func (x *Link) GetStartSeq() uint64 {
 	return 0
 }
 
+// Mark is an open supersession mark. Its key names the superseded revision, and this record the save that replaced it.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileId        uint64                 `protobuf:"varint,1,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Mark) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
+	}
+	return 0
+}
+
+func (x *Mark) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Lock is the compact form of api.Lock. The path is not stored.
 type Lock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -691,7 +744,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +756,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +769,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lock) GetFileId() uint64 {
@@ -767,7 +820,7 @@ type PagedContent struct {
 
 func (x *PagedContent) Reset() {
 	*x = PagedContent{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +832,7 @@ func (x *PagedContent) String() string {
 func (*PagedContent) ProtoMessage() {}
 
 func (x *PagedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +845,7 @@ func (x *PagedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PagedContent.ProtoReflect.Descriptor instead.
 func (*PagedContent) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PagedContent) GetReferenceCount() uint64 {
@@ -835,7 +888,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +900,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +913,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PageHeader) GetReferenceCount() uint64 {
@@ -895,7 +948,7 @@ type BlockReference struct {
 
 func (x *BlockReference) Reset() {
 	*x = BlockReference{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +960,7 @@ func (x *BlockReference) String() string {
 func (*BlockReference) ProtoMessage() {}
 
 func (x *BlockReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +973,7 @@ func (x *BlockReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReference.ProtoReflect.Descriptor instead.
 func (*BlockReference) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BlockReference) GetReferenceCount() uint64 {
@@ -1010,7 +1063,10 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\tis_purged\x18\x13 \x01(\bR\bisPurged\"<\n" +
 	"\x04Link\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x1b\n" +
-	"\tstart_seq\x18\x02 \x01(\x04R\bstartSeq\"\x85\x01\n" +
+	"\tstart_seq\x18\x02 \x01(\x04R\bstartSeq\";\n" +
+	"\x04Mark\x12\x17\n" +
+	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x85\x01\n" +
 	"\x04Lock\x12\x17\n" +
 	"\afile_id\x18\x01 \x01(\x04R\x06fileId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -1047,7 +1103,7 @@ func file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_journal_journalpb_state_proto_rawDescData
 }
 
-var file_internal_metadata_journal_journalpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_metadata_journal_journalpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_metadata_journal_journalpb_state_proto_goTypes = []any{
 	(*ShardState)(nil),     // 0: tessera.journal.v1.ShardState
 	(*History)(nil),        // 1: tessera.journal.v1.History
@@ -1056,10 +1112,11 @@ var file_internal_metadata_journal_journalpb_state_proto_goTypes = []any{
 	(*Attributes)(nil),     // 4: tessera.journal.v1.Attributes
 	(*Node)(nil),           // 5: tessera.journal.v1.Node
 	(*Link)(nil),           // 6: tessera.journal.v1.Link
-	(*Lock)(nil),           // 7: tessera.journal.v1.Lock
-	(*PagedContent)(nil),   // 8: tessera.journal.v1.PagedContent
-	(*PageHeader)(nil),     // 9: tessera.journal.v1.PageHeader
-	(*BlockReference)(nil), // 10: tessera.journal.v1.BlockReference
+	(*Mark)(nil),           // 7: tessera.journal.v1.Mark
+	(*Lock)(nil),           // 8: tessera.journal.v1.Lock
+	(*PagedContent)(nil),   // 9: tessera.journal.v1.PagedContent
+	(*PageHeader)(nil),     // 10: tessera.journal.v1.PageHeader
+	(*BlockReference)(nil), // 11: tessera.journal.v1.BlockReference
 }
 var file_internal_metadata_journal_journalpb_state_proto_depIdxs = []int32{
 	4, // 0: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
@@ -1081,7 +1138,7 @@ func file_internal_metadata_journal_journalpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_journal_journalpb_state_proto_rawDesc), len(file_internal_metadata_journal_journalpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
