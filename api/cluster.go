@@ -5,17 +5,18 @@ type Cluster struct {
 	// Healthy is true when every partition has three complete copies on reconciled live members and every group has all its voters.
 	Healthy bool `json:"healthy"`
 	// IsStale is true if the control group did not answer, so nodes and partitions are as last known.
-	IsStale    bool              `json:"is_stale"`
-	HistoryID  string            `json:"history_id"`
-	MapVersion uint64            `json:"map_version"`
-	GCEpoch    uint64            `json:"gc_epoch"`
-	Alarms     []Alarm           `json:"alarms"`
-	Partitions PartitionSummary  `json:"partitions"`
-	Repair     RepairProgress    `json:"repair"`
-	Rebalance  RebalanceProgress `json:"rebalance"`
-	Capacity   Capacity          `json:"capacity"`
-	Groups     []Group           `json:"groups"`
-	Nodes      []Node            `json:"nodes"`
+	IsStale    bool                 `json:"is_stale"`
+	HistoryID  string               `json:"history_id"`
+	MapVersion uint64               `json:"map_version"`
+	GCEpoch    uint64               `json:"gc_epoch"`
+	Version    ClusterVersionStatus `json:"version,omitzero"`
+	Alarms     []Alarm              `json:"alarms"`
+	Partitions PartitionSummary     `json:"partitions"`
+	Repair     RepairProgress       `json:"repair"`
+	Rebalance  RebalanceProgress    `json:"rebalance"`
+	Capacity   Capacity             `json:"capacity"`
+	Groups     []Group              `json:"groups"`
+	Nodes      []Node               `json:"nodes"`
 }
 
 // AlarmKind classifies an Alarm.
@@ -125,6 +126,8 @@ type Node struct {
 	State      string `json:"state"`
 	IsDraining bool   `json:"is_draining"`
 	IsFull     bool   `json:"is_full"`
+	// Version is the highest cluster version of the node's release. It is absent until the control leader has a heartbeat of the node.
+	Version uint32 `json:"version,omitempty"`
 	// IsOpening is true while a storage node reads its disk after a start. It is not replaced meanwhile.
 	IsOpening bool `json:"is_opening,omitempty"`
 	// AssignmentCount is the number of partitions held or groups joined. A drain ends at 0.

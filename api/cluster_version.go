@@ -17,3 +17,15 @@ func CheckClusterVersion(currentVersion, requiredVersion uint32, feature string)
 	return NewProblem(CodeUpgradePending, "%s needs cluster version %d, and the cluster is at version %d until an administrator upgrades every node and runs `tessera cluster finalize`",
 		feature, requiredVersion, currentVersion)
 }
+
+// ClusterVersionStatus is part of Cluster, and the reply to POST /v1/cluster/finalize.
+type ClusterVersionStatus struct {
+	// Current is the cluster version.
+	Current uint32 `json:"current"`
+	// Target exceeds Current while a finalization is in progress. No node of a release below it can run.
+	Target uint32 `json:"target"`
+	// Supported is the highest version that a node supports. An upgrade is pending while it exceeds Current.
+	Supported uint32 `json:"supported"`
+	// WaitingFor lists the nodes that prevent the next step of a pending upgrade, because they are down or run an earlier release.
+	WaitingFor []string `json:"waiting_for,omitempty"`
+}

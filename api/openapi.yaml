@@ -1269,6 +1269,23 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/finalize:
+    post:
+      operationId: finalizeUpgrade
+      tags: [Operation]
+      summary: Raise the cluster version after an upgrade
+      description: >-
+        Administrators only. Refused with `invalid_state` unless every node is up and upgraded. Afterwards no node can be rolled back.
+        If a node fails meanwhile, `current` stays below `target` until that node returns or is removed. The request can be repeated.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ClusterVersionStatus"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/cluster/force-recover:
     post:
       operationId: forceRecover
@@ -1761,6 +1778,7 @@ components:
         history_id: {type: string}
         map_version: {type: integer, format: int64}
         gc_epoch: {type: integer, format: int64}
+        version: {$ref: "#/components/schemas/ClusterVersionStatus"}
         alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
         partitions: {$ref: "#/components/schemas/PartitionSummary"}
         repair: {$ref: "#/components/schemas/RepairProgress"}
@@ -1768,6 +1786,22 @@ components:
         capacity: {$ref: "#/components/schemas/Capacity"}
         groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    ClusterVersionStatus:
+      description: The cluster version, and the progress of an upgrade.
+      type: object
+      required: [current, target, supported]
+      properties:
+        current: {type: integer}
+        target:
+          description: Exceeds `current` while a finalization is in progress.
+          type: integer
+        supported:
+          description: The highest version that a node supports. An upgrade is pending while it exceeds `current`.
+          type: integer
+        waiting_for:
+          description: The nodes that prevent the next step of a pending upgrade, because they are down or run an earlier release.
+          type: array
+          items: {type: string}
     Alarm:
       description: A condition that needs an operator's attention.
       type: object
@@ -1872,6 +1906,9 @@ components:
         used_bytes, capacity_bytes, block_count]
       properties:
         id: {type: string}
+        version:
+          description: The highest cluster version of the node's release. Absent until the control leader has a heartbeat of the node.
+          type: integer
         save_latency: {$ref: "#/components/schemas/SaveLatency"}
         role: {type: string}
         domain: {type: string}

@@ -68,6 +68,9 @@ func writeClusterSummary(output io.Writer, cluster api.Cluster) {
 	if cluster.Capacity.CapacityBytes > 0 {
 		writeRow(output, "Capacity:", formatCapacity(cluster.Capacity))
 	}
+	if cluster.Version.Current > 0 {
+		writeRow(output, "Version:", formatClusterVersion(cluster.Version))
+	}
 	writeRow(output, "History ID:", fmt.Sprintf("%s (map version %d, GC epoch %d)", cluster.HistoryID, cluster.MapVersion, cluster.GCEpoch))
 }
 
@@ -123,9 +126,12 @@ func writeGroups(output io.Writer, groups []api.Group) {
 
 func writeNodes(output io.Writer, nodes []api.Node) {
 	writeRow(output)
-	writeRow(output, "NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "ASSIGNMENTS", "BLOCKS", "USED")
+	writeRow(output, "NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "ASSIGNMENTS", "BLOCKS", "USED", "VERSION")
 	for _, node := range nodes {
-		state, blockCount, used := node.State, "-", "-"
+		state, blockCount, used, version := node.State, "-", "-", "-"
+		if node.Version > 0 {
+			version = fmt.Sprint(node.Version)
+		}
 		if node.IsDraining {
 			state += ", draining"
 		}
@@ -139,6 +145,6 @@ func writeNodes(output io.Writer, nodes []api.Node) {
 			blockCount = fmt.Sprint(node.BlockCount)
 			used = fmt.Sprintf("%s of %s (%.0f%%)", humanize.IBytes(node.UsedBytes), humanize.IBytes(node.CapacityBytes), 100*float64(node.UsedBytes)/float64(node.CapacityBytes))
 		}
-		writeRow(output, node.ID, node.Role, node.Domain, node.Address, state, node.AssignmentCount, blockCount, used)
+		writeRow(output, node.ID, node.Role, node.Domain, node.Address, state, node.AssignmentCount, blockCount, used, version)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/backup/backuppb"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
@@ -111,7 +113,7 @@ func raiseJSONVersion(t *testing.T, path string) {
 func raiseDirectoryVersion(t *testing.T, path string) {
 	raiseJSONVersion(t, path)
 	markerPath := findPaths(t, filepath.Dir(path), "identity+3+*")[0]
-	require.NoError(t, os.Rename(markerPath, strings.Replace(markerPath, "identity+3+", "identity+4+", 1)))
+	require.NoError(t, os.Rename(markerPath, strings.Replace(markerPath, "identity+3+", fmt.Sprintf("identity+%d+", api.LatestClusterVersion+1), 1)))
 }
 
 func raiseCredentialsVersion(t *testing.T, path string) {

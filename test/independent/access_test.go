@@ -217,6 +217,7 @@ func (c *cluster) checkAdministratorEndpoints(t *testing.T) {
 		newRequest("PATCH", "/v1/cluster/nodes/storage-0", object{"is_draining": true}),
 		newRequest("DELETE", "/v1/cluster/nodes/storage-0", nil),
 		newRequest("POST", "/v1/cluster/force-recover", object{"accept_data_loss": true}),
+		newRequest("POST", "/v1/cluster/finalize", nil),
 	}
 	for _, path := range []string{"gc/runs", "gc/resume", "fsck"} {
 		requests = append(requests, newRequest("POST", "/v1/"+path, nil))

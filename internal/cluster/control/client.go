@@ -47,9 +47,10 @@ type Client struct {
 	router      *route.Router
 	current     observable.Value[*clustermap.Map]
 
-	// applyMutex serializes applyChanges and guards the callbacks.
-	applyMutex      sync.Mutex
-	changeCallbacks []func(previous, current *clustermap.Map)
+	// applyMutex serializes applyChanges and guards the fields below.
+	applyMutex               sync.Mutex
+	changeCallbacks          []func(previous, current *clustermap.Map)
+	hasDirectoryVersionError bool
 
 	// reportMutex guards the content of the next heartbeat.
 	reportMutex    sync.Mutex
@@ -216,6 +217,7 @@ func (c *Client) applyChanges(changes *controlpb.Changes) error {
 		return rpc.Errorf(rpc.Unavailable, "the reply has history ID %q, and this node has the later %q", changes.HistoryId, current.HistoryID)
 	}
 	defer c.contactTime.Store(&arrivalTime)
+	c.raiseDirectoryVersionLocked(current.TargetVersion)
 	c.Accounts.ApplyDelta(current.HistoryID, changes.AccountDelta)
 	if current == previous {
 		return nil

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -84,7 +85,7 @@ func (c *Client) collectStats() *NodeStats {
 	c.reportMutex.Lock()
 	sources := c.statsSources
 	c.reportMutex.Unlock()
-	stats := &NodeStats{}
+	stats := &NodeStats{SupportedVersion: api.LatestClusterVersion, DirectoryVersion: c.runtime.DirectoryVersion.Get()}
 	if disk := c.runtime.Disk.GetState(); disk.ID != 0 {
 		stats.Disk = &controlpb.DiskState{Id: disk.ID, StartGeneration: disk.OpenedGeneration + 1, Generation: disk.Generation}
 	}

@@ -104,6 +104,8 @@ func (d *draft) applyUpdate(request *controlpb.MapUpdate) error {
 		return d.advanceGCEpoch(request.BaseGcEpoch)
 	case *controlpb.MapUpdate_ExpirePins:
 		d.GCEpoch, d.GCEpochTime, d.PinExpiryCount = d.GCEpoch+1, d.now, d.PinExpiryCount+1
+	case *controlpb.MapUpdate_TargetVersion:
+		return d.startFinalization(update.TargetVersion)
 	case *controlpb.MapUpdate_Settings:
 		return d.updateSettings(update.Settings.GetValues())
 	case *controlpb.MapUpdate_Drain:

@@ -102,10 +102,15 @@ func (r *fakeReplica) StatusChanged() <-chan struct{} {
 
 // runCluster runs test against a cluster with a gateway and storage nodes that are all registered.
 func runCluster(t *testing.T, storageCount, domainCount int, test func(t *testing.T, h *harness)) {
+	runClusterAtVersion(t, formatVersion, storageCount, domainCount, test)
+}
+
+// runClusterAtVersion is runCluster with the given Map.FinalizedVersion.
+func runClusterAtVersion(t *testing.T, finalizedVersion uint32, storageCount, domainCount int, test func(t *testing.T, h *harness)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{t: t, network: simnet.New(), statusChanged: make(chan struct{}), maxCommandBytes: 4 << 20}
 		first := clustermap.Map{Nodes: map[string]*clustermap.Node{}, Groups: []clustermap.Group{{Voters: metadataIDs}}, ExpectedStorageNodes: storageCount, PartitionCount: 64}
-		first.FinalizedVersion, first.TargetVersion = formatVersion, formatVersion
+		first.FinalizedVersion, first.TargetVersion = finalizedVersion, finalizedVersion
 		for _, nodeID := range metadataIDs {
 			runtime := h.newRuntime(node.RoleMetadata, nodeID, nodeID)
 			h.replicas = append(h.replicas, &fakeReplica{harness: h, nodeID: nodeID, service: NewService(runtime), store: kv.NewMemory()})

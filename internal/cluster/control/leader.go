@@ -88,7 +88,7 @@ func (l *leader) run() {
 		case <-l.term.Done():
 			return
 		}
-		if len(batch) > 0 || l.isPlanDue() || l.needsNewHistory(l.service.LocalMap()) || len(l.detector.findChanges(l.service.LocalMap(), l.getPolicy())) > 0 {
+		if len(batch) > 0 || l.isPlanDue() || l.isVersionChangeDue() || l.needsNewHistory(l.service.LocalMap()) || len(l.detector.findChanges(l.service.LocalMap(), l.getPolicy())) > 0 {
 			l.commitEdits(batch)
 		}
 	}
@@ -183,6 +183,7 @@ func (l *leader) commitEdits(batch []*edit) {
 				auditEvents = append(auditEvents, queued.auditEvents...)
 			}
 		}
+		next.advanceVersions()
 		if next.planAssignments(); next.changedRoles[clustermap.RoleStorage] {
 			l.planTime = l.detector.age
 		}
@@ -242,6 +243,9 @@ func (l *leader) submitEdit(ctx context.Context, queue chan<- *edit, apply func(
 
 // recordHeartbeat registers the sender if the map does not describe it, and resets its timeout.
 func (l *leader) recordHeartbeat(ctx context.Context, heartbeat *controlpb.Heartbeat) error {
+	if err := checkNodeVersion(l.service.LocalMap(), heartbeat.Stats); err != nil {
+		return err
+	}
 	sender, isUnusable := heartbeat.Node, heartbeat.Stats.GetIsUnusable()
 	if known := l.service.LocalMap().Nodes[sender.Id]; known != nil && known.State != placement.Removed {
 		if known.Address != sender.Address && l.detector.isRunning(known, l.getPolicy()) {

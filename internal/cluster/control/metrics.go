@@ -31,6 +31,7 @@ var (
 	pendingBlocksGauge = describeGauge("repair_pending_blocks", "Blocks that repair has yet to copy.")
 	remainingGauge     = describeGauge("repair_remaining_seconds", "Estimated time to the end of repair, or 0 if unknown.")
 	mapVersionGauge    = describeGauge("map_version", "Version of the cluster map.")
+	versionGauge       = describeGauge("version", "The cluster version, and the highest one that a node supports.", "kind")
 	gcEpochGauge       = describeGauge("gc_epoch", "Current garbage collection epoch.")
 )
 
@@ -65,6 +66,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge(healthyGauge, healthy)
 	sendGauge(mapVersionGauge, float64(cluster.MapVersion))
+	sendGauge(versionGauge, float64(cluster.Version.Current), "current")
+	sendGauge(versionGauge, float64(cluster.Version.Supported), "supported")
 	sendGauge(gcEpochGauge, float64(cluster.GCEpoch))
 	sendGauge(pendingBlocksGauge, float64(cluster.Repair.PendingBlocks))
 	sendGauge(remainingGauge, cluster.Repair.RemainingSeconds)

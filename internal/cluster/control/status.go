@@ -17,7 +17,7 @@ func (s *Survey) DescribeCluster() api.Cluster {
 	cluster := api.Cluster{
 		IsStale: s.IsStale, HistoryID: s.Map.HistoryID, MapVersion: s.Map.Version, GCEpoch: s.Map.GCEpoch,
 		Partitions: s.countPartitions(), Repair: s.sumRepairProgress(), Nodes: s.describeNodes(), Groups: []api.Group{},
-		Rebalance: s.describeRebalance(), Capacity: s.describeCapacity(),
+		Rebalance: s.describeRebalance(), Capacity: s.describeCapacity(), Version: nodeVersions{s.Map, s.reports}.describeVersion(),
 	}
 	cluster.Healthy = !s.IsStale && s.Map.Losses.IsEmpty() && cluster.Partitions.Total > 0 && cluster.Partitions.Healthy == cluster.Partitions.Total
 	for groupID := range s.CountGroups() {
@@ -60,8 +60,8 @@ func (s *Survey) describeNodes() []api.Node {
 		nodes = append(nodes, api.Node{
 			ID: node.ID, Role: node.Role, Domain: node.Domain, Host: node.Host, Address: node.Address, Weight: cmp.Or(node.Weight, 1),
 			State: node.State.String(), IsDraining: node.IsDraining, IsFull: node.IsFull, IsOpening: stats.GetIsOpening() && !s.reports[node.ID].GetIsDisconnected(),
-			AssignmentCount: assignmentCounts[node.ID],
-			UsedBytes:       stats.GetUsedBytes(), CapacityBytes: stats.GetCapacityBytes(), BlockCount: stats.GetBlockCount(),
+			AssignmentCount: assignmentCounts[node.ID], Version: getSupportedVersion(stats),
+			UsedBytes: stats.GetUsedBytes(), CapacityBytes: stats.GetCapacityBytes(), BlockCount: stats.GetBlockCount(),
 			SaveLatency: api.SaveLatency{SaveCount: stats.GetRecentSaveCount(), P50Milliseconds: stats.GetSaveP50Ms(), P99Milliseconds: stats.GetSaveP99Ms()},
 		})
 	}

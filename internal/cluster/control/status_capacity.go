@@ -15,7 +15,8 @@ import (
 // maxNamedNodes bounds the length of an alarm.
 const maxNamedNodes = 10
 
-func joinNodeIDs(nodeIDs []string) string {
+// JoinNodeIDs returns a list for a message, which abbreviates many nodes.
+func JoinNodeIDs(nodeIDs []string) string {
 	if len(nodeIDs) > maxNamedNodes {
 		return fmt.Sprintf("%s and %d more", strings.Join(nodeIDs[:maxNamedNodes], ", "), len(nodeIDs)-maxNamedNodes)
 	}
@@ -110,7 +111,7 @@ func (s *Survey) addCapacityAlarms(alarms *alarmList) {
 		}
 	}
 	alarms.addIf(len(nearlyFull) > 0, api.AlarmNearlyFull, "more than %.0f%% of the disk is used on %s; add capacity unless a rebalance relieves it",
-		100*placement.NearlyFullFill, joinNodeIDs(nearlyFull))
+		100*placement.NearlyFullFill, JoinNodeIDs(nearlyFull))
 
 	// Placement replaces such a member in the map version that finds it, if any node can take over.
 	unplacedCount, unplacedNodes := 0, map[string]bool{}
@@ -124,7 +125,7 @@ func (s *Survey) addCapacityAlarms(alarms *alarmList) {
 		}
 	}
 	alarms.addIf(unplacedCount > 0, api.AlarmUnplaced, "%d partitions cannot leave %s, because no node outside their other members' domains has space; add a node",
-		unplacedCount, joinNodeIDs(slices.Sorted(maps.Keys(unplacedNodes))))
+		unplacedCount, JoinNodeIDs(slices.Sorted(maps.Keys(unplacedNodes))))
 
 	drainingVoters := map[string]bool{}
 	for _, group := range s.Map.Groups {
@@ -135,5 +136,5 @@ func (s *Survey) addCapacityAlarms(alarms *alarmList) {
 		}
 	}
 	alarms.addIf(len(drainingVoters) > 0, api.AlarmUnplaced, "groups cannot leave %s, because no metadata node outside their other voters' domains is available; start or add one",
-		joinNodeIDs(slices.Sorted(maps.Keys(drainingVoters))))
+		JoinNodeIDs(slices.Sorted(maps.Keys(drainingVoters))))
 }

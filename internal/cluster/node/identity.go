@@ -11,11 +11,13 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 )
 
 const (
-	directoryFormatVersion = 3
+	// directoryFormatVersion is the highest version that this release opens.
+	directoryFormatVersion = api.LatestClusterVersion
 	// IdentityFileName is a small file in every data directory, unless it was damaged.
 	IdentityFileName = "identity.json"
 )

@@ -77,7 +77,7 @@ func TestOneDamagedIdentityRecordIsRestored(t *testing.T) {
 
 func TestForeignDirectoryWithOneDamagedRecordIsRefusedUnchanged(t *testing.T) {
 	for expectedMessage, owner := range map[string]identity{
-		"has format version 4":                {4, "cluster", "metadata-0", RoleMetadata},
+		"has format version 99":               {99, "cluster", "metadata-0", RoleMetadata},
 		"of cluster other, not":               {1, "other", "metadata-0", RoleMetadata},
 		"belongs to metadata node metadata-2": {1, "cluster", "metadata-2", RoleMetadata}, // One bit from testIdentity.
 		"belongs to storage node":             {1, "cluster", "metadata-0", RoleStorage},

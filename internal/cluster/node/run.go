@@ -56,7 +56,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(c
 	if runtime.TicketFileKey, err = cmp.Or(authority, credentials).DeriveKey("ticket-keys"); err != nil {
 		return err
 	}
-	if err := claimDirectory(config.DataDirectory, identity{directoryFormatVersion, runtime.ClusterID, config.NodeID, config.Role}, runtime.Logger); err != nil {
+	if err := runtime.DirectoryVersion.claim(config.DataDirectory, identity{ClusterID: runtime.ClusterID, NodeID: config.NodeID, Role: config.Role}, runtime.Logger); err != nil {
 		return err
 	}
 	if err := identifyDisk(runtime, &config); err != nil {

@@ -49,6 +49,8 @@ type Runtime struct {
 	// and "node.lock" in it are reserved. The names of a role's data must match roleDataPattern.
 	DataDirectory string
 	FS            vfs.FS
+	// DirectoryVersion is the format version of DataDirectory.
+	DirectoryVersion DirectoryVersion
 	// IndexDirectory is empty, or holds the block indexes of one or more storage nodes.
 	IndexDirectory string
 	// Disk holds DataDirectory open. It is nil in a simulation.

@@ -22,6 +22,7 @@ func init() {
 		{pattern: "PATCH /v1/cluster/settings", handle: bindHandler(clusterEndpoints.updateSettings), isUnlimited: true},
 		{pattern: "PATCH /v1/cluster/nodes/{node}", handle: bindHandler(clusterEndpoints.updateNode)},
 		{pattern: "DELETE /v1/cluster/nodes/{node}", parameters: []string{"force"}, handle: bindHandler(clusterEndpoints.removeNode)},
+		{pattern: "POST /v1/cluster/finalize", handle: bindHandler(clusterEndpoints.finalizeUpgrade), isLongRunning: true},
 		{pattern: "POST /v1/cluster/force-recover", handle: bindHandler(clusterEndpoints.forceRecover), isLongRunning: true, isUnlimited: true},
 	} {
 		route.access = accessAdministrator
@@ -109,6 +110,11 @@ func (h clusterEndpoints) removeNode(ctx context.Context, call *call) error {
 		return err
 	}
 	return call.writeNoContent()
+}
+
+func (h clusterEndpoints) finalizeUpgrade(ctx context.Context, call *call) error {
+	event := call.identity.NewEvent("cluster.finalize", "cluster", fmt.Sprintf("version %d", api.LatestClusterVersion))
+	return call.writeResult(h.control.FinalizeUpgrade(ctx, event))
 }
 
 func (h clusterEndpoints) forceRecover(ctx context.Context, call *call) error {

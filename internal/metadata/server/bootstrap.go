@@ -90,6 +90,11 @@ func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNod
 	if err != nil {
 		return nil, err
 	}
+	for _, host := range hosts {
+		if version := max(host.SupportedVersion, api.BaseClusterVersion); version < first.TargetVersion {
+			return nil, fmt.Errorf("node %s supports cluster versions up to %d, expected %d; upgrade it", host.NodeId, version, first.TargetVersion)
+		}
+	}
 	lineage, err := chooseLineage(hosts, fresh, isResumable)
 	if err != nil {
 		return nil, err

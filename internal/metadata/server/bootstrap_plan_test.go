@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/metadata/server/metadatapb"
@@ -28,7 +29,7 @@ func TestInterruptedAttemptIsResumedOnlyWithItsNodes(t *testing.T) {
 		}
 		interrupted, err := spec.buildMap()
 		require.NoError(t, err)
-		host := &controlpb.HostStatus{Lineage: new(uint64(1))}
+		host := &controlpb.HostStatus{Lineage: new(uint64(1)), SupportedVersion: api.LatestClusterVersion}
 		for groupID, created := range interrupted.Groups[:3] {
 			host.Replicas = append(host.Replicas, &controlpb.ReplicaStatus{Group: uint32(groupID), Members: created.Voters})
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/metadata/server/metadatapb"
@@ -30,7 +31,7 @@ func TestConcurrentBootstrapsGiveAllNodesOneLineage(t *testing.T) {
 			name, server := fmt.Sprint("metadata-", index), rpc.NewServer(rpc.ServerOptions{})
 			spec.Nodes = append(spec.Nodes, BootstrapNode{ID: name, Address: name, Domain: name})
 			rpc.HandleUnary(server, control.MethodGetHostStatus, func(context.Context, *controlpb.Empty) (*controlpb.HostStatus, error) {
-				return &controlpb.HostStatus{NodeId: name}, nil
+				return &controlpb.HostStatus{NodeId: name, SupportedVersion: api.LatestClusterVersion}, nil
 			})
 			rpc.HandleUnary(server, methodCreateGroups, func(_ context.Context, request *metadatapb.CreateGroupsRequest) (*controlpb.Empty, error) {
 				time.Sleep(time.Duration(1+(uint64(index)+request.Lineage)%2) * time.Millisecond) // Each attempt is first at every other node.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
@@ -65,7 +66,7 @@ func (s *server) listLeaders() *routepb.LeaderList {
 func (s *server) getHostStatus(context.Context, *controlpb.Empty) (*controlpb.HostStatus, error) {
 	storage := s.host.GetStorageStatus()
 	host := &controlpb.HostStatus{
-		NodeId: s.runtime.NodeID, Address: s.runtime.Address, MapVersion: s.controlService.LocalMap().Version,
+		NodeId: s.runtime.NodeID, Address: s.runtime.Address, MapVersion: s.controlService.LocalMap().Version, SupportedVersion: api.LatestClusterVersion,
 		StorageError: storage.Failure, IsOpening: !storage.IsOpen, Lineage: s.host.GetLineage(), DisplacedDirectories: s.host.ListDisplacedDirectories(),
 	}
 	for _, status := range s.host.ListStatuses() {

@@ -52,7 +52,7 @@ func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nod
 	// Only the nodes and groups of this map are used, so the token is never stored.
 	spec := BootstrapSpec{
 		Nodes: nodes, ShardCount: backedUp.ShardCount(), VoterCount: len(backedUp.Groups[control.GroupID].Voters),
-		AdministratorToken: accounts.NewToken(),
+		AdministratorToken: accounts.NewToken(), ClusterVersion: max(backedUp.TargetVersion, backedUp.GetClusterVersion()),
 	}
 	planned, err := spec.buildMap()
 	if err != nil {

@@ -2579,9 +2579,12 @@ type NodeStats struct {
 	// The node is reading its disk without an error, and serves no block yet.
 	IsOpening bool `protobuf:"varint,43,opt,name=is_opening,json=isOpening,proto3" json:"is_opening,omitempty"`
 	// The disk held segment files when the process started.
-	HadSegments   bool `protobuf:"varint,70,opt,name=had_segments,json=hadSegments,proto3" json:"had_segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HadSegments bool `protobuf:"varint,70,opt,name=had_segments,json=hadSegments,proto3" json:"had_segments,omitempty"`
+	// The highest cluster version of the node's release, and the format version of its data directory. Version 3 reports neither.
+	SupportedVersion uint32 `protobuf:"varint,80,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	DirectoryVersion uint32 `protobuf:"varint,81,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStats) Reset() {
@@ -2745,6 +2748,20 @@ func (x *NodeStats) GetHadSegments() bool {
 		return x.HadSegments
 	}
 	return false
+}
+
+func (x *NodeStats) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *NodeStats) GetDirectoryVersion() uint32 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 // DiskState identifies the content of a storage node's data directory.
@@ -3294,6 +3311,7 @@ type MapUpdate struct {
 	//	*MapUpdate_ExpirePins
 	//	*MapUpdate_GroupEpoch
 	//	*MapUpdate_RetainedGrantDigest
+	//	*MapUpdate_TargetVersion
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
 	// Accompanies advance_gc_epoch, which has no effect at another epoch.
 	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
@@ -3459,6 +3477,15 @@ func (x *MapUpdate) GetRetainedGrantDigest() uint64 {
 	return 0
 }
 
+func (x *MapUpdate) GetTargetVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_TargetVersion); ok {
+			return x.TargetVersion
+		}
+	}
+	return 0
+}
+
 func (x *MapUpdate) GetBaseGcEpoch() uint64 {
 	if x != nil {
 		return x.BaseGcEpoch
@@ -3536,6 +3563,10 @@ type MapUpdate_RetainedGrantDigest struct {
 	RetainedGrantDigest uint64 `protobuf:"fixed64,62,opt,name=retained_grant_digest,json=retainedGrantDigest,proto3,oneof"`
 }
 
+type MapUpdate_TargetVersion struct {
+	TargetVersion uint32 `protobuf:"varint,80,opt,name=target_version,json=targetVersion,proto3,oneof"` // Starts a finalization.
+}
+
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
 
 func (*MapUpdate_Drain) isMapUpdate_Update() {}
@@ -3561,6 +3592,8 @@ func (*MapUpdate_ExpirePins) isMapUpdate_Update() {}
 func (*MapUpdate_GroupEpoch) isMapUpdate_Update() {}
 
 func (*MapUpdate_RetainedGrantDigest) isMapUpdate_Update() {}
+
+func (*MapUpdate_TargetVersion) isMapUpdate_Update() {}
 
 type PartitionList struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -4082,8 +4115,10 @@ type HostStatus struct {
 	Lineage *uint64 `protobuf:"fixed64,61,opt,name=lineage,proto3,oneof" json:"lineage,omitempty"`
 	// The directories that keep replicas of discarded histories.
 	DisplacedDirectories []string `protobuf:"bytes,62,rep,name=displaced_directories,json=displacedDirectories,proto3" json:"displaced_directories,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// See NodeStats.
+	SupportedVersion uint32 `protobuf:"varint,80,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HostStatus) Reset() {
@@ -4177,6 +4212,13 @@ func (x *HostStatus) GetDisplacedDirectories() []string {
 		return x.DisplacedDirectories
 	}
 	return nil
+}
+
+func (x *HostStatus) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 type ForceRecoverRequest struct {
@@ -4563,7 +4605,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\x120\n" +
 	"\x14compressed_map_delta\x18\x04 \x01(\fR\x12compressedMapDelta\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\tR\x06nodeId\"\xbf\x06\n" +
+	" \x01(\tR\x06nodeId\"\x99\a\n" +
 	"\tNodeStats\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12%\n" +
@@ -4589,7 +4631,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x18complete_partition_count\x18* \x01(\x04R\x16completePartitionCount\x12\x1d\n" +
 	"\n" +
 	"is_opening\x18+ \x01(\bR\tisOpening\x12!\n" +
-	"\fhad_segments\x18F \x01(\bR\vhadSegments\x1a<\n" +
+	"\fhad_segments\x18F \x01(\bR\vhadSegments\x12+\n" +
+	"\x11supported_version\x18P \x01(\rR\x10supportedVersion\x12+\n" +
+	"\x11directory_version\x18Q \x01(\rR\x10directoryVersion\x1a<\n" +
 	"\x0eSlowNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
@@ -4632,7 +4676,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xac\a\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xd5\a\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -4649,7 +4693,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"expirePins\x12>\n" +
 	"\vgroup_epoch\x18< \x01(\v2\x1b.tessera.control.GroupEpochH\x00R\n" +
 	"groupEpoch\x124\n" +
-	"\x15retained_grant_digest\x18> \x01(\x06H\x00R\x13retainedGrantDigest\x12\"\n" +
+	"\x15retained_grant_digest\x18> \x01(\x06H\x00R\x13retainedGrantDigest\x12'\n" +
+	"\x0etarget_version\x18P \x01(\rH\x00R\rtargetVersion\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
@@ -4697,7 +4742,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x1b\n" +
 	"\tis_voting\x18\t \x01(\bR\bisVoting\x12)\n" +
 	"\x10destroyable_node\x18\x14 \x01(\tR\x0fdestroyableNode\x12%\n" +
-	"\x0erecovery_epoch\x18< \x01(\x04R\rrecoveryEpoch\"\xe7\x02\n" +
+	"\x0erecovery_epoch\x18< \x01(\x04R\rrecoveryEpoch\"\x94\x03\n" +
 	"\n" +
 	"HostStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -4710,7 +4755,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"is_opening\x18? \x01(\bR\tisOpening\x12\x1d\n" +
 	"\alineage\x18= \x01(\x06H\x00R\alineage\x88\x01\x01\x123\n" +
-	"\x15displaced_directories\x18> \x03(\tR\x14displacedDirectoriesB\n" +
+	"\x15displaced_directories\x18> \x03(\tR\x14displacedDirectories\x12+\n" +
+	"\x11supported_version\x18P \x01(\rR\x10supportedVersionB\n" +
 	"\n" +
 	"\b_lineage\"\xb8\x02\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
@@ -4887,6 +4933,7 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_ExpirePins)(nil),
 		(*MapUpdate_GroupEpoch)(nil),
 		(*MapUpdate_RetainedGrantDigest)(nil),
+		(*MapUpdate_TargetVersion)(nil),
 	}
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}

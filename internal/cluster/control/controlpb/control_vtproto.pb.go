@@ -2402,6 +2402,20 @@ func (m *NodeStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HadSegments {
 		i--
 		if m.HadSegments {
@@ -3365,6 +3379,20 @@ func (m *MapUpdate_RetainedGrantDigest) MarshalToSizedBufferVT(dAtA []byte) (int
 	dAtA[i] = 0xf1
 	return len(dAtA) - i, nil
 }
+func (m *MapUpdate_TargetVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MapUpdate_TargetVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetVersion))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *PartitionList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3897,6 +3925,13 @@ func (m *HostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsOpening {
 		i--
@@ -5166,6 +5201,12 @@ func (m *NodeStats) SizeVT() (n int) {
 	if m.HadSegments {
 		n += 3
 	}
+	if m.SupportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
+	if m.DirectoryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5528,6 +5569,15 @@ func (m *MapUpdate_RetainedGrantDigest) SizeVT() (n int) {
 	n += 10
 	return n
 }
+func (m *MapUpdate_TargetVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.TargetVersion))
+	return n
+}
 func (m *PartitionList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5762,6 +5812,9 @@ func (m *HostStatus) SizeVT() (n int) {
 	}
 	if m.IsOpening {
 		n += 3
+	}
+	if m.SupportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12712,6 +12765,44 @@ func (m *NodeStats) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HadSegments = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14466,6 +14557,26 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Update = &MapUpdate_RetainedGrantDigest{RetainedGrantDigest: v}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Update = &MapUpdate_TargetVersion{TargetVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16039,6 +16150,25 @@ func (m *HostStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOpening = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23568,6 +23698,44 @@ func (m *NodeStats) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HadSegments = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryVersion", wireType)
+			}
+			m.DirectoryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25350,6 +25518,26 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Update = &MapUpdate_RetainedGrantDigest{RetainedGrantDigest: v}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Update = &MapUpdate_TargetVersion{TargetVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26987,6 +27175,25 @@ func (m *HostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOpening = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
