@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 )
@@ -14,7 +15,7 @@ func ReportUnusable(ctx context.Context, runtime *node.Runtime, reason string) {
 	client := NewClient(runtime)
 	for ctx.Err() == nil {
 		nextTime := time.Now().Add(heartbeatHoldTime)
-		_ = client.sendHeartbeat(ctx, &NodeStats{IsUnusable: true, Alarms: []string{reason}}) // The node's log has the reason too.
+		_ = client.sendHeartbeat(ctx, &NodeStats{IsUnusable: true, SupportedVersion: api.LatestClusterVersion, Alarms: []string{reason}}) // The node's log has the reason too.
 		wait.SleepUntil(ctx, nextTime)
 	}
 }
