@@ -93,6 +93,7 @@ func printSyncStatus(report status.Report) error {
 		writeStatusItems(output, "blocked", report.Blocked, report.BlockedCount)
 		writeStatusItems(output, "pending", report.Pending, report.PendingCount)
 		writeStatusItems(output, "locked", report.Locked, report.LockedCount)
+		writeStatusItems(output, "local", report.LocalOnly, report.LocalOnlyCount)
 		for _, notice := range report.Notices {
 			writeRow(output, "notice", notice.Time, notice.Path+": "+notice.Message)
 		}

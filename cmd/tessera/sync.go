@@ -41,7 +41,7 @@ func init() {
 	set.BoolVar(&config.IsOnce, "once", false, "exit when done: 0 if synced, 3 after making a conflict copy, otherwise 1")
 	flags.registerFlags(command)
 	flags.addFlags(set)
-	set.BoolVar(&config.IsConfirmed, "confirm", false, "commit the mass changes and reverts that were made while sync was stopped")
+	set.BoolVar(&config.IsConfirmed, "confirm", false, "commit the mass changes and reverts that were made while sync was stopped, and accept another volume")
 	set.IntVar(&config.MaxDeletionCount, "max-deletes", config.MaxDeletionCount, "ask before deleting more than this `number` of files on the server")
 	set.DurationVar(&config.SettleDelay, "settle-delay", config.SettleDelay, "how long a file must be unchanged before it is uploaded")
 	set.DurationVar(&config.RemovalDelay, "delete-delay", config.RemovalDelay, "how long a deletion or rename waits in case it is part of a save; 0 with --once")
@@ -91,25 +91,43 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	return printFinalReports(reports)
 }
 
-// addDirectory needs the server only for a directory that is not yet bound to namespace, so sync can start offline.
 func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) error {
 	givenPath, err := filepath.Abs(path)
 	if err != nil {
 		return err
 	}
-	if path, err = syncer.ResolvePath(givenPath); err != nil {
-		return err
+	var directory syncer.Directory
+	switch missing := syncer.FindMissingVolume(givenPath); {
+	// With --once, another volume at the same mount point is usually the next camera card.
+	case missing == nil || f.config.IsConfirmed || f.config.IsOnce && missing.IsReplaced:
+		directory, err = f.openDirectory(ctx, namespace, givenPath)
+	case f.config.IsOnce:
+		err = missing
+	default:
+		directory = syncer.Directory{Path: missing.Path, GivenPath: givenPath, Binding: syncer.Binding{Namespace: missing.Namespace}}
+		directory.Reopen = func(ctx context.Context) (syncer.Directory, error) { return f.openDirectory(ctx, namespace, givenPath) }
+		err = f.checkOverlap(directory.Path, directory.Namespace, "")
+	}
+	f.config.Directories = append(f.config.Directories, directory)
+	return err
+}
+
+// openDirectory needs the server only for a directory that is not yet bound to namespace, so sync can start offline.
+func (f *syncFlags) openDirectory(ctx context.Context, namespace, givenPath string) (directory syncer.Directory, err error) {
+	path, err := syncer.ResolvePath(givenPath)
+	if err != nil {
+		return directory, err
 	}
 	binding, err := syncer.ReadBinding(path)
 	isBound := err == nil
 	if err != nil && !errors.Is(err, syncer.ErrNotSynced) {
-		return err
+		return directory, err
 	}
 	var remotePath string
 	if !isBound {
 		var resolved api.Namespace
 		if resolved, remotePath, err = splitRemote(ctx, f.config.Client, namespace); err != nil {
-			return err
+			return directory, err
 		}
 		namespace = resolved.ID.String()
 	} else if suffix, hasName := strings.CutPrefix(namespace, binding.NamespaceName+":"); hasName {
@@ -119,31 +137,37 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 	}
 	if !isBound {
 		if otherRoot := syncer.FindOverlappingRoot(path); otherRoot != "" {
-			return newUsageError("%s overlaps the synced directory %s, and synced directories cannot be nested; if that one is no longer synced, delete its .tessera", path, otherRoot)
+			return directory, newUsageError("%s overlaps the synced directory %s, and synced directories cannot be nested; if that one is no longer synced, delete its .tessera", path, otherRoot)
 		}
 	}
 	if !isBound || namespace != binding.NamespaceName && namespace != binding.Namespace.String() {
 		resolved, err := f.config.Client.ResolveNamespace(ctx, namespace)
 		if err != nil {
-			return err
+			return directory, err
 		}
 		if isBound && resolved.ID != binding.Namespace {
-			return fmt.Errorf("%s is synced with namespace %s (%s), not %s", path, binding.NamespaceName, binding.Namespace, resolved.ID)
+			return directory, fmt.Errorf("%s is synced with namespace %s (%s), not %s", path, binding.NamespaceName, binding.Namespace, resolved.ID)
 		}
 		binding.Namespace, binding.NamespaceName = resolved.ID, resolved.Name
 	}
+	if err := f.checkOverlap(path, binding.Namespace, givenPath); err != nil {
+		return directory, err
+	}
+	if err := bindSubdirectory(ctx, f.config.Client, &binding, isBound, remotePath); err != nil {
+		return directory, err
+	}
+	binding.Selection, err = f.updateSelection(ctx, f.config.Client, path, binding)
+	return syncer.Directory{Path: path, GivenPath: givenPath, Binding: binding}, err
+}
+
+// checkOverlap skips the directory that is given as givenPath while it waits for its volume.
+func (f *syncFlags) checkOverlap(path string, namespace api.NamespaceID, givenPath string) error {
 	for _, other := range f.config.Directories {
-		if other.Namespace == binding.Namespace || containsPath(other.Path, path) || containsPath(path, other.Path) {
+		isSame := other.Reopen != nil && other.GivenPath == givenPath
+		if !isSame && (other.Namespace == namespace || containsPath(other.Path, path) || containsPath(path, other.Path)) {
 			return newUsageError("%s and %s overlap or have the same namespace", other.Path, path)
 		}
 	}
-	if err := bindSubdirectory(ctx, f.config.Client, &binding, isBound, remotePath); err != nil {
-		return err
-	}
-	if binding.Selection, err = f.updateSelection(ctx, f.config.Client, path, binding); err != nil {
-		return err
-	}
-	f.config.Directories = append(f.config.Directories, syncer.Directory{Path: path, GivenPath: givenPath, Binding: binding})
 	return nil
 }
 

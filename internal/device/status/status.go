@@ -60,6 +60,7 @@ type Report struct {
 	HeldRewriteCount  int `json:"held_rewrite_count"`
 	LockedCount       int `json:"locked_count"`
 	ConflictCount     int `json:"conflict_count"`
+	LocalOnlyCount    int `json:"local_only_count"`
 
 	// Totals since the client started. The byte counts cover block data only.
 	UploadedBytes     int64 `json:"uploaded_bytes"`
@@ -69,7 +70,8 @@ type Report struct {
 	Pending       []Item   `json:"pending,omitempty"`
 	Blocked       []Item   `json:"blocked,omitempty"`
 	Conflicts     []Item   `json:"conflicts,omitempty"`
-	Locked        []Item   `json:"locked,omitempty"` // By other users.
+	Locked        []Item   `json:"locked,omitempty"`     // By other users.
+	LocalOnly     []Item   `json:"local_only,omitempty"` // Changed since they were excluded.
 	Notices       []Notice `json:"notices,omitempty"`
 	ExcludedPaths []string `json:"excluded_paths,omitempty"`
 	// OnlyPaths, if there are any, are all that is synced.

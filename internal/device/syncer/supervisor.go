@@ -87,6 +87,9 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.directory.recordVolume(); err != nil {
+		s.logger.Warn("a later start cannot tell whether the volume of this directory is mounted", "error", err)
+	}
 	var server sync.WaitGroup
 	defer server.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -34,6 +34,9 @@ type Directory struct {
 	// GivenPath, if set, is the absolute path by which the user named the directory, with its symlinks.
 	GivenPath string
 	Binding
+	// Reopen is set, and Binding has only a namespace, if the directory's volume is missing; see FindMissingVolume.
+	// It returns the directory once that has returned.
+	Reopen func(ctx context.Context) (Directory, error)
 	// stateParent contains the state directory. It is Path, except in an import.
 	stateParent string
 }
@@ -66,8 +69,12 @@ func Run(ctx context.Context, config Config) ([]status.Report, error) {
 	reports := make([]status.Report, len(config.Directories))
 	for index, directory := range config.Directories {
 		group.Go(func() error {
+			directory, err := awaitVolume(ctx, config.Logger, directory)
+			if err != nil || directory.Reopen != nil {
+				return err
+			}
 			current := newSupervisor(shared, directory)
-			err := current.runSessions(ctx)
+			err = current.runSessions(ctx)
 			for err == nil && current.relocation != nil {
 				current = newSupervisor(shared, *current.relocation)
 				current.hasStarted = true

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -61,6 +62,8 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 		e.saves.releaseFormerPaths(document)
 		e.hasUnsyncedRead = true
 	}
+	maps.Copy(e.scanner.Deselections, e.state.Deselections)
+	e.state.Deselections = e.scanner.Deselections
 	e.scanner.GetPresenceTime = func() int64 { return e.state.PresenceTime }
 	e.scanner.OnDirectory, e.scanner.OnProgress = e.local.watchDirectory, e.local.saveScanProgress
 }

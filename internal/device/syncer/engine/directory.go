@@ -110,6 +110,7 @@ func (d *syncedDirectory) transferLocal(source, target *tree.Node) {
 	if _, isUnsynced := d.unsyncedDirectories[source]; isUnsynced {
 		d.unsyncedDirectories[target] = struct{}{}
 	}
+	d.scanner.TransferFindings(source, target)
 	d.trees.TransferLocal(source, target, source.Local.Location)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -37,6 +38,10 @@ type reporter struct {
 	copies      *copyRegistry
 	uploads     *uploader
 	local       *localObserver
+
+	// deselectedEdits is the last result of the scanner, and nextVerificationCount the one that outdates it.
+	deselectedEdits       []scanner.DeselectedEdit
+	nextVerificationCount int
 }
 
 func (r *reporter) buildOfflineReport() (status.Report, error) {
@@ -63,14 +68,13 @@ func (r *reporter) buildReport() status.Report {
 		}
 	}
 	for path, problem := range r.scanner.ListProblems() {
-		if report.BlockedCount++; len(report.Blocked) < status.MaxItemCount {
-			report.Blocked = append(report.Blocked, status.Item{Path: path, Reason: problem.Error()})
-		}
+		addPathItem(&report.Blocked, &report.BlockedCount, path, problem.Error())
 	}
 	for _, node := range listSortedNodes(r.copies.linkedNodes) {
 		addItem(&report.Conflicts, &report.ConflictCount, node, r.copies.describeConflict(node))
 	}
 	r.permissions.reportServerLocks(&report)
+	r.reportDeselectedEdits(&report)
 	for _, items := range [][]status.Item{report.Locked, report.Pending, report.Blocked, report.Conflicts} {
 		slices.SortFunc(items, func(left, right status.Item) int { return cmp.Compare(left.Path, right.Path) })
 	}
@@ -81,9 +85,31 @@ func (r *reporter) buildReport() status.Report {
 	return report
 }
 
+// reportDeselectedEdits walks the deselected entries only when the result decides the state: they may be far more than the synced ones.
+func (r *reporter) reportDeselectedEdits(report *status.Report) {
+	isBlocking := func(edit scanner.DeselectedEdit) bool { return !edit.IsExcluded }
+	isOutdated := r.local.verificationCount >= r.nextVerificationCount || slices.ContainsFunc(r.deselectedEdits, isBlocking)
+	if state, _ := r.summarizeReport(*report); isOutdated && (state == status.Synced || state == status.Blocked) {
+		r.deselectedEdits, r.nextVerificationCount = r.scanner.ListDeselectedEdits(), r.local.verificationCount+1
+	}
+	for _, edit := range r.deselectedEdits {
+		if isBlocking(edit) {
+			addPathItem(&report.Blocked, &report.BlockedCount, edit.Path, "changed here after --only stopped selecting it; select it again to upload it, or --exclude it")
+		} else {
+			addPathItem(&report.LocalOnly, &report.LocalOnlyCount, edit.Path, "changed here, and is not uploaded because it is excluded")
+		}
+	}
+}
+
 func addItem(items *[]status.Item, count *int, node *tree.Node, reason string) {
 	if *count++; len(*items) < status.MaxItemCount {
 		*items = append(*items, status.Item{Path: getDisplayPath(node), Reason: reason})
+	}
+}
+
+func addPathItem(items *[]status.Item, count *int, path, reason string) {
+	if *count++; len(*items) < status.MaxItemCount {
+		*items = append(*items, status.Item{Path: path, Reason: reason})
 	}
 }
 

@@ -19,10 +19,12 @@ type localObserver struct {
 	rules     *ruleLoader
 
 	// pauseError is the reason why the local tree cannot be trusted. Nothing is planned while it is set.
-	pauseError       error
-	hasScanned       bool
-	fullScanTime     time.Time
-	fullScanDuration time.Duration
+	pauseError error
+	hasScanned bool
+	// verificationCount is the number of calls of verifyLocalTree.
+	verificationCount int
+	fullScanTime      time.Time
+	fullScanDuration  time.Duration
 }
 
 // rescanIdleFactor bounds the share of time spent on periodic full scans.
@@ -143,6 +145,7 @@ func (o *localObserver) updateLocalTree() error {
 }
 
 func (o *localObserver) verifyLocalTree() error {
+	o.verificationCount++
 	o.usage.contentCheckTime = time.Time{}
 	o.RequestScan(".", true)
 	return o.updateLocalTree()

@@ -45,6 +45,8 @@ type Scanner struct {
 	GetPresenceTime func() int64
 	// LinkedFiles holds the files that had other hard links when they were last scanned. The caller removes those that are gone.
 	LinkedFiles map[*tree.Node]struct{}
+	// Deselections is updated in place. The caller stores it with the tree.
+	Deselections Deselections
 
 	filesystem localfs.Filesystem
 	trees      *tree.Tree
@@ -88,6 +90,7 @@ func New(filesystem localfs.Filesystem, trees *tree.Tree) *Scanner {
 	scanner := &Scanner{filesystem: filesystem, trees: trees, vanished: map[uint64]*tree.Node{}, problems: map[*tree.Node]map[string]error{}}
 	scanner.OnProgress, scanner.LinkedFiles = func(Result) {}, map[*tree.Node]struct{}{}
 	scanner.GetPresenceTime, scanner.linkCounts = func() int64 { return 0 }, map[uint64]uint32{}
+	scanner.Deselections = Deselections{}
 	scanner.excludedDescendants, scanner.verifiedMounts = map[uint64][]string{}, map[*tree.Node]mount{}
 	for node := range trees.All() {
 		if node.IsDeletedLocally() {
@@ -166,6 +169,21 @@ func (s *Scanner) listOmittedEntries() iter.Seq2[string, error] {
 				}
 			}
 		}
+	}
+}
+
+// TransferFindings gives target what scans have found out about the local entry of source; see tree.Tree.TransferLocal.
+func (s *Scanner) TransferFindings(source, target *tree.Node) {
+	moveElement(s.problems, source, target)
+	moveElement(s.verifiedMounts, source, target)
+	moveElement(s.LinkedFiles, source, target)
+}
+
+func moveElement[Value any](elements map[*tree.Node]Value, source, target *tree.Node) {
+	value, isPresent := elements[source]
+	delete(elements, source)
+	if delete(elements, target); isPresent {
+		elements[target] = value
 	}
 }
 
@@ -367,6 +385,9 @@ func (s *Scanner) detachNode(node *tree.Node) (isDetached bool) {
 }
 
 func (s *Scanner) detachSubtree(node *tree.Node, isIgnored bool) {
+	if isIgnored {
+		s.recordDeselection(node)
+	}
 	for _, descendant := range slices.Backward(s.trees.ListSubtree(tree.Local, node)) {
 		s.OnProgress(s.result)
 		delete(s.problems, descendant)
