@@ -66,7 +66,7 @@ func putFile(ctx context.Context, localPath string, target remote, baseRevision 
 	}
 	switch {
 	case info.IsDir():
-		return result, fmt.Errorf("%s is a directory; upload it with \"tessera sync --once\"", localPath)
+		return result, fmt.Errorf("%s is a directory; upload it with \"tessera import\"", localPath)
 	case isNamedFile && info.Size() > 0: // Files of /proc and of some FUSE volumes have content but report 0.
 		save.Source, save.Size = unchangedFile{file, info}, info.Size()
 	default:

@@ -39,8 +39,8 @@ type device struct {
 	rootID   api.FileID
 	siblings *engine.Siblings
 	// intercept, if set, is called before each disk operation and request of the client.
-	intercept               func(operation, path string) error
-	isOffline, isUploadOnly bool
+	intercept func(operation, path string) error
+	isOffline bool
 	// maxPackageOperationCount is that of engine.Config.
 	maxPackageOperationCount int
 	// unreadableData is a block that fails every download request that includes it.
@@ -99,7 +99,6 @@ func (d *device) startClient() {
 		Options: d.options, Namespace: d.world.namespace, RootID: d.rootID, Database: d.database, Logger: logger, Now: d.world.getTime,
 		Server:                   interceptedServer{d.server, d},
 		Accesses:                 d.accesses,
-		IsUploadOnly:             d.isUploadOnly,
 		Siblings:                 d.siblings,
 		Filesystem:               memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
 		MaxPackageOperationCount: d.maxPackageOperationCount,

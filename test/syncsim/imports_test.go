@@ -10,7 +10,7 @@ import (
 func TestRepeatedImportKeepsCollidingNames(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 1)
 	card := w.devices[0]
-	card.options.KeepsLocalNames, card.options.RemovalDelay, card.isUploadOnly = true, 0, true
+	card.options.KeepsLocalNames, card.options.RemovalDelay = true, 0
 	card.writeFiles(snapshot{"Audio/take": "r1", "audio/take": "r2"})
 	expected := card.takeSnapshot(".")
 	card.startClient()

@@ -9,7 +9,7 @@ import (
 
 func TestStateIsDiscardedOnlyWithoutItsBinding(t *testing.T) {
 	root := t.TempDir()
-	directory := Directory{Path: root, Binding: Binding{Namespace: 1}, stateParent: root}
+	directory := Directory{Path: root, Binding: Binding{Namespace: 1}}
 	statePath := directory.getStatePath(databaseName)
 	claimDirectory := func() {
 		require.NoError(t, os.MkdirAll(statePath, 0o700))

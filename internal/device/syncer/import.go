@@ -1,33 +1,59 @@
 package syncer
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"syscall"
+	"path/filepath"
 
-	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/importer"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
-// createStateDirectory makes a read-only directory an import, whose state is temporary: the next
-// volume at that path may be another one, and its files must not be taken for changes to these.
-func (s *supervisor) createStateDirectory() (cleanUp func(), err error) {
-	s.directory.stateParent = s.directory.Path
-	err = atomicfile.CreateDirectory(s.directory.getStatePath(""), 0o700)
-	if !errors.Is(err, syscall.EROFS) && !errors.Is(err, fs.ErrPermission) {
-		return func() {}, err
+// GetLedgerDirectory returns the importer.Config.LedgerDirectory of this user, or "" if the user has no cache directory.
+func GetLedgerDirectory() string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
 	}
-	if !s.config.IsOnce {
-		return nil, fmt.Errorf("%w; --once imports a read-only directory", err)
-	}
-	s.logger.Info("the directory is read-only, so it is imported and nothing is downloaded")
-	if s.directory.stateParent, err = os.MkdirTemp("", "tessera-import-"); err != nil {
-		return nil, err
-	}
-	return func() { _ = os.RemoveAll(s.directory.stateParent) }, os.Mkdir(s.directory.getStatePath(""), 0o700)
+	return filepath.Join(cache, "tessera", "imports")
 }
 
-func (d Directory) getStatePath(name string) string { return getStatePath(d.stateParent, name) }
-
-func (d Directory) isImport() bool { return d.stateParent != d.Path }
+// importDirectory serves --once in a directory that cannot hold a state, for the reason stateError.
+func (s *supervisor) importDirectory(ctx context.Context, stateError error) error {
+	if !s.config.IsOnce {
+		return fmt.Errorf("%w; \"tessera import\" uploads a read-only directory", stateError)
+	}
+	s.logger.Info("the directory is read-only, so it is imported and nothing is downloaded")
+	remotePath, err := s.directory.FindRemoteRoot(ctx, s.config.Client)
+	if err != nil {
+		return err
+	}
+	source, err := localfs.OpenRootForReading(s.directory.Path)
+	if err != nil {
+		return err
+	}
+	result, err := importer.Run(ctx, importer.Config{
+		Client: s.config.Client, Namespace: s.directory.Namespace, RemotePath: remotePath, Source: source,
+		ExcludedPaths: s.directory.ExcludedPaths, OnlyPaths: s.directory.OnlyPaths, LedgerDirectory: GetLedgerDirectory(),
+	})
+	var namespace api.Namespace
+	if err = errors.Join(err, source.Close()); err == nil {
+		namespace, err = s.config.Client.GetNamespace(ctx, s.directory.Namespace)
+	}
+	report := status.Report{
+		Namespace: namespace.ID, Cursor: namespace.Seq, State: status.Synced, EntryCount: result.CreatedCount + result.UnchangedCount, UploadedBytes: result.WrittenBytes,
+		Blocked: result.Failed, BlockedCount: result.FailedCount, Conflicts: result.Conflicts, ConflictCount: result.ConflictCount, ConflictCopyCount: result.ConflictCount,
+		ExcludedPaths: s.directory.ExcludedPaths, OnlyPaths: s.directory.OnlyPaths,
+	}
+	if result.FailedCount > 0 {
+		report.State, report.Reason = status.Blocked, english.Plural(result.FailedCount, "entry", "entries")+" cannot be synced"
+	}
+	s.lastReport.Store(&report)
+	return err
+}

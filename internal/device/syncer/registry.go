@@ -34,7 +34,7 @@ func listRegistries(historyID string) (registries []string) {
 }
 
 func (s *session) updateRegistration(historyID string) {
-	if s.historyID == historyID || s.directory.isImport() {
+	if s.historyID == historyID {
 		return
 	}
 	s.historyID = historyID

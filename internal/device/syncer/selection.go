@@ -47,7 +47,7 @@ func storeSelection(directory string, selection Selection) error {
 	}
 	binding, err := ReadBinding(directory)
 	if binding.Selection = selection; err == nil {
-		err = writeBinding(Directory{Path: directory, Binding: binding, stateParent: directory})
+		err = writeBinding(Directory{Path: directory, Binding: binding})
 	}
 	return errors.Join(err, lock.Close())
 }

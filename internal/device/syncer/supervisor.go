@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"reflect"
@@ -78,11 +79,11 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	if err := atomicfile.CreateDirectory(s.directory.Path, 0o777); err != nil {
 		return err
 	}
-	cleanUp, err := s.createStateDirectory()
-	if err != nil {
+	if err := atomicfile.CreateDirectory(s.directory.getStatePath(""), 0o700); errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
+		return s.importDirectory(ctx, err)
+	} else if err != nil {
 		return err
 	}
-	defer cleanUp()
 	lock, err := s.claimDirectory()
 	if err != nil {
 		return err

@@ -37,9 +37,9 @@ type Directory struct {
 	// Reopen is set, and Binding has only a namespace, if the directory's volume is missing; see FindMissingVolume.
 	// It returns the directory once that has returned.
 	Reopen func(ctx context.Context) (Directory, error)
-	// stateParent contains the state directory. It is Path, except in an import.
-	stateParent string
 }
+
+func (d Directory) getStatePath(name string) string { return getStatePath(d.Path, name) }
 
 // Config configures Run.
 type Config struct {

@@ -63,7 +63,7 @@ func (o workspaceOpener) openWorkspace(ctx context.Context) (_ *workspace, err e
 	opened.resources = append(opened.resources, opened.filesystem)
 	config := o.config
 	config.Namespace, config.ExcludedPaths, config.Filesystem, config.Now = o.directory.Namespace, o.directory.ExcludedPaths, opened.filesystem, time.Now
-	config.RootID, config.OnlyPaths, config.IsUploadOnly = o.directory.RootID, o.directory.OnlyPaths, o.directory.isImport()
+	config.RootID, config.OnlyPaths = o.directory.RootID, o.directory.OnlyPaths
 	config.FindRelativePath = o.directory.findRelativePath
 	openDatabase := statedb.Open
 	if config.IsReadOnly {
@@ -106,7 +106,7 @@ func inspectStoppedClient(ctx context.Context, directory string) (status.Report,
 	defer cancel()
 	config := engine.Config{Options: engine.NewDefaultOptions(), Logger: slog.Default(), IsReadOnly: true}
 	config.KeepsLocalNames = true // The last run may have had --once.
-	opened, err := workspaceOpener{directory: Directory{Path: directory, Binding: binding, stateParent: directory}, stateFS: vfs.Default, config: config, inbox: engine.NewInbox()}.openWorkspace(ctx)
+	opened, err := workspaceOpener{directory: Directory{Path: directory, Binding: binding}, stateFS: vfs.Default, config: config, inbox: engine.NewInbox()}.openWorkspace(ctx)
 	if err != nil {
 		return status.Report{}, err
 	}

@@ -66,7 +66,6 @@ func (d *syncedDirectory) isExcluded(node *tree.Node) bool {
 	}
 	remotePath := node.GetPath(tree.Remote)
 	isExcluded := d.scanner.IsIgnored(remotePath, node.IsDirectory()) || d.validateLocalPath(remotePath) != nil
-	isExcluded = isExcluded || d.config.IsUploadOnly && node.Local == nil
 	return isExcluded && !node.IsAtRemotePath()
 }
 

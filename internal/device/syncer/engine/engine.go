@@ -92,8 +92,6 @@ type Config struct {
 	Accesses accesswatch.Tracker
 	// FindRelativePath, if set, returns what follows the synced directory in the absolute target of a symlink.
 	FindRelativePath func(target string) (relativePath string, isInside bool)
-	// IsUploadOnly omits the remote entries that have no local one.
-	IsUploadOnly bool
 	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
 	IsReadOnly bool
 	// StoreExclusions durably replaces the ExcludedPaths of the next start, when an excluded entry moves.

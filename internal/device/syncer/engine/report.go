@@ -116,7 +116,7 @@ func addPathItem(items *[]status.Item, count *int, path, reason string) {
 func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 	if node.Local == nil {
 		remotePath := node.GetPath(tree.Remote)
-		if r.config.IsUploadOnly || r.scanner.IsIgnored(remotePath, node.IsDirectory()) {
+		if r.scanner.IsIgnored(remotePath, node.IsDirectory()) {
 			return
 		}
 		if err := r.validateLocalPath(remotePath); err != nil {

@@ -110,7 +110,7 @@ func (u *usageMonitor) isBeingProduced(node *tree.Node) bool {
 
 // isLockFile reports whether the local file of node marks a sibling document as open. In an import, every file is data.
 func (u *usageMonitor) isLockFile(node *tree.Node) bool {
-	return !u.config.IsUploadOnly && node.Kind == localfs.KindFile && node.Local != nil &&
+	return node.Kind == localfs.KindFile && node.Local != nil &&
 		names.IsLockFile(node.Local.Name, node.Local.Size, func(name string) bool {
 			return u.isOccupied(tree.Local, tree.Location{Parent: node.Local.Parent, Name: name})
 		})

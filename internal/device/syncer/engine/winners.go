@@ -19,7 +19,7 @@ const maxWinnerDownloadCount = 6
 // stageWinner returns the remote version of root, which has members, once all its files are staged.
 // The version has no nodes if none is to take the path of the losing one.
 func (r *conflictResolver) stageWinner(ctx context.Context, root *tree.Node, members []*tree.Node) (packageVersion, error) {
-	if root.Local == nil || root.Remote == nil || root.Local.Location != root.Remote.Location || r.config.IsUploadOnly {
+	if root.Local == nil || root.Remote == nil || root.Local.Location != root.Remote.Location {
 		return packageVersion{}, nil
 	}
 	members = slices.DeleteFunc(slices.Clone(members), func(member *tree.Node) bool {
