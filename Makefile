@@ -17,7 +17,7 @@ THREADED_PACKAGES := ./internal/cluster/control ./internal/metadata/shard
 
 list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list -tags faults $(1)))
 
-.PHONY: build test test-units test-simulations test-clusters test-disk-bound-clusters test-other-clusters test-browser test-open-bugs lint cross-compile dist generate clean
+.PHONY: build test test-units test-simulations test-clusters test-disk-bound-clusters test-other-clusters test-browser test-open-bugs test-regressions lint cross-compile dist generate clean
 
 build:
 	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -48,6 +48,10 @@ test-browser:
 # Prints the outcome of each expected failure. Requires Python 3.11.
 test-open-bugs:
 	test/repro/run --open --jobs $$((3 * $(PACKAGE_PARALLELISM))) --timeout 300
+
+# Runs the script of every fixed bug. Requires root, and the packages in test/repro/README.md.
+test-regressions:
+	test/repro/run --fixed --jobs $$(( ($(CPU_COUNT) + 1) / 2 ))
 
 # Requires golangci-lint, npm and flake8 on PATH.
 lint:

@@ -1,0 +1,148 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the system at the time of the decision; [the manual](../README.md#documentation) describes it today.
+[bugs/](bugs) has a note on each single bug, under the ID of its [script](../test/repro/README.md).
+
+## Metadata and Raft
+
+- [The namespace model on a key-value store](namespace-model.md)
+- [What a namespace name means](namespace-names.md)
+- [Base revisions of operations by path](path-revisions.md)
+- [The cost of applying a commit](namespace-apply-cost.md)
+- [Applying commits on a large state](apply-on-large-state.md)
+- [A metadata node whose state is far larger than its memory](metadata-large-state.md)
+- [CPU time of the metadata nodes](metadata-cpu.md)
+- [Commit batching and rename throughput](rename-throughput.md)
+- [Raft log, messages and batching](raft-log.md)
+- [Keeping the Raft log on disk, and resumable snapshots](raft-log-archive.md)
+- [Direct writes and the padded log on other filesystems](filesystems.md)
+- [Restart recovery and the Raft simulation](restart-recovery.md)
+- [Two processes under one replica ID](replica-incarnations.md)
+- [Repeated split votes](split-votes.md)
+- [Catching up under load](catch-up-under-load.md)
+- [The history ID in the shard](history-id.md)
+- [The logs of a replaced database](database-logs.md)
+
+## The cluster
+
+- [The control group: distribution, detection and accounts](control-group.md)
+- [When a node is up](node-availability.md)
+- [Finding metadata nodes](peer-addresses.md)
+- [Map changes of any size](large-map-changes.md)
+- [Cluster time](cluster-time.md)
+- [GC cycles and fsck as jobs](jobs.md)
+- [Tying a node to its data directory](data-directory.md)
+- [Damaged files at start](damaged-start-files.md)
+- [Half-failed machines](half-failed-machines.md)
+- [Concurrent failures, partial partitions and hung disks](concurrent-failures.md)
+- [Hung disk reads](hung-reads.md)
+- [Transport between nodes](rpc-transport.md)
+
+## Blocks
+
+- [Block replication](block-replication.md)
+- [Segment engine](segment-engine.md)
+- [The block index on disk](block-index.md)
+- [CPU time of the block path](block-path-cpu.md)
+- [Large files and large trees](large-files.md)
+- [Equal bytes with different block lists](equal-bytes.md)
+- [Repair time against copysets](copysets.md)
+- [Placement by bytes, and copy before the switch](placement-by-bytes.md)
+- [Counting copies instead of live members](counting-copies.md)
+- [What repair reads before it copies](repair-listing.md)
+- [The rate of repair](repair-rate.md)
+- [Freeing the space of moved blocks](freeing-moved-space.md)
+- [Recording and restoring lost blocks](lost-blocks.md)
+- [Garbage collection, reconciliation and their simulation](garbage-collection.md)
+- [Loss, growth and a drain under load](growth-under-load.md)
+
+## The save path and deliveries
+
+- [The roofline of one save](save-roofline.md)
+- [What a save's CPU time consists of, and what could be removed](save-cpu.md)
+- [Batching by load](adaptive-batching.md)
+- [Defaults for peak load on one machine](peak-tuning.md)
+- [The device channel](device-channel.md)
+- [The gateway's cost per device and per save](gateway-connections.md)
+- [Delivering entries to devices](watch-delivery.md)
+- [Feeds that carry only watched namespaces](filtered-feeds.md)
+- [Load shedding](load-shedding.md)
+- [Gateways that shed to each other](shedding-cascade.md)
+- [Mass reconnection](reconnection.md)
+- [Rotation of TLS session ticket keys](ticket-keys.md)
+- [An HTTP/2 stream could end without its `error` event](lost-error-event.md)
+- [One shard stopped every namespace of a watch over HTTP](watch-fallback-shard-outage.md)
+
+## Access
+
+- [Revocation at a partitioned gateway](revocation.md)
+- [Deleting revoked devices](revoked-device-retention.md)
+- [What a purge left readable](purge-visibility.md)
+- [Audit outbox](audit-outbox.md)
+- [Strict input, and the cost of a refused request](strict-input.md)
+
+## Backups and upgrades
+
+- [Metadata backup and restore](metadata-backup.md)
+- [Ending the wait for lost voters](lost-quorum.md)
+- [Format fixtures](format-fixtures.md)
+- [Upgrading from version 1](upgrade-from-version-1.md)
+
+## Clients and the browser
+
+- [The SDK's connections and failover](sdk-transport.md)
+- [Transfers on slow links](slow-links.md)
+- [Resuming a move between namespaces](resumable-tree-moves.md)
+- [One-way import](import.md)
+- [Web interface, sign-in and share links](web-interface.md)
+- [Browser actions apply to what was shown](browser-shown-state.md)
+
+## Sync
+
+- [Sync client: design, and what the random test found](sync-design.md)
+- [One conflict policy, and a sync engine in components](device-structure.md)
+- [Sync client: speed, memory and chunking](sync-performance.md)
+- [The base of a save is what was read](sync-read-base.md)
+- [Files that are valid only together](sync-file-groups.md)
+- [Packages that are saved faster than the link](package-transfers.md)
+- [Holding destructive changes](held-changes.md)
+- [Three more absences that were no deletion](sync-absence.md)
+- [Writes that cause no notification](sync-hidden-writes.md)
+- [Sync: changes that a crash left unrecorded](sync-unrecorded-changes.md)
+- [The Windows client under Wine](windows-client.md)
+- [Sync: a save whose temporary file was already committed](sync-committed-temporary-file.md)
+- [Sync: two faults after crashes](sync-crashes-in-the-simulation.md)
+- [Sync: a rename whose destination was scanned first](sync-destination-scanned-first.md)
+- [Sync: a scan applied the exclusion of another directory](sync-exclusion-in-a-swap.md)
+- [Sync: three faults around moves](sync-moves-in-the-simulation.md)
+- [Sync: a panic, a missed chmod and a forgotten stale save](sync-races-in-the-simulation.md)
+
+## The mount
+
+- [Removing the mount (D1 to D13, D16)](mount-removal.md)
+- [The mount](mount.md). **Superseded** by [mount-removal](mount-removal.md).
+- [Groups, lock files and holds in the mount](mount-groups.md). **Superseded** by [mount-removal](mount-removal.md).
+- [The mount's speed beside its peers](mount-speed.md). **Superseded** by [mount-removal](mount-removal.md).
+
+## Tests and reviews
+
+- [The chaos test](chaos.md)
+- [One hour of chaos before the first release](chaos-hour.md)
+- [Independent check of the promises](independent-check.md)
+- [Independent code review](code-review.md)
+- [Durability review of the speed work](durability-review.md)
+- [Library contracts](library-contracts.md)
+- [Fuzzing](fuzzing.md)
+- [Making CI reliable and faster](test-reliability.md)
+- [Where the manual promises less than the brief](promises-and-limits.md)
+- [The load generator](load-generator.md)
+
+## Past measurements
+
+- [The baseline](baseline.md)
+- [The first release on one machine](first-release-performance.md). **Superseded** by [one-machine-comparison](one-machine-comparison.md).
+- [The first release on 400 storage nodes](first-release-scaling.md)
+- [Scaling to 400 storage nodes on 100 machines](scaling.md)
+- [0.2.0 against the release and the baseline on one machine](one-machine-comparison.md). **Superseded** by [cost-of-the-fixes](cost-of-the-fixes.md).
+- [The aged cluster on separate machines](aged-cluster.md)
+- [What the correctness fixes cost](cost-of-the-fixes.md)
