@@ -66,6 +66,10 @@ func TestRenamedDatabaseAndItsLogChangeInOneCommit(t *testing.T) {
 			require.Equal(t, ana.takeSnapshot("."), w.requireConvergence())
 			database, log := w.listFiles(client.History, client.Query{Path: "final.db"})[0], w.listFiles(client.History, client.Query{Path: "final.db-wal"})[0]
 			require.Equal(t, database.Revision, log.Revision)
+			for _, revision := range w.listFiles(client.History, client.Query{Path: "final.db"}) {
+				_, err := ana.server.Stat(t.Context(), w.namespace, client.Query{Path: revision.Path + "-wal", Seq: revision.Revision})
+				require.NoError(t, err, "the log of %q at seq %d", revision.Path, revision.Revision)
+			}
 		})
 	}
 }

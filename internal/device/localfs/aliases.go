@@ -161,6 +161,21 @@ func (a *AliasedFilesystem) IsOpen(filePath string, usage Usage) bool {
 	return a.inner.IsOpen(a.resolvePath(filePath), usage)
 }
 
+// IsKnownClosed implements Filesystem.
+func (a *AliasedFilesystem) IsKnownClosed(filePath string) bool {
+	return a.inner.IsKnownClosed(a.resolvePath(filePath))
+}
+
+// SeemsClosed implements Filesystem.
+func (a *AliasedFilesystem) SeemsClosed(filePath string) bool {
+	return a.inner.SeemsClosed(a.resolvePath(filePath))
+}
+
+// DescribeVolume implements Filesystem.
+func (a *AliasedFilesystem) DescribeVolume(directoryPath string) Volume {
+	return a.inner.DescribeVolume(a.resolvePath(directoryPath))
+}
+
 // HidesMappedWrites implements Filesystem.
 func (a *AliasedFilesystem) HidesMappedWrites(directoryPath string) bool {
 	return a.inner.HidesMappedWrites(a.resolvePath(directoryPath))

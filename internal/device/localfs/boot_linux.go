@@ -1,7 +1,6 @@
 package localfs
 
 import (
-	"hash/fnv"
 	"os"
 	"sync"
 )
@@ -9,7 +8,5 @@ import (
 // getBootKey returns a hash of the boot ID. The kernel numbers mounts from the same start in each boot.
 var getBootKey = sync.OnceValue(func() uint64 {
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without /proc, only the number of a mount counts.
-	hash := fnv.New64a()
-	hash.Write(bootID)
-	return hash.Sum64()
+	return hashBootID(bootID)
 })

@@ -5,6 +5,7 @@ package localfs
 
 import (
 	"errors"
+	"hash/fnv"
 	"io"
 	"io/fs"
 	"math"
@@ -104,8 +105,20 @@ type Traits struct {
 	IsCaseInsensitive  bool
 	LacksExecutableBit bool
 	HasWindowsNames    bool
-	// MayHideOpenFiles is false only for a local disk in Linux. Elsewhere Filesystem.IsOpen misses applications or other machines.
-	MayHideOpenFiles bool
+}
+
+// Volume describes the volume of a directory.
+type Volume struct {
+	// TotalBytes is math.MaxInt64 if it is unknown.
+	TotalBytes int64
+	// BootKey changes with each boot, which closes every descriptor. It is 0 if it is unknown, or another machine may have descriptors.
+	BootKey uint64
+}
+
+func hashBootID(bootID []byte) uint64 {
+	hash := fnv.New64a()
+	hash.Write(bootID)
+	return hash.Sum64()
 }
 
 // File is an open regular file.
@@ -171,6 +184,11 @@ type Filesystem interface {
 	SyncDirectory(path string) error
 	// IsOpen reports whether a process holds a file open with at least usage. It is false where the platform cannot tell.
 	IsOpen(path string, usage Usage) bool
+	// IsKnownClosed reports whether an exact probe shows that no process has a descriptor or mapping of a file.
+	IsKnownClosed(path string) bool
+	// SeemsClosed reports whether the processes that are likely to use a file can be inspected, and none has it open. It may be slow.
+	SeemsClosed(path string) bool
+	DescribeVolume(path string) Volume
 	// WatchWrites watches each file of paths, and the files in each directory of paths. The caller closes the result.
 	WatchWrites(paths []string) WriteWatch
 	// GetFreeBytes returns the space available on the volume of a directory, or math.MaxInt64 if unknown.

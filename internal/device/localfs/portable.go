@@ -58,7 +58,7 @@ func openPortableRoot(directory string) (*portableRoot, error) {
 	if err != nil {
 		return nil, err
 	}
-	traits := Traits{MayHideOpenFiles: true}
+	var traits Traits
 	// libfuse gives each spelling its own inode number, so only a listing shows that there is one entry.
 	upperName := strings.ToUpper(names.StateDirectory)
 	if _, err := root.Lstat(upperName); err == nil {
@@ -368,6 +368,9 @@ func (p *portableRoot) IsOpen(string, Usage) bool { return false }
 func (p *portableRoot) GetFreeBytes(string) int64 { return math.MaxInt64 }
 
 func (p *portableRoot) HidesMappedWrites(string) bool { return false }
+func (p *portableRoot) IsKnownClosed(string) bool     { return false }
+func (p *portableRoot) SeemsClosed(string) bool       { return false }
+func (p *portableRoot) DescribeVolume(string) Volume  { return Volume{TotalBytes: math.MaxInt64} }
 
 type portableFile struct {
 	*os.File

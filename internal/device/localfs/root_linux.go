@@ -26,9 +26,6 @@ func wrapPortableRoot(portable *portableRoot) (Root, error) {
 	if err != nil {
 		return nil, errors.Join(err, portable.Close())
 	}
-	if info, err := portable.statEntry("."); err == nil {
-		portable.traits.MayHideOpenFiles = unix.Major(info.Device) == 0 // The volume has no block device.
-	}
 	root := &linuxRoot{portableRoot: portable, directory: directory, descriptor: int(directory.Fd())}
 	portable.isOpen = root.IsOpen
 	return root, nil

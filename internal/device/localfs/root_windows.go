@@ -15,18 +15,26 @@ type windowsRoot struct{ *portableRoot }
 
 func wrapPortableRoot(portable *portableRoot) (Root, error) { return windowsRoot{portable}, nil }
 
+// openBriefly fails with ERROR_SHARING_VIOLATION while another handle or a mapping has an access that shareMode lacks.
+func (w windowsRoot) openBriefly(filePath string, shareMode uint32) error {
+	name, err := windows.UTF16PtrFromString(filepath.Join(w.root.Name(), filePath))
+	if err != nil {
+		return err
+	}
+	handle, err := windows.CreateFile(name, windows.GENERIC_READ, shareMode|windows.FILE_SHARE_DELETE, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_OPEN_REPARSE_POINT, 0)
+	if err == nil {
+		_ = windows.CloseHandle(handle) // Nothing was written.
+	}
+	return err
+}
+
+// IsKnownClosed is exact on SMB too, where the server checks the share mode.
+func (w windowsRoot) IsKnownClosed(filePath string) bool { return w.openBriefly(filePath, 0) == nil }
+
 // IsOpen opens the file for a moment with a share mode that Windows refuses while another handle has usage.
 func (w windowsRoot) IsOpen(filePath string, usage Usage) bool {
 	isRefused := func(shareMode uint32) bool {
-		name, err := windows.UTF16PtrFromString(filepath.Join(w.root.Name(), filePath))
-		if err != nil {
-			return false
-		}
-		handle, err := windows.CreateFile(name, windows.GENERIC_READ, shareMode|windows.FILE_SHARE_DELETE, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_OPEN_REPARSE_POINT, 0)
-		if err == nil {
-			_ = windows.CloseHandle(handle) // Nothing was written.
-		}
-		return errors.Is(err, windows.ERROR_SHARING_VIOLATION)
+		return errors.Is(w.openBriefly(filePath, shareMode), windows.ERROR_SHARING_VIOLATION)
 	}
 	if usage == OpenForReading {
 		return isRefused(0)
@@ -34,13 +42,24 @@ func (w windowsRoot) IsOpen(filePath string, usage Usage) bool {
 	return isRefused(windows.FILE_SHARE_READ) && (usage != OpenForUpdate || isRefused(windows.FILE_SHARE_WRITE))
 }
 
-func (w windowsRoot) GetFreeBytes(directoryPath string) int64 {
-	var freeBytes uint64
+// measureVolume returns math.MaxInt64 for what is unknown.
+func (w windowsRoot) measureVolume(directoryPath string) (freeBytes, totalBytes int64) {
+	var free, total uint64
 	name, err := windows.UTF16PtrFromString(filepath.Join(w.root.Name(), directoryPath))
-	if err != nil || windows.GetDiskFreeSpaceEx(name, &freeBytes, nil, nil) != nil {
-		return math.MaxInt64
+	if err != nil || windows.GetDiskFreeSpaceEx(name, &free, &total, nil) != nil {
+		return math.MaxInt64, math.MaxInt64
 	}
-	return int64(freeBytes)
+	return int64(free), int64(total)
+}
+
+func (w windowsRoot) GetFreeBytes(directoryPath string) int64 {
+	freeBytes, _ := w.measureVolume(directoryPath)
+	return freeBytes
+}
+
+func (w windowsRoot) DescribeVolume(directoryPath string) Volume {
+	_, totalBytes := w.measureVolume(directoryPath)
+	return Volume{TotalBytes: totalBytes}
 }
 
 // fileBasicInfo is FILE_BASIC_INFO.

@@ -17,8 +17,10 @@ const (
 	// departureMask has the events after which a name no longer refers to the inode that was opened.
 	departureMask = unix.IN_DELETE | unix.IN_MOVED_FROM
 	inodeMask     = unix.IN_OPEN | unix.IN_MODIFY | unix.IN_CLOSE | unix.IN_DONT_FOLLOW | unix.IN_MASK_CREATE
-	// uncertaintyTimeout is how long descriptors whose close may have been missed still count, if the file is not written.
+	// uncertaintyTimeout is how long descriptors whose close may have been missed can still explain a write.
 	uncertaintyTimeout = 10 * time.Minute
+	// uncertainUsageTimeout is how long they keep a file in use. A write after its replacement becomes a conflict copy.
+	uncertainUsageTimeout = 10 * time.Second
 )
 
 // openFile is what events show about the descriptors of a file, whichever user holds them.
@@ -63,6 +65,11 @@ func (f *openFile) getUsage(now time.Time) localfs.Usage {
 	return localfs.OpenForReading
 }
 
+// getReportedUsage is getUsage with uncertainUsageTimeout.
+func (f *openFile) getReportedUsage(now time.Time) localfs.Usage {
+	return f.getUsage(now.Add(uncertaintyTimeout - uncertainUsageTimeout))
+}
+
 // inodeWatch is an open file with its own watch.
 type inodeWatch struct {
 	openFile
@@ -99,7 +106,10 @@ func (t *tracker) trackDescriptors(file entry, mask, cookie uint32) {
 // trackInode takes the events that other processes cause on the watch of a file.
 func (m *monitor) trackInode(watchID int32, mask uint32) {
 	watched, now := m.inodeWatches[watchID], time.Now()
-	if watched.applyEvent(mask, now); mask&unix.IN_IGNORED != 0 || watched.getUsage(now) == localfs.Unused {
+	if watched.applyEvent(mask, now); mask&unix.IN_CLOSE != 0 { // Closes on two cores can merge on this watch too.
+		watched.markUncertain(now)
+	}
+	if mask&unix.IN_IGNORED != 0 || watched.getUsage(now) == localfs.Unused {
 		m.removeInodeWatch(watchID)
 	}
 }
@@ -153,5 +163,5 @@ func (h hiddenFilesystem) findForeignUsage(filePath string) localfs.Usage {
 			t.removeInodeWatch(watchID)
 		}
 	}
-	return state.getUsage(time.Now())
+	return state.getReportedUsage(time.Now())
 }

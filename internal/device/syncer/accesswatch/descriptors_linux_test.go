@@ -116,6 +116,8 @@ func TestOnlyDescriptorsWhoseCloseMayBeMissedExpire(t *testing.T) {
 	require.Equal(t, localfs.OpenForReading, file.getUsage(laterTime))
 	file.markUncertain(now)
 	require.Equal(t, localfs.OpenForReading, file.getUsage(now))
+	require.Equal(t, localfs.OpenForReading, file.getReportedUsage(now.Add(9*time.Second)))
+	require.Equal(t, localfs.Unused, file.getReportedUsage(now.Add(11*time.Second)))
 	require.Equal(t, localfs.Unused, file.getUsage(laterTime))
 	file.applyEvent(unix.IN_OPEN, now)
 	require.Equal(t, localfs.OpenForReading, file.getUsage(laterTime))

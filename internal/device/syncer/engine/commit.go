@@ -194,7 +194,7 @@ func (c *committer) moveDeletedCompanions(primary *tree.Node) (err error) {
 			continue
 		}
 		destination := tree.Location{Parent: primary.Local.Parent, Name: companions.RenameCompanion(name, primary.Local.Name)}
-		if companions.GetPrimaryName(destination.Name) == primary.Local.Name && !c.isOccupied(tree.Remote, destination) && !c.isOccupied(tree.Local, destination) {
+		if companions.GetPrimaryName(destination.Name) == primary.Local.Name && !c.isOccupied(tree.Remote, destination) {
 			err = cmp.Or(err, c.batchMove(planner.VacateRemote, companion, destination))
 		}
 	}

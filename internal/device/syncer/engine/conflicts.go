@@ -167,7 +167,7 @@ func (r *conflictResolver) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Loca
 	if err := r.saveStateDurably(); err != nil {
 		return nil, tree.Location{}, err
 	}
-	if err := r.getStagingArea(location.Parent).RemoveEntry(ownCopy.GetPath(tree.Local), snapshot); err != nil {
+	if err := r.removeSubtree(ownCopy, snapshot); err != nil {
 		return nil, tree.Location{}, err
 	}
 	for _, member := range slices.Backward(members) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
@@ -27,6 +28,7 @@ type syncedDirectory struct {
 	trees     *tree.Tree
 	scanner   *scanner.Scanner
 	transfers *transfer.Manager
+	retained  *retention.Store
 	queue     workQueue
 	accesses  *accessLog
 	remote    remoteState
@@ -165,7 +167,7 @@ func (d *syncedDirectory) getStagingArea(parent *tree.Node) staging.Area {
 	for parent.ID != tree.RootID && !parent.HasFlag(tree.MountPoint) {
 		parent = parent.Local.Parent
 	}
-	return staging.Area{Filesystem: d.config.Filesystem, VolumePath: parent.GetPath(tree.Local), WatchDirectory: d.accesses.watchDirectory}
+	return staging.Area{Filesystem: d.config.Filesystem, VolumePath: parent.GetPath(tree.Local), Retention: d.retained, WatchDirectory: d.accesses.watchDirectory}
 }
 
 func (d *syncedDirectory) listStagingAreas() (areas []staging.Area) {

@@ -128,6 +128,9 @@ type Engine struct {
 	executor     *executor
 	local        *localObserver
 	reporter     *reporter
+
+	// formerListTime is when deleteFormerLists last ran.
+	formerListTime time.Time
 }
 
 // New loads the state and returns an engine whose first step scans the whole directory.
@@ -157,6 +160,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 		queue: newWorkQueue(), accesses: newAccessLog(config, state.Trees), remote: remoteState{needsJournalRead: true},
 		mountPoints: map[*tree.Node]struct{}{}, unsyncedDirectories: map[*tree.Node]struct{}{}, editedDirectories: map[*tree.Node]struct{}{},
 	}}
+	e.retained = newRetentionStore(config, inbox, state)
 	e.addComponents(aliases)
 	state.IsRestoreCheckPending = state.HasRemoteTree && !config.IsConfirmed
 	config.Siblings.startEngine(config.Namespace)
@@ -244,6 +248,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	e.permissions.applyPendingModes()
 	e.jobs.launchBatchedJobs(ctx)
 	e.destinations.launchSearch(ctx)
+	idleTime = e.examineRetainedFiles(ctx, maxIdleTime)
 	if e.state.Commit = e.commits.batch.takeCommit(); e.state.Commit != nil {
 		return 0, e.saveState() // The next step sends it.
 	}
@@ -251,7 +256,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	if e.hasChanges() || e.remote.needsJournalRead && !e.state.IsRestoreCheckPending || len(e.queue.stack) > 0 && e.jobs.hasCapacity() {
 		return 0, e.saveState()
 	}
-	return min(maxIdleTime, e.queue.getWakeTime().Sub(e.config.Now())), e.saveState()
+	return min(idleTime, e.queue.getWakeTime().Sub(e.config.Now())), e.saveState()
 }
 
 // releaseIdleResources cleans up once everything is in sync.
@@ -261,6 +266,9 @@ func (e *Engine) releaseIdleResources() {
 	}
 	if e.jobs.mayHaveLeftovers && e.IsSettled() && len(e.queue.delays) == 0 && len(e.queue.deferred) == 0 {
 		e.jobs.removeLeftoverDownloads()
+	}
+	if len(e.jobs.running) == 0 {
+		e.deleteFormerLists()
 	}
 }
 
@@ -273,5 +281,5 @@ func (e *Engine) IsSettled() bool {
 		return true
 	}
 	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && len(e.uploads.uploads) == 0 && !e.remote.needsJournalRead &&
-		e.queue.isSettled() && len(e.queue.verifications) == 0 && e.queue.holdEndTime.Equal(never) && !e.rules.hasUnloadedRules()
+		e.queue.isSettled() && len(e.queue.verifications) == 0 && e.queue.holdEndTime.Equal(never) && !e.rules.hasUnloadedRules() && e.retained.IsSettled()
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
@@ -117,8 +118,6 @@ type jobScheduler struct {
 	// overwrittenUploads were ended by a write to their file, so the next attempt reads a snapshot.
 	overwrittenUploads map[*tree.Node]bool
 	cancellations      map[*tree.Node]context.CancelFunc // Of the jobs with a single file.
-	// requestedFinalReads holds the files for which requireFinalRead has scheduled a verification.
-	requestedFinalReads map[*tree.Node]bool
 }
 
 func newJobScheduler(directory *syncedDirectory, usage *usageMonitor, holds *changeGuard) *jobScheduler {
@@ -128,7 +127,7 @@ func newJobScheduler(directory *syncedDirectory, usage *usageMonitor, holds *cha
 		uploads: map[*tree.Node]upload{}, staged: map[*tree.Node]stagedFile{}, observations: map[*tree.Node]observation{},
 		overwrittenUploads: map[*tree.Node]bool{}, unreadIdentities: map[*tree.Node]uint64{},
 		comparisons: map[*tree.Node]comparison{}, standaloneUploads: map[*tree.Node]bool{}, cancellations: map[*tree.Node]context.CancelFunc{},
-		missingBlocks: map[*tree.Node][]block.Hash{}, retainedDownloads: map[*tree.Node]struct{}{}, requestedFinalReads: map[*tree.Node]bool{},
+		missingBlocks: map[*tree.Node][]block.Hash{}, retainedDownloads: map[*tree.Node]struct{}{},
 	}
 }
 
@@ -173,7 +172,6 @@ func (s *jobScheduler) forgetNode(node *tree.Node) {
 	delete(s.comparisons, node)
 	delete(s.overwrittenUploads, node)
 	delete(s.standaloneUploads, node)
-	delete(s.requestedFinalReads, node)
 }
 
 // startJob hands node to a job, or returns errPostponed if its lane is full.
@@ -306,6 +304,8 @@ func (s *jobScheduler) completeJob(selected lane, completed *job) {
 		case completed.kind == downloadJob:
 			if file.Err == nil {
 				s.staged[node] = stagedFile{file, completed.startStates[index]}
+			} else if errors.Is(file.Err, syscall.ENOSPC) && node.Remote != nil {
+				s.retained.RequestSpace(s.getStagingArea(node.Remote.Parent).VolumePath)
 			}
 		case node.Local == nil:
 			continue

@@ -43,23 +43,14 @@ func (w *diskWriter) convertCreationError(path string, err error) error {
 	return localfs.ErrChanged
 }
 
-// checkReplaceable is checkUnchangedAndUnused for the last check before node is replaced or removed.
+// checkReplaceable returns the metadata of a local file or symlink that is unchanged and that no application has open.
 func (w *diskWriter) checkReplaceable(node *tree.Node) (localfs.Info, error) {
-	info, err := w.checkUnchangedAndUnused(node)
-	if err != nil {
-		return info, err
-	}
-	return info, w.jobs.requireFinalRead(node, info)
-}
-
-// checkUnchangedAndUnused returns the metadata of a local file or symlink that is unchanged and that no application has open.
-func (w *diskWriter) checkUnchangedAndUnused(node *tree.Node) (localfs.Info, error) {
 	path := node.GetPath(tree.Local)
 	info, err := localfs.StatExpected(w.config.Filesystem, path, node.Fingerprint)
 	if err != nil || node.Kind != localfs.KindFile {
 		return info, err
 	}
-	return info, w.jobs.checkUnusedSinceRead(node)
+	return info, w.usage.checkDisplaceable(node)
 }
 
 // downloadNode executes planner.Download. A file needs two passes: a job stages it first.
@@ -72,7 +63,7 @@ func (w *diskWriter) downloadNode(ctx context.Context, node *tree.Node) error {
 	}
 	var current *localfs.Info
 	if node.Local != nil {
-		info, err := w.checkUnchangedAndUnused(node)
+		info, err := w.checkReplaceable(node)
 		if err != nil {
 			return err
 		}
@@ -89,11 +80,6 @@ func (w *diskWriter) downloadNode(ctx context.Context, node *tree.Node) error {
 	if stagedPath == "" {
 		return w.jobs.startJob(ctx, downloadJob, node)
 	}
-	if current != nil {
-		if err := w.jobs.requireFinalRead(node, *current); err != nil {
-			return err
-		}
-	}
 	inheritedPath := w.jobs.staged[node].InheritedPath
 	delete(w.jobs.staged, node)
 	return w.installFile(node, version, stagedPath, inheritedPath, current)
@@ -105,7 +91,7 @@ func (w *diskWriter) installFile(node *tree.Node, version *tree.Entry, stagedPat
 		return err
 	}
 	w.accesses.recordMissedReads(node)
-	area := w.copies.getReplacementArea(node)
+	area := w.copies.getReplacementArea(node, map[string]versionedNode{".": {node, version}})
 	area.InheritedPath = inheritedPath
 	fingerprint, err := area.InstallFile(stagedPath, path, current)
 	if err != nil {
@@ -131,7 +117,6 @@ func (w *diskWriter) setInstalledEntry(node *tree.Node, version *tree.Entry, fin
 	w.usage.recordStaleLock(version.Location)
 	if node.Fingerprint.Identity != fingerprint.Identity { // A package keeps the inodes of its unchanged files.
 		node.Verification = tree.Verified
-		delete(w.jobs.requestedFinalReads, node)
 	}
 	node.Fingerprint, node.Device = fingerprint, version.Parent.Device
 	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove|tree.PresumedUnwritten, false)
@@ -279,8 +264,7 @@ func (w *diskWriter) removeFile(node *tree.Node) error {
 	if err != nil {
 		return err
 	}
-	area := w.getStagingArea(node.Local.Parent)
-	return area.RemoveEntry(node.GetPath(tree.Local), staging.Snapshot{".": info})
+	return w.removeSubtree(node, staging.Snapshot{".": info})
 }
 
 // removeDownloadedLocks precedes the first scan, which ignores them. They would then pass for the locks of applications on this device.

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -16,8 +19,6 @@ type packageVersion struct {
 	downloadCounts map[*tree.Node]int
 	// isCopied means that a hard link has failed, so the version is staged like a winner.
 	isCopied bool
-	// requestedReads holds the local files for which verifyDiscardedMembers has scheduled a verification.
-	requestedReads map[*tree.Node]bool
 }
 
 func (v packageVersion) isWinner() bool { return v.downloadCounts != nil }
@@ -36,7 +37,7 @@ func (d *packageDownloader) selectPackageVersion(root *tree.Node, members []*tre
 	if isStarted && version.isWinner() == isWinner && len(version.nodes) > 0 && !slices.ContainsFunc(version.nodes, isObsolete) {
 		return version
 	}
-	version = packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]nodeState{}, requestedReads: map[*tree.Node]bool{}}
+	version = packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]nodeState{}}
 	if isWinner {
 		version.downloadCounts = map[*tree.Node]int{}
 	}
@@ -49,6 +50,40 @@ func (d *packageDownloader) selectPackageVersion(root *tree.Node, members []*tre
 
 func (v packageVersion) needsDownload(node *tree.Node) bool {
 	return v.isWinner() || node.Local == nil || node.Local.Content != v.states[node].remote.Content
+}
+
+// indexMembers returns members of the package root with their entries in v, by relative path.
+func (v packageVersion) indexMembers(root *tree.Node, members []*tree.Node) map[string]versionedNode {
+	indexed := make(map[string]versionedNode, len(members))
+	for _, member := range members {
+		indexed[getRelativePath(tree.Remote, root, member)] = versionedNode{member, v.states[member].remote}
+	}
+	return indexed
+}
+
+// hasFailedDownload reports whether a file of version has failed maxWinnerDownloadCount times.
+func (d *packageDownloader) hasFailedDownload(version packageVersion) bool {
+	for node, count := range version.downloadCounts {
+		if count >= maxWinnerDownloadCount && d.jobs.running[node] == "" && d.jobs.findStagedPath(node, version.states[node].remote) == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSpaceForCopy returns an error unless the files that version would link fit on the volume of the package root once more.
+func (d *packageDownloader) checkSpaceForCopy(root *tree.Node, version packageVersion) error {
+	var byteCount int64
+	for _, member := range version.nodes {
+		if member.Kind == localfs.KindFile && !version.needsDownload(member) && d.jobs.findStagedPath(member, version.states[member].remote) == "" {
+			byteCount += member.Local.Size
+		}
+	}
+	if byteCount <= d.config.Filesystem.GetFreeBytes(root.GetPath(tree.Local)) {
+		return nil
+	}
+	d.retained.RequestSpace(d.getStagingArea(root.Local.Parent).VolumePath)
+	return fmt.Errorf("this volume cannot link the unchanged files of the package, and needs %s of free space to copy them", humanize.Bytes(uint64(byteCount)))
 }
 
 // isNewestVersion reports whether v has the remote entry of each of members.

@@ -66,19 +66,12 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 	if err := cmp.Or(d.stageMembers(ctx, version), d.stageCrossings(ctx, crossings)); err != nil {
 		return err
 	}
-	if d.isReadingMembers(version) {
-		return errPostponed
-	}
 	var current staging.Snapshot
 	if root.Local != nil {
-		if err := d.jobs.checkUnusedSinceRead(root); err != nil {
-			clear(version.requestedReads)
+		if err := d.usage.checkDisplaceable(root); err != nil {
 			return err
 		}
 		if current, err = d.takeVerifiedSnapshot(root); err != nil {
-			return err
-		}
-		if err := d.jobs.requireFinalReads(root, current); err != nil {
 			return err
 		}
 	}
@@ -86,12 +79,14 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 		delete(d.versions, root)
 		return d.applyCrossings(ctx, crossings, members)
 	}
-	if err := d.verifyDiscardedMembers(d.trees.ListSubtree(tree.Local, root), version); err != nil {
-		return err
-	}
 	delete(d.versions, root)
 	err = d.installPackage(root, version, current)
-	if errors.Is(err, staging.ErrCannotLink) && !version.isCopied && d.canCopyPackage(root, version, current) {
+	if errors.Is(err, staging.ErrCannotLink) && d.canExchangePackage(root, current) {
+		if err := d.checkSpaceForCopy(root, version); err != nil {
+			return err
+		} else if version.isCopied {
+			return errors.New("this volume cannot link the unchanged files of the package, and copying them has failed")
+		}
 		version.isCopied, version.downloadCounts = true, map[*tree.Node]int{}
 		d.versions[root] = version
 		return d.downloadPackage(ctx, root, members)
@@ -106,16 +101,19 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 	return err
 }
 
+// canExchangePackage is false if the local package root, whose metadata is current, is read-only or has a mount point.
+func (d *packageDownloader) canExchangePackage(root *tree.Node, current staging.Snapshot) bool {
+	isMountPoint := func(member *tree.Node) bool { return member.HasFlag(tree.MountPoint) }
+	return root.Local != nil && current["."].Permissions&0o200 != 0 && !slices.ContainsFunc(d.trees.ListSubtree(tree.Local, root), isMountPoint)
+}
+
 // deletePackage removes a package in one step, unless it has ignored entries, which stay.
 func (d *packageDownloader) deletePackage(ctx context.Context, root *tree.Node, members []*tree.Node) error {
-	if err := d.jobs.checkUnusedSinceRead(root); err != nil {
+	if err := d.usage.checkDisplaceable(root); err != nil {
 		return err
 	}
 	current, err := d.getStagingArea(root.Local.Parent).TakeSnapshot(root.GetPath(tree.Local))
 	if err = cmp.Or(err, d.checkScanned(root)); err != nil {
-		return err
-	}
-	if err := d.jobs.requireFinalReads(root, current); err != nil {
 		return err
 	}
 	differs := func(member *tree.Node) bool {
@@ -125,7 +123,7 @@ func (d *packageDownloader) deletePackage(ctx context.Context, root *tree.Node, 
 		d.advanceMembers(ctx, members)
 		return nil
 	}
-	if err := d.getStagingArea(root.Local.Parent).RemoveEntry(root.GetPath(tree.Local), current); err != nil {
+	if err := d.removeSubtree(root, current); err != nil {
 		return err
 	}
 	d.accesses.recordDeparture(root)
@@ -202,11 +200,11 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 			delete(untracked, getRelativePath(tree.Local, root, member))
 		}
 	}
-	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked); err != nil {
+	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked, !version.isWinner()); err != nil {
 		return err
 	}
 	d.accesses.recordMissedReads(root)
-	fingerprints, err := d.copies.getReplacementArea(root).InstallPackage(entries, targetPath, current)
+	fingerprints, err := d.copies.getReplacementArea(root, version.indexMembers(root, installed)).InstallPackage(entries, targetPath, current)
 	if err != nil {
 		return d.disk.convertCreationError(targetPath, err)
 	}
@@ -246,22 +244,23 @@ func (d *packageDownloader) recordInstalledPackage(root *tree.Node, version pack
 	}
 }
 
-// appendUnsyncedEntries carries the ignored entries of the current package over into the new one.
-func (d *packageDownloader) appendUnsyncedEntries(entries []staging.PackageEntry, rootPath string, current staging.Snapshot) ([]staging.PackageEntry, error) {
-	isDirectory := map[string]bool{}
+// appendUnsyncedEntries adds the ignored entries of the current package to the new one. Those that cannot be linked are moved after the exchange.
+func (d *packageDownloader) appendUnsyncedEntries(entries []staging.PackageEntry, rootPath string, current staging.Snapshot, canLink bool) ([]staging.PackageEntry, error) {
+	isDirectory, isCarried := map[string]bool{}, map[string]bool{}
 	for _, entry := range entries {
 		isDirectory[entry.Path] = entry.Kind == localfs.KindDirectory
 	}
 	for _, relativePath := range slices.Sorted(maps.Keys(current)) {
 		info, fullPath := current[relativePath], path.Join(rootPath, relativePath)
-		if d.scanner.IsSyncable(fullPath, info) {
+		if isCarried[relativePath] = isCarried[path.Dir(relativePath)]; isCarried[relativePath] || d.scanner.IsSyncable(fullPath, info) {
 			continue
 		}
-		if !isDirectory[path.Dir(relativePath)] || info.Kind != localfs.KindFile && info.Kind != localfs.KindDirectory {
+		if !isDirectory[path.Dir(relativePath)] {
 			return nil, errCannotAssemble
 		}
 		isDirectory[relativePath] = info.Kind == localfs.KindDirectory
-		entries = append(entries, staging.PackageEntry{Path: relativePath, Kind: info.Kind, Source: fullPath})
+		isCarried[relativePath] = !canLink || info.Kind != localfs.KindFile && info.Kind != localfs.KindDirectory
+		entries = append(entries, staging.PackageEntry{Path: relativePath, Kind: info.Kind, Source: fullPath, IsCarried: isCarried[relativePath]})
 	}
 	return entries, nil
 }

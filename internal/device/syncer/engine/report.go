@@ -75,6 +75,7 @@ func (r *reporter) buildReport() status.Report {
 	}
 	r.permissions.reportServerLocks(&report)
 	r.reportDeselectedEdits(&report)
+	r.reportRetainedFiles(&report)
 	for _, items := range [][]status.Item{report.Locked, report.Pending, report.Blocked, report.Conflicts} {
 		slices.SortFunc(items, func(left, right status.Item) int { return cmp.Compare(left.Path, right.Path) })
 	}

@@ -63,6 +63,7 @@ func (o *localObserver) scanChanges() error {
 	o.usage.recordPotentialEditors(result.VacatedLocations)
 	if changes.IsFullScan() {
 		o.usage.checkVolumeContents()
+		o.loadRetainedFiles()
 		o.queue.hasProgress = true
 		o.fullScanTime, o.fullScanDuration = startTime, o.config.Now().Sub(startTime)
 		if len(o.holds.removals.startTimes) == 0 && result.ChangedMountPoint == nil {

@@ -96,9 +96,6 @@ func (s *jobScheduler) verifyFiles(ctx context.Context, files []*transfer.File) 
 
 // verifyWithoutJob reports whether the local entry of node is known to have its content.
 func (s *jobScheduler) verifyWithoutJob(node *tree.Node) bool {
-	if info, err := s.config.Filesystem.Stat(node.GetPath(tree.Local)); err == nil {
-		_ = s.requireFinalRead(node, info) // The read follows.
-	}
 	if node.Verification != tree.Verified {
 		file := s.describeFile(verifyJob, node)
 		s.verifyFiles(context.Background(), []*transfer.File{file})

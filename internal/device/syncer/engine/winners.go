@@ -97,6 +97,7 @@ func (r *conflictResolver) exchangeWithWinner(node *tree.Node, winner packageVer
 	}()
 	if node.IsDirectory() {
 		installed, entries := r.downloads.listPackageEntries(node, winner)
+		area.Origins = r.describeOrigins(nil, winner.indexMembers(node, installed))
 		fingerprints, err := area.InstallPackage(entries, targetPath, current)
 		return func() { r.downloads.recordInstalledPackage(node, winner, installed, fingerprints) }, err
 	}
@@ -107,6 +108,7 @@ func (r *conflictResolver) exchangeWithWinner(node *tree.Node, winner packageVer
 			return nil, err
 		}
 	}
+	area.Origins = r.describeOrigins(nil, map[string]versionedNode{".": {node, version}})
 	fingerprint, err := area.InstallFile(stagedPath, targetPath, new(current["."]))
 	return func() { r.disk.recordInstalledVersion(node, version, fingerprint) }, err
 }

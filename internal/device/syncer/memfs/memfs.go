@@ -25,6 +25,10 @@ type Volume struct {
 	HasWeakIdentities bool
 	// HasWholeSeconds truncates the timestamps of changes.
 	HasWholeSeconds bool
+	// LacksExactProbe and LacksInexactProbe make IsKnownClosed and SeemsClosed false for every file.
+	LacksExactProbe, LacksInexactProbe bool
+	// BootKey is that of localfs.Volume.
+	BootKey uint64
 	// OnChange, if set, is called like a change notification.
 	OnChange func(path string, isRecursive bool)
 
@@ -43,6 +47,8 @@ type inode struct {
 	durableData []byte
 	entries     map[string]entry
 	usage       localfs.Usage
+	// hiddenDescriptorCount counts the results of OpenHidden that are not closed.
+	hiddenDescriptorCount int
 }
 
 type entry struct {

@@ -1,90 +1,34 @@
 package staging
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"maps"
-	"math"
 	"path"
 	"slices"
-	"syscall"
+	"strings"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 )
 
-// A process whose working directory is in a displaced package can still save there. A package is therefore
-// removed file by file, and a directory only when it is empty. What remains is kept beside originalPath.
+// A process whose working directory is in a displaced package can still open and create files there. A package is
+// therefore retained file by file, and a directory is removed only when it is empty. What remains is kept beside originalPath.
 
-// discardEntry removes the examined entries at swapPath. successor may have hard links to them.
-func (a Area) discardEntry(swapPath, originalPath string, examined, successor Snapshot) error {
-	if examined["."].Kind != localfs.KindDirectory {
-		return a.Filesystem.RemoveFile(swapPath)
+// discardEntry hands the entry at swapPath, which has passed its examination, to Retention. It reports whether it has kept a part of it.
+func (a Area) discardEntry(swapPath, originalPath string, kind localfs.Kind) (isKept bool, err error) {
+	if kind == localfs.KindDirectory {
+		// Half removed, the package no longer has the checksum in its name.
+		discardPath := a.getDirectory() + "/" + discardPrefix + strings.TrimPrefix(path.Base(swapPath), swapPrefix)
+		if err := a.Filesystem.Rename(swapPath, discardPath); err != nil {
+			return false, err
+		}
+		return a.discardPackage(discardPath, originalPath)
 	}
-	name := names.TruncateName(path.Base(originalPath), maxDisplacedNameBytes)
-	discardPath := fmt.Sprintf("%s/%s%x-%x-%s", a.getDirectory(), discardPrefix, examined.ComputeChecksum(), examined["."].Identity, name)
-	if err := a.writeManifest(getManifestPath(discardPath), examined); err != nil {
-		return err
+	if origin, _, hasOrigin := retention.ParseName(splitDisplacedName(path.Base(swapPath))[3]); hasOrigin && kind == localfs.KindFile {
+		return false, a.Retention.RetainFile(a.VolumePath, swapPath, path.Base(originalPath), origin)
 	}
-	if err := a.Filesystem.Rename(swapPath, discardPath); err != nil {
-		return err
-	}
-	isShared := successor.indexIdentities()
-	_, err := a.removeExamined(discardPath, originalPath, examined, func(info localfs.Info) bool { return isShared[info.Identity] })
-	return err
-}
-
-// getManifestPath returns the file with the checksum of each examined entry. Half removed, the package no longer matches its own.
-func getManifestPath(discardPath string) string {
-	return path.Dir(discardPath) + "/" + manifestPrefix + path.Base(discardPath)
-}
-
-func (a Area) writeManifest(manifestPath string, examined Snapshot) error {
-	var checksums []byte
-	for relativePath, info := range examined {
-		checksums = binary.BigEndian.AppendUint64(checksums, Snapshot{relativePath: info}.ComputeChecksum())
-	}
-	file, err := a.Filesystem.OpenWritable(manifestPath)
-	if err == nil {
-		_, err = file.WriteAt(checksums, 0)
-		err = errors.Join(err, file.Sync(), file.Close())
-	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return nil // The removal frees space. Without a manifest, a crash keeps what remains.
-	}
-	return err
-}
-
-func (a Area) readManifest(manifestPath string) (map[uint64]bool, error) {
-	checksums := map[uint64]bool{}
-	file, err := a.Filesystem.Open(manifestPath)
-	if localfs.IsAbsent(err) {
-		return checksums, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
-	for ; len(data) >= 8; data = data[8:] {
-		checksums[binary.BigEndian.Uint64(data)] = true
-	}
-	return checksums, err
-}
-
-// resumeDiscard completes an interrupted discardEntry.
-func (a Area) resumeDiscard(discardPath, originalPath string) (isKept bool, err error) {
-	examined, err := a.TakeSnapshot(discardPath)
-	checksums, manifestErr := a.readManifest(getManifestPath(discardPath))
-	if err = errors.Join(err, manifestErr); err != nil {
-		return false, err
-	}
-	maps.DeleteFunc(examined, func(relativePath string, info localfs.Info) bool {
-		return info.Kind != localfs.KindDirectory && !checksums[Snapshot{relativePath: info}.ComputeChecksum()] && !info.HasOtherLinks
-	})
-	return a.removeExamined(discardPath, originalPath, examined, func(info localfs.Info) bool { return info.HasOtherLinks })
+	return false, a.Filesystem.RemoveFile(swapPath) // A symlink, a further link to a file, or a leftover of format version 4.
 }
 
 // allowRemovals makes a read-only directory writable.
@@ -95,46 +39,83 @@ func (a Area) allowRemovals(entryPath string, info localfs.Info) {
 	}
 }
 
-func (a Area) removeExamined(rootPath, originalPath string, examined Snapshot, isShared func(localfs.Info) bool) (isKept bool, err error) {
-	relativePaths := slices.DeleteFunc(slices.Sorted(maps.Keys(examined)), func(relativePath string) bool { return relativePath == "." })
-	relativePaths = slices.Insert(relativePaths, 0, ".") // Parents come first, although some names sort before ".".
+// listParentsFirst returns the paths of s in order, although some names sort before ".".
+func (s Snapshot) listParentsFirst() []string {
+	return slices.Insert(slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(relativePath string) bool { return relativePath == "." }), 0, ".")
+}
+
+// discardPackage can be repeated after a crash.
+func (a Area) discardPackage(rootPath, originalPath string) (isKept bool, err error) {
+	a.moveCarriedEntries(rootPath)
+	snapshot, err := a.takeExaminedSnapshot(rootPath)
+	if err != nil {
+		return false, err
+	}
+	relativePaths := snapshot.listParentsFirst()
 	for _, relativePath := range relativePaths {
-		a.allowRemovals(path.Join(rootPath, relativePath), examined[relativePath])
+		a.allowRemovals(path.Join(rootPath, relativePath), snapshot[relativePath])
 	}
 	for _, relativePath := range slices.Backward(relativePaths) {
-		if entryPath, info := path.Join(rootPath, relativePath), examined[relativePath]; info.Kind != localfs.KindDirectory {
-			err = errors.Join(err, a.removeUnchangedFile(entryPath, info, isShared))
-		} else if removalErr := a.Filesystem.RemoveDirectory(entryPath); removalErr == nil && relativePath == "." {
+		if info := snapshot[relativePath]; info.Kind != localfs.KindDirectory {
+			err = errors.Join(err, a.discardMember(rootPath, relativePath, info))
+		} else if removalErr := a.Filesystem.RemoveDirectory(path.Join(rootPath, relativePath)); removalErr == nil && relativePath == "." {
 			_ = a.Filesystem.RemoveFile(getManifestPath(rootPath)) // Otherwise RemoveDownloads does.
 			return false, err
 		} else if !errors.Is(removalErr, fs.ErrExist) && !localfs.IsAbsent(removalErr) { // ENOTEMPTY matches fs.ErrExist.
 			err = errors.Join(err, removalErr)
 		}
 	}
-	remaining, snapshotErr := a.TakeSnapshot(rootPath)
-	maps.DeleteFunc(remaining, func(relativePath string, info localfs.Info) bool {
-		return info.Kind == localfs.KindDirectory || info.MatchesAfterRename(examined[relativePath])
-	})
-	if err = errors.Join(err, snapshotErr); err != nil && len(remaining) == 0 {
-		return false, err
+	if err != nil {
+		return false, err // RecoverDisplaced continues.
 	}
 	return true, a.keepEntry(rootPath, originalPath)
 }
 
-// removeUnchangedFile leaves a file that differs from expected, or is open for writing, unless it has another name.
-func (a Area) removeUnchangedFile(filePath string, expected localfs.Info, isShared func(localfs.Info) bool) error {
-	snapshot := Snapshot{".": expected}
-	swapPath := a.getSwapPath(filePath, snapshot, snapshot)
-	if err := a.Filesystem.Rename(filePath, swapPath); localfs.IsAbsent(err) {
+// discardMember leaves an entry that the manifest does not know.
+func (a Area) discardMember(rootPath, relativePath string, info localfs.Info) error {
+	memberPath := path.Join(rootPath, relativePath)
+	if a.manifest.isRedundant(relativePath, info) {
+		return a.removeRedundantMember(memberPath, info)
+	}
+	origin, hasOrigin := a.manifest.Origins[hashPath(relativePath)]
+	if !hasOrigin || info.Kind != localfs.KindFile {
+		return nil
+	}
+	if err := a.Retention.RetainFile(a.VolumePath, memberPath, path.Base(relativePath), origin); !localfs.IsAbsent(err) {
+		return err
+	}
+	return nil
+}
+
+// removeRedundantMember renames the entry first, because a save may replace it at any time.
+func (a Area) removeRedundantMember(memberPath string, expected localfs.Info) error {
+	swapPath := a.getSwapPath(memberPath, Snapshot{".": expected}, Snapshot{".": expected}, nil)
+	if err := a.Filesystem.Rename(memberPath, swapPath); localfs.IsAbsent(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if info, err := a.Filesystem.Stat(swapPath); err == nil && isShared(info) || a.matchesSnapshot(swapPath, snapshot) {
+	if info, err := a.Filesystem.Stat(swapPath); err == nil && info.Identity == expected.Identity {
 		return a.Filesystem.RemoveFile(swapPath)
 	}
-	if a.Filesystem.Rename(swapPath, filePath) == nil {
+	if a.Filesystem.Rename(swapPath, memberPath) == nil {
 		return nil
 	}
-	return a.keepEntry(swapPath, localfs.JoinPath(a.VolumePath, path.Base(filePath)))
+	return a.keepEntry(swapPath, localfs.JoinPath(a.VolumePath, path.Base(memberPath)))
+}
+
+// moveCarriedEntries moves the carried entries of the displaced package at rootPath into its successor. One that cannot be moved stays.
+func (a Area) moveCarriedEntries(rootPath string) {
+	if len(a.manifest.CarriedPaths) == 0 {
+		return
+	}
+	snapshot, _ := a.TakeSnapshot(rootPath)
+	for _, relativePath := range snapshot.listParentsFirst() {
+		if destinationPath := path.Join(a.manifest.TargetPath, relativePath); a.manifest.CarriedPaths[hashPath(relativePath)] {
+			a.allowRemovals(path.Join(rootPath, path.Dir(relativePath)), snapshot[path.Dir(relativePath)])
+			if a.Filesystem.Rename(path.Join(rootPath, relativePath), destinationPath) == nil {
+				_ = a.Filesystem.SyncDirectory(path.Dir(destinationPath)) // A power loss only undoes the rename.
+			}
+		}
+	}
 }

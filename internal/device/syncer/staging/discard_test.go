@@ -16,7 +16,7 @@ import (
 // newPackageArea returns an area with the package "p", whose file "f" is to be replaced and whose file "ignored" is linked.
 func newPackageArea(t *testing.T) (memfs.FS, Area, []PackageEntry, Snapshot) {
 	disk := memfs.FS{Volume: memfs.NewVolume(time.Now)}
-	area := Area{Filesystem: disk, VolumePath: "."}
+	area := newArea(disk, true, "remote")
 	downloadPath := area.GetDownloadPath(1, 1)
 	require.NoError(t, errors.Join(localfs.MakeDirectories(disk, area.getDirectory()), disk.MakeDirectory("p"),
 		disk.WriteFile("p/f", []byte("base")), disk.WriteFile("p/ignored", []byte("ignored")), disk.WriteFile(downloadPath, []byte("remote"))))
@@ -42,6 +42,7 @@ func findPath(t *testing.T, area Area, identity uint64) string {
 func readAfterRestart(t *testing.T, disk memfs.FS, area Area) (contents []string) {
 	_, err := area.RecoverDisplaced()
 	require.NoError(t, errors.Join(err, area.RemoveDownloads()))
+	drainRetention(t, area)
 	entries, err := area.TakeSnapshot(".")
 	require.NoError(t, err)
 	for entryPath := range entries {
@@ -69,7 +70,7 @@ func TestSaveThroughAWorkingDirectorySurvivesAtEveryStepAndCrashPoint(t *testing
 					}
 					return nil
 				}
-				_, err := Area{Filesystem: memfs.FS{Volume: disk.Volume, Intercept: intercept}, VolumePath: "."}.InstallPackage(entries, "p", current)
+				_, err := newArea(memfs.FS{Volume: disk.Volume, Intercept: intercept}, true, "remote").InstallPackage(entries, "p", current)
 				if contents := readAfterRestart(t, disk, area); isWritten {
 					require.Contains(t, contents, "user", "write of %q before operation %d, crash before operation %d", name, writeIndex, crashIndex)
 				} else if crashIndex == math.MaxInt {
@@ -86,7 +87,7 @@ func TestRecoveryKeepsAFileThatIsOpenForWriting(t *testing.T) {
 	for _, displacedPath := range []string{"p", "p/f"} {
 		disk, area, _, current := newPackageArea(t)
 		displaced, err := area.TakeSnapshot(displacedPath)
-		require.NoError(t, errors.Join(err, disk.SetUsage("p/f", localfs.OpenForWriting), disk.Rename(displacedPath, area.getSwapPath(displacedPath, displaced, nil))))
+		require.NoError(t, errors.Join(err, disk.SetUsage("p/f", localfs.OpenForWriting), disk.Rename(displacedPath, area.getSwapPath(displacedPath, displaced, nil, nil))))
 		readAfterRestart(t, disk, area)
 		require.Contains(t, findPath(t, area, current["f"].Identity), "recovered")
 	}
@@ -118,7 +119,7 @@ func TestInterruptedExchangeKeepsTheIgnoredFilesOfAPackage(t *testing.T) {
 				require.NoError(t, disk.MakeDirectory("p"))
 			}
 		}}
-		_, err := Area{Filesystem: filesystem, VolumePath: "."}.InstallPackage(entries, "p", current)
+		_, err := newArea(filesystem, true, "remote").InstallPackage(entries, "p", current)
 		require.Error(t, err)
 		area.FindVacatedPath = func(name string) string { return name }
 		require.Contains(t, readAfterRestart(t, disk, area), "ignored")

@@ -30,7 +30,7 @@ func newDiskFixture(t *testing.T) (*diskFixture, Area) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, root.Close()) })
 	f.Filesystem = root
-	area := Area{Filesystem: f, VolumePath: "."}
+	area := newArea(f, true, "peer")
 	require.NoError(t, errors.Join(localfs.MakeDirectories(f, area.getDirectory()), localfs.MakeDirectories(f, "p/media")))
 	f.writeWithFixedTime("p/f", "base")
 	f.writeWithFixedTime("p/media/clip", "clip")
@@ -98,9 +98,9 @@ func TestEditThatKeepsSizeAndMtimeIsNeitherDestroyedNorHidden(t *testing.T) {
 			f.hooks[variant.hookName] = func() { f.writeWithFixedTime(variant.editedPath, "user") }
 			switch f.runHook("at start"); variant.operation {
 			case "install file":
-				fingerprints["f"], _ = area.InstallFile(f.entries[1].Source, "p/f", new(current["f"]))
+				fingerprints["f"], _ = newArea(f, false, "peer").InstallFile(f.entries[1].Source, "p/f", new(current["f"]))
 			case "remove file":
-				_ = area.RemoveEntry("p/f", Snapshot{".": current["f"]})
+				_ = newArea(f, false, "peer").RemoveEntry("p/f", Snapshot{".": current["f"]})
 			default:
 				fingerprints, _ = area.InstallPackage(f.entries, "p", current)
 			}
@@ -123,7 +123,7 @@ func TestOpenWithoutAWriteKeepsNoDisplacedFile(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 	}
-	_, err := area.InstallFile(f.entries[1].Source, "p/f", new(f.takeSnapshot("p")["f"]))
+	_, err := newArea(f, false, "peer").InstallFile(f.entries[1].Source, "p/f", new(f.takeSnapshot("p")["f"]))
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"peer", "clip"}, readAllFiles(t, area))
 }
@@ -155,6 +155,8 @@ func TestPackageWithAReadOnlyDirectoryIsInstalled(t *testing.T) {
 	_, err := area.InstallPackage(f.entries, "p", f.takeSnapshot("p"))
 	require.ErrorIs(t, err, localfs.ErrChanged)
 
+	f.writeWithFixedTime("p/f", "base")
+	f.writeWithFixedTime(f.entries[1].Source, "peer") // The first download was exposed, so it is not reused.
 	fingerprints, err := area.InstallPackage(f.entries, "p", f.takeSnapshot("p"))
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"peer", "clip"}, readAllFiles(t, area))

@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/memfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 )
 
 // FuzzRecoverDisplacedKeepsChangedFile checks that any name survives the encoding in a swap path.
@@ -24,7 +25,7 @@ func FuzzRecoverDisplacedKeepsChangedFile(f *testing.F) {
 		disk := memfs.FS{Volume: memfs.NewVolume(time.Now)}
 		area := Area{Filesystem: disk, VolumePath: "."}
 		require.NoError(t, localfs.MakeDirectories(disk, area.getDirectory()))
-		require.NoError(t, disk.WriteFile(area.getSwapPath(name, nil, nil), []byte("unsynced")))
+		require.NoError(t, disk.WriteFile(area.getSwapPath(name, nil, nil, map[string]retention.Origin{".": {}}), []byte("unsynced")))
 		recoveredNames, err := area.RecoverDisplaced()
 		require.NoError(t, err)
 		require.Len(t, recoveredNames, 1)

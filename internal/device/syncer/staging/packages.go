@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -22,6 +23,12 @@ type PackageEntry struct {
 	// IsDownload means that Source is a temporary file, which is moved. If it were
 	// linked and a crash left the link, a resumed download would write into the user's file.
 	IsDownload bool
+	// IsCarried marks an unsynced entry that is not assembled. It moves out of the replaced package after the exchange, with its subtree.
+	IsCarried bool
+}
+
+func (e PackageEntry) isHardLink() bool {
+	return e.Kind == localfs.KindFile && !e.IsDownload && !e.IsCarried
 }
 
 // InstallPackage assembles entries (parents first) from hard links, and puts the result
@@ -32,6 +39,10 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 	if err != nil {
 		return nil, err
 	}
+	plannedEntries := entries
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry PackageEntry) bool { return entry.IsCarried })
+	a.manifest = newManifest(nil, plannedEntries, targetPath, nil, nil)
+	current = a.manifest.omitCarriedEntries(current)
 	earlierWrites := a.watchEntry(targetPath, current)
 	defer earlierWrites.Close()
 	if current != nil && a.CopyPath == "" && !a.hasMetadata(targetPath, current) { // The links overwrite the ctimes.
@@ -43,6 +54,7 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 	if err == nil && a.CopyPath == "" && earlierWrites.hasWrittenFile(current) {
 		err = localfs.ErrChanged
 	}
+	a.manifest = newManifest(a.Origins, plannedEntries, targetPath, current, staged)
 	for relativePath, info := range staged {
 		if info.Kind == localfs.KindDirectory && a.WatchDirectory != nil {
 			a.WatchDirectory(path.Join(assemblyPath, relativePath), info.GetWatchKey())
@@ -64,8 +76,7 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 			expected = previous // A linked file may have changed during the assembly.
 		}
 		fingerprints[entry.Path] = a.getInstalledFingerprint(path.Join(targetPath, entry.Path), expected, func() bool {
-			isLinked := entry.Kind == localfs.KindFile && !entry.IsDownload
-			return laterWrites.hasEvidence(entry.Path, localfs.WriterClosed) || isLinked && earlierWrites.GetEvidence(entry.Source) != localfs.NoWriteSeen
+			return laterWrites.hasEvidence(entry.Path, localfs.WriterClosed) || entry.isHardLink() && earlierWrites.GetEvidence(entry.Source) != localfs.NoWriteSeen
 		})
 	}
 	return fingerprints, nil
@@ -75,7 +86,7 @@ func (a Area) InstallPackage(entries []PackageEntry, targetPath string, current 
 func markLinkedFiles(entries []PackageEntry, targetPath string, current Snapshot) Snapshot {
 	isLinked, marked := map[uint64]bool{}, Snapshot{}
 	for _, entry := range entries {
-		if entry.Kind == localfs.KindFile && !entry.IsDownload {
+		if entry.isHardLink() {
 			isLinked[current[strings.TrimPrefix(entry.Source, targetPath+"/")].Identity] = true
 		}
 	}
@@ -103,7 +114,7 @@ func (a Area) assemblePackage(entries []PackageEntry, assemblyPath, targetPath s
 		}
 	}
 	for _, entry := range entries { // A directory may be read-only from here on.
-		if isHardLink := entry.Kind == localfs.KindFile && !entry.IsDownload; !isHardLink && entry.Path != "." {
+		if !entry.isHardLink() && entry.Path != "." {
 			if err := setAttributes(entry, path.Join(assemblyPath, entry.Path)); err != nil {
 				return nil, err
 			}

@@ -17,7 +17,7 @@ func writeWithFixedTime(disk memfs.FS, filePath, data string) error {
 
 func newAreaWithDownload(t *testing.T, localData string) (disk memfs.FS, area Area, downloadPath string, current Snapshot) {
 	disk = memfs.FS{Volume: memfs.NewVolume(time.Now)}
-	area = Area{Filesystem: disk, VolumePath: "."}
+	area = newArea(disk, true, "peer")
 	downloadPath = area.GetDownloadPath(1, 1)
 	require.NoError(t, errors.Join(localfs.MakeDirectories(disk, area.getDirectory()), disk.MakeDirectory("p"),
 		writeWithFixedTime(disk, "p/f", localData), writeWithFixedTime(disk, downloadPath, "peer")))
@@ -26,8 +26,9 @@ func newAreaWithDownload(t *testing.T, localData string) (disk memfs.FS, area Ar
 	return disk, area, downloadPath, current
 }
 
-// readAllFiles returns the first four bytes of each file of area.
+// readAllFiles returns the first four bytes of each file of area that retention does not release.
 func readAllFiles(t *testing.T, area Area) (contents []string) {
+	drainRetention(t, area)
 	entries, err := area.TakeSnapshot(".")
 	require.NoError(t, err)
 	for filePath, info := range entries {
@@ -54,7 +55,7 @@ func TestMemberEditThatKeepsSizeAndMtimeSurvivesAnInstallation(t *testing.T) {
 			return nil
 		}
 		entries := []PackageEntry{{Path: ".", Kind: localfs.KindDirectory}, {Path: "f", Source: downloadPath, IsDownload: true}}
-		_, _ = Area{Filesystem: memfs.FS{Volume: disk.Volume, Intercept: intercept}, VolumePath: "."}.InstallPackage(entries, "p", current)
+		_, _ = newArea(memfs.FS{Volume: disk.Volume, Intercept: intercept}, true, "peer").InstallPackage(entries, "p", current)
 		if isWritten {
 			require.Contains(t, readAllFiles(t, area), "user", "writeIndex %d", writeIndex)
 		}

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 )
 
 // keepEntry moves an entry with unsynced changes back into the synced directory, beside originalPath if possible.
@@ -40,14 +42,29 @@ func (a Area) separateFromSuccessor(swapPath, originalPath string) {
 	for _, relativePath := range slices.Sorted(maps.Keys(snapshot)) {
 		filePath, info := path.Join(swapPath, relativePath), snapshot[relativePath]
 		if relativePath != "." && info.Kind == localfs.KindFile && !a.Filesystem.IsOpen(filePath, localfs.OpenForWriting) {
-			if copyPath, err := a.stageCopy(filePath, info); err == nil {
-				_, _ = Area{Filesystem: a.Filesystem, VolumePath: a.VolumePath}.InstallFile(copyPath, filePath, &info)
-			}
+			a.replaceWithCopy(filePath, relativePath, info)
 		}
 	}
 	if snapshot["."].Kind == localfs.KindDirectory && !a.isRenewing {
 		_ = a.renewDirectories(swapPath, originalPath)
 	}
+}
+
+// replaceWithCopy retains the inode of the member at filePath, unless the successor has it.
+func (a Area) replaceWithCopy(filePath, relativePath string, info localfs.Info) {
+	copyPath, contentKey, err := a.stageCopy(filePath, info)
+	if err != nil {
+		return
+	}
+	area := Area{Filesystem: a.Filesystem, VolumePath: a.VolumePath, Retention: a.Retention}
+	if origin, hasOrigin := a.manifest.Origins[hashPath(relativePath)]; !a.manifest.isRedundant(relativePath, info) {
+		if !hasOrigin {
+			return // It may be ignored, so it must not become a conflict copy.
+		}
+		origin.ContentKeys = [2]uint64{contentKey}
+		area.Origins = map[string]retention.Origin{".": origin}
+	}
+	_, _ = area.InstallFile(copyPath, filePath, &info)
 }
 
 // renewDirectories gives the directories of a displaced package new identities.
@@ -80,29 +97,31 @@ func (a Area) renewDirectories(swapPath, originalPath string) error {
 			return err
 		}
 	} else if err == nil {
-		a.isRenewing = true
-		return a.discardEntry(assemblyPath, originalPath, previous, snapshot)
+		a.isRenewing, a.manifest = true, newManifest(nil, entries, swapPath, previous, nil)
+		_, err := a.discardPackage(assemblyPath, originalPath)
+		return err
 	}
 	return errors.Join(err, a.removeRecursively(assemblyPath))
 }
 
-func (a Area) stageCopy(sourcePath string, info localfs.Info) (string, error) {
-	copyPath, err := a.prepareStagedPath("copy")
-	if err != nil {
-		return "", err
+// stageCopy returns a durable copy of the file at sourcePath, and the content key of its bytes.
+func (a Area) stageCopy(sourcePath string, info localfs.Info) (copyPath string, contentKey uint64, err error) {
+	if copyPath, err = a.prepareStagedPath("copy"); err != nil {
+		return "", 0, err
 	}
 	source, err := a.Filesystem.Open(sourcePath)
 	if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	defer source.Close()
 	output, err := a.Filesystem.OpenWritable(copyPath)
 	if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	_, err = io.Copy(io.NewOffsetWriter(output, 0), io.NewSectionReader(source, 0, info.Size))
-	err = errors.Join(err, a.Filesystem.SetPermissions(copyPath, info.Permissions), a.Filesystem.SetModifiedTime(copyPath, info.ModifiedTime))
-	return copyPath, errors.Join(err, output.Sync(), output.Close())
+	contentKey, hashErr := retention.ComputeContentKey(context.Background(), output, info.Size)
+	err = errors.Join(err, hashErr, a.Filesystem.SetPermissions(copyPath, info.Permissions), a.Filesystem.SetModifiedTime(copyPath, info.ModifiedTime))
+	return copyPath, contentKey, errors.Join(err, output.Sync(), output.Close())
 }
 
 func (a Area) listEntries() ([]localfs.Info, error) {
@@ -121,12 +140,13 @@ func splitDisplacedName(name string) []string {
 	return nil
 }
 
-// RecoverDisplaced examines the entries that a crash left displaced. It removes those that are unchanged
+// RecoverDisplaced examines the entries that a crash left displaced. It discards those that are unchanged
 // and unused, moves the others to the root of the volume, and returns their original names.
 func (a Area) RecoverDisplaced() (recoveredNames []string, err error) {
 	entries, err := a.listEntries()
 	for _, entry := range entries {
 		if fields := splitDisplacedName(entry.Name); fields != nil {
+			_, fields[3], _ = retention.ParseName(fields[3])
 			name := strings.TrimSuffix(fields[3], localfs.ExchangeSuffix)
 			isKept, recoveryErr := a.recoverEntry(a.getDirectory()+"/"+entry.Name, localfs.JoinPath(a.VolumePath, cmp.Or(name, fields[3])))
 			if err = errors.Join(err, recoveryErr); isKept {
@@ -140,17 +160,16 @@ func (a Area) RecoverDisplaced() (recoveredNames []string, err error) {
 // recoverEntry reports whether it has kept the entry at displacedPath beside originalPath.
 func (a Area) recoverEntry(displacedPath, originalPath string) (isKept bool, err error) {
 	fields := splitDisplacedName(path.Base(displacedPath))
-	if fields[0]+"-" == discardPrefix {
-		return a.resumeDiscard(displacedPath, originalPath)
+	if a.manifest, err = a.readManifest(displacedPath); err != nil {
+		return false, err
+	} else if fields[0]+"-" == discardPrefix {
+		return a.discardPackage(displacedPath, originalPath)
 	}
-	snapshot, err := a.TakeSnapshot(displacedPath)
+	snapshot, err := a.takeExaminedSnapshot(displacedPath)
 	checksum := fmt.Sprintf("%x", snapshot.ComputeChecksum())
 	isDisposable := err == nil && (checksum == fields[1] || checksum == fields[2])
-	shared := Snapshot{}
 	for relativePath, info := range snapshot {
-		if relativePath != "." && info.HasOtherLinks {
-			shared[relativePath] = info
-		} else if info.Kind == localfs.KindFile && a.Filesystem.IsOpen(path.Join(displacedPath, relativePath), localfs.OpenForWriting) {
+		if info.Kind == localfs.KindFile && !a.manifest.isRedundant(relativePath, info) && a.Filesystem.IsOpen(path.Join(displacedPath, relativePath), localfs.OpenForWriting) {
 			isDisposable = false
 		}
 	}
@@ -162,7 +181,9 @@ func (a Area) recoverEntry(displacedPath, originalPath string) (isKept bool, err
 			}
 		}
 	} else if isDisposable {
-		return false, a.discardEntry(displacedPath, originalPath, snapshot, shared)
+		return a.discardEntry(displacedPath, originalPath, snapshot["."].Kind)
+	} else {
+		a.moveCarriedEntries(displacedPath)
 	}
 	return true, a.keepEntry(displacedPath, originalPath)
 }
@@ -171,8 +192,10 @@ func (a Area) recoverEntry(displacedPath, originalPath string) (isKept bool, err
 func (a Area) RemoveDownloads() error {
 	entries, err := a.listEntries()
 	for _, entry := range entries {
-		discardName, isManifest := strings.CutPrefix(entry.Name, manifestPrefix)
-		if isManifest && slices.ContainsFunc(entries, func(other localfs.Info) bool { return other.Name == discardName }) {
+		isOwner := func(other localfs.Info) bool {
+			return splitDisplacedName(other.Name) != nil && path.Base(getManifestPath(other.Name)) == entry.Name
+		}
+		if strings.HasPrefix(entry.Name, manifestPrefix) && slices.ContainsFunc(entries, isOwner) {
 			continue
 		}
 		if splitDisplacedName(entry.Name) == nil && !strings.Contains(entry.Name, localfs.ExchangeSuffix) {

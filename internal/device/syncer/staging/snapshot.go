@@ -48,7 +48,7 @@ func (a Area) matchesSnapshot(rootPath string, expected Snapshot) bool {
 }
 
 func (a Area) hasMetadata(rootPath string, expected Snapshot) bool {
-	actual, err := a.TakeSnapshot(rootPath)
+	actual, err := a.takeExaminedSnapshot(rootPath)
 	if err != nil || len(actual) != len(expected) {
 		return false
 	}

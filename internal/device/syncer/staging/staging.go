@@ -1,11 +1,11 @@
 // Package staging replaces and removes local entries without destroying a
 // concurrent write.
 //
-// A check followed by a rename would lose a write that falls between the two.
-// The old entry is therefore first displaced into the staging directory, where no
-// application can open it, and examined there. If it changed, it is kept.
-// Its name in the staging directory has checksums of the two states that are safe to discard,
-// so that RecoverDisplaced can finish the examination after a crash.
+// A check followed by a rename would lose a write that falls between the two. The old entry is therefore first displaced
+// into the staging directory, where no application can open it. If its metadata shows a change, it is kept at once.
+// Otherwise its files go to package retention, which finds the writes that metadata does not show, and those that come later.
+// Its name in the staging directory has checksums of the two states that count as unchanged, and the origin of a file,
+// so that RecoverDisplaced can continue after a crash.
 package staging
 
 import (
@@ -18,14 +18,14 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 )
 
 const (
-	downloadSuffix        = ".partial"
-	swapPrefix            = "swap-"
-	discardPrefix         = "discard-"
-	manifestPrefix        = "manifest-"
-	maxDisplacedNameBytes = 180
+	downloadSuffix = ".partial"
+	swapPrefix     = "swap-"
+	discardPrefix  = "discard-"
+	manifestPrefix = "manifest-"
 )
 
 // ErrInUse means that an application holds the entry open.
@@ -36,6 +36,10 @@ type Area struct {
 	Filesystem localfs.Filesystem
 	// VolumePath is "." or the path of a nested mount point.
 	VolumePath string
+	// Retention receives the displaced files.
+	Retention *retention.Store
+	// Origins has an element for each synced file of the displaced entry and of its successor, by relative path.
+	Origins map[string]retention.Origin
 	// KeepChangedEntry, if set, moves an entry that changed just before its replacement out of the staging directory.
 	// The replacement then stands. Undoing it would let an application that has just loaded the new entry save over the old one.
 	KeepChangedEntry func(displacedPath string) error
@@ -48,6 +52,8 @@ type Area struct {
 	// WatchDirectory, if set, is called for each directory of an assembled package before an application can open it.
 	WatchDirectory func(path string, identity uint64)
 
+	// manifest is that of the package that is being displaced.
+	manifest manifest
 	// isRenewing is set while renewDirectories discards the old directories. What it must keep of those is not renewed again.
 	isRenewing bool
 }
@@ -79,9 +85,21 @@ func (a Area) GetDownloadPath(nodeID uint32, fileID api.FileID) string {
 	return fmt.Sprintf("%s/%d-%d%s", a.getDirectory(), nodeID, fileID, downloadSuffix)
 }
 
-func (a Area) getSwapPath(targetPath string, current, staged Snapshot) string {
-	name := names.TruncateName(path.Base(targetPath), maxDisplacedNameBytes)
+// getSwapPath encodes the element of origins for a single file, if there is one.
+func (a Area) getSwapPath(targetPath string, current, staged Snapshot, origins map[string]retention.Origin) string {
+	name := names.TruncateName(path.Base(targetPath), retention.MaxNameBytes)
+	if origin, isFile := origins["."]; isFile {
+		name = origin.FormatName(name)
+	}
 	return fmt.Sprintf("%s/%s%x-%x-%s", a.getDirectory(), swapPrefix, current.ComputeChecksum(), staged.ComputeChecksum(), name)
+}
+
+// prepareDisplacement does what needs space before an entry of kind is displaced to swapPath.
+func (a Area) prepareDisplacement(swapPath string, kind localfs.Kind) error {
+	if err := retention.MakeDirectory(a.Filesystem, a.VolumePath); err != nil || kind != localfs.KindDirectory {
+		return err
+	}
+	return a.writeManifest(swapPath)
 }
 
 // InstallFile moves a durable staged file or symlink to targetPath. current is
@@ -130,37 +148,42 @@ func convertRaceError(err error) error {
 
 // exchangeEntries replaces the entry at targetPath with the one at stagedPath.
 func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Snapshot) error {
-	writes := a.watchRootFile(targetPath, current)
-	defer writes.Close()
 	var swapPath string
 	switch {
 	case a.CopyPath == "":
 		if !a.matchesSnapshot(targetPath, current) || a.hasNewChangeTime(targetPath, current["."]) {
 			return localfs.ErrChanged
 		}
-		swapPath = a.getSwapPath(targetPath, current, staged)
+		swapPath = a.getSwapPath(targetPath, current, staged, a.Origins)
 	case current.ComputeChecksum() != staged.ComputeChecksum():
-		swapPath = a.getSwapPath(targetPath, staged, staged) // No state of the replaced entry is safe to discard.
+		swapPath = a.getSwapPath(targetPath, staged, staged, a.Origins) // No state of the replaced entry is safe to discard.
 	default:
-		swapPath = a.getSwapPath(targetPath, nil, nil) // RecoverDisplaced could not tell the two entries apart.
+		swapPath = a.getSwapPath(targetPath, nil, nil, nil) // RecoverDisplaced could not tell the two entries apart.
+	}
+	if err := a.prepareDisplacement(swapPath, staged["."].Kind); err != nil {
+		return err
 	}
 	if err := a.Filesystem.Rename(stagedPath, swapPath); err != nil {
 		return err
 	}
 	err := a.Filesystem.Exchange(swapPath, targetPath)
+	wasExposed := err == nil
 	if err == nil && a.CopyPath != "" {
 		if a.Filesystem.Rename(swapPath, a.CopyPath) == nil {
 			return nil
 		}
 		return a.keepEntry(swapPath, a.CopyPath)
 	} else if err == nil {
-		if a.matchesSnapshot(swapPath, current) && !writes.hasEvidence(".", localfs.Written) {
-			_ = a.discardEntry(swapPath, targetPath, current, staged) // The exchange stands; RecoverDisplaced removes what is left.
+		if a.matchesSnapshot(swapPath, current) {
+			_, _ = a.discardEntry(swapPath, targetPath, current["."].Kind) // The exchange stands; RecoverDisplaced handles what is left.
 			return nil
 		}
 		if a.KeepChangedEntry != nil && !a.hasChangedSharedFile(swapPath, staged, current) {
+			a.moveCarriedEntries(swapPath)
 			if a.separateFromSuccessor(swapPath, targetPath); a.KeepChangedEntry(swapPath) == nil {
 				return nil
+			} else if len(a.manifest.CarriedPaths) > 0 { // The successor has them now.
+				return a.keepEntry(swapPath, targetPath)
 			}
 		}
 		err = errors.Join(localfs.ErrChanged, a.Filesystem.Exchange(swapPath, targetPath))
@@ -170,10 +193,13 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 		_, recoveryErr := a.recoverEntry(swapPath+localfs.ExchangeSuffix, targetPath)
 		err = errors.Join(err, recoveryErr)
 	}
-	if a.matchesSnapshot(swapPath, a.refreshSharedFiles(staged, targetPath)) {
-		return errors.Join(err, a.Filesystem.Rename(swapPath, stagedPath))
+	if !a.matchesSnapshot(swapPath, a.refreshSharedFiles(staged, targetPath)) {
+		return errors.Join(err, a.keepEntry(swapPath, targetPath))
+	} else if wasExposed { // An application may have opened it between the two exchanges.
+		_, discardErr := a.discardEntry(swapPath, targetPath, staged["."].Kind)
+		return errors.Join(err, discardErr)
 	}
-	return errors.Join(err, a.keepEntry(swapPath, targetPath))
+	return errors.Join(err, a.Filesystem.Rename(swapPath, stagedPath))
 }
 
 // refreshSharedFiles returns staged with the current metadata of each member whose inode is also in the package at targetPath, which keeps its writes.
@@ -206,17 +232,20 @@ func (a Area) RemoveEntry(targetPath string, current Snapshot) error {
 	if err := localfs.MakeDirectories(a.Filesystem, a.getDirectory()); err != nil {
 		return err
 	}
-	writes := a.watchRootFile(targetPath, current)
-	defer writes.Close()
 	if info, err := a.Filesystem.Stat(targetPath); err == nil && isChangedInPlace(info, current["."]) {
 		return localfs.ErrChanged
 	}
-	swapPath := a.getSwapPath(targetPath, current, current)
+	a.manifest = newManifest(a.Origins, nil, targetPath, current, nil)
+	swapPath := a.getSwapPath(targetPath, current, current, a.Origins)
+	if err := a.prepareDisplacement(swapPath, current["."].Kind); err != nil {
+		return err
+	}
 	if err := a.Filesystem.Rename(targetPath, swapPath); err != nil {
 		return convertRaceError(err)
 	}
-	if a.matchesSnapshot(swapPath, current) && !writes.hasEvidence(".", localfs.WriterClosed) {
-		return a.discardEntry(swapPath, targetPath, current, nil)
+	if a.matchesSnapshot(swapPath, current) {
+		_, _ = a.discardEntry(swapPath, targetPath, current["."].Kind) // The removal stands; RecoverDisplaced handles what is left.
+		return nil
 	}
 	if a.Filesystem.Rename(swapPath, targetPath) != nil {
 		return errors.Join(localfs.ErrChanged, a.keepEntry(swapPath, targetPath))

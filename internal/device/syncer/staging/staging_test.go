@@ -2,6 +2,7 @@ package staging
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 )
 
 const maxOperationCount = 50
+
+var errCrashed = errors.New("crashed")
 
 // replacement changes the directory "p", which holds the file "f" and matches current.
 type replacement func(area Area, downloadPath string, current Snapshot) error
@@ -35,16 +38,16 @@ func TestUserWriteSurvivesAtEveryStepAndCrashPoint(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for writeIndex := range maxOperationCount {
 				for crashIndex := writeIndex; crashIndex <= maxOperationCount; crashIndex++ {
-					checkInterleaving(t, replace, writeIndex, crashIndex)
+					checkInterleaving(t, replace, strings.HasSuffix(name, "package"), writeIndex, crashIndex)
 				}
 			}
 		})
 	}
 }
 
-func checkInterleaving(t *testing.T, replace replacement, writeIndex, crashIndex int) {
+func checkInterleaving(t *testing.T, replace replacement, isPackage bool, writeIndex, crashIndex int) {
 	disk := memfs.FS{Volume: memfs.NewVolume(time.Now)}
-	area := Area{Filesystem: disk, VolumePath: "."}
+	area := newArea(disk, isPackage, "remote")
 	downloadPath := area.GetDownloadPath(1, 1)
 	require.NoError(t, errors.Join(localfs.MakeDirectories(disk, area.getDirectory()), disk.MakeDirectory("p"),
 		disk.WriteFile("p/f", []byte("base")), disk.WriteFile(downloadPath, []byte("remote"))))
@@ -61,17 +64,19 @@ func checkInterleaving(t *testing.T, replace replacement, writeIndex, crashIndex
 		}
 		return nil
 	}
-	_ = replace(Area{Filesystem: memfs.FS{Volume: disk.Volume, Intercept: intercept}, VolumePath: "."}, downloadPath, current)
+	_ = replace(newArea(memfs.FS{Volume: disk.Volume, Intercept: intercept}, isPackage, "remote"), downloadPath, current)
 	require.Less(t, operationCount, maxOperationCount)
 
 	// After a restart the download resumes, and temporary files are removed.
 	_, err = area.RecoverDisplaced()
 	require.NoError(t, errors.Join(err, disk.WriteFile(downloadPath, []byte("remote")), area.RemoveDownloads()))
+	drainRetention(t, area)
 	remaining, err := area.TakeSnapshot(".")
 	require.NoError(t, err)
 	isFound := false
 	for path := range remaining {
 		require.NotContains(t, path, "staging/")
+		require.NotContains(t, path, "displaced/")
 		data, _ := disk.ReadFile(path)
 		isFound = isFound || string(data) == "user"
 	}

@@ -30,7 +30,7 @@ func TestInstallationEndsIfEveryDiscardedFileSeemsChanged(t *testing.T) {
 		require.Less(t, operationCount, 1000)
 		return nil
 	}
-	_, err := Area{Filesystem: unstableIdentities{memfs.FS{Volume: disk.Volume, Intercept: intercept}}, VolumePath: "."}.InstallPackage(entries, "p", current)
+	_, err := newArea(unstableIdentities{memfs.FS{Volume: disk.Volume, Intercept: intercept}}, true, "remote").InstallPackage(entries, "p", current)
 	require.NoError(t, err)
-	require.Subset(t, readAfterRestart(t, disk, area), []string{"remote", "ignored", "base"})
+	require.Subset(t, readAfterRestart(t, disk, area), []string{"remote", "ignored"})
 }

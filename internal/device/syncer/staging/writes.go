@@ -8,6 +8,7 @@ import (
 )
 
 // A rename or link sets the ctime of a file, which hides an earlier write that has kept its size and mtime.
+// Retention finds such a write to a displaced file. A watch finds one to an installed file, which would otherwise count as synced.
 
 // maxWatchCount leaves most of a user's inotify watches, by default at least 8,192, to the synced directories.
 const maxWatchCount = 1024
@@ -33,14 +34,6 @@ func (a Area) watchEntry(rootPath string, snapshot Snapshot) entryWatch {
 		return entryWatch{WriteWatch: localfs.EmptyWriteWatch{}}
 	}
 	return entryWatch{a.Filesystem.WatchWrites(paths[:min(len(paths), maxWatchCount)]), rootPath}
-}
-
-// watchRootFile is watchEntry before a rename of rootPath. The rename of a directory leaves the ctimes of its files.
-func (a Area) watchRootFile(rootPath string, snapshot Snapshot) entryWatch {
-	if snapshot["."].Kind != localfs.KindFile {
-		snapshot = nil
-	}
-	return a.watchEntry(rootPath, snapshot)
 }
 
 func (w entryWatch) hasEvidence(relativePath string, minimum localfs.WriteEvidence) bool {

@@ -49,6 +49,7 @@ func (d *Database) RecordLocalBlocks(lists map[tree.NodeID]block.List) error {
 	for id, list := range lists {
 		// Blocks that keep their offset keep their index entry, so an edit costs as much as it changes.
 		previous := d.readList(localListPrefix, id)
+		recordFormerList(batch, previous)
 		visitChangedBlocks(previous, list, func(ref block.Ref, _ int64) { d.deleteBlockLocation(batch, ref, id) })
 		visitChangedBlocks(list, previous, func(ref block.Ref, offset int64) {
 			location := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(id)), uint64(offset))
@@ -91,7 +92,9 @@ func (d *Database) deleteBlockLocation(batch *pebble.Batch, ref block.Ref, id tr
 }
 
 func (d *Database) deleteBlockLists(batch *pebble.Batch, id tree.NodeID) {
-	for _, ref := range d.readList(localListPrefix, id) {
+	list := d.readList(localListPrefix, id)
+	recordFormerList(batch, list)
+	for _, ref := range list {
 		d.deleteBlockLocation(batch, ref, id)
 	}
 	_ = batch.Delete(encodeNodeKey(localListPrefix, id), nil)

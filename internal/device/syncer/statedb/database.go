@@ -6,6 +6,8 @@
 //	"n" node ID           node record
 //	"l" node ID           packed block list of the local file
 //	"i" node ID           packed block list of a small remote file
+//	"z" content key       packed block list that a local file had before
+//	"q" displacement time fingerprint of a retained file
 //	"b" hash prefix       node ID and offset of a block on this device
 //	"v" file ID           superseded versions
 //	"t" file ID           time of this device's last revision
@@ -183,12 +185,14 @@ type storedCommit struct {
 	Effects        []byte          `json:"effects"` // Node ID, kind and entry of each.
 }
 
-// State is everything that Load reads. Save writes all but PartialSaves atomically.
+// State is everything that Load reads. Save writes all but the tables atomically.
 type State struct {
 	Metadata
 	PartialSaves
-	Trees  *tree.Tree
-	Commit *PendingCommit
+	// RetainedFiles has the fingerprint of each retained file at its last hash, by displacement time.
+	RetainedFiles Table[int64, localfs.Fingerprint]
+	Trees         *tree.Tree
+	Commit        *PendingCommit
 }
 
 // Database is an open state database. Load and Save belong to one goroutine; any may call the other methods.
@@ -284,6 +288,9 @@ func (d *Database) readJSON(prefix byte, output any) error {
 func (d *Database) Load() (*State, error) {
 	state := &State{Trees: tree.New(), Metadata: Metadata{NodeIDLimit: defaultNodeIDLimit}}
 	if err := errors.Join(d.checkSaveCount(), d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state), d.loadPartialSaves(&state.PartialSaves)); err != nil {
+		return nil, err
+	}
+	if err := state.RetainedFiles.loadRecords(d.store, retainedFilePrefix); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()

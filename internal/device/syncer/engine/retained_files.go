@@ -1,0 +1,183 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// This file connects package retention to the trees.
+
+// formerListLifetime bounds how often the block lists of former versions are compared with the local tree.
+const formerListLifetime = 10 * time.Minute
+
+func newRetentionStore(config Config, inbox *Inbox, state *statedb.State) *retention.Store {
+	return retention.NewStore(retention.Config{
+		Filesystem: config.Filesystem, Now: config.Now, FindBlockList: config.Database.FindListByContentKey,
+		HashedFiles: &state.RetainedFiles, StartJob: newJobStarter(config, inbox),
+	})
+}
+
+// newJobStarter returns a function that runs work in a job, and then complete in the next step.
+func newJobStarter(config Config, inbox *Inbox) func(work, complete func()) {
+	return func(work, complete func()) {
+		config.StartJob(func() {
+			work()
+			inbox.postEvent(func() { inbox.completions = append(inbox.completions, complete) })
+		})
+	}
+}
+
+// describeOrigins returns staging.Area.Origins for the local files of the subtree root, which may be nil, and for successors, which take its path.
+func (d *syncedDirectory) describeOrigins(root *tree.Node, successors map[string]versionedNode) map[string]retention.Origin {
+	origins := map[string]retention.Origin{}
+	describeNode := func(node *tree.Node) retention.Origin {
+		origin := retention.Origin{NodeID: node.ID, FileID: node.FileID, HistoryKey: retention.GetHistoryKey(d.state.HistoryID)}
+		if document := findDocument(node); document.Local != nil {
+			origin.ParentID = document.Local.Parent.FileID
+		}
+		return origin
+	}
+	if root != nil && root.Local != nil {
+		for _, member := range d.trees.ListSubtree(tree.Local, root) {
+			if origin := describeNode(member); member.Kind == localfs.KindFile {
+				origin.ContentKeys[0] = retention.GetContentKey(member.Local.ID)
+				origins[getRelativePath(tree.Local, root, member)] = origin
+			}
+		}
+	}
+	for relativePath, successor := range successors {
+		origin, exists := origins[relativePath]
+		if !exists {
+			origin = describeNode(successor.node)
+		}
+		if origin.ContentKeys[1] = retention.GetContentKey(successor.version.ID); successor.node.Kind == localfs.KindFile {
+			origins[relativePath] = origin
+		}
+	}
+	return origins
+}
+
+// versionedNode is a node with the remote entry that is about to be installed.
+type versionedNode struct {
+	node    *tree.Node
+	version *tree.Entry
+}
+
+// checkRetentionCapacity returns an error if a file of the subtree root would stay retained on a volume that has reached its bound.
+func (d *syncedDirectory) checkRetentionCapacity(root *tree.Node) error {
+	err := d.retained.CheckCapacity(d.getStagingArea(root.Local.Parent).VolumePath)
+	if err == nil {
+		return nil
+	}
+	for _, member := range d.trees.ListSubtree(tree.Local, root) {
+		if member.Kind == localfs.KindFile && !d.config.Filesystem.IsKnownClosed(member.GetPath(tree.Local)) {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadRetainedFiles is part of each full scan.
+func (d *syncedDirectory) loadRetainedFiles() {
+	for _, area := range d.listStagingAreas() {
+		if err := d.retained.LoadVolume(area.VolumePath); err != nil {
+			d.addNotice(area.VolumePath, fmt.Sprintf("cannot check whether replaced files were changed afterwards: %v", err))
+		}
+	}
+}
+
+// examineRetainedFiles waits for the restore check, which would take a recovered file for part of a backup.
+func (e *Engine) examineRetainedFiles(ctx context.Context, maxIdleTime time.Duration) (idleTime time.Duration) {
+	if e.state.IsRestoreCheckPending {
+		return maxIdleTime
+	}
+	e.retained.RunStep(ctx, e.transfers.Chunking, e.copies.recoverRetainedFile)
+	return e.retained.GetIdleTime(maxIdleTime)
+}
+
+// locateRetainedFile returns the node that file was a version of, if it is still on disk, and the location beside which its conflict copy belongs.
+// That of a member is outside its package, which the copy would change.
+func (d *syncedDirectory) locateRetainedFile(file retention.File) (original *tree.Node, location tree.Location) {
+	location = tree.Location{Parent: d.trees.Root(), Name: file.Name}
+	for volume := range d.mountPoints {
+		if volume.GetPath(tree.Local) == file.VolumePath {
+			location.Parent = volume
+		}
+	}
+	if file.HistoryKey != retention.GetHistoryKey(d.state.HistoryID) {
+		return nil, location
+	}
+	isOnVolume := func(directory *tree.Node) bool { return d.getStagingArea(directory).VolumePath == file.VolumePath }
+	if original = d.trees.FindByFileID(file.FileID); original != nil && original.Local != nil && isOnVolume(findDocument(original).Local.Parent) {
+		return original, tree.Location{Parent: findDocument(original).Local.Parent, Name: original.Local.Name}
+	}
+	if parent := d.trees.FindByFileID(file.ParentID); parent != nil && parent.IsDirectory() && parent.Local != nil && isOnVolume(parent) {
+		location.Parent = parent
+	}
+	return nil, location
+}
+
+// recoverRetainedFile makes a conflict copy of a file that was written after, or unnoticed before, its replacement. It keeps the inode, which may still be open.
+func (r *copyRegistry) recoverRetainedFile(file retention.File) error {
+	original, location := r.locateRetainedFile(file)
+	if err := r.verifyDirectory(location.Parent); err != nil {
+		r.RequestScan(location.Parent.GetPath(tree.Local), true)
+		return err
+	}
+	conflictCopy, err := r.addConflictCopy(file.GetPath(), location)
+	if err != nil {
+		return err
+	}
+	if file.HistoryKey == retention.GetHistoryKey(r.state.HistoryID) {
+		conflictCopy.ConflictOf = file.FileID
+		conflictCopy.SetFlag(tree.UnsentConflict, file.FileID != 0)
+		r.trees.MarkChanged(conflictCopy)
+	}
+	if original != nil {
+		r.releaseOwnCopy(original)
+	}
+	r.reportConflictCopy(conflictCopy, conflictCopy.Local.Location, "was changed here when sync replaced or deleted it")
+	r.addNotice(location.GetPath(tree.Local), fmt.Sprintf("was changed here when sync replaced or deleted it; that version is %q", conflictCopy.Local.Name))
+	return nil
+}
+
+// reportRetainedFiles adds the files that may hold a change.
+func (d *syncedDirectory) reportRetainedFiles(report *status.Report) {
+	for _, problem := range d.retained.ListProblems() {
+		if _, location := d.locateRetainedFile(problem.File); problem.Err != nil {
+			addPathItem(&report.Blocked, &report.BlockedCount, location.GetPath(tree.Local), problem.Err.Error())
+		} else {
+			addPathItem(&report.Pending, &report.PendingCount, location.GetPath(tree.Local), "checking that its replaced version has no unsynced change")
+		}
+	}
+}
+
+// deleteFormerLists runs while no job can record a list.
+func (e *Engine) deleteFormerLists() {
+	if e.config.Now().Sub(e.formerListTime).Abs() < formerListLifetime {
+		return
+	}
+	e.formerListTime = e.config.Now()
+	var isNeeded map[uint64]bool
+	// The next Save reports a failure of the store.
+	_ = e.config.Database.DeleteFormerLists(func(contentKey uint64) bool {
+		if isNeeded == nil {
+			isNeeded = e.retained.ListContentKeys()
+			for node := range e.trees.All() {
+				if node.Local != nil && node.Local.Size > 0 {
+					if _, isCurrent := e.config.Database.FindBlockList(node.ID, tree.Local, node.Local.ID); !isCurrent { // Its successor is staged, or was abandoned.
+						isNeeded[retention.GetContentKey(node.Local.ID)] = true
+					}
+				}
+			}
+		}
+		return !isNeeded[contentKey]
+	})
+}
