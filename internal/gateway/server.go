@@ -75,6 +75,7 @@ func (g *Gateway) drainConnections(server *http.Server) {
 			g.runtime.Logger.Warn("closing connections with unfinished requests", "timeout", httpapi.DrainTimeout)
 			_ = server.Close() // The only error is that of the closed listener.
 		}
+		g.handler.DrainRequests(drainContext)
 	})
 	if g.reach.hasRunningPeer() {
 		g.channels.ShedAll(drainContext)

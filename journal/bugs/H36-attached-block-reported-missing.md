@@ -1,11 +1,14 @@
-# H36: a commit gets `missing_blocks` for a block that it carries (open)
+# H36: a commit got `missing_blocks` for a block that it carried
 
 **Found by.** An independent test of the core. `check-history` has seen it once, with a slow gateway link.
 
-**Symptom.** After a pause of the gateway for 3.2 s, during a GC cycle with zero periods, 4 of 6 commits got 409. Nothing is lost.
+**Symptom.** After a pause of the gateway for 3.2 s, during a GC cycle with zero periods, 4 of 6 commits got 409. Nothing was lost.
 
-**Cause.** A renewal of pins only pins the attached blocks. It does not write them again if their copies have vanished.
+**Cause.** A renewal of pins only pinned the attached blocks. It did not write them again if their copies had vanished.
 
-**Why it stays open.** No fix was tried. `runAttempt` could repeat the round of writes when a renewal reports missing blocks. That changes the save path, and needs a test that does not depend on timing.
+**Fix.** A round of pins writes every attached block that any of its pins reports as missing. That also covers an attached block that a page or a copy's source names.
+Such hashes never enter the bounded list of missing blocks, where repetitions of them could displace one that is really missing.
 
-**Test.** `test/repro/storage/H36-*`.
+**Rejected.** Writing all attached blocks in each renewal. A renewal follows a slow round, so it would double the bytes on a slow link.
+
+**Tests.** `TestMissingAttachedBlockIsWrittenAgain`, `test/repro/storage/H36-*`.

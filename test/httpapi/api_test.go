@@ -40,6 +40,7 @@ func TestAPI(t *testing.T) {
 		"invalid requests change nothing":   testInvalidRequestsChangeNothing,
 		"oversized requests change nothing": testOversizedRequestsChangeNothing,
 		"truncated upload changes nothing":  testTruncatedUploadChangesNothing,
+		"request outlives its connection":   testCompleteRequestOutlivesItsConnection,
 		"roles":                             testRoles,
 		"home namespace":                    testHomeNamespace,
 		"watch":                             testWatch,

@@ -75,6 +75,9 @@ type pinRound struct {
 	tasks   errgroup.Group
 	// pinBlocks is chain.Client.Pin.
 	pinBlocks func(context.Context, []block.Ref, chain.PinMode) (chain.PinResult, error)
+	// attached are the blocks whose bytes are in the request. writeBlocks stores those that a pin reports as missing.
+	attached    []chain.Block
+	writeBlocks func([]chain.Block) (epoch uint64, err error)
 
 	// queuedRefs is indexed by chain.PinMode.
 	queuedRefs [chain.PinAndScrub + 1]block.List
@@ -84,14 +87,16 @@ type pinRound struct {
 	hasSources bool
 	// isRenewal is set if an earlier round of the same attempt has verified the copies.
 	isRenewal bool
-	// verifiedBatches is that of verificationProgress.
-	verifiedBatches *sync.Map
+	// getProgress calls loadProgress once.
+	getProgress func() *verificationProgress
 
 	mu struct {
 		sync.Mutex
 		epoch   uint64
 		missing []block.Hash
 		err     error
+		// isMissingByHash has the hash of every attached block, once any block is missing.
+		isMissingByHash map[block.Hash]bool
 		// hasUnaskedHolders tells that a node that is down may hold a missing block.
 		hasUnaskedHolders bool
 	}
@@ -100,7 +105,7 @@ type pinRound struct {
 func (s *Service) newPinRound(ctx context.Context, request Request) *pinRound {
 	round := &pinRound{service: s, ctx: ctx, request: request, pinBlocks: s.blocks.Pin}
 	round.tasks.SetLimit(maxParallelPins)
-	round.mu.epoch, round.verifiedBatches = chain.NoEpoch, round.loadVerifiedBatches()
+	round.mu.epoch, round.getProgress = chain.NoEpoch, sync.OnceValue(round.loadProgress)
 	return round
 }
 
@@ -123,9 +128,38 @@ func (r *pinRound) recordResult(result chain.PinResult, err error) {
 	}
 	r.mu.epoch = min(r.mu.epoch, result.Epoch)
 	r.mu.hasUnaskedHolders = r.mu.hasUnaskedHolders || result.HasUnaskedHolders
-	if len(r.mu.missing) < api.MaxRefsPerCommit {
-		r.mu.missing = append(r.mu.missing, result.Missing...)
+	if len(result.Missing) > 0 && r.mu.isMissingByHash == nil {
+		r.mu.isMissingByHash = make(map[block.Hash]bool, len(r.attached))
+		for _, attached := range r.attached {
+			r.mu.isMissingByHash[attached.Hash] = false
+		}
 	}
+	for _, hash := range result.Missing {
+		if _, isAttached := r.mu.isMissingByHash[hash]; isAttached {
+			r.mu.isMissingByHash[hash] = true
+		} else if len(r.mu.missing) < api.MaxRefsPerCommit {
+			r.mu.missing = append(r.mu.missing, hash)
+		}
+	}
+}
+
+func (r *pinRound) writeAttached(blocks []chain.Block) {
+	if len(blocks) > 0 {
+		epoch, err := r.writeBlocks(blocks)
+		r.recordResult(chain.PinResult{Epoch: epoch}, err)
+	}
+}
+
+// listMissingAttached returns the attached blocks that a pin has reported as missing, or nil if the round has failed.
+func (r *pinRound) listMissingAttached() (missing []chain.Block) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, attached := range r.attached {
+		if r.mu.err == nil && r.mu.isMissingByHash[attached.Hash] {
+			missing = append(missing, attached)
+		}
+	}
+	return missing
 }
 
 func (r *pinRound) getResult() (chain.PinResult, error) {
@@ -206,20 +240,11 @@ func (r *pinRound) pinRefs(refs block.List, mode chain.PinMode) {
 	}
 }
 
-// pinBatch verifies batch at most once in all attempts of a request.
 func (r *pinRound) pinBatch(batch block.List, mode chain.PinMode) (chain.PinResult, error) {
-	if mode != chain.PinVerified {
-		return r.pinBlocks(r.ctx, batch, mode)
+	if mode == chain.PinVerified {
+		return r.verifyBatch(batch)
 	}
-	batchHash := batch.PageHash()
-	if _, isVerified := r.verifiedBatches.Load(batchHash); isVerified {
-		mode = chain.PinFromMemory
-	}
-	result, err := r.pinBlocks(r.ctx, batch, mode)
-	if err == nil && len(result.Missing) == 0 {
-		r.verifiedBatches.Store(batchHash, nil)
-	}
-	return result, err
+	return r.pinBlocks(r.ctx, batch, mode)
 }
 
 // waitForEpoch returns the lowest GC epoch once every block has three pinned
@@ -228,7 +253,8 @@ func (r *pinRound) pinBatch(batch block.List, mode chain.PinMode) (chain.PinResu
 func (r *pinRound) waitForEpoch() (uint64, error) {
 	r.startQueuedPins()
 	_ = r.tasks.Wait() // Tasks report through recordResult.
-	r.storeVerifiedBatches()
+	r.writeAttached(r.listMissingAttached())
+	r.discardProgress()
 	result, err := r.getResult()
 	if err != nil || len(result.Missing) == 0 {
 		return result.Epoch, err

@@ -158,7 +158,14 @@ func (s *save) resolvePinFailure(ctx context.Context, pinError error) (api.Commi
 
 func (s *save) obtainPins(ctx context.Context, isRenewal bool) (err error) {
 	round := s.service.newPinRound(ctx, s.request)
-	round.isRenewal = isRenewal
+	round.isRenewal, round.attached = isRenewal, s.attached
+	round.writeBlocks = func(blocks []chain.Block) (epoch uint64, err error) {
+		err = s.service.writes.runWrite(ctx, s.request.User, sumBlockSizes(blocks), func() (err error) {
+			epoch, err = s.service.writeBlocks(ctx, s.request, blocks)
+			return err
+		})
+		return epoch, err
+	}
 	for index := range s.commit.Operations {
 		operation := &s.commit.Operations[index]
 		round.hasSources = round.hasSources || operation.Op == api.OpCopy || operation.Op == api.OpRestore
@@ -168,13 +175,8 @@ func (s *save) obtainPins(ctx context.Context, isRenewal bool) (err error) {
 		s.pinSources(round)
 	}
 	round.startQueuedPins()
-	if len(s.attached) > 0 && !isRenewal {
-		var written chain.PinResult
-		err := s.service.writes.runWrite(ctx, s.request.User, sumBlockSizes(s.attached), func() (err error) {
-			written.Epoch, err = s.service.writeBlocks(ctx, s.request, s.attached)
-			return err
-		})
-		round.recordResult(written, err)
+	if !isRenewal {
+		round.writeAttached(s.attached)
 	}
 	s.commit.Pins.Epoch, err = round.waitForEpoch()
 	return err

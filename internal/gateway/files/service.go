@@ -46,6 +46,8 @@ type Request struct {
 	// User is charged for buffers and owns upload tokens. It is empty for the visitor of a link.
 	User    string
 	Monitor Monitor
+	// Disconnected is closed once the client cannot receive the response. The request continues.
+	Disconnected <-chan struct{}
 	// OtherBaseRevisions is that of shard.Commit.
 	OtherBaseRevisions []api.Seq
 }
@@ -73,8 +75,8 @@ type Service struct {
 	editors *editorCache
 	losses  lossReporter
 	metrics *metrics
-	// verifications holds the progress of interrupted requests.
-	verifications *lru.Cache[requestKey, verificationProgress]
+	// verifications holds the progress of running and interrupted requests.
+	verifications *lru.Cache[requestKey, *verificationProgress]
 	// smallWrites times the writes of up to UnreservedBytes, as offsets from startTime.
 	smallWrites latency.RequestTimer
 	startTime   time.Time

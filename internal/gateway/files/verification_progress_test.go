@@ -2,8 +2,13 @@ package files
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/block"
@@ -43,4 +48,37 @@ func TestOnlyARetryContinuesAnInterruptedVerification(t *testing.T) {
 	require.Equal(t, refs[16:32], runAttempt("first", 16))
 	require.Equal(t, refs[32:], runAttempt("first", 16))
 	require.Equal(t, refs, runAttempt("first", 40))
+}
+
+func TestRetrySharesTheVerificationOfADisconnectedAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, refs := &Service{verifications: newVerificationCache()}, make(block.List, 40)
+		for index := range refs {
+			refs[index] = block.Ref{Hash: block.Hash{byte(index)}, Size: 4 << 20}
+		}
+		var verifiedCount atomic.Int64
+		runAttempt := func() {
+			disconnected := make(chan struct{})
+			close(disconnected)
+			round := service.newPinRound(t.Context(), Request{Scope: shard.Scope{IdempotencyKey: "key"}, Monitor: nopMonitor{}, Disconnected: disconnected})
+			round.pinBlocks = func(_ context.Context, batch []block.Ref, mode chain.PinMode) (chain.PinResult, error) {
+				if mode == chain.PinVerified {
+					verifiedCount.Add(int64(len(batch)))
+					time.Sleep(time.Minute)
+				}
+				return chain.PinResult{}, nil
+			}
+			round.addRefs(refs, chain.PinVerified)
+			_, err := round.waitForEpoch()
+			assert.NoError(t, err)
+		}
+		var attempts sync.WaitGroup
+		for range 3 {
+			attempts.Go(runAttempt)
+			time.Sleep(90 * time.Second)
+		}
+		attempts.Wait()
+		runAttempt()
+		require.EqualValues(t, len(refs), verifiedCount.Load())
+	})
 }

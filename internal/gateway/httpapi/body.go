@@ -26,7 +26,7 @@ func (c *call) Read(buffer []byte) (int, error) {
 		if accessError == nil {
 			return count, err
 		}
-		count, c.bodyError = 0, convertError(c.request.Context(), accessError)
+		count, c.bodyError = 0, convertError(c.ctx, accessError)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.bodyError = errNoProgress
 	default:
@@ -67,7 +67,7 @@ func (c *call) readBody(limit int64) ([]byte, error) {
 
 func (c *call) growBody(size int64) error {
 	if size > files.UnreservedBytes {
-		if err := c.handler.files.ReserveBuffer(c.request.Context(), c.identity.User, size-c.reservedBytes); err != nil {
+		if err := c.handler.files.ReserveBuffer(c.ctx, c.identity.User, size-c.reservedBytes); err != nil {
 			return err
 		}
 		c.reservedBytes = size

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -15,6 +16,8 @@ import (
 
 // call is one request and its response.
 type call struct {
+	// ctx replaces request.Context(), which ends when the client disconnects; see detachedRequests.
+	ctx      context.Context
 	handler  *Handler
 	access   access
 	writer   http.ResponseWriter
@@ -46,7 +49,7 @@ var (
 )
 
 func (c *call) newFileRequest() files.Request {
-	return files.Request{Scope: c.scope, User: c.identity.User, Monitor: &c.watchdog}
+	return files.Request{Scope: c.scope, User: c.identity.User, Monitor: &c.watchdog, Disconnected: c.request.Context().Done()}
 }
 
 func (c *call) getIdempotencyKey() string {

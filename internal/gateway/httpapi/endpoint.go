@@ -101,12 +101,18 @@ func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.R
 func (h *Handler) serveEndpoint(route *endpoint, writer http.ResponseWriter, request *http.Request) {
 	now := time.Now()
 	call := &call{handler: h, access: route.access, writer: writer, request: request, startTime: now, accessCheckTime: now}
+	ctx := request.Context()
 	stream, isOnChannel := writer.(*channel.Stream)
 	if isOnChannel {
 		call.completeBody = stream.GetBody()
+	} else {
+		var release func()
+		ctx, release = h.detached.detach(request, route.isLongRunning)
+		defer release()
 	}
-	ctx, cancel := context.WithCancelCause(request.Context())
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	call.ctx = ctx
 	call.watchdog.usesStorage = route.usesStorage()
 	if !route.isLongRunning {
 		call.watchdog.start(h, call, cancel)

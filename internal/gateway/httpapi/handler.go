@@ -60,6 +60,7 @@ type Handler struct {
 	buffers     *admission.Budget
 	listings    *admission.Lane
 	members     knownMembers
+	detached    *detachedRequests
 }
 
 // NewHandler returns the handler of all endpoints. The caller must run the server that Channels returns.
@@ -70,6 +71,7 @@ func NewHandler(config Config) *Handler {
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
 		gate:        config.Gate, buffers: config.Buffers, listings: admission.NewLane(), members: newKnownMembers(),
+		detached: newDetachedRequests(),
 	}
 	h.channels, h.mux = channel.NewServer(h, channel.Config{Buffers: config.Buffers, CountRetrySlots: config.Gate.CountRetrySlots, IsInStorm: config.IsInStorm}), h.newMux()
 	return h

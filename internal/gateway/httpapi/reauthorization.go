@@ -43,7 +43,7 @@ func (c *call) reauthorizeCredential() error {
 	if time.Since(c.accessCheckTime) < accessCheckInterval {
 		return nil
 	}
-	_, err := c.authorize(c.request.Context())
+	_, err := c.authorize(c.ctx)
 	c.accessCheckTime = time.Now()
 	return err
 }
