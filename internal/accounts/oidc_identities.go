@@ -2,7 +2,12 @@ package accounts
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -24,6 +29,40 @@ func (c *Client) FindOIDCUser(ctx context.Context, identity *OIDCIdentity) (*Use
 		}
 	}
 	return nil, ErrUserNotFound
+}
+
+// FindUserByClaim returns the user whom a provider's claim names, or ErrUserNotFound. It compares
+// names as their uniqueness does, so a claim that blocks the creation of a user finds that user. Gateways only.
+func (c *Client) FindUserByClaim(ctx context.Context, claim string) (*User, error) {
+	users, err := c.ListUsers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return selectUserByClaim(users, claim)
+}
+
+func selectUserByClaim(users []*User, claim string) (*User, error) {
+	folded := foldUserName(claim)
+	users = slices.DeleteFunc(users, func(user *User) bool { return foldUserName(user.Name) != folded })
+	// Version 1 allowed several equivalent names.
+	if index := slices.IndexFunc(users, func(user *User) bool { return user.Name == claim }); index >= 0 {
+		return users[index], nil
+	}
+	switch {
+	case len(users) == 0:
+		return nil, ErrUserNotFound
+	case len(users) > 1:
+		return nil, fmt.Errorf("%w: users %q and %q both differ from the claim only in spelling", ErrUserNotFound, users[0].Name, users[1].Name)
+	case getEmailDomain(users[0].Name) != getEmailDomain(claim):
+		return nil, fmt.Errorf("%w: the similar user %q is in another domain", ErrUserNotFound, users[0].Name)
+	}
+	return users[0], nil
+}
+
+// getEmailDomain returns "" for a name without "@". It does not fold, because "ß" and "ss" make domains with different owners.
+func getEmailDomain(name string) string {
+	_, domain, _ := strings.Cut(name, "@")
+	return strings.ToLower(norm.NFC.String(domain))
 }
 
 // CreateOIDCSession creates a browser session of user and returns its token. The first session links user to identity,

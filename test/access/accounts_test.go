@@ -3,6 +3,7 @@ package access
 import (
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -20,6 +21,7 @@ func TestAccounts(t *testing.T) {
 	t.Run("restoring a role restores no link", f.testRestoredRole)
 	t.Run("promoting a user restores no invitation", f.testRestoredAdministrator)
 	t.Run("an OIDC account follows its subject", f.testOIDCSubject)
+	t.Run("OIDC sign-ins of one browser are independent", f.testConcurrentOIDCSignIns)
 	t.Run("OIDC accepts each kind of verified email", f.testOIDCEmailVerification)
 	t.Run("a user name must be visible and distinct", f.testUserNames)
 	t.Run("a user's namespaces are limited", f.testNamespaceLimit)
@@ -125,10 +127,35 @@ func (f fixture) testOIDCSubject(t *testing.T) {
 	assert.Empty(t, signIn("second", "Eva@example.com"), "the address was reassigned")
 	assert.Equal(t, "eva@example.com", signIn("first", "eva.married@example.com"))
 	assert.Equal(t, "eva@example.com", signIn("first", "finn@example.com"))
+	assert.Equal(t, "eva@example.com", f.signInWithOIDC(t, "first", openidtest.Claims{"email": "finn@example.com", "email_verified": false}, nil))
+	assert.Equal(t, "eva@example.com", f.signInWithOIDC(t, "first", nil, nil))
 
 	require.Zero(t, f.RunCLI(f.AdminToken, "user", "unlink", "eva@example.com").ExitCode)
 	assert.Equal(t, "eva@example.com", signIn("second", "eva@example.com"))
 	assert.Empty(t, signIn("first", "eva@example.com"))
+}
+
+func (f fixture) testConcurrentOIDCSignIns(t *testing.T) {
+	const email, maxAttemptCount = "ilse@example.com", 16
+	f.CreateDevice(email, "laptop")
+	agent := f.newUserAgent(t)
+	agent.CheckRedirect = func(request *http.Request, _ []*http.Request) error {
+		if request.URL.Path == "/v1/oidc/callback" || request.URL.Path == "/" {
+			return http.ErrUseLastResponse
+		}
+		return nil
+	}
+	var callbacks []string
+	for range maxAttemptCount + 1 {
+		f.provider.QueueEmail(email, true)
+		callbacks = append(callbacks, strings.TrimPrefix(agent.sendRequest(http.MethodGet, "/v1/oidc/start", "").Header.Get("Location"), agent.gateway))
+	}
+	getLocation := func(path string) string { return agent.sendRequest(http.MethodGet, path, "").Header.Get("Location") }
+	assert.Equal(t, "/#/sign-in-failed/provider", getLocation("/v1/oidc/callback?state=unknown%0A"))
+	assert.Equal(t, "/#/sign-in-failed/provider", getLocation(callbacks[0]), "the oldest attempt exceeds the limit")
+	for _, callback := range callbacks[1:] {
+		assert.Equal(t, "/", getLocation(callback))
+	}
 }
 
 func (f fixture) testOIDCEmailVerification(t *testing.T) {
@@ -142,6 +169,9 @@ func (f fixture) testOIDCEmailVerification(t *testing.T) {
 		"verified by UserInfo":         {claims{"email": email}, claims{"email": email, "email_verified": true}, email},
 		"only in UserInfo":             {nil, claims{"email": email, "email_verified": true}, email},
 		"verified domain":              {claims{"email": email, "xms_edov": true}, nil, email},
+		"verified domain as a digit":   {claims{"email": email, "xms_edov": "1"}, nil, email},
+		"unverified domain as a digit": {claims{"email": email, "xms_edov": "0"}, nil, ""},
+		"another case":                 {claims{"email": "Gus@Example.com", "email_verified": "True"}, nil, email},
 		"unverified domain":            {claims{"email": email, "xms_edov": false}, nil, ""},
 		"verified nowhere":             {claims{"email": email}, claims{"email": email}, ""},
 		"denied by the ID token":       {claims{"email": email, "email_verified": false}, claims{"email": email, "email_verified": true}, ""},
@@ -149,6 +179,7 @@ func (f fixture) testOIDCEmailVerification(t *testing.T) {
 		"UserInfo has another subject": {claims{"email": email}, claims{"sub": "other", "email": email, "email_verified": true}, ""},
 	} {
 		assert.Equal(t, test.expectedUser, f.signInWithOIDC(t, "gus", test.idToken, test.userInfo), name)
+		f.updateUser(t, email, api.UpdateUserRequest{UnlinkOIDC: true})
 	}
 }
 

@@ -172,8 +172,8 @@ func (f fixture) testOIDCAccounts(t *testing.T) {
 	}
 	requireOutcome(true, "/sign-in-failed/account", http.StatusUnauthorized)
 	f.overrideSetting(t, "oidc.create_users", "true")
-	requireOutcome(true, "", http.StatusOK)
 	requireOutcome(false, "/sign-in-failed/provider", http.StatusUnauthorized)
+	requireOutcome(true, "", http.StatusOK)
 	f.updateUser(t, user, api.UpdateUserRequest{IsDisabled: new(true)})
 	requireOutcome(true, "/sign-in-failed/account", http.StatusUnauthorized)
 	require.Equal(t, []string{"user.create", "sign_in.oidc"}, f.listAuditActions(t, user))

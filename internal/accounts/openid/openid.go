@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -32,6 +34,9 @@ const (
 
 // verificationClaims state that an email is verified. Microsoft Entra ID sends the second, which means that the owner of the address's domain is verified.
 var verificationClaims = []string{"email_verified", "xms_edov"}
+
+// trueClaimValues are the encodings of a true verification claim. Entra ID sends "1", and other providers a string or a Boolean.
+var trueClaimValues = []string{"true", "1"}
 
 var errMissingClaim = errors.New("a claim is missing")
 
@@ -68,23 +73,36 @@ type RelyingParty struct {
 	Now func() time.Time
 }
 
-// StartSignIn returns the provider's authorization URL, and the secret that FinishSignIn needs from the same browser.
-func (r RelyingParty) StartSignIn(ctx context.Context) (location, secret string, err error) {
+// Attempt is one sign-in. A browser may have several in progress.
+type Attempt struct {
+	// Location is the provider's authorization URL.
+	Location string
+	// State is the query parameter with which the provider's redirect names the attempt.
+	State string
+	// Secret is what FinishSignIn needs from the same browser.
+	Secret string
+}
+
+// StartSignIn returns a new attempt.
+func (r RelyingParty) StartSignIn(ctx context.Context) (Attempt, error) {
 	ctx, cancel := context.WithTimeout(ctx, providerTimeout)
 	defer cancel()
 	_, config, err := r.discoverProvider(ctx)
 	if err != nil {
-		return "", "", err
+		return Attempt{}, err
 	}
-	secret = oauth2.GenerateVerifier()
-	return config.AuthCodeURL(deriveParameter("state", secret), oidc.Nonce(deriveParameter("nonce", secret)), oauth2.S256ChallengeOption(secret)), secret, nil
+	secret := oauth2.GenerateVerifier()
+	state := deriveParameter("state", secret)
+	location := config.AuthCodeURL(state, oidc.Nonce(deriveParameter("nonce", secret)), oauth2.S256ChallengeOption(secret))
+	return Attempt{Location: location, State: state, Secret: secret}, nil
 }
 
 // Identity is a person whom the provider has authenticated. Only Issuer and Subject are stable and never reassigned.
 type Identity struct {
 	Issuer, Subject string
-	// UserName is the value of the claim that oidc.user_claim names.
-	UserName string
+	// ResolveUserName returns the claim that oidc.user_claim names, and fails for an unverified email.
+	// Only a subject that is not linked to a user needs it. It may call the provider.
+	ResolveUserName func(context.Context) (string, error)
 }
 
 // FinishSignIn verifies the query of the provider's redirect.
@@ -116,16 +134,19 @@ func (r RelyingParty) FinishSignIn(ctx context.Context, secret string, query url
 	if token.Subject == "" {
 		return Identity{}, errors.New("the ID token has no claim sub")
 	}
-	name, err := readUserName(token, UserClaim.Get(r.Settings))
-	if errors.Is(err, errMissingClaim) {
-		var userInfoError error
-		if name, userInfoError = fetchUserName(ctx, provider, response, token.Subject, UserClaim.Get(r.Settings)); userInfoError != nil {
-			return Identity{}, fmt.Errorf("ID token: %w; UserInfo: %w", err, userInfoError)
+	resolveUserName := func(ctx context.Context) (string, error) {
+		name, err := readUserName(token, UserClaim.Get(r.Settings))
+		if !errors.Is(err, errMissingClaim) {
+			return name, err
 		}
-		err = nil
+		name, userInfoError := fetchUserName(ctx, provider, response, token.Subject, UserClaim.Get(r.Settings))
+		if userInfoError != nil {
+			return "", fmt.Errorf("ID token: %w; UserInfo: %w", err, userInfoError)
+		}
+		return name, nil
 	}
 	// Google's tokens spell iss in two ways, both of which Verify accepts for the configured issuer.
-	return Identity{Issuer: Issuer.Get(r.Settings), Subject: token.Subject, UserName: name}, err
+	return Identity{Issuer: Issuer.Get(r.Settings), Subject: token.Subject, ResolveUserName: resolveUserName}, nil
 }
 
 func (r RelyingParty) discoverProvider(ctx context.Context) (*oidc.Provider, *oauth2.Config, error) {
@@ -137,7 +158,7 @@ func (r RelyingParty) discoverProvider(ctx context.Context) (*oidc.Provider, *oa
 		return nil, nil, fmt.Errorf("discover the provider: %w", err)
 	}
 	return provider, &oauth2.Config{
-		ClientID: ClientID.Get(r.Settings), ClientSecret: os.Getenv(ClientSecretVariable),
+		ClientID: ClientID.Get(r.Settings), ClientSecret: strings.TrimSpace(os.Getenv(ClientSecretVariable)),
 		Endpoint: provider.Endpoint(), RedirectURL: r.RedirectURL, Scopes: []string{oidc.ScopeOpenID, "email", "profile"},
 	}, nil
 }
@@ -149,6 +170,8 @@ func deriveParameter(name, secret string) string {
 
 // fetchUserName reads the claims from the UserInfo endpoint, for a provider that omits them from its ID tokens.
 func fetchUserName(ctx context.Context, provider *oidc.Provider, token *oauth2.Token, subject, claim string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, providerTimeout)
+	defer cancel()
 	userInfo, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(token))
 	if err != nil {
 		return "", err
@@ -173,7 +196,7 @@ func readUserName(source interface{ Claims(any) error }, claim string) (string, 
 		return name, nil
 	}
 	for _, verificationClaim := range verificationClaims {
-		if value := claims[verificationClaim]; value == true || value == "true" {
+		if value := claims[verificationClaim]; slices.Contains(trueClaimValues, strings.ToLower(fmt.Sprint(value))) {
 			return name, nil
 		} else if value != nil {
 			return "", fmt.Errorf("claim %s of %q is %v, expected true", verificationClaim, name, value)

@@ -19,8 +19,6 @@ type cookieKind struct {
 
 var (
 	sessionCookie = cookieKind{"tessera-session", http.SameSiteStrictMode}
-	// oidcCookie must accompany the provider's cross-site redirect.
-	oidcCookie = cookieKind{"tessera-oidc", http.SameSiteLaxMode}
 
 	errNoCredential = api.NewProblem(api.CodeUnauthenticated, `the request has no "Authorization: Bearer TOKEN" header`)
 	errCrossOrigin  = api.NewProblem(api.CodeForbidden,

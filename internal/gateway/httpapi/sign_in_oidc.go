@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -19,6 +21,8 @@ const (
 	// oidcAttemptLifetime is the time that a user has to authenticate at the provider.
 	oidcAttemptLifetime = 15 * time.Minute
 	oidcDeviceName      = "browser"
+	// maxOIDCAttempts bounds the cookies of a browser's unfinished sign-ins, which each of its requests carries.
+	maxOIDCAttempts = 16
 )
 
 var errNoAccount = errors.New("no enabled user belongs to this identity")
@@ -56,30 +60,53 @@ func (h accountEndpoints) newRelyingParty(request *http.Request) openid.RelyingP
 	return openid.RelyingParty{Settings: h.runtime.Settings, RedirectURL: redirectURL.String(), Now: h.control.Clock.Now}
 }
 
+// newOIDCCookie returns the cookie of the attempt with state. It must accompany the provider's cross-site redirect.
+func newOIDCCookie(state string) cookieKind {
+	return cookieKind{fmt.Sprintf("tessera-oidc-%.16s", state), http.SameSiteLaxMode}
+}
+
 func (h accountEndpoints) startOIDCSignIn(ctx context.Context, call *call) (string, error) {
-	location, secret, err := h.newRelyingParty(call.request).StartSignIn(ctx)
-	if err == nil {
-		h.setCookie(call.writer, oidcCookie, secret, oidcAttemptLifetime)
+	attempt, err := h.newRelyingParty(call.request).StartSignIn(ctx)
+	if err != nil {
+		return "", err
 	}
-	return location, err
+	// A browser sends its oldest cookies first.
+	prefix, attemptCount := h.getCookieName(newOIDCCookie("")), 1
+	for _, cookie := range slices.Backward(call.request.Cookies()) {
+		if state, isAttempt := strings.CutPrefix(cookie.Name, prefix); isAttempt {
+			if attemptCount++; attemptCount > maxOIDCAttempts {
+				h.deleteCookie(call.writer, newOIDCCookie(state))
+			}
+		}
+	}
+	h.setCookie(call.writer, newOIDCCookie(attempt.State), attempt.Secret, oidcAttemptLifetime)
+	return attempt.Location, nil
 }
 
 func (h accountEndpoints) finishOIDCSignIn(ctx context.Context, call *call) (string, error) {
-	h.deleteCookie(call.writer, oidcCookie)
-	authenticated, err := h.newRelyingParty(call.request).FinishSignIn(ctx, h.readCookie(call.request, oidcCookie), call.request.URL.Query())
+	query := call.request.URL.Query()
+	cookie := newOIDCCookie(query.Get("state"))
+	secret := h.readCookie(call.request, cookie)
+	if secret != "" {
+		h.deleteCookie(call.writer, cookie)
+	}
+	authenticated, err := h.newRelyingParty(call.request).FinishSignIn(ctx, secret, query)
 	if err != nil {
 		return "", err
 	}
 	identity := &accounts.OIDCIdentity{Issuer: authenticated.Issuer, Subject: authenticated.Subject}
 	user, err := h.accounts.FindOIDCUser(ctx, identity)
 	if errors.Is(err, accounts.ErrUserNotFound) {
-		user, err = h.ensureOIDCUser(ctx, authenticated.UserName)
+		var name string
+		if name, err = authenticated.ResolveUserName(ctx); err == nil {
+			user, err = h.ensureOIDCUser(ctx, name)
+		}
 	}
 	if err == nil && user.IsDisabled {
-		err = errNoAccount
+		err = fmt.Errorf("%w: user %q is disabled", errNoAccount, user.Name)
 	}
 	if err != nil {
-		return "", fmt.Errorf("user %q of subject %q: %w", authenticated.UserName, identity.Subject, err)
+		return "", fmt.Errorf("subject %q: %w", identity.Subject, err)
 	}
 	lifetime := SessionLifetime.Get(h.runtime.Settings)
 	token, err := h.accounts.CreateOIDCSession(ctx, identity, user.Name, oidcDeviceName, lifetime)
@@ -92,18 +119,20 @@ func (h accountEndpoints) finishOIDCSignIn(ctx context.Context, call *call) (str
 	return "/", err
 }
 
-// ensureOIDCUser returns the user called name, after creating it if the settings allow that.
+// ensureOIDCUser returns the user whose name is equivalent to name, after creating it if the settings allow that.
 func (h accountEndpoints) ensureOIDCUser(ctx context.Context, name string) (*accounts.User, error) {
 	if err := api.ValidateAccountName(name); err != nil {
 		return nil, err
 	}
-	user, err := h.accounts.GetUser(ctx, name)
+	user, err := h.accounts.FindUserByClaim(ctx, name)
 	if errors.Is(err, accounts.ErrUserNotFound) && openid.CreateUsers.Get(h.runtime.Settings) {
 		// The constant idempotency key lets concurrent first sign-ins all succeed.
-		user, err = h.accounts.CreateUser(ctx, accounts.Identity{User: name}, "oidc", name, false)
+		if user, err = h.accounts.CreateUser(ctx, accounts.Identity{User: name}, "oidc", name, false); rpc.GetCode(err) == rpc.AlreadyExists {
+			user, err = h.accounts.FindUserByClaim(ctx, name) // A concurrent request may have created it.
+		}
 	}
-	if errors.Is(err, accounts.ErrUserNotFound) || rpc.GetCode(err) == rpc.AlreadyExists {
-		return nil, errors.Join(errNoAccount, err)
+	if errors.Is(err, accounts.ErrUserNotFound) {
+		return nil, fmt.Errorf("%w: name %q: %w", errNoAccount, name, err)
 	}
 	return user, err
 }
