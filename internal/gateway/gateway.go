@@ -66,6 +66,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	defer stopBackends()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.control.Run(backendContext) })
+	group.Go(func() error { return g.control.AnnounceGateway(backendContext) })
 	group.Go(func() error { return g.reach.run(backendContext) })
 	group.Go(func() error { return g.channels.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
@@ -78,6 +79,9 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		defer stopBackends()
 		return g.serveDevices(ctx, func(ctx context.Context) error {
 			if err := g.control.WaitReady(ctx); err != nil {
+				return err
+			}
+			if err := g.control.WaitUntilAnnounced(ctx); err != nil {
 				return err
 			}
 			if err := g.revocations.WaitUntilRepeated(ctx); err != nil {

@@ -6,6 +6,6 @@ Found by an independent test of the fix of [J4](J4-force-recover-beside-partitio
 
 **Fix.** A save also needs storage nodes in three domains. The command refuses if that many domains have an absent one. A storage node that answers reports the metadata nodes that it reaches.
 
-This does not cover a new gateway's commits without content, such as moves, or saves to storage nodes that also joined behind the partition. The survivor cannot tell those runs from destroyed nodes, as in J4.
+This does not cover a new gateway's commits without content, such as moves, or saves to storage nodes that also joined behind the partition. From cluster version 4 such a gateway does not serve before a recovery would learn of it; see J4.
 
 **Test.** `TestForceRecoverRefusesWhileAbsentNodesCouldAcknowledgeSaves`. **Cost.** The command needs the flag whenever storage nodes in three domains are down.

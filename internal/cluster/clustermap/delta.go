@@ -125,7 +125,7 @@ func encodeNode(node *Node, changedAt uint64) *controlpb.Node {
 		ChangedAt: changedAt, Id: node.ID, Role: node.Role, Address: node.Address, Url: node.URL, Domain: node.Domain, Host: node.Host,
 		Weight: node.Weight, Incarnation: node.Incarnation, State: uint32(node.State),
 		IsDraining: node.IsDraining, IsFull: node.IsFull, IsOverdue: node.IsOverdue, Fault: node.Fault,
-		DiskId: node.DiskID, DiskGeneration: node.DiskGeneration, DiskBytes: node.DiskBytes,
+		DiskId: node.DiskID, DiskGeneration: node.DiskGeneration, DiskBytes: node.DiskBytes, IsUnannounced: node.IsUnannounced,
 		UnavailableMs: node.UnavailableFor.Milliseconds(), ReplaceableMs: node.ReplaceableFor.Milliseconds(),
 	}
 }
@@ -142,6 +142,7 @@ func DecodeNode(record *controlpb.Node) *Node {
 		DiskID: record.DiskId, DiskGeneration: record.DiskGeneration, DiskBytes: record.DiskBytes, Fault: InternString(record.Fault),
 		UnavailableFor: time.Duration(record.UnavailableMs) * time.Millisecond,
 		ReplaceableFor: time.Duration(record.ReplaceableMs) * time.Millisecond,
+		IsUnannounced:  record.IsUnannounced,
 	}
 }
 

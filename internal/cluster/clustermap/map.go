@@ -45,6 +45,8 @@ type Node struct {
 	UnavailableFor, ReplaceableFor time.Duration
 	// Fault is the reason for which heartbeats do not bring the node up, or empty.
 	Fault string
+	// IsUnannounced marks a new gateway that does not serve yet, because a forced recovery could overlook it.
+	IsUnannounced bool
 }
 
 // Group is the desired membership of one Raft group.

@@ -47,6 +47,10 @@ type Client struct {
 	router      *route.Router
 	current     observable.Value[*clustermap.Map]
 
+	announcements announcementStore
+	// announcedHistoryID is the last history in which this gateway was announced.
+	announcedHistoryID observable.Value[string]
+
 	// applyMutex serializes applyChanges and guards the fields below.
 	applyMutex               sync.Mutex
 	changeCallbacks          []func(previous, current *clustermap.Map)
@@ -83,6 +87,8 @@ func NewClient(runtime *node.Runtime) *Client {
 	c.router.ForwardedMethods = ForwardedMethods
 	c.router.AddAddressSource(func() []string { return runtime.Seeds }) // Every address in the cached map may be out of date.
 	c.current.Store(&clustermap.Map{})
+	c.announcements.directory = runtime.DataDirectory
+	c.announcedHistoryID.Store("")
 	c.Clock.ExpectSamples()
 	c.hasComparedClock.Store(runtime.Role != node.RoleGateway)
 	runtime.Peers.SetRegistry(c.findRegistration)
@@ -97,6 +103,7 @@ func NewClient(runtime *node.Runtime) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	rpc.HandleUnary(c.runtime.Server, methodRelayProbe, c.relayProbe)
 	rpc.HandleUnary(c.runtime.Server, methodReadWitnessReport, c.buildWitnessReport)
+	rpc.HandleUnary(c.runtime.Server, methodAnnounceGateway, c.acceptAnnouncement)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return c.sendHeartbeats(ctx) })
 	tasks.Go(func() error { return c.compareClocks(ctx) })

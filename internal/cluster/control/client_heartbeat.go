@@ -141,6 +141,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
 		},
 		Position: c.getPosition(), Stats: stats,
 	}
+	heartbeat.IsAnnounced = heartbeat.Position.HistoryId != "" && heartbeat.Position.HistoryId == c.announcedHistoryID.Load()
 	if !c.Accounts.HasLoaded() {
 		heartbeat.Position.AccountVersion = nil
 	}

@@ -24,6 +24,7 @@ func applyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat) clusterma
 	// Without --weight a node keeps its weight, in proportion to the size of its disk.
 	n.Weight, n.DiskBytes = cmp.Or(sender.Weight, n.ScaleWeight(sender.DiskBytes)), sender.DiskBytes
 	n.URL, n.Incarnation, n.IsFull = sender.URL, sender.Incarnation, sender.IsFull
+	n.IsUnannounced = n.IsUnannounced && !heartbeat.IsAnnounced
 	if n.Fault == "" {
 		n.State, n.IsOverdue = placement.Up, false
 	}
@@ -47,6 +48,9 @@ func (d *draft) registerNode(heartbeat *controlpb.Heartbeat) error {
 		node = *previous
 	}
 	node = applyHeartbeat(node, heartbeat)
+	if previous == nil && node.Role == clustermap.RoleGateway {
+		node.IsUnannounced = d.GetClusterVersion() >= announcementClusterVersion
+	}
 	if previous == nil && node.Weight == 0 {
 		node.Weight = d.ComputeDefaultWeight(node.DiskBytes)
 	}

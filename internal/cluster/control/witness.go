@@ -28,27 +28,51 @@ type WitnessReports struct {
 	Counters               *controlpb.HistoryCounters
 	// KnowsGateways is false if the map lists no gateway, as when its entries are only in a Raft log.
 	KnowsGateways bool
+	// MayLackGateways is set if a running node could not report the gateways that were announced to it.
+	MayLackGateways bool
 	// AbsentGateways did not answer.
 	AbsentGateways []*clustermap.Node
 	// AbsentStorageDomains holds the distinct failure domains of the storage nodes that did not answer.
 	AbsentStorageDomains []string
 }
 
-// ReadWitnessReports asks every node in the map of survey.
+// ReadWitnessReports asks every node in survey, and then every new gateway that an answer names.
 func (c *Client) ReadWitnessReports(ctx context.Context, survey *Survey) WitnessReports {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
 	reports := WitnessReports{ReachedAddressesByNode: map[string]string{}, Counters: getHistoryCounters(survey.Map)}
 	reports.KnowsGateways = len(survey.Map.ListNodes(clustermap.RoleGateway)) > 0
+	witnesses, isKnown := slices.Collect(maps.Values(survey.Map.Nodes)), map[string]bool{}
+	for _, host := range survey.Hosts {
+		if survey.Map.Nodes[host.NodeId] == nil {
+			witnesses = append(witnesses, &clustermap.Node{Node: placement.Node{ID: host.NodeId}, Role: clustermap.RoleMetadata, Address: host.Address})
+		}
+	}
+	for len(witnesses) > 0 {
+		newGateways := c.askWitnesses(ctx, survey, witnesses, &reports)
+		witnesses = nil
+		for _, gateway := range newGateways {
+			if nodeID := gateway.NodeId; survey.Map.Nodes[nodeID] == nil && !isKnown[nodeID] {
+				isKnown[nodeID] = true
+				witnesses = append(witnesses, &clustermap.Node{Node: placement.Node{ID: nodeID}, Role: clustermap.RoleGateway, Address: clustermap.InternString(gateway.Address)})
+			}
+		}
+	}
+	return reports
+}
+
+// askWitnesses adds the answers of witnesses to reports.
+func (c *Client) askWitnesses(ctx context.Context, survey *Survey, witnesses []*clustermap.Node, reports *WitnessReports) (newGateways []*controlpb.GatewayAnnouncement) {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, witness := range survey.Map.Nodes {
+	for _, witness := range witnesses {
 		if witness.State == placement.Removed {
 			continue
 		}
 		calls.Go(func() {
 			var report controlpb.WitnessReport
-			err := c.pool.Call(ctx, witness.Address, methodReadWitnessReport, &controlpb.WitnessRequest{Addresses: survey.AbsentAddresses}, &report)
+			request := &controlpb.WitnessRequest{Addresses: survey.AbsentAddresses, MapVersion: survey.Map.Version}
+			err := c.pool.Call(ctx, witness.Address, methodReadWitnessReport, request, &report)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil && witness.Role == clustermap.RoleGateway {
@@ -57,12 +81,15 @@ func (c *Client) ReadWitnessReports(ctx context.Context, survey *Survey) Witness
 			if err != nil && witness.Role == clustermap.RoleStorage && !slices.Contains(reports.AbsentStorageDomains, witness.Domain) {
 				reports.AbsentStorageDomains = append(reports.AbsentStorageDomains, witness.Domain)
 			}
+			hasAnsweredSurvey := slices.ContainsFunc(survey.Hosts, func(host *controlpb.HostStatus) bool { return host.NodeId == witness.ID })
+			reports.MayLackGateways = reports.MayLackGateways || report.HasUnreadableGateways || err != nil && hasAnsweredSurvey
 			maps.Copy(reports.ReachedAddressesByNode, report.ReachedAddressesByNode)
 			reports.addCounters(report.Counters)
+			newGateways = append(newGateways, report.NewGateways...)
 		})
 	}
 	calls.Wait()
-	return reports
+	return newGateways
 }
 
 // addCounters raises r.Counters to observed, which may be nil.
@@ -82,6 +109,10 @@ func (c *Client) buildWitnessReport(ctx context.Context, request *controlpb.Witn
 	defer cancel()
 	current := c.Map()
 	report := &controlpb.WitnessReport{ReachedAddressesByNode: map[string]string{}, Counters: getHistoryCounters(current)}
+	newGateways, err := c.announcements.listAnnouncements(request.MapVersion)
+	if report.NewGateways, report.HasUnreadableGateways = newGateways, err != nil; err != nil {
+		c.runtime.Logger.Error("reading the announced gateways failed", "error", err)
+	}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	addresses := slices.Concat(request.Addresses, current.ListAddresses(clustermap.RoleMetadata), c.runtime.Seeds)

@@ -11,7 +11,8 @@ import (
 // startWaitTimeout is below the second of silence after which the SDK sends probes.
 const startWaitTimeout = 800 * time.Millisecond
 
-var errStarting = api.NewProblem(api.CodeUnavailable, "this gateway is starting, and waits for a metadata quorum and a partition table")
+var errStarting = api.NewProblem(api.CodeUnavailable, "this gateway is starting, and waits for a metadata quorum and a partition table; "+
+	"a new one also waits for another gateway or every metadata node")
 
 // errStartingForOperator names the path that needs no gateway. This one cannot load the accounts without a quorum, so it can verify no token.
 var errStartingForOperator = api.NewProblem(api.CodeUnavailable, "%s; until then, add --seeds and --credentials "+

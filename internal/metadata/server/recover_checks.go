@@ -112,10 +112,10 @@ func checkAbsentNodes(ctx context.Context, survey *control.Survey, witnesses con
 	if len(absent[addressHung]) > 0 {
 		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v accept connections, but do not answer; %s", absent[addressHung], advice)
 	}
-	if len(survey.AbsentAddresses) > 0 && len(witnesses.AbsentGateways) > 0 || len(absent[addressUnreachable]) > 0 && !witnesses.KnowsGateways {
+	if len(survey.AbsentAddresses) > 0 && (len(witnesses.AbsentGateways) > 0 || witnesses.MayLackGateways) || len(absent[addressUnreachable]) > 0 && !witnesses.KnowsGateways {
 		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v and a gateway may be running behind a network partition; %s", survey.AbsentAddresses, advice)
 	}
-	// A gateway may have joined behind the partition. Its saves need storage nodes there.
+	// Below cluster version 4, a gateway may have joined behind the partition. Its saves need storage nodes there.
 	if len(survey.AbsentAddresses) > 0 && len(witnesses.AbsentStorageDomains) >= placement.MemberCount {
 		return rpc.Errorf(rpc.FailedPrecondition, "the metadata nodes at %v and storage nodes in %d domains may be running behind a network partition; %s",
 			survey.AbsentAddresses, len(witnesses.AbsentStorageDomains), advice)

@@ -537,6 +537,7 @@ type Node struct {
 	Fault          string                 `protobuf:"bytes,17,opt,name=fault,proto3" json:"fault,omitempty"`
 	Url            string                 `protobuf:"bytes,30,opt,name=url,proto3" json:"url,omitempty"`
 	DiskBytes      uint64                 `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	IsUnannounced  bool                   `protobuf:"varint,50,opt,name=is_unannounced,json=isUnannounced,proto3" json:"is_unannounced,omitempty"` // Added in version 4.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -702,6 +703,13 @@ func (x *Node) GetDiskBytes() uint64 {
 		return x.DiskBytes
 	}
 	return 0
+}
+
+func (x *Node) GetIsUnannounced() bool {
+	if x != nil {
+		return x.IsUnannounced
+	}
+	return false
 }
 
 type Partition struct {
@@ -3102,10 +3110,12 @@ func (x *ReportBatch) GetReports() []*PartitionReport {
 }
 
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	Stats         *NodeStats             `protobuf:"bytes,3,opt,name=stats,proto3" json:"stats,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Position *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Stats    *NodeStats             `protobuf:"bytes,3,opt,name=stats,proto3" json:"stats,omitempty"`
+	// The sender is a gateway that is announced in the history of position.
+	IsAnnounced   bool `protobuf:"varint,50,opt,name=is_announced,json=isAnnounced,proto3" json:"is_announced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3159,6 +3169,13 @@ func (x *Heartbeat) GetStats() *NodeStats {
 		return x.Stats
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetIsAnnounced() bool {
+	if x != nil {
+		return x.IsAnnounced
+	}
+	return false
 }
 
 // NodeReport is what the leader knows from a node's heartbeats. It is not replicated.
@@ -4390,7 +4407,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"J\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12)\n" +
-	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\"\x8f\x04\n" +
+	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\"\xb6\x04\n" +
 	"\x04Node\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -4415,7 +4432,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05fault\x18\x11 \x01(\tR\x05fault\x12\x10\n" +
 	"\x03url\x18\x1e \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18( \x01(\x04R\tdiskBytes\"\xb5\x04\n" +
+	"disk_bytes\x18( \x01(\x04R\tdiskBytes\x12%\n" +
+	"\x0eis_unannounced\x182 \x01(\bR\risUnannounced\"\xb5\x04\n" +
 	"\tPartition\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -4658,11 +4676,12 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\vReportBatch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12:\n" +
-	"\areports\x18\x03 \x03(\v2 .tessera.control.PartitionReportR\areports\"\x9f\x01\n" +
+	"\areports\x18\x03 \x03(\v2 .tessera.control.PartitionReportR\areports\"\xc2\x01\n" +
 	"\tHeartbeat\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.tessera.control.NodeR\x04node\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.tessera.control.PositionR\bposition\x120\n" +
-	"\x05stats\x18\x03 \x01(\v2\x1a.tessera.control.NodeStatsR\x05stats\"\xbf\x01\n" +
+	"\x05stats\x18\x03 \x01(\v2\x1a.tessera.control.NodeStatsR\x05stats\x12!\n" +
+	"\fis_announced\x182 \x01(\bR\visAnnounced\"\xbf\x01\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x05stats\x18\x01 \x01(\v2\x1a.tessera.control.NodeStatsR\x05stats\x125\n" +

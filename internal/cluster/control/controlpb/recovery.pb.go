@@ -84,8 +84,10 @@ func (x *HistoryCounters) GetRecoveryEpoch() uint64 {
 
 // WitnessRequest asks a node which metadata nodes it reaches, at these addresses and at those in its map.
 type WitnessRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The version of the caller's map.
+	MapVersion    uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,17 +129,96 @@ func (x *WitnessRequest) GetAddresses() []string {
 	return nil
 }
 
+func (x *WitnessRequest) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+// GatewayAnnouncement tells a node of a new gateway, which the map of map_version lists.
+type GatewayAnnouncement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	MapVersion    uint64                 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	ReceiverId    string                 `protobuf:"bytes,4,opt,name=receiver_id,json=receiverId,proto3" json:"receiver_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayAnnouncement) Reset() {
+	*x = GatewayAnnouncement{}
+	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayAnnouncement) ProtoMessage() {}
+
+func (x *GatewayAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayAnnouncement.ProtoReflect.Descriptor instead.
+func (*GatewayAnnouncement) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GatewayAnnouncement) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *GatewayAnnouncement) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *GatewayAnnouncement) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *GatewayAnnouncement) GetReceiverId() string {
+	if x != nil {
+		return x.ReceiverId
+	}
+	return ""
+}
+
 type WitnessReport struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	ReachedAddressesByNode map[string]string      `protobuf:"bytes,1,rep,name=reached_addresses_by_node,json=reachedAddressesByNode,proto3" json:"reached_addresses_by_node,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Counters               *HistoryCounters       `protobuf:"bytes,2,opt,name=counters,proto3" json:"counters,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The gateways that the caller's map may lack.
+	NewGateways           []*GatewayAnnouncement `protobuf:"bytes,3,rep,name=new_gateways,json=newGateways,proto3" json:"new_gateways,omitempty"`
+	HasUnreadableGateways bool                   `protobuf:"varint,4,opt,name=has_unreadable_gateways,json=hasUnreadableGateways,proto3" json:"has_unreadable_gateways,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WitnessReport) Reset() {
 	*x = WitnessReport{}
-	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[2]
+	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +230,7 @@ func (x *WitnessReport) String() string {
 func (*WitnessReport) ProtoMessage() {}
 
 func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[2]
+	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +243,7 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
 func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_control_controlpb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WitnessReport) GetReachedAddressesByNode() map[string]string {
@@ -179,6 +260,20 @@ func (x *WitnessReport) GetCounters() *HistoryCounters {
 	return nil
 }
 
+func (x *WitnessReport) GetNewGateways() []*GatewayAnnouncement {
+	if x != nil {
+		return x.NewGateways
+	}
+	return nil
+}
+
+func (x *WitnessReport) GetHasUnreadableGateways() bool {
+	if x != nil {
+		return x.HasUnreadableGateways
+	}
+	return false
+}
+
 // GroupEpoch reports the recovery epoch in which a group has a leader.
 type GroupEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +285,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[3]
+	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +297,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[3]
+	mi := &file_internal_cluster_control_controlpb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +310,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_control_controlpb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupEpoch) GetGroup() uint32 {
@@ -241,12 +336,23 @@ const file_internal_cluster_control_controlpb_recovery_proto_rawDesc = "" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x19\n" +
 	"\bgc_epoch\x18\x02 \x01(\x04R\agcEpoch\x12%\n" +
-	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\".\n" +
+	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\"O\n" +
 	"\x0eWitnessRequest\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8f\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
+	"\vmap_version\x18\x02 \x01(\x04R\n" +
+	"mapVersion\"\x8a\x01\n" +
+	"\x13GatewayAnnouncement\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersion\x12\x1f\n" +
+	"\vreceiver_id\x18\x04 \x01(\tR\n" +
+	"receiverId\"\x90\x03\n" +
 	"\rWitnessReport\x12u\n" +
 	"\x19reached_addresses_by_node\x18\x01 \x03(\v2:.tessera.control.WitnessReport.ReachedAddressesByNodeEntryR\x16reachedAddressesByNode\x12<\n" +
-	"\bcounters\x18\x02 \x01(\v2 .tessera.control.HistoryCountersR\bcounters\x1aI\n" +
+	"\bcounters\x18\x02 \x01(\v2 .tessera.control.HistoryCountersR\bcounters\x12G\n" +
+	"\fnew_gateways\x18\x03 \x03(\v2$.tessera.control.GatewayAnnouncementR\vnewGateways\x126\n" +
+	"\x17has_unreadable_gateways\x18\x04 \x01(\bR\x15hasUnreadableGateways\x1aI\n" +
 	"\x1bReachedAddressesByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
@@ -267,22 +373,24 @@ func file_internal_cluster_control_controlpb_recovery_proto_rawDescGZIP() []byte
 	return file_internal_cluster_control_controlpb_recovery_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_control_controlpb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_control_controlpb_recovery_proto_goTypes = []any{
-	(*HistoryCounters)(nil), // 0: tessera.control.HistoryCounters
-	(*WitnessRequest)(nil),  // 1: tessera.control.WitnessRequest
-	(*WitnessReport)(nil),   // 2: tessera.control.WitnessReport
-	(*GroupEpoch)(nil),      // 3: tessera.control.GroupEpoch
-	nil,                     // 4: tessera.control.WitnessReport.ReachedAddressesByNodeEntry
+	(*HistoryCounters)(nil),     // 0: tessera.control.HistoryCounters
+	(*WitnessRequest)(nil),      // 1: tessera.control.WitnessRequest
+	(*GatewayAnnouncement)(nil), // 2: tessera.control.GatewayAnnouncement
+	(*WitnessReport)(nil),       // 3: tessera.control.WitnessReport
+	(*GroupEpoch)(nil),          // 4: tessera.control.GroupEpoch
+	nil,                         // 5: tessera.control.WitnessReport.ReachedAddressesByNodeEntry
 }
 var file_internal_cluster_control_controlpb_recovery_proto_depIdxs = []int32{
-	4, // 0: tessera.control.WitnessReport.reached_addresses_by_node:type_name -> tessera.control.WitnessReport.ReachedAddressesByNodeEntry
+	5, // 0: tessera.control.WitnessReport.reached_addresses_by_node:type_name -> tessera.control.WitnessReport.ReachedAddressesByNodeEntry
 	0, // 1: tessera.control.WitnessReport.counters:type_name -> tessera.control.HistoryCounters
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: tessera.control.WitnessReport.new_gateways:type_name -> tessera.control.GatewayAnnouncement
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_recovery_proto_init() }
@@ -296,7 +404,7 @@ func file_internal_cluster_control_controlpb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_recovery_proto_rawDesc), len(file_internal_cluster_control_controlpb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
