@@ -40,6 +40,13 @@ func IsImported(state kv.Reader, commands [][]byte) bool {
 	return hasProgress || isEmpty(state) && len(commands) > 0 && isImportCommand(commands[0])
 }
 
+// IsImporting reports whether state is that of an incomplete import, whose last value may be partial.
+func IsImporting(state kv.Reader) bool {
+	var machine importingMachine
+	encoded, _ := state.Get([]byte(progressKey))
+	return machine.progress.UnmarshalVT(encoded) == nil && machine.isImporting()
+}
+
 func isImportCommand(command []byte) bool {
 	return len(command) > 0 && command[0] == importCommandPrefix
 }

@@ -15,7 +15,14 @@ collision, so it makes a conflict name. An existing pair keeps syncing.
 
 **Rejected.** Correcting `api.FoldName`, which needs a migration of every stored link and a rename of one of each pair.
 
-**Tests.** `TestCherokeeNamesAreUniqueInAnyCase`, `TestCherokeePairOfVersion2StaysUsable`, and those of M19 and M21.
+**Names of earlier versions.** That index lacked a name in mixed case from version 1 or 2, so the name could still get a second spelling. It also held only one name of a pair.
+The migration to version 4 (`journal/migration.go`, shared with [J16](J16-replica-wrong-under-valid-checksums.md)) visits every current and old link, and lists the spellings of each Cherokee name under the key `y`.
+The list is linked through its keys: a scan would step over tombstones, and one value with all spellings would make the migration quadratic. Only the migration adds to it, so no user can lengthen it afterwards.
+The guesses of an all-capital and an all-small spelling now run only in entries from before the end of the migration, which must apply as they did.
 
-**Cost.** A path must still have the stored case of its Cherokee letters. A name in mixed case that an earlier version stored is not indexed until it moves, so it can still get a
-second spelling; `test/repro/metadata/M17-mixed-case-name-of-the-release` shows that. Finding it needs the scan that failed, or a migration that reads every stored link. An earlier sync client keeps a colliding name `pending` until it is renamed or the client is upgraded. Of a deleted pair, only one can be undeleted under its name.
+**Undeletion.** A plan restored both names of a deleted pair, or a name whose other case had been created since, and its commit was refused as a whole. The planner now reads both indexes.
+The entry with the lowest file ID keeps the name, and each other one returns as a copy with its file ID in the name. Omitting it would leave a file behind, and merging two directories could hide one.
+
+**Tests.** `TestCherokeeNamesAreUniqueInAnyCase`, `TestCherokeePairOfVersion2StaysUsable`, `TestEarlierCherokeeNamesGetNoOtherSpelling`, `TestUndeletionReturnsEverySpellingOfACherokeeName`, and those of M19 and M21.
+
+**Cost.** A path must still have the stored case of its Cherokee letters. An earlier sync client keeps a colliding name `pending` until it is renamed or the client is upgraded.

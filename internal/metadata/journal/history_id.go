@@ -44,7 +44,7 @@ func (m *Machine) getValidHistory(formatVersion uint32) *journalpb.History {
 
 // FindNewestHistory returns the ID and the map version of the newest history in state or in the unapplied entries.
 func FindNewestHistory(state kv.Reader, entries [][]byte) (historyID string, mapVersion uint64, err error) {
-	newest := getRecord[journalpb.History](&writeBuffer{Reader: state}, newKey(prefixHistory))
+	newest := getRecord[journalpb.History](&writeBuffer{Reader: newCheckedReader(state)}, newKey(prefixHistory))
 	for _, entry := range entries {
 		var batch journalpb.Batch
 		if batch.UnmarshalVTUnsafe(entry) != nil {

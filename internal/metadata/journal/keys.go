@@ -12,33 +12,34 @@ import (
 // Current records are separate from superseded ones, so that a commit needs
 // only point lookups and a current listing never scans history.
 const (
-	prefixShardState     = 'A' //                                             ShardState
-	prefixHead           = 'B' // namespace                                   Head
-	prefixMember         = 'C' // namespace, user                             role
-	prefixUserNamespace  = 'D' // user, NUL, namespace                        Join
-	prefixNode           = 'E' // namespace, file ID                          Node
-	prefixLink           = 'F' // namespace, directory ID, incarnation, name  Link
-	prefixSubtreeSeq     = 'G' // namespace, directory ID, incarnation        seq of the last change beneath it
-	prefixOldNode        = 'H' // namespace, file ID, revision                Node
-	prefixOldLink        = 'I' // namespace, directory ID, incarnation, name, NUL, end seq (exclusive)  Link
-	prefixEntry          = 'J' // namespace, seq                              wire.JournalEntry
-	prefixConflict       = 'K' // namespace, file ID                          empty
-	prefixLock           = 'L' // namespace, file ID                          Lock
-	prefixDeletion       = 'M' // namespace, seq, file ID                     empty, or formerChildren
-	prefixPagedContent   = 'N' // namespace, content ID                       PagedContent
-	prefixPageHeader     = 'O' // namespace, page hash                        PageHeader
-	prefixPageBlocks     = 'P' // namespace, page hash                        packed block list
-	prefixStagedPage     = 'Q' // namespace, page hash                        staging time in Unix nanoseconds
-	prefixBlockReference = 'R' // block hash, namespace                       BlockReference
-	prefixIdempotency    = 'S' // generation, idempotency ID                  IdempotencyRecord
-	prefixHistory        = 'T' //                                             History
-	prefixPendingPurge   = 'U' // namespace, file ID                          first revision that is not erased
-	prefixAuditRecord    = 'V' // record number                               AuditRecord
-	prefixChildCounts    = 'W' // namespace, directory ID, incarnation        childCounts, as varints
-	prefixPurgedBlock    = 'X' // namespace, block hash                       empty; without the hash: the next page hash of the sweep
-	prefixSpelling       = 'Y' // namespace, directory ID, incarnation, name by cherokee.CompleteFolding  last spelling
-	prefixLostBlock      = 'Z' // block hash                                  packed block reference
-	prefixMark           = 's' // namespace, superseded file ID, revision     Mark
+	prefixShardState      = 'A' //                                             ShardState
+	prefixHead            = 'B' // namespace                                   Head
+	prefixMember          = 'C' // namespace, user                             role
+	prefixUserNamespace   = 'D' // user, NUL, namespace                        Join
+	prefixNode            = 'E' // namespace, file ID                          Node
+	prefixLink            = 'F' // namespace, directory ID, incarnation, name  Link
+	prefixSubtreeSeq      = 'G' // namespace, directory ID, incarnation        seq of the last change beneath it
+	prefixOldNode         = 'H' // namespace, file ID, revision                Node
+	prefixOldLink         = 'I' // namespace, directory ID, incarnation, name, NUL, end seq (exclusive)  Link
+	prefixEntry           = 'J' // namespace, seq                              wire.JournalEntry
+	prefixConflict        = 'K' // namespace, file ID                          empty
+	prefixLock            = 'L' // namespace, file ID                          Lock
+	prefixDeletion        = 'M' // namespace, seq, file ID                     empty, or formerChildren
+	prefixPagedContent    = 'N' // namespace, content ID                       PagedContent
+	prefixPageHeader      = 'O' // namespace, page hash                        PageHeader
+	prefixPageBlocks      = 'P' // namespace, page hash                        packed block list
+	prefixStagedPage      = 'Q' // namespace, page hash                        staging time in Unix nanoseconds
+	prefixBlockReference  = 'R' // block hash, namespace                       BlockReference
+	prefixIdempotency     = 'S' // generation, idempotency ID                  IdempotencyRecord
+	prefixHistory         = 'T' //                                             History
+	prefixPendingPurge    = 'U' // namespace, file ID                          first revision that is not erased
+	prefixAuditRecord     = 'V' // record number                               AuditRecord
+	prefixChildCounts     = 'W' // namespace, directory ID, incarnation        childCounts, as varints
+	prefixPurgedBlock     = 'X' // namespace, block hash                       empty; without the hash: the next page hash of the sweep
+	prefixSpelling        = 'Y' // namespace, directory ID, incarnation, name by cherokee.CompleteFolding  last spelling
+	prefixLostBlock       = 'Z' // block hash                                  packed block reference
+	prefixMark            = 's' // namespace, superseded file ID, revision     Mark
+	prefixEarlierSpelling = 'y' // as prefixSpelling, NUL, folded name or nothing  the next folded name, or empty
 )
 
 const (

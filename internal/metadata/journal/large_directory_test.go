@@ -67,7 +67,7 @@ func TestDeletingAFileOfVersion1DoesNotUncountAnother(t *testing.T) {
 	directoryID := f.commitOperations(&operation{Op: "mkdir", Path: "a"}, &operation{Op: "put", Path: "a/b/old"}).FileIds[0]
 	f.version = FormatVersion
 	require.Nil(t, f.commitOperations(&operation{Op: "put", Path: "a/b/new"}, &operation{Op: "delete", Path: "a/b/old", BaseRevision: 1}).Refusal)
-	execution := newTransaction(nil, &writeBuffer{Reader: f.state}, nil, newCommitCommand(1), 0)
+	execution := newTransaction(nil, &writeBuffer{Reader: newCheckedReader(f.state)}, nil, newCommitCommand(1), 0)
 	counts, _ := execution.getChildCounts(&node{FileId: directoryID})
 	require.Equal(t, subtreeBound{pathLength{2, len("/b/new")}, true}, counts.getBound())
 }

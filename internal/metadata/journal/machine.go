@@ -62,6 +62,7 @@ func (e *Events) IsEmpty() bool { return len(e.Frames) == 0 && len(e.Removals) =
 type Machine struct {
 	shard   *journalpb.ShardState
 	history *journalpb.History
+	checked checkedState
 	cache   *cachedState
 	buffer  writeBuffer
 }
@@ -73,7 +74,7 @@ func NewMachine(state kv.Reader) (*Machine, error) {
 		return nil, fmt.Errorf("shard state has format version %d, this release supports 1 to %d", shard.FormatVersion, FormatVersion)
 	}
 	cache := newCachedState()
-	history := getRecord[journalpb.History](&writeBuffer{Reader: state}, newKey(prefixHistory))
+	history := getRecord[journalpb.History](&writeBuffer{Reader: &checkedReader{Reader: state, shard: shard}}, newKey(prefixHistory))
 	return &Machine{shard: shard, history: history, cache: cache, buffer: writeBuffer{Reader: cache}}, state.Err()
 }
 
@@ -99,13 +100,18 @@ func (m *Machine) Age() uint64 { return m.shard.Age }
 // Apply executes an encoded journalpb.Batch and returns one result for each
 // command. It panics on a batch of an unknown format version, because skipping the
 // batch would make this replica diverge.
-func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.Result, Events) {
+func (m *Machine) Apply(stored kv.ReadWriter, encodedBatch []byte) ([]*journalpb.Result, Events) {
 	batch := decodeRecord[journalpb.Batch](encodedBatch)
 	if !isSupportedVersion(batch.FormatVersion) {
 		panic(fmt.Sprintf("batch has format version %d, this release supports 1 to %d", batch.FormatVersion, FormatVersion))
 	}
+	raisesVersion := batch.FormatVersion > m.shard.FormatVersion
 	m.shard.FormatVersion = max(m.shard.FormatVersion, batch.FormatVersion)
-	m.cache.ReadWriter = state
+	state := &m.checked
+	state.Reader, state.Writer, state.shard, m.cache.ReadWriter = stored, stored, m.shard, state
+	if m.NeedsMigrationStep() && (raisesVersion || len(batch.Commands) == 0) {
+		m.runMigrationStep(stored)
+	}
 	// A journal entry is about as long as its command. The limit excludes the block lists of large commands.
 	events := Events{Frames: make([]byte, 0, min(len(encodedBatch)*3/2, len(batch.Commands)*maxTypicalFrameBytes))}
 	command, execution := &journalpb.Command{}, transaction{}
@@ -152,7 +158,7 @@ func (m *Machine) Apply(state kv.ReadWriter, encodedBatch []byte) ([]*journalpb.
 		m.shard.FeedPosition++
 	}
 	state.Set(newKey(prefixShardState), encodeRecord(m.shard))
-	m.cache.ReadWriter = nil
+	state.Reader, state.Writer = nil, nil
 	return results, events
 }
 

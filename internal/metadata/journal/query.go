@@ -16,7 +16,7 @@ const maxJournalRangeBytes = 4 << 20
 // AnswerQuery reads snapshot, which must be consistent. The answer is
 // valid only if snapshot.Err is nil afterwards.
 func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
-	state, answer := &writeBuffer{Reader: snapshot}, &journalpb.Answer{}
+	state, answer := &writeBuffer{Reader: newCheckedReader(snapshot)}, &journalpb.Answer{}
 	var reason *refusal
 	switch query.GetType() {
 	case journalpb.Query_UNSPECIFIED:

@@ -18,8 +18,8 @@ type marshaler interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// decodeRecord returns a record that aliases value. The storage engine verifies
-// checksums, so a value that does not decode is a broken invariant.
+// decodeRecord returns a record that aliases value. Checksums are verified
+// before, so a value that does not decode is a broken invariant.
 func decodeRecord[T any, P recordPointer[T]](value []byte) P {
 	record := P(new(T))
 	if err := record.UnmarshalVTUnsafe(value); err != nil {

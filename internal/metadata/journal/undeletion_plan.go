@@ -124,13 +124,15 @@ func (p *undeletionPlanner) planEntry(source *entry) *undeletionDestination {
 		return destination
 	}
 	parent := p.planEntry(source.parent)
-	destination := &undeletionDestination{path: parent.path + "/" + source.Name}
+	name := p.selectSpelling(source, parent.occupant)
+	destination := &undeletionDestination{path: parent.path + "/" + name}
 	if parent.occupant == nil {
 		destination.isInFormerParent, destination.isOmitted = parent.operation.GetOp() == string(api.OpRestore), parent.operation == nil
 	} else {
-		destination.isInFormerParent, destination.occupant = parent.occupant.FileId == source.ParentId, p.current.findChild(parent.occupant, source.Name)
+		destination.isInFormerParent, destination.occupant = parent.occupant.FileId == source.ParentId, p.current.findChild(parent.occupant, name)
 		destination.isOmitted = parent.isOmitted || !source.isDirectory() && p.hasOtherCompanion(source, parent.occupant)
 	}
+	destination.isInFormerParent = destination.isInFormerParent && name == source.Name
 	p.planOperation(source, destination)
 	return destination
 }

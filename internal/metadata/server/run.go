@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/diskhealth"
 	"github.com/tessera-drive/tessera/internal/cluster/jobs"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
@@ -49,7 +50,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		return err
 	}
 	s.host.GetOldestReadAge, s.host.ProbeDisk = watchdog.GetOldestReadAge, watchdog.ProbeDisk
-	s.host.DeriveLineage = deriveLineage
+	s.host.DeriveLineage, s.host.VerifyCopy = deriveLineage, verifyCopy
 	if err := runtime.Metrics.Register(control.NewCollector(s.controlClient, s.isControlLeader)); err != nil {
 		return err
 	}
@@ -99,6 +100,13 @@ func (s *server) newStateMachine(id multiraft.GroupID, state kv.Reader) (multira
 		return s.controlService.NewStateMachine(state)
 	}
 	return s.shardService.NewStateMachine(id, state)
+}
+
+func verifyCopy(id multiraft.GroupID, state kv.Reader) kv.Reader {
+	if id == control.GroupID || backup.IsImporting(state) {
+		return state
+	}
+	return journal.NewCopyReader(state)
 }
 
 func (s *server) listRaftPeers() (addresses []string) {

@@ -32,6 +32,8 @@ type replica struct {
 	history       atomic.Pointer[journalpb.History]
 	formatVersion atomic.Uint32
 
+	needsMigrationStep atomic.Bool
+
 	mutex sync.Mutex
 	// retained holds consecutive batches, of which the last has the feed position lastPosition.
 	retained      []journal.Events
@@ -47,6 +49,7 @@ func newReplica(machine *journal.Machine) *replica {
 	created.age.Store(machine.Age())
 	created.history.Store(machine.History())
 	created.formatVersion.Store(machine.GetFormatVersion())
+	created.needsMigrationStep.Store(machine.NeedsMigrationStep())
 	return created
 }
 
@@ -72,6 +75,7 @@ func (r *replica) Publish(uint64) {
 	r.age.Store(r.machine.Age())
 	r.history.Store(r.machine.History())
 	r.formatVersion.Store(r.machine.GetFormatVersion())
+	r.needsMigrationStep.Store(r.machine.NeedsMigrationStep())
 	if len(r.unpublished) == 0 {
 		return
 	}

@@ -27,6 +27,15 @@ type Reader interface {
 	Err() error
 }
 
+// ReportCorruption makes err the storage error of reader, and of its database. It panics if reader cannot fail.
+func ReportCorruption(reader Reader, err error) {
+	reporter, canFail := reader.(interface{ ReportCorruption(error) })
+	if !canFail {
+		panic(err)
+	}
+	reporter.ReportCorruption(err)
+}
+
 // Writer modifies one group's keys. No method retains its arguments.
 type Writer interface {
 	Set(key, value []byte)

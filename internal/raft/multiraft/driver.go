@@ -64,6 +64,7 @@ func (h *Host) runDriver(hostContext context.Context) error {
 		return err
 	}
 	defer store.Close()
+	store.VerifyCopy = h.VerifyCopy
 	if err := h.upgradeLineage(store, states, records); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/raft/core"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -58,6 +59,8 @@ type Host struct {
 	GetOldestReadAge func() time.Duration
 	// ProbeDisk, if set before Run, fails unless a new file can be written and read.
 	ProbeDisk func() error
+	// VerifyCopy, if set before Run, wraps the readers of snapshots and of ReadLong.
+	VerifyCopy func(GroupID, kv.Reader) kv.Reader
 	// DeriveLineage, if set before Run, returns the lineage of replicas whose stored lineage is 0.
 	DeriveLineage func(replicas []StoredReplica) (Lineage, error)
 

@@ -2,6 +2,7 @@ package pebbleengine
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"slices"
 	"sync"
@@ -67,6 +68,9 @@ func (v *view) recordError(err error) {
 		v.engine.fail(err)
 	}
 }
+
+// ReportCorruption serves kv.ReportCorruption.
+func (v *view) ReportCorruption(err error) { v.recordError(errors.Join(ErrCorrupt, err)) }
 
 func (v *view) Get(key []byte) ([]byte, bool) {
 	if v.Err() != nil {

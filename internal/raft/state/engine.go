@@ -78,6 +78,9 @@ func (v *keyspaceView) encodeKey(key []byte) []byte {
 
 func (v *keyspaceView) Get(key []byte) ([]byte, bool) { return v.View.Get(v.encodeKey(key)) }
 
+// ReportCorruption serves kv.ReportCorruption.
+func (v *keyspaceView) ReportCorruption(err error) { kv.ReportCorruption(v.View, err) }
+
 func (v *keyspaceView) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return trimKeyspace(v.View.Scan(encodeBounds(v.keyspace, lower, upper)))
 }

@@ -27,6 +27,9 @@ var ErrNoReplica = errors.New("this node has no replica of the group")
 // Store holds the state of every local replica. Calls for different groups may
 // be concurrent, and views may be opened at any time.
 type Store struct {
+	// VerifyCopy, if set before the first long view, wraps each of them.
+	VerifyCopy func(group.ID, kv.Reader) kv.Reader
+
 	engine       Engine
 	factory      group.StateMachineFactory
 	lastKeyspace atomic.Uint32
@@ -174,8 +177,19 @@ func (s *Store) OpenView(id group.ID) (View, *replicapb.AppliedState, error) {
 
 // OpenLongView is OpenView with Engine.NewLongView.
 func (s *Store) OpenLongView(id group.ID) (View, *replicapb.AppliedState, error) {
-	return confineView(s.engine.NewLongView(), id)
+	view, applied, err := confineView(s.engine.NewLongView(), id)
+	if err == nil && s.VerifyCopy != nil {
+		view = wrappedView{Reader: s.VerifyCopy(id, view), close: view.Close}
+	}
+	return view, applied, err
 }
+
+type wrappedView struct {
+	kv.Reader
+	close func()
+}
+
+func (v wrappedView) Close() { v.close() }
 
 func confineView(view View, id group.ID) (View, *replicapb.AppliedState, error) {
 	encoded, _ := view.Get(encodeGroupKey(id))

@@ -35,9 +35,12 @@ type ShardState struct {
 	WrittenAuditCount uint64 `protobuf:"varint,5,opt,name=written_audit_count,json=writtenAuditCount,proto3" json:"written_audit_count,omitempty"`
 	DeletedAuditCount uint64 `protobuf:"varint,6,opt,name=deleted_audit_count,json=deletedAuditCount,proto3" json:"deleted_audit_count,omitempty"`
 	// New file IDs exceed this, and so every ID of an earlier history.
-	FileIdFloor   uint64 `protobuf:"varint,15,opt,name=file_id_floor,json=fileIdFloor,proto3" json:"file_id_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileIdFloor uint64 `protobuf:"varint,15,opt,name=file_id_floor,json=fileIdFloor,proto3" json:"file_id_floor,omitempty"`
+	// The migration to version 4 has visited the keys below migration_cursor, or all keys if is_migrated is set.
+	MigrationCursor []byte `protobuf:"bytes,30,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"`
+	IsMigrated      bool   `protobuf:"varint,31,opt,name=is_migrated,json=isMigrated,proto3" json:"is_migrated,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -117,6 +120,20 @@ func (x *ShardState) GetFileIdFloor() uint64 {
 		return x.FileIdFloor
 	}
 	return 0
+}
+
+func (x *ShardState) GetMigrationCursor() []byte {
+	if x != nil {
+		return x.MigrationCursor
+	}
+	return nil
+}
+
+func (x *ShardState) GetIsMigrated() bool {
+	if x != nil {
+		return x.IsMigrated
+	}
+	return false
 }
 
 // History names the cluster history to which the seqs of a shard belong.
@@ -994,7 +1011,7 @@ var File_internal_metadata_journal_journalpb_state_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\x84\x02\n" +
+	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xd0\x02\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -1003,7 +1020,10 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\rfeed_position\x18\x04 \x01(\x04R\ffeedPosition\x12.\n" +
 	"\x13written_audit_count\x18\x05 \x01(\x04R\x11writtenAuditCount\x12.\n" +
 	"\x13deleted_audit_count\x18\x06 \x01(\x04R\x11deletedAuditCount\x12\"\n" +
-	"\rfile_id_floor\x18\x0f \x01(\x04R\vfileIdFloor\"\x9b\x01\n" +
+	"\rfile_id_floor\x18\x0f \x01(\x04R\vfileIdFloor\x12)\n" +
+	"\x10migration_cursor\x18\x1e \x01(\fR\x0fmigrationCursor\x12\x1f\n" +
+	"\vis_migrated\x18\x1f \x01(\bR\n" +
+	"isMigrated\"\x9b\x01\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
