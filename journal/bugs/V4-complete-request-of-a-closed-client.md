@@ -11,6 +11,8 @@ Requests on the channel stay cancelable, because the SDK always waits for the re
 
 **Side effect.** A retry used to continue the verification that a proxy's timeout had canceled. The first attempt now keeps running, so all attempts of one key share one verification, with a lock for each batch.
 
+A retried `force-recover` found the groups recovered by its own first attempt, and reported that it had changed nothing. Its coordinator now returns the last result for the same key.
+
 **Limit.** A client that closes with unread input resets its connection, and its kernel discards what it has not sent. That body is truncated, and nothing is committed.
 
 **Tests.** `TestAPI/request_outlives_its_connection`, `TestRetrySharesTheVerificationOfADisconnectedAttempt`, `test/repro/clients/V4-*`.

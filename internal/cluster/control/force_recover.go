@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
@@ -27,21 +28,31 @@ func findRecoveryCoordinator(ctx context.Context, pool *rpc.Pool, addresses []st
 
 // ForceRecover asks a reachable metadata node to rebuild every group that has no leader from the replicas that survive.
 func ForceRecover(ctx context.Context, pool *rpc.Pool, addresses []string, options api.ForceRecoverRequest) (api.ForceRecoverResult, error) {
+	return requestRecovery(ctx, pool, addresses, options, "")
+}
+
+func requestRecovery(ctx context.Context, pool *rpc.Pool, addresses []string, options api.ForceRecoverRequest, requestID string) (api.ForceRecoverResult, error) {
 	address, reachedAddressesByNode, err := findRecoveryCoordinator(ctx, pool, addresses)
 	if err != nil {
 		return api.ForceRecoverResult{}, err
 	}
 	request := &controlpb.ForceRecoverRequest{
 		Force: options.Force, AssumeStopped: options.AssumeStopped, Addresses: addresses, ReachedAddressesByNode: reachedAddressesByNode,
+		RequestId: requestID,
 	}
 	var result controlpb.ForceRecoverResult
 	err = pool.Call(ctx, address, MethodForceRecover, request, &result)
 	return api.ForceRecoverResult{HistoryID: result.HistoryId, Groups: append([]uint32{}, result.Groups...)}, err
 }
 
-// ForceRecover is the function ForceRecover for the client's cluster.
-func (c *Client) ForceRecover(ctx context.Context, options api.ForceRecoverRequest) (api.ForceRecoverResult, error) {
-	return ForceRecover(ctx, c.pool, slices.Concat(c.ListGroupAddresses(GroupID), c.runtime.Seeds), options)
+// ForceRecover is the function ForceRecover for the client's cluster. A retry with the same non-empty
+// idempotencyKey returns the result of an earlier attempt, which may have continued without its caller.
+func (c *Client) ForceRecover(ctx context.Context, idempotencyKey string, options api.ForceRecoverRequest) (api.ForceRecoverResult, error) {
+	var requestID string
+	if idempotencyKey != "" {
+		requestID = fmt.Sprintf("%+q %+v", idempotencyKey, options)
+	}
+	return requestRecovery(ctx, c.pool, slices.Concat(c.ListGroupAddresses(GroupID), c.runtime.Seeds), options, requestID)
 }
 
 // BuildRecoveryCommands returns the encoded commands that the control group applies atomically with its forced

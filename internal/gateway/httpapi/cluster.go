@@ -125,7 +125,7 @@ func (h clusterEndpoints) forceRecover(ctx context.Context, call *call) error {
 	if !request.AcceptDataLoss {
 		return api.NewProblem(api.CodeInvalidRequest, "accept_data_loss is false; commits that only the absent nodes hold would be lost")
 	}
-	result, err := h.control.ForceRecover(ctx, request)
+	result, err := h.control.ForceRecover(ctx, call.getIdempotencyKey(), request)
 	if err == nil {
 		err = h.recordAudit(ctx, call, "cluster.force_recover", result.HistoryID, fmt.Sprintf("groups %v", result.Groups))
 	}

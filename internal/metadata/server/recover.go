@@ -25,7 +25,15 @@ const (
 	// stalledRecoveryTimeout is how long a recovery command waits for a group that makes no progress.
 	stalledRecoveryTimeout = 15 * time.Second
 	forceRecoveryTimeout   = 2 * time.Minute
+	// recoveryRetryTimeout is how long a retry receives the result of a recovery, instead of running again.
+	recoveryRetryTimeout = time.Minute
 )
+
+type finishedRecovery struct {
+	requestID string
+	result    *controlpb.ForceRecoverResult
+	endTime   time.Time
+}
 
 // forcedRecovery is one run of the command.
 type forcedRecovery struct {
@@ -53,12 +61,19 @@ func (s *forcedRecovery) runSurvey(ctx context.Context) *control.Survey {
 func (s *server) forceRecover(ctx context.Context, request *controlpb.ForceRecoverRequest) (*controlpb.ForceRecoverResult, error) {
 	s.recoveryMutex.Lock()
 	defer s.recoveryMutex.Unlock()
+	if request.RequestId != "" && request.RequestId == s.lastRecovery.requestID && time.Since(s.lastRecovery.endTime) < recoveryRetryTimeout {
+		return s.lastRecovery.result, nil
+	}
 	recovery := &forcedRecovery{server: s, runningAddressesByNode: make(map[string]string)}
 	for _, address := range request.Addresses {
 		recovery.addresses = append(recovery.addresses, strings.Clone(address))
 	}
 	recovery.addRunningNodes(request.ReachedAddressesByNode)
-	return recovery.recoverGroups(ctx, request)
+	result, err := recovery.recoverGroups(ctx, request)
+	if err == nil && (len(result.Groups) > 0 || request.Force) {
+		s.lastRecovery = finishedRecovery{strings.Clone(request.RequestId), result, time.Now()}
+	}
+	return result, err
 }
 
 // recoverGroups rebuilds the groups that have no leader. The history ID changes after the control

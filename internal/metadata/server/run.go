@@ -33,8 +33,9 @@ type server struct {
 	controlService *control.Service
 	controlClient  *control.Client
 	shardService   *shard.Service
-	// recoveryMutex serializes forced recoveries.
+	// recoveryMutex serializes forced recoveries, and guards lastRecovery.
 	recoveryMutex   sync.Mutex
+	lastRecovery    finishedRecovery
 	requestedVoters requestedVoters
 }
 

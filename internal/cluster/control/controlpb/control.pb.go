@@ -4245,8 +4245,10 @@ type ForceRecoverRequest struct {
 	Addresses              []string          `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	ReachedAddressesByNode map[string]string `protobuf:"bytes,3,rep,name=reached_addresses_by_node,json=reachedAddressesByNode,proto3" json:"reached_addresses_by_node,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	AssumeStopped          bool              `protobuf:"varint,4,opt,name=assume_stopped,json=assumeStopped,proto3" json:"assume_stopped,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// If set, a retry of the last successful request returns its result.
+	RequestId     string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForceRecoverRequest) Reset() {
@@ -4305,6 +4307,13 @@ func (x *ForceRecoverRequest) GetAssumeStopped() bool {
 		return x.AssumeStopped
 	}
 	return false
+}
+
+func (x *ForceRecoverRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type ForceRecoverResult struct {
@@ -4777,12 +4786,15 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x15displaced_directories\x18> \x03(\tR\x14displacedDirectories\x12+\n" +
 	"\x11supported_version\x18P \x01(\rR\x10supportedVersionB\n" +
 	"\n" +
-	"\b_lineage\"\xb8\x02\n" +
+	"\b_lineage\"\xd7\x02\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12{\n" +
 	"\x19reached_addresses_by_node\x18\x03 \x03(\v2@.tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntryR\x16reachedAddressesByNode\x12%\n" +
-	"\x0eassume_stopped\x18\x04 \x01(\bR\rassumeStopped\x1aI\n" +
+	"\x0eassume_stopped\x18\x04 \x01(\bR\rassumeStopped\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\n" +
+	" \x01(\tR\trequestId\x1aI\n" +
 	"\x1bReachedAddressesByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
