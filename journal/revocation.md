@@ -98,7 +98,7 @@ An entry holds the version from before its read, so a reply that a removal overt
 
 If no path connects the two sides, the gateway receives the same messages whether the control group has stopped or has just revoked the device.
 If it reaches a quorum of a shard, it must save in the first case, so it accepts the device's ordinary requests in the second. No design avoids that. The revoker gets 503,
-and `gateway.max_account_age` bounds the time. Voters keep the changes in memory, so one that has restarted counts for a lease only after it has reached the control group.
+and `gateway.max_account_age` bounds the time. Voters keep the changes in memory, so one that has restarted counts for a lease only after it has reached the control group. Since [H35](bugs/H35-restart-during-a-control-outage.md), a version in the shard's state renews the lease in that case.
 Removing the user from a namespace is checked by its shard, and does not depend on any cache.
 
 A download now also ends when its shard is unavailable for longer than an election. Clients resume it with `Range`.

@@ -17,7 +17,7 @@ const confirmationTimeout = gossipDelay + 3*gossipInterval
 // includes a node that has them, from which gossip reaches the gateways that use the shard.
 // The operator's token works without any quorum, so every gateway must confirm a revocation that affects it.
 func (c *Client) ConfirmAccountChanges(ctx context.Context, revocation Revocation) error {
-	clusterMap := c.control.Map()
+	clusterMap, position := c.control.Map(), c.GetPosition()
 	isConfirmed := c.collectConfirmations(ctx, clusterMap)
 	gatewayIDs := listUnconfirmedGateways(clusterMap, isConfirmed)
 	if isConfirmedByAllGateways(clusterMap, isConfirmed) {
@@ -37,6 +37,9 @@ func (c *Client) ConfirmAccountChanges(ctx context.Context, revocation Revocatio
 		if leader == nil || unconfirmedCount > min(len(voters), len(members))/2 {
 			groupIDs = append(groupIDs, groupID)
 		}
+	}
+	if len(groupIDs) == 0 {
+		groupIDs = c.raiseShardVersions(ctx, clusterMap, position)
 	}
 	if len(groupIDs) == 0 {
 		return nil

@@ -14,7 +14,7 @@ import (
 
 // A gateway may use its cached accounts for leaseDuration from the start of a read that must have returned
 // every acknowledged revocation: a linearizable read of the control group, or a gossip round that a majority
-// of one live shard's voters answered. ConfirmAccountChanges guarantees the latter. See journal/revocation.md.
+// of one live shard's voters answered. ConfirmAccountChanges guarantees the latter. shard_versions.go has a third read. See journal/revocation.md.
 const (
 	// leaseDuration is below the 5 s within which an acknowledged revocation applies.
 	leaseDuration      = 4 * time.Second
@@ -50,8 +50,11 @@ func (l accountLease) isValid() bool { return l.getAge() < leaseDuration }
 // leaseHolder has the current accountLease of a gateway.
 type leaseHolder struct {
 	observable.Value[accountLease]
-	updateMutex sync.Mutex
-	probeShard  atomic.Pointer[func(ctx context.Context, shardIndex int) bool]
+	updateMutex   sync.Mutex
+	probeShard    atomic.Pointer[func(ctx context.Context, shardIndex int) bool]
+	shardVersions ShardVersions
+	// hasReadFinalizedMap is set once the cache has every revocation from before shardVersionsClusterVersion.
+	hasReadFinalizedMap atomic.Bool
 }
 
 func (h *leaseHolder) renew(startTime time.Time) {
@@ -89,7 +92,9 @@ func (c *Client) WaitForAccountLease(ctx context.Context) error {
 func (c *Client) renewLeaseFromControlGroup(ctx context.Context) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
+		isFinalized := c.control.Map().GetClusterVersion() >= shardVersionsClusterVersion
 		if _, err := c.control.Refresh(ctx); err == nil {
+			c.lease.hasReadFinalizedMap.Store(isFinalized)
 			c.lease.renew(startTime)
 		}
 		wait.SleepUntil(ctx, startTime.Add(leaseRenewalPeriod))
@@ -98,7 +103,7 @@ func (c *Client) renewLeaseFromControlGroup(ctx context.Context) {
 
 // renewLeaseFromGossip records a gossip round that began at startTime and that the nodes in hasAnswered answered.
 func (c *Client) renewLeaseFromGossip(ctx context.Context, startTime time.Time, hasAnswered map[string]bool) {
-	if c.hasLoaded.Load() && c.hasLiveShardMajority(ctx, hasAnswered) {
+	if c.hasLoaded.Load() && (c.hasLiveShardMajority(ctx, hasAnswered) || c.hasVersionOfLiveShard(ctx)) {
 		c.lease.renew(startTime)
 	} else {
 		c.lease.recordFailedRenewal()

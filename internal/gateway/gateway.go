@@ -116,6 +116,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID, Version: clusterMap.GetClusterVersion()}
 	})
 	g.revocations = revocations.NewLog(runtime, g.control, g.control.Accounts, g.shards)
+	g.control.Accounts.SetShardVersions(g.shards)
 	g.reach = newReachMonitor(runtime, g.control, shardPool)
 	g.files = files.NewService(runtime, g.control, g.shards, g.buffers)
 	g.hub = g.newHub(ctx)

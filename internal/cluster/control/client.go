@@ -47,6 +47,7 @@ type Client struct {
 	router      *route.Router
 	current     observable.Value[*clustermap.Map]
 
+	mapFloor      mapFloorStore
 	announcements announcementStore
 	// announcedHistoryID is the last history in which this gateway was announced.
 	announcedHistoryID observable.Value[string]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -69,6 +70,14 @@ func (c *Client) sendReports(ctx context.Context) {
 	if len(sent) == 0 {
 		return
 	}
+	c.RaiseMapFloor(func(floor *clustermap.Map) bool {
+		for partition, report := range sent {
+			if floor.Table[partition].Version < report.Version {
+				return false
+			}
+		}
+		return true
+	})
 	batch := &controlpb.ReportBatch{NodeId: c.runtime.NodeID, Incarnation: c.incarnation, Reports: slices.Collect(maps.Values(sent))}
 	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_Reports{Reports: batch}}); err != nil {
 		wait.SendSignal(c.reportAdded)
@@ -81,14 +90,19 @@ func (c *Client) sendReports(ctx context.Context) {
 	})
 }
 
+func (c *Client) getDiskState() *controlpb.DiskState {
+	if disk := c.runtime.Disk.GetState(); disk.ID != 0 {
+		return &controlpb.DiskState{Id: disk.ID, StartGeneration: disk.OpenedGeneration + 1, Generation: disk.Generation}
+	}
+	return nil
+}
+
 func (c *Client) collectStats() *NodeStats {
 	c.reportMutex.Lock()
 	sources := c.statsSources
 	c.reportMutex.Unlock()
 	stats := &NodeStats{SupportedVersion: api.LatestClusterVersion, DirectoryVersion: c.runtime.DirectoryVersion.Get()}
-	if disk := c.runtime.Disk.GetState(); disk.ID != 0 {
-		stats.Disk = &controlpb.DiskState{Id: disk.ID, StartGeneration: disk.OpenedGeneration + 1, Generation: disk.Generation}
-	}
+	stats.Disk = c.getDiskState()
 	for _, source := range sources {
 		source(stats)
 	}

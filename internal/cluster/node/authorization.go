@@ -35,6 +35,7 @@ var (
 	methodsByRole = map[Role][]methodRange{
 		"": registrationMethods,
 		RoleStorage: append([]methodRange{
+			{231, 231}, // control: read a cached map
 			{250, 250}, // control: probe
 			{400, 499}, // chain
 			{500, 519}, // repair

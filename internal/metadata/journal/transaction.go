@@ -105,7 +105,7 @@ func (t *transaction) executeCommand() *journalpb.Result {
 func (t *transaction) authorizeCommand() *refusal {
 	switch action := t.command.Action.(type) {
 	case *journalpb.Command_CreateNamespace, *journalpb.Command_RaiseFence, *journalpb.Command_ExpirePages, *journalpb.Command_AdvanceAge,
-		*journalpb.Command_DeleteAuditRecords, *journalpb.Command_RecordLostBlocks:
+		*journalpb.Command_DeleteAuditRecords, *journalpb.Command_RecordLostBlocks, *journalpb.Command_RaiseAccountVersion:
 		return nil
 	case *journalpb.Command_Purge:
 		return t.loadHead()
@@ -137,6 +137,8 @@ func (t *transaction) executeAction() *refusal {
 		return t.purgeFile(action.Purge)
 	case *journalpb.Command_RaiseFence:
 		t.shard.Fence = max(t.shard.Fence, action.RaiseFence.Epoch)
+	case *journalpb.Command_RaiseAccountVersion:
+		t.raiseAccountVersion(action.RaiseAccountVersion)
 	case *journalpb.Command_ExpirePages:
 		t.result.HasMore = t.erasePurgedRevisions() || t.expirePages(action.ExpirePages.BeforeUnixNano) || t.sweepPurgedBlocks()
 	case *journalpb.Command_AdvanceAge:

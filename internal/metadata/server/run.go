@@ -60,6 +60,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.controlClient.AddStatsSource(func(stats *control.NodeStats) { stats.Alarms = append(stats.Alarms, s.host.ListDuplicateAlarms()...) })
 	s.controlClient.AddStatsSource(s.reportSlowNodes)
 	s.controlClient.HandleRelayRequests()
+	s.controlClient.HandleCachedMapRequests(s.controlService.LocalMap)
 	backup.HandleRequests(runtime, s.host, control.OmitSecret)
 	route.HandleForwardRequests(runtime.Server, runtime.NewPool(), s.host.ListPeerAddresses, slices.Concat(shard.ForwardedMethods, control.ForwardedMethods))
 	route.HandleProbes(runtime.Server, s.listLeaders)

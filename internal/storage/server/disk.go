@@ -23,6 +23,8 @@ const (
 type diskWatcher struct {
 	runtime *node.Runtime
 	store   *segment.Store
+	// isRegistered gates the generation, which would otherwise hide an old disk from the registration.
+	isRegistered func() bool
 	// recordedFileCount counts the lost files for which the ID has been replaced.
 	recordedFileCount atomic.Int64
 }
@@ -48,7 +50,7 @@ func (w *diskWatcher) run(ctx context.Context, status *monitor) error {
 		if quarantinedFileCount > w.recordedFileCount.Load() && runtime.Disk.ReplaceDiskID() == nil {
 			w.recordedFileCount.Store(quarantinedFileCount)
 		}
-		if time.Since(generationTime) >= generationInterval {
+		if time.Since(generationTime) >= generationInterval && w.isRegistered() {
 			generationTime = time.Now()
 			runtime.AdvanceDiskGeneration()
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/pacing"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -70,9 +71,19 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	store.AcknowledgeSuspicion()
 	sweeper := gc.NewSweeper(store, m.control.Map, time.Now)
 	_ = sweeper.FollowHistory() // The reclaimer retries.
-	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler, chainService.Fence.Raise)
+	reclaimer := gc.NewReclaimer(m.runtime, sweeper, m.scheduler, func(ctx context.Context, epoch uint64) error {
+		m.control.RaiseMapFloor(func(floor *clustermap.Map) bool { return floor.GCEpoch >= epoch })
+		return chainService.Fence.Raise(ctx, epoch)
+	})
+	waitForVersion := func(ctx context.Context, partition placement.PartitionID, version uint64) error {
+		err := guard.WaitForVersion(ctx, partition, version)
+		if err == nil {
+			m.control.RaiseMapFloor(func(floor *clustermap.Map) bool { return floor.Table[partition].Version >= version })
+		}
+		return err
+	}
 	service := repair.NewService(m.runtime, m.control, repair.Config{
-		Store: store, Throttle: m.scheduler, WaitForVersion: guard.WaitForVersion,
+		Store: store, Throttle: m.scheduler, WaitForVersion: waitForVersion,
 		GetCondemnation: sweeper.GetCondemnation, TrackHandOff: sweeper.TrackHandOff, TrackRepair: sweeper.TrackRepair,
 		AnnounceDamage: func(ctx context.Context, partition placement.PartitionID) error {
 			return m.suspects.announceDamage(ctx, store, partition)

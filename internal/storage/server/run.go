@@ -41,6 +41,10 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return controlClient.Run(taskContext) })
+	tasks.Go(func() error {
+		controlClient.FollowCachedMaps(taskContext)
+		return nil
+	})
 	tasks.Go(func() error { return serveBlocks(taskContext, runtime, controlClient, status, watchdog) })
 	tasks.Go(func() error { return watchdog.Run(taskContext, status.getDiskErrors) })
 	if err := tasks.Wait(); ctx.Err() == nil {
@@ -50,8 +54,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 }
 
 func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *control.Client, status *monitor, watchdog *diskhealth.Watchdog) error {
-	// The map then includes this incarnation's registration, so its GC epoch is at least that of every earlier pin.
-	if err := controlClient.WaitReady(ctx); err != nil {
+	if err := controlClient.WaitForPartitionTable(ctx); err != nil {
 		return err
 	}
 	background := newMaintenance(runtime, controlClient)
@@ -84,19 +87,38 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 	if indexDirectory != "" {
 		reportIndexFailures(controlClient, store)
 	}
-	runtime.AdvanceDiskGeneration()
+	isRegistered := controlClient.IsRegistered()
+	if isRegistered {
+		runtime.AdvanceDiskGeneration()
+	}
 	guard := chain.NewGuard(runtime.NodeID, controlClient)
 	service := chain.RegisterService(runtime, guard, store)
+	if !isRegistered {
+		// The partition versions have not changed with this restart, so they do not replace the fence of the previous process.
+		if err := service.Fence.Raise(ctx, controlClient.Map().GCEpoch); err != nil {
+			return err
+		}
+	}
 	status.attach(store, service)
 	runtime.SetReady(true)
 	defer runtime.SetReady(false)
 	tasks, taskContext := errgroup.WithContext(ctx)
-	watcher := &diskWatcher{runtime: runtime, store: store}
+	watcher := &diskWatcher{runtime: runtime, store: store, isRegistered: controlClient.IsRegistered}
 	controlClient.ServeDiskChecks(func() bool {
 		return watcher.hasUnrecordedLoss() || background.suspects.hasRecentDamage(store) || watchdog.IsDiskUnreadable()
 	})
 	tasks.Go(func() error { return watcher.run(taskContext, status) })
-	background.runTasks(taskContext, store, guard, service)
+	// The map then includes this incarnation's registration, so its GC epoch is at least that of every earlier pin.
+	if controlClient.WaitReady(taskContext) == nil {
+		if !isRegistered {
+			runtime.AdvanceDiskGeneration()
+		}
+		tasks.Go(func() error {
+			controlClient.RecordMapFloors(taskContext)
+			return nil
+		})
+		background.runTasks(taskContext, store, guard, service)
+	}
 	return tasks.Wait()
 }
 

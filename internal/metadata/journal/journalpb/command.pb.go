@@ -115,6 +115,7 @@ type Command struct {
 	//	*Command_SetHistory
 	//	*Command_DeleteAuditRecords
 	//	*Command_RecordLostBlocks
+	//	*Command_RaiseAccountVersion
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// If set, the command is refused unless the shard's state belongs to this history.
 	HistoryId string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -313,6 +314,15 @@ func (x *Command) GetRecordLostBlocks() *RecordLostBlocks {
 	return nil
 }
 
+func (x *Command) GetRaiseAccountVersion() uint64 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RaiseAccountVersion); ok {
+			return x.RaiseAccountVersion
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetHistoryId() string {
 	if x != nil {
 		return x.HistoryId
@@ -383,6 +393,10 @@ type Command_RecordLostBlocks struct {
 	RecordLostBlocks *RecordLostBlocks `protobuf:"bytes,30,opt,name=record_lost_blocks,json=recordLostBlocks,proto3,oneof"`
 }
 
+type Command_RaiseAccountVersion struct {
+	RaiseAccountVersion uint64 `protobuf:"varint,70,opt,name=raise_account_version,json=raiseAccountVersion,proto3,oneof"` // Added in version 4. It belongs to history_id.
+}
+
 func (*Command_Commit) isCommand_Action() {}
 
 func (*Command_StagePage) isCommand_Action() {}
@@ -408,6 +422,8 @@ func (*Command_SetHistory) isCommand_Action() {}
 func (*Command_DeleteAuditRecords) isCommand_Action() {}
 
 func (*Command_RecordLostBlocks) isCommand_Action() {}
+
+func (*Command_RaiseAccountVersion) isCommand_Action() {}
 
 // Chunking is the compact form of block.Chunking.
 type Chunking struct {
@@ -1800,7 +1816,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\x89\t\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xbf\t\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -1825,7 +1841,8 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\vset_history\x18\x11 \x01(\v2\x1b.tessera.journal.v1.HistoryH\x00R\n" +
 	"setHistory\x12Z\n" +
 	"\x14delete_audit_records\x18\x12 \x01(\v2&.tessera.journal.v1.DeleteAuditRecordsH\x00R\x12deleteAuditRecords\x12T\n" +
-	"\x12record_lost_blocks\x18\x1e \x01(\v2$.tessera.journal.v1.RecordLostBlocksH\x00R\x10recordLostBlocks\x12\x1d\n" +
+	"\x12record_lost_blocks\x18\x1e \x01(\v2$.tessera.journal.v1.RecordLostBlocksH\x00R\x10recordLostBlocks\x124\n" +
+	"\x15raise_account_version\x18F \x01(\x04H\x00R\x13raiseAccountVersion\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x10 \x01(\tR\thistoryId\x128\n" +
 	"\bchunking\x18\x13 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunkingB\b\n" +
@@ -2045,6 +2062,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_SetHistory)(nil),
 		(*Command_DeleteAuditRecords)(nil),
 		(*Command_RecordLostBlocks)(nil),
+		(*Command_RaiseAccountVersion)(nil),
 	}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[20].OneofWrappers = []any{}

@@ -48,6 +48,7 @@ const (
 	Query_LIST_LOST_BLOCKS         Query_Type = 31
 	Query_LIST_LOST_RANGES         Query_Type = 32
 	Query_PLAN_UNDELETION          Query_Type = 33
+	Query_GET_ACCOUNT_VERSION      Query_Type = 70 // Added in version 4. Answer.seq has that of history_id.
 )
 
 // Enum value maps for Query_Type.
@@ -77,6 +78,7 @@ var (
 		31: "LIST_LOST_BLOCKS",
 		32: "LIST_LOST_RANGES",
 		33: "PLAN_UNDELETION",
+		70: "GET_ACCOUNT_VERSION",
 	}
 	Query_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -103,6 +105,7 @@ var (
 		"LIST_LOST_BLOCKS":         31,
 		"LIST_LOST_RANGES":         32,
 		"PLAN_UNDELETION":          33,
+		"GET_ACCOUNT_VERSION":      70,
 	}
 )
 
@@ -904,7 +907,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x81\b\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x9a\b\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -926,7 +929,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
 	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12%\n" +
-	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\"\xd5\x03\n" +
+	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\"\xee\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -953,7 +956,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x18FILTER_REFERENCED_BLOCKS\x10\x1e\x12\x14\n" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
-	"\x0fPLAN_UNDELETION\x10!\"\xf4\b\n" +
+	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
+	"\x13GET_ACCOUNT_VERSION\x10F\"\xf4\b\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
