@@ -57,7 +57,16 @@ const (
 	// HeaderHistoryID on the response of a watch stream names the history of its entries. On a PUT or
 	// DELETE of a file it names the history of the base revision, which must be the current one.
 	HeaderHistoryID = "Tessera-History-Id"
+	// HeaderRequestID is a client's unique value for one attempt. A gateway copies it to the response.
+	HeaderRequestID = "Tessera-Request-Id"
+	// HeaderAllGatewaysEcho on the response for an unknown path states that no gateway of the cluster predates HeaderRequestID.
+	HeaderAllGatewaysEcho = "Tessera-All-Gateways-Echo"
+	// HeaderBodyLength repeats Content-Length where the encoding does not reveal a truncation.
+	HeaderBodyLength = "Tessera-Body-Length"
 )
+
+// UnknownPathDetail begins the detail of the problem for an unknown path. The quoted path follows, and clients rely on both.
+const UnknownPathDetail = "no endpoint has the path"
 
 // Limits. A request that exceeds one is refused and changes nothing.
 const (
@@ -71,6 +80,7 @@ const (
 	MaxBlockBytesPerBatch  = 32 << 20 // Sum of the block sizes in an upload, commit or fetch.
 	MaxJSONBytes           = 16 << 20 // A JSON request body.
 	MaxIdempotencyKeyBytes = 255      // The value of HeaderIdempotencyKey.
+	MaxRequestIDBytes      = 255      // The value of HeaderRequestID. A longer one is not copied.
 	MaxCursorsPerWatch     = 1024     // Namespaces on one watch stream.
 	MaxListLimit           = 10000    // A larger limit parameter is reduced to this.
 	DefaultListLimit       = 1000     // The limit parameter when omitted.

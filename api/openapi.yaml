@@ -6,6 +6,8 @@ info:
   description: |
     A 4xx status means that the attempt changed nothing. After a 5xx status or a lost connection the
     outcome is unknown, and a retry with the same `Idempotency-Key` returns the original result.
+    A gateway copies the request header `Tessera-Request-Id` to its response. A response with another
+    value is a proxy's or a cached one, and its outcome is unknown whatever its status.
     Readers ignore unknown fields and unknown values of `op`. Limits are in docs/contributors/http-api.md.
     A request with an unknown or repeated field or query parameter gets 400.
 servers:

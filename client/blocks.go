@@ -24,10 +24,9 @@ func (c *Client) UploadBlocks(ctx context.Context, namespace api.NamespaceID, bl
 	call := newNamespaceRequest(http.MethodPost, namespace, "/blocks", nil)
 	call.contentType, call.body = api.MediaTypeBlocks, appendBlockFrames(nil, blocks)
 	if len(blocks) <= 1 || !c.isLikelyRefused(call.getBodySize()) {
-		result, err := callJSON[api.UploadResult](ctx, c, call, nil)
-		if err == nil && len(result.Tokens) != len(blocks) {
-			err = fmt.Errorf("gateway returned %d upload tokens for %d blocks", len(result.Tokens), len(blocks))
-		}
+		result, err := callCheckedJSON(ctx, c, call, nil, func(result api.UploadResult) error {
+			return checkCount("upload tokens", len(result.Tokens), len(blocks))
+		})
 		if len(blocks) <= 1 || api.GetCode(err) != api.CodeTooLarge || !c.isLikelyRefused(call.getBodySize()) {
 			return result.Tokens, err
 		}
@@ -89,7 +88,7 @@ func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, ref
 func (c *Client) requestBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(data []byte) error) error {
 	for nextIndex := 0; nextIndex < len(refs); {
 		call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/fetch", nil)
-		call.responseSize = refs[nextIndex:].Size()
+		call.accept, call.responseSize = api.MediaTypeBlocks, refs[nextIndex:].Size()
 		if err := call.setJSONBody(api.BlockQuery{Blocks: refs[nextIndex:]}); err != nil {
 			return err
 		}

@@ -38,6 +38,8 @@ type channel struct {
 	// isRetired is set once the channel accepts no new stream, and goAway once the gateway has asked the device to move.
 	isRetired atomic.Bool
 	goAway    atomic.Pointer[devicewire.GoAway]
+	// hasDelivered is set by the first frame.
+	hasDelivered atomic.Bool
 	// isAvoided is set once requests must wait for another channel. Subscriptions stay until there is one.
 	isAvoided atomic.Bool
 	// isInterrupted is set from maxUnreportedSilence until the next frame.
@@ -245,6 +247,9 @@ func (c *channel) readFrames() error {
 		if bufferpool.Put(payload); err != nil {
 			return err
 		}
+		if !c.hasDelivered.Swap(true) {
+			c.gateway.client.isChannelSuspect.Store(false)
+		}
 	}
 }
 
@@ -337,8 +342,11 @@ func (c *channel) wakeWatchesLocked() {
 func (c *channel) close(cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.err == nil && len(c.streams) > 0 {
+	if c.err == nil && len(c.streams) > 0 && c.gateway.channel.Load() == c {
 		c.gateway.client.lastFailedGateway.Store(c.gateway)
+	}
+	if c.err == nil && !c.hasDelivered.Load() {
+		c.gateway.client.isChannelSuspect.Store(true)
 	}
 	c.closeLocked(cause)
 }

@@ -9,10 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
-	"github.com/tessera-drive/tessera/internal/base/flow"
 )
 
 // encodeHead returns the head and the cost of the request on a channel. head is nil if the request must
@@ -22,8 +20,7 @@ func (r *request) encodeHead() (head []byte, cost int) {
 		BodySize: r.getBodySize(), Method: r.method, Path: r.path, Query: r.query.Encode(),
 		ContentType: r.contentType, Accept: r.accept, IdempotencyKey: r.idempotencyKey,
 	}
-	isBulkUpload := r.contentType == api.MediaTypeBlocks && fields.BodySize >= flow.MinScheduledSize
-	if r.isLongRunning || isBulkUpload || fields.BodySize > devicewire.MaxBodySize || r.responseSize > SingleRequestSize || strings.Contains(r.path, "\x00") {
+	if r.isLongRunning || r.isBulkUpload() || fields.BodySize > devicewire.MaxBodySize || r.responseSize > SingleRequestSize || strings.Contains(r.path, "\x00") {
 		return nil, 0
 	}
 	if head = fields.AppendTo(make([]byte, 0, 128)); len(head) > devicewire.MaxPayloadSize {

@@ -2,18 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/base/devicewire"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 )
 
@@ -57,8 +51,10 @@ type upgradeAttempt struct {
 	startTime time.Time
 	// hasResponded is set by a refusal that the attempt retries.
 	hasResponded atomic.Bool
-	channel      *channel
-	err          error
+	// needsProof is set if a channel must answer a request before it is used.
+	needsProof bool
+	channel    *channel
+	err        error
 }
 
 // connect returns the gateway in use and its channel, which is nil if the gateway lacks one.
@@ -67,8 +63,12 @@ func (c *Client) connect(ctx context.Context, isUrgent bool) (*gateway, *channel
 	for {
 		current := c.gateway.Load()
 		active := current.getChannel()
-		if active != nil && (!isUrgent || !active.isAvoided.Load()) || current.lacksChannel.Load() {
+		if active != nil && (!isUrgent || !active.isAvoided.Load()) {
 			return current, active, nil
+		}
+		if active == nil && current.lacksChannel.Load() {
+			c.retryChannelIfDue()
+			return current, nil, nil
 		}
 		search := c.joinSearch(active, isUrgent)
 		select {
@@ -218,12 +218,14 @@ func (s *channelSearch) startNextAttempt(ctx context.Context) bool {
 
 func (s *channelSearch) startAttempt(ctx context.Context, target *gateway) {
 	started := &upgradeAttempt{gateway: target, target: dialTarget{baseURL: target.baseURL}, startTime: time.Now()}
+	previous := s.client.gateway.Load().channel.Load()
+	started.needsProof = target.lacksChannel.Load() || s.client.isChannelSuspect.Load() || previous != nil && previous.isSilent() && !previous.hasDelivered.Load()
 	s.latest, s.pending = target, append(s.pending, started)
 	s.attemptCount++
 	go func() {
 		ctx, cancel := context.WithTimeoutCause(context.WithValue(ctx, dialTargetKey{}, &started.target), upgradeTimeout, errUpgradeTimeout)
 		defer cancel()
-		if started.err = started.upgrade(ctx); started.err != nil && ctx.Err() != nil && api.GetCode(started.err) == "" {
+		if started.err = started.run(ctx); started.err != nil && ctx.Err() != nil && api.GetCode(started.err) == "" {
 			started.err = context.Cause(ctx)
 		}
 		s.results <- started
@@ -240,8 +242,12 @@ func (s *channelSearch) adoptGateway(winner *upgradeAttempt) {
 	}
 	if winner.channel != nil {
 		winner.gateway.channel.Store(winner.channel)
-		winner.gateway.isSilent.Store(false)
+		s.client.channelRetry.reset()
+	} else {
+		s.client.channelRetry.postpone()
 	}
+	winner.gateway.lacksChannel.Store(winner.channel == nil)
+	winner.gateway.isSilent.Store(false)
 	previous := s.client.gateway.Swap(winner.gateway)
 	if replaced := previous.getChannel(); previous != winner.gateway && replaced != nil {
 		// Requests that are repeated at the same slow gateway might never finish.
@@ -253,61 +259,4 @@ func (s *channelSearch) adoptGateway(winner *upgradeAttempt) {
 		}
 		replaced.retire()
 	}
-}
-
-// upgrade retries a refusal on the same connection for as long as switchLimiter forbids another one.
-func (a *upgradeAttempt) upgrade(ctx context.Context) error {
-	client, baseURL := a.gateway.client, a.gateway.baseURL
-	conn, err := client.transport.NewClientConn(ctx, baseURL.Scheme, getHostPort(baseURL))
-	if err != nil {
-		return err
-	}
-	output := &batchWriter{socket: a.target.socket.Load()}
-	options := &websocket.DialOptions{
-		HTTPClient:   &http.Client{Transport: upgradeTransport{conn, output}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
-		HTTPHeader:   http.Header{"Authorization": {client.authorization}},
-		Subprotocols: []string{devicewire.Protocol},
-	}
-	var refusal error
-	for {
-		upgraded, response, err := websocket.Dial(ctx, baseURL.String()+devicewire.Path, options) //nolint:bodyclose // The library closes it.
-		if response != nil {
-			a.gateway.recordResponse(response)
-		}
-		if err == nil {
-			a.channel = startChannel(a.gateway, upgraded, output, response.Header.Get(devicewire.HeaderYield) != "")
-			return nil
-		}
-		if response != nil && response.StatusCode != http.StatusSwitchingProtocols {
-			problem := client.readProblem(response, 0)
-			refusal, err = problem, nil
-			if !isRetryable(problem) && problem.Code != api.CodeUnauthenticated || problem.Status == http.StatusNotImplemented {
-				a.gateway.lacksChannel.Store(true)
-				refusal = nil
-			}
-		}
-		if err != nil || refusal == nil || !isRetryable(refusal) || client.switchLimiter.Allow() {
-			_ = output.Close() // The attempt has its result.
-			return errors.Join(refusal, err)
-		}
-		a.hasResponded.Store(true)
-		_ = wait.Sleep(ctx, computeRetryDelay(0, outageRetryDelay)) // The next request reports the end of ctx.
-	}
-}
-
-// upgradeTransport puts output beneath the WebSocket.
-type upgradeTransport struct {
-	conn   *http.ClientConn
-	output *batchWriter
-}
-
-func (t upgradeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.conn.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	if stream, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
-		t.output.ReadWriteCloser, response.Body = stream, t.output
-	}
-	return response, nil
 }

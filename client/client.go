@@ -14,18 +14,16 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unicode"
 
+	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/time/rate"
 
 	"github.com/tessera-drive/tessera/block"
@@ -60,21 +58,20 @@ type Config struct {
 // Client acts as one device. It is safe for concurrent use.
 type Client struct {
 	// linkBaseURL is the first configured gateway.
-	linkBaseURL *url.URL
+	linkBaseURL atomic.Pointer[url.URL]
 	// baseURLs are the gateways in the order of failover, a random cycle that spreads the devices of a failed one.
-	baseURLs      atomic.Pointer[[]*url.URL]
-	hasToken      bool
-	transport     *http.Transport
-	authorization string
-	retryTimeout  time.Duration
-	tlsConfig     *tls.Config
-	dialContext   func(ctx context.Context, network, address string) (net.Conn, error)
+	baseURLs atomic.Pointer[[]*url.URL]
+	login    atomic.Pointer[login]
+	// user is nil until GetIdentity has succeeded.
+	user         atomic.Pointer[string]
+	forwardProxy *forwardProxy
+	retryTimeout time.Duration
+	dialContext  func(ctx context.Context, network, address string) (net.Conn, error)
 
 	// uploads and downloads schedule the block requests of all calls.
 	uploads, downloads flow.Window
 
-	onGatewaysChanged func(gateways []string)
-	onCorruptBlock    func(err error)
+	onCorruptBlock func(err error)
 	// refusedBodySize is the smallest request body that a proxy has refused, or 0.
 	refusedBodySize atomic.Int64
 
@@ -88,6 +85,11 @@ type Client struct {
 	chunking      atomic.Pointer[block.Chunking]
 
 	clusterVersion atomic.Pointer[cachedClusterVersion]
+	// isChannelSuspect is set from the failure of a channel that has delivered no frame until any channel delivers one.
+	isChannelSuspect atomic.Bool
+	channelRetry     retrySchedule
+	// downloadDelay is the time.Duration for which the last bulk download waited for its response.
+	downloadDelay atomic.Int64
 
 	searchMutex sync.Mutex
 	search      *channelSearch // nil unless one is running
@@ -95,35 +97,24 @@ type Client struct {
 
 // New validates config and returns a client without connecting.
 func New(config Config) (*Client, error) {
-	if len(config.Gateways) == 0 {
-		return nil, errors.New("no gateway URL is configured")
-	}
-	client := &Client{
-		authorization: "Bearer " + strings.TrimSpace(config.Token),
-		hasToken:      strings.TrimSpace(config.Token) != "",
-		switchLimiter: rate.NewLimiter(rate.Every(switchInterval), switchBurst),
-		retryTimeout:  cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
-		tlsConfig:     config.TLS,
-		dialContext:   config.DialContext,
+	return newClient(config, newForwardProxy(httpproxy.FromEnvironment()))
+}
 
-		onGatewaysChanged: config.OnGatewaysChanged,
-		onCorruptBlock:    config.OnCorruptBlock,
-	}
-	if strings.ContainsFunc(client.authorization, unicode.IsControl) {
-		return nil, errors.New("token contains a control character")
+func newClient(config Config, proxy *forwardProxy) (*Client, error) {
+	client := &Client{
+		switchLimiter:  rate.NewLimiter(rate.Every(switchInterval), switchBurst),
+		retryTimeout:   cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
+		dialContext:    config.DialContext,
+		forwardProxy:   proxy,
+		onCorruptBlock: config.OnCorruptBlock,
 	}
 	if client.dialContext == nil {
 		client.dialContext = new(net.Dialer).DialContext
 	}
-	baseURLs := make([]*url.URL, len(config.Gateways))
-	for index, text := range config.Gateways {
-		var err error
-		if baseURLs[index], err = parseGatewayURL(text); err != nil {
-			return nil, err
-		}
+	baseURLs, err := client.setLogin(config)
+	if err != nil {
+		return nil, err
 	}
-	client.linkBaseURL, client.transport = baseURLs[0], client.newTransport()
-	client.setGateways(baseURLs)
 	client.gateway.Store(client.newGateway(baseURLs[0]))
 	if config.Chunking != (block.Chunking{}) {
 		client.chunking.Store(new(config.Chunking))
@@ -135,7 +126,7 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.cancelSearch()
 	c.gateway.Load().retireChannel()
-	c.transport.CloseIdleConnections()
+	c.login.Load().transport.CloseIdleConnections()
 }
 
 // LoadTLSConfig returns a configuration that trusts the certificates in caFile,

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -17,14 +18,14 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/base/devicewire"
+	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 )
 
 // connectToHandlers returns a client that prefers the first of the fake gateways.
 func connectToHandlers(t *testing.T, handlers ...http.HandlerFunc) *Client {
 	config := Config{Token: "token"}
 	for _, handler := range handlers {
-		server := httptest.NewServer(refuseChannel(handler))
+		server := httptest.NewServer(fakegateway.Wrap(handler))
 		t.Cleanup(server.Close)
 		config.Gateways = append(config.Gateways, server.URL)
 	}
@@ -47,15 +48,13 @@ func orderGateways(t *testing.T, sdk *Client, gatewayURLs []string) {
 	sdk.gateway.Store(sdk.newGateway(baseURLs[0]))
 }
 
-// refuseChannel makes handler a gateway of the previous release.
-func refuseChannel(handler http.HandlerFunc) http.HandlerFunc {
-	return func(response http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == devicewire.Path {
-			http.NotFound(response, request)
-			return
-		}
-		handler(response, request)
-	}
+// acknowledgeCommit answers a commit of operationCount operations.
+func acknowledgeCommit(response http.ResponseWriter, operationCount int) {
+	_ = json.NewEncoder(response).Encode(api.CommitResult{Seq: 5, Files: make([]api.FileResult, operationCount)}) // The client may have left.
+}
+
+func writeNamespace(response http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(response).Encode(api.Namespace{ID: 1}) // The client may have left.
 }
 
 func stallRequest(_ http.ResponseWriter, request *http.Request) {
@@ -75,7 +74,7 @@ func TestCommitLeavesAStalledGatewayWithTheSameKey(t *testing.T) {
 		stallRequest(response, request)
 	}, func(response http.ResponseWriter, request *http.Request) {
 		recordKey(request)
-		assert.NoError(t, json.NewEncoder(response).Encode(api.CommitResult{Seq: 5}))
+		acknowledgeCommit(response, 1)
 	})
 	result, err := sdk.Apply(t.Context(), 1, api.Operation{Op: api.OpMkdir, Path: "a"})
 	require.NoError(t, err)
@@ -147,6 +146,7 @@ func TestOverloadAfterALostResponseOnAReusedConnectionIsNotReportedAsARefusal(t 
 	var commitCount atomic.Int32
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodPost {
+			writeNamespace(response, request)
 			return
 		}
 		if commitCount.Add(1) == 1 {
@@ -186,6 +186,9 @@ func TestFetchResumesAfterACorruptBlock(t *testing.T) {
 func newWatchHandler(t *testing.T, increment api.Seq) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != "/v1/watch" {
+			if !strings.HasSuffix(request.URL.Path, "/journal") {
+				writeNamespace(response, request)
+			}
 			return
 		}
 		cursor, err := api.ParseCursor(request.URL.Query().Get("cursor"))

@@ -45,7 +45,9 @@ func (c *Client) Commit(ctx context.Context, namespace api.NamespaceID, commit C
 		call.addVerificationTime(commit.Operations[index].Blocks, len(commit.Operations[index].Pages))
 	}
 	call.body = appendBlockFrames([][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded}, commit.Blocks)
-	return callJSON[api.CommitResult](ctx, c, call, nil)
+	return callCheckedJSON(ctx, c, call, nil, func(result api.CommitResult) error {
+		return checkCount("results of operations", len(result.Files), len(commit.Operations))
+	})
 }
 
 // Apply commits operations that need no new blocks, such as moves and deletes.

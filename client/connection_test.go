@@ -16,7 +16,7 @@ func TestInterimResponseIsNotAnAcknowledgement(t *testing.T) {
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, _ *http.Request) {
 		response.WriteHeader(http.StatusContinue)
 		response.WriteHeader(http.StatusEarlyHints)
-		response.WriteHeader(http.StatusConflict)
+		response.WriteHeader(http.StatusPreconditionFailed)
 		assert.NoError(t, json.NewEncoder(response).Encode(api.NewProblem(api.CodeConflict, "stale base")))
 	})
 	_, err := sdk.Apply(t.Context(), 1)

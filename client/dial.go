@@ -37,16 +37,19 @@ type dialTarget struct {
 	baseURL *url.URL
 	// socket is the last connection that was dialed.
 	socket atomic.Pointer[netio.Conn]
+	// endProxyTurn is set by forwardProxy.waitForTurn.
+	endProxyTurn atomic.Pointer[func()]
 }
 
 type dialTargetKey struct{}
 
 // newTransport returns a transport that uses the proxy that HTTPS_PROXY and NO_PROXY select. It speaks only
 // HTTP/1.1, because parallel transfers need their own congestion windows, and the channel needs Upgrade.
-func (c *Client) newTransport() *http.Transport {
+func (c *Client) newTransport(tlsConfig *tls.Config) *http.Transport {
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: c.dialSocket, DialTLSContext: c.dialFirstHop,
-		TLSClientConfig: c.tlsConfig.Clone(), TLSHandshakeTimeout: progressTimeout, Protocols: new(http.Protocols),
+		Proxy: c.forwardProxy.selectForRequest, OnProxyConnectResponse: c.forwardProxy.handleConnectResponse,
+		DialContext: c.dialSocket, DialTLSContext: c.dialFirstHop,
+		TLSClientConfig: tlsConfig.Clone(), TLSHandshakeTimeout: progressTimeout, Protocols: new(http.Protocols),
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
 	}
 	transport.Protocols.SetHTTP1(true)
@@ -58,8 +61,12 @@ func (c *Client) dialSocket(ctx context.Context, network, address string) (net.C
 	if err != nil {
 		return nil, err
 	}
-	socket := netio.NewConn(conn)
-	ctx.Value(dialTargetKey{}).(*dialTarget).socket.Store(socket)
+	socket, target := netio.NewConn(conn), ctx.Value(dialTargetKey{}).(*dialTarget)
+	if err := c.forwardProxy.waitForTurn(ctx, target); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	target.socket.Store(socket)
 	return socket, nil
 }
 
@@ -87,10 +94,10 @@ func (c *Client) dialFirstHop(ctx context.Context, _, address string) (net.Conn,
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	baseURL := ctx.Value(dialTargetKey{}).(*dialTarget).baseURL
-	if proxyURL, _ := http.ProxyFromEnvironment(&http.Request{URL: baseURL}); proxyURL != nil { // The transport has checked the error.
+	if proxyURL, _ := c.forwardProxy.selectURL(baseURL); proxyURL != nil { // The transport has checked the error.
 		return c.dialTLS(ctx, address, &tls.Config{ServerName: proxyURL.Hostname()})
 	}
-	config := cmp.Or(c.tlsConfig, &tls.Config{}).Clone()
+	config := cmp.Or(c.login.Load().tlsConfig, &tls.Config{}).Clone()
 	config.ServerName = cmp.Or(config.ServerName, baseURL.Hostname())
 	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = []string{"http/1.1"}, &c.session, true
 	if session := c.session.latest.Load(); session != nil {

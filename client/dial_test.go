@@ -21,6 +21,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 	"github.com/tessera-drive/tessera/internal/transport/pki"
 )
 
@@ -28,7 +29,7 @@ import (
 func startTLSGateway(t *testing.T, authority *pki.Credentials, hostname string, ticketKey byte, handler http.HandlerFunc) string {
 	credentials, err := authority.IssueNodeCredentials("gateway-0", "gateway", []string{hostname})
 	require.NoError(t, err)
-	server := httptest.NewUnstartedServer(refuseChannel(handler))
+	server := httptest.NewUnstartedServer(fakegateway.Wrap(handler))
 	server.TLS = &tls.Config{Certificates: []tls.Certificate{credentials.TLSCertificate()}}
 	server.TLS.SetSessionTicketKeys([][32]byte{{ticketKey}})
 	server.StartTLS()

@@ -69,17 +69,16 @@ func (c *Client) newSuccessor(previous *gateway) *gateway {
 		index++
 	}
 	successor := c.newGateway(baseURLs[index%len(baseURLs)])
-	if successor.baseURL == previous.baseURL && previous.isProxied.Load() {
-		successor.isProxied.Store(true)
-		successor.lacksChannel.Store(previous.lacksChannel.Load())
-	}
+	successor.isProxied.Store(successor.baseURL == previous.baseURL && previous.isProxied.Load())
+	successor.lacksChannel.Store(previous.lacksChannel.Load()) // The cause is usually on the device's side.
 	return successor
 }
 
 // followGateways ignores advertised unless it includes the gateway in use. Otherwise the device
 // reaches the cluster by another name, and may be unable to reach the advertised ones.
 func (c *Client) followGateways(advertised []string) {
-	if c.onGatewaysChanged == nil || !slices.Contains(advertised, c.gateway.Load().baseURL.String()) {
+	onGatewaysChanged := c.login.Load().onGatewaysChanged
+	if onGatewaysChanged == nil || !slices.Contains(advertised, c.gateway.Load().baseURL.String()) {
 		return
 	}
 	known, hasChanged := *c.baseURLs.Load(), false
@@ -99,6 +98,6 @@ func (c *Client) followGateways(advertised []string) {
 	}
 	if hasChanged || len(baseURLs) != len(known) {
 		c.setGateways(baseURLs)
-		c.onGatewaysChanged(validTexts)
+		onGatewaysChanged(validTexts)
 	}
 }

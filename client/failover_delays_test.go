@@ -21,7 +21,7 @@ import (
 func TestUploadThatOutlastsTheRetryTimeoutFailsOver(t *testing.T) {
 	const retryTimeout = time.Second
 	var attemptCount atomic.Int32
-	restartTwice := func(_ http.ResponseWriter, request *http.Request) {
+	restartTwice := func(response http.ResponseWriter, request *http.Request) {
 		if _, _ = io.Copy(io.Discard, request.Body); request.Method != http.MethodPost {
 			return
 		}
@@ -32,6 +32,7 @@ func TestUploadThatOutlastsTheRetryTimeoutFailsOver(t *testing.T) {
 			time.Sleep(2 * retryTimeout)
 			panic(http.ErrAbortHandler)
 		}
+		acknowledgeCommit(response, 0)
 	}
 	sdk := connectToHandlers(t, restartTwice, restartTwice)
 	sdk.retryTimeout = retryTimeout
@@ -42,7 +43,9 @@ func TestUploadThatOutlastsTheRetryTimeoutFailsOver(t *testing.T) {
 func TestCallInAWatchHandlerLeavesASilentGateway(t *testing.T) {
 	sendEntry := newWatchHandler(t, 1)
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, request *http.Request) {
-		sendEntry(response, request)
+		if request.URL.Path == "/v1/watch" {
+			sendEntry(response, request)
+		}
 		stallRequest(response, request)
 	}, sendEntry)
 	errComplete := errors.New("complete")
@@ -68,6 +71,7 @@ func TestSlowRequestStaysAtAGatewayThatRefusesAnotherWith429(t *testing.T) {
 			close(hasStarted)
 			select {
 			case <-probes:
+				acknowledgeCommit(response, 0)
 			case <-request.Context().Done():
 			}
 		case request.URL.Path != "/v1/me":

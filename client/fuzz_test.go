@@ -34,7 +34,7 @@ func FuzzInvitationURLRoundTrips(f *testing.F) {
 	const gatewayURL = "https://drive.example"
 	baseURL, err := parseGatewayURL(gatewayURL)
 	require.NoError(f, err)
-	formatter := &Client{linkBaseURL: baseURL}
+	formatter := newLinkClient(baseURL)
 	f.Add(formatter.FormatInvitationURL(api.Invitation{User: "ana 100%", Code: "SECRET-MAC"}))
 	f.Fuzz(func(t *testing.T, link string) {
 		_, expected, err := ParseInvitationURL(link)
@@ -70,4 +70,10 @@ func FuzzWatchStreamDeliversNoGap(f *testing.F) {
 			}
 		}
 	})
+}
+
+func newLinkClient(baseURL *url.URL) *Client {
+	sdk := new(Client)
+	sdk.linkBaseURL.Store(baseURL)
+	return sdk
 }

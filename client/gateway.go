@@ -15,7 +15,7 @@ type gateway struct {
 	client  *Client
 	baseURL *url.URL
 	channel atomic.Pointer[channel]
-	// lacksChannel is set if the gateway is too old for a channel, or a proxy does not pass Upgrade.
+	// lacksChannel is set while the gateway answers HTTP requests, but a channel to it delivers nothing.
 	lacksChannel atomic.Bool
 	// isProxied is set if a reverse proxy has responded. Each HTTP request may then reach another gateway.
 	isProxied atomic.Bool
@@ -29,7 +29,7 @@ type gateway struct {
 
 func (c *Client) newGateway(baseURL *url.URL) *gateway {
 	target := &gateway{client: c, baseURL: baseURL}
-	target.lacksChannel.Store(!c.hasToken)
+	target.lacksChannel.Store(!c.login.Load().hasToken)
 	return target
 }
 

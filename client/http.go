@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -26,6 +27,8 @@ const (
 	silenceTimeout   = time.Second
 	// These timeouts double with each attempt, which adapts them to slow links.
 	initialProbeTimeout = 700 * time.Millisecond
+	// An upload that fills a proxy's uplink delays the handshake of its own probe.
+	uploadProbeTimeout = 3 * time.Second
 	// Behind a reverse proxy, other requests say nothing about the gateway that has this one.
 	initialProxiedTimeout, initialProxiedBulkTimeout = 1500 * time.Millisecond, 4 * time.Second
 	maxTimeoutDoublings                              = 5
@@ -37,8 +40,12 @@ const (
 // exchange is one HTTP request and its response.
 type exchange struct {
 	*attempt
-	socket   atomic.Pointer[netio.Conn]
-	progress activityClock
+	// requestID is set by newRequest.
+	requestID string
+	socket    atomic.Pointer[netio.Conn]
+	progress  activityClock
+	// hasResponse is set once a gateway's response has begun.
+	hasResponse atomic.Bool
 	// reportsArrivals is set for a download over a link that package flow paces.
 	reportsArrivals atomic.Bool
 
@@ -57,11 +64,25 @@ func (a *attempt) runOverHTTP(ctx context.Context, handleResponse func(*http.Res
 	return current.roundTrip(ctx, handleResponse)
 }
 
+// roundTrip passes the response to handleResponse only if a gateway sent it for this request.
 func (e *exchange) roundTrip(ctx context.Context, handleResponse func(*http.Response) error) error {
+	return e.transmit(ctx, func(response *http.Response) error {
+		e.retryAfter = parseRetryAfter(response.Header.Get("Retry-After"))
+		if err := e.checkOrigin(ctx, response); err != nil {
+			return err
+		}
+		e.hasResponse.Store(true)
+		return handleResponse(response)
+	})
+}
+
+// transmit passes the response to handleResponse, whoever sent it.
+func (e *exchange) transmit(ctx context.Context, handleResponse func(*http.Response) error) error {
 	defer e.releaseBody()
-	response, err := e.client.transport.RoundTrip(e.newRequest(ctx))
+	response, err := e.client.login.Load().transport.RoundTrip(e.newRequest(ctx))
 	if err == nil {
 		defer response.Body.Close()
+		e.recordDownloadDelay()
 		e.recordProgress()
 		defer e.socket.Load().ObserveReads(e.recordProgress)()
 		e.gateway.recordResponse(response)
@@ -74,7 +95,7 @@ func (e *exchange) roundTrip(ctx context.Context, handleResponse func(*http.Resp
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	return err
+	return e.client.forwardProxy.convertError(e.gateway.baseURL, err)
 }
 
 // recordResponse detects a reverse proxy by the Server field, which a gateway never sends.
@@ -88,8 +109,10 @@ func (e *exchange) newRequest(ctx context.Context) *http.Request {
 	target := *e.gateway.baseURL
 	target.Path, target.RawPath, target.RawQuery = target.Path+e.call.path, "", e.call.query.Encode()
 	request := &http.Request{Method: e.call.method, URL: &target, Header: http.Header{}, ContentLength: int64(e.call.getBodySize())}
+	e.requestID = cryptorand.Text()
 	for _, field := range [...][2]string{
-		{"Authorization", e.client.authorization}, {"Content-Type", e.call.contentType},
+		{api.HeaderRequestID, e.requestID}, {"Cache-Control", "no-cache, no-store, no-transform"},
+		{"Authorization", e.client.login.Load().authorization}, {"Content-Type", e.call.contentType},
 		{"Accept", e.call.accept}, {api.HeaderIdempotencyKey, e.call.idempotencyKey},
 	} {
 		if field[1] != "" {
@@ -171,6 +194,10 @@ func (e *exchange) runWatchdog(ctx context.Context, cancel context.CancelCauseFu
 	if e.call.isBulk() {
 		proxiedTimeout = initialProxiedBulkTimeout << doublingCount
 	}
+	if e.call.isBulkUpload() {
+		probeTimeout = max(probeTimeout, uploadProbeTimeout)
+	}
+	bufferAllowance := e.newBufferAllowance()
 	var acknowledgedBytes uint64
 	// An upload receives nothing, and on a saturated link it also delays heartbeats and probes.
 	isMoving := func() bool {
@@ -192,7 +219,8 @@ func (e *exchange) runWatchdog(ctx context.Context, cancel context.CancelCauseFu
 		}
 		switch {
 		case isMoving():
-		case !e.call.isLongRunning && e.progress.getIdleTime() > timeout:
+		case !e.call.isLongRunning && e.progress.getIdleTime() > timeout && bufferAllowance.isExceeded(ctx, timeout):
+			e.recordDownloadDelay()
 			cancel(fmt.Errorf("%w: no data transferred for %s", errUnresponsive, timeout))
 		case e.gateway.isProxied.Load() || e.gateway.progress.getIdleTime() < silenceTimeout:
 		case e.gateway.isSilent.Load():
@@ -209,8 +237,8 @@ func (g *gateway) probe(timeout time.Duration) bool {
 	_, _, _ = g.probes.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
-		probe := exchange{attempt: &attempt{client: g.client, gateway: g, call: &request{method: http.MethodGet, path: "/v1/me"}}}
-		return nil, probe.roundTrip(ctx, func(*http.Response) error { return nil })
+		probe := exchange{attempt: &attempt{client: g.client, gateway: g, call: newIdentityRequest()}}
+		return nil, probe.transmit(ctx, func(*http.Response) error { return nil })
 	})
 	return g.progress.getIdleTime() < silenceTimeout
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 )
 
 func TestUnavailableClusterUsesUpTheRetryTimeoutOfAJob(t *testing.T) {
@@ -20,8 +21,7 @@ func TestUnavailableClusterUsesUpTheRetryTimeoutOfAJob(t *testing.T) {
 			requestCount.Add(1)
 			time.Sleep(retryTimeout)
 		}
-		response.WriteHeader(http.StatusServiceUnavailable)
-		_, _ = response.Write([]byte(`{"code": "unavailable"}`))
+		fakegateway.WriteProblem(response, api.NewProblem(api.CodeUnavailable, "no quorum"))
 	})
 	sdk.retryTimeout = retryTimeout
 	sdk.gateway.Load().isProxied.Store(true) // No probe can then end an attempt early.

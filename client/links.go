@@ -39,7 +39,7 @@ func (c *Client) RedeemInvitation(ctx context.Context, invitation api.Invitation
 
 // FormatInvitationURL returns the link of invitation at the first gateway.
 func (c *Client) FormatInvitationURL(invitation api.Invitation) string {
-	return c.linkBaseURL.String() + invitationRoute + url.PathEscape(invitation.User) + "/" + invitation.Code
+	return c.linkBaseURL.Load().String() + invitationRoute + url.PathEscape(invitation.User) + "/" + invitation.Code
 }
 
 // ParseInvitationURL is the inverse of FormatInvitationURL.
@@ -61,7 +61,7 @@ func (c *Client) CreateShareLink(ctx context.Context, namespace api.NamespaceID,
 
 // FormatShareURL returns the address of link for browsers, at the first gateway.
 func (c *Client) FormatShareURL(link api.ShareLink) string {
-	return c.linkBaseURL.String() + sharedRoute + link.Token
+	return c.linkBaseURL.Load().String() + sharedRoute + link.Token
 }
 
 // ListShareLinks returns the unexpired links of namespace, oldest first. It requires an editor.

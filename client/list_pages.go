@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"io"
 	"iter"
 	"net/http"
 	"sync"
@@ -82,12 +81,14 @@ func (c *Client) fetchPage(ctx context.Context, namespace api.NamespaceID, kind 
 	call.accept = api.MediaTypeListing
 	var page *wire.Listing
 	err = c.send(ctx, call, func(response *http.Response) error {
-		encoded, err := io.ReadAll(response.Body)
+		encoded, err := readBody(response)
 		if err != nil {
 			return err
 		}
-		page = &wire.Listing{}
-		return page.UnmarshalVTUnsafe(encoded)
+		if page = new(wire.Listing); page.UnmarshalVTUnsafe(encoded) != nil || page.HistoryId == "" {
+			return newForeignResponseError(response, "has %d bytes that are no listing", len(encoded))
+		}
+		return nil
 	})
 	return sync.OnceValues(page.ToAPI), page.GetNextPageToken(), err
 }

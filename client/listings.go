@@ -69,11 +69,15 @@ func (c *Client) ListPage(ctx context.Context, namespace api.NamespaceID, kind L
 
 // ReadJournal returns up to limit entries after cursor. A zero limit is the server's default.
 func (c *Client) ReadJournal(ctx context.Context, cursor api.Cursor, limit int) (api.JournalPage, error) {
+	return callJSON[api.JournalPage](ctx, c, newJournalRequest(cursor, limit), nil)
+}
+
+func newJournalRequest(cursor api.Cursor, limit int) request {
 	query := Query{Seq: cursor.Seq, Limit: limit}.encode("after")
 	if cursor.HistoryID != "" {
 		query.Set("history_id", cursor.HistoryID)
 	}
-	return callJSON[api.JournalPage](ctx, c, newNamespaceRequest(http.MethodGet, cursor.Namespace, "/journal", query), nil)
+	return newNamespaceRequest(http.MethodGet, cursor.Namespace, "/journal", query)
 }
 
 // FindSeq returns the last Seq committed at or before instant, or 0 if there is none.

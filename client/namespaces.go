@@ -21,6 +21,7 @@ func (c *Client) GetIdentity(ctx context.Context) (api.Identity, error) {
 	identity, err := callJSON[api.Identity](ctx, c, request{method: http.MethodGet, path: "/v1/me"}, nil)
 	if err == nil {
 		c.chunking.Store(new(identity.Chunking))
+		c.user.Store(new(identity.User))
 		c.cacheClusterVersion(identity.ClusterVersion)
 		c.followGateways(identity.Gateways)
 	}
@@ -88,7 +89,7 @@ func (c *Client) ListMembers(ctx context.Context, namespace api.NamespaceID) ([]
 
 // SetMember adds user to a namespace or changes the user's role.
 func (c *Client) SetMember(ctx context.Context, namespace api.NamespaceID, user string, role api.Role) error {
-	_, err := callJSON[struct{}](ctx, c, newNamespaceRequest(http.MethodPut, namespace, "/members/"+user, nil), api.Member{Role: role})
+	_, err := callJSON[api.Member](ctx, c, newNamespaceRequest(http.MethodPut, namespace, "/members/"+user, nil), api.Member{Role: role})
 	return err
 }
 

@@ -15,7 +15,7 @@ func TestCallLeavesAGatewayThatStaysAtItsRequestLimit(t *testing.T) {
 		response.WriteHeader(http.StatusTooManyRequests)
 		_ = json.NewEncoder(response).Encode(api.NewProblem(api.CodeOverloaded, "too many requests")) // The client may have left.
 	}
-	sdk := connectToHandlers(t, refuseRequest, func(http.ResponseWriter, *http.Request) {})
+	sdk := connectToHandlers(t, refuseRequest, writeNamespace)
 	_, err := sdk.GetNamespace(t.Context(), 1)
 	require.NoError(t, err)
 }

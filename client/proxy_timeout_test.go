@@ -17,7 +17,9 @@ func TestCommitIsRetriedWhileAProxyInterruptsItsVerification(t *testing.T) {
 	sdk := connectToHandlers(t, func(response http.ResponseWriter, _ *http.Request) {
 		if attemptCount.Add(1) < 5 {
 			response.WriteHeader(http.StatusGatewayTimeout)
+			return
 		}
+		acknowledgeCommit(response, 1)
 	})
 	sdk.retryTimeout = time.Nanosecond
 	_, err := sdk.Apply(t.Context(), 1, api.Operation{Op: api.OpPut, Path: "duplicate", Pages: make([]block.Hash, 2)})

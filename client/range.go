@@ -17,9 +17,14 @@ func (c *Client) ReadRange(ctx context.Context, namespace api.NamespaceID, file 
 	query.Set("start", strconv.FormatInt(offset, 10))
 	query.Set("end", strconv.FormatInt(offset+int64(len(buffer)), 10))
 	call := newNamespaceRequest(http.MethodGet, namespace, "/range", query)
-	call.responseSize = int64(len(buffer))
+	call.accept, call.responseSize = mediaTypeBytes, int64(len(buffer))
 	return c.send(ctx, call, func(response *http.Response) error {
-		_, err := io.ReadFull(response.Body, buffer)
-		return err
+		if _, err := io.ReadFull(response.Body, buffer); err != nil {
+			return err
+		}
+		if excessCount, _ := io.CopyN(io.Discard, response.Body, 1); excessCount > 0 {
+			return newForeignResponseError(response, "has more than the requested %d bytes", len(buffer))
+		}
+		return nil
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -43,7 +42,8 @@ type request struct {
 	// body is sent as the concatenation of its elements.
 	body        [][]byte
 	contentType string
-	accept      string
+	// accept is the media type of a successful response. It is empty for JSON.
+	accept string
 	// idempotencyKey is generated for any method other than GET, if it is empty.
 	idempotencyKey string
 	// isLongRunning disables progressTimeout, for operations such as a GC cycle.
@@ -81,18 +81,34 @@ func NewIdempotencyKey() string { return cryptorand.Text() }
 
 // callJSON sends input as JSON and decodes the response into a new Output. input may be nil.
 func callJSON[Output any](ctx context.Context, c *Client, call request, input any) (Output, error) {
-	var output Output
+	return callCheckedJSON(ctx, c, call, input, func(Output) error { return nil })
+}
+
+// callCheckedJSON is callJSON that retries a response for which checkOutput fails.
+func callCheckedJSON[Output any](ctx context.Context, c *Client, call request, input any, checkOutput func(Output) error) (output Output, err error) {
 	if err := call.setJSONBody(input); err != nil {
 		return output, err
 	}
-	err := c.send(ctx, call, func(response *http.Response) error {
-		encoded, err := io.ReadAll(response.Body)
-		if err != nil || len(encoded) == 0 && response.ContentLength == 0 {
+	err = c.send(ctx, call, func(response *http.Response) error {
+		decoded, err := decodeJSON[Output](response)
+		if err != nil {
 			return err
 		}
-		return json.Unmarshal(encoded, &output)
+		if err := checkOutput(decoded); err != nil {
+			return newForeignResponseError(response, "%v", err)
+		}
+		output = decoded
+		return nil
 	})
 	return output, err
+}
+
+// checkCount returns an error unless a result has expectedCount elements, whose plural is name.
+func checkCount(name string, count, expectedCount int) error {
+	if count != expectedCount {
+		return fmt.Errorf("has %d %s, expected %d", count, name, expectedCount)
+	}
+	return nil
 }
 
 // send retries call until readResponse accepts a successful response. An error
@@ -107,8 +123,8 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 	var deadline time.Time
 	isOutcomeUnknown := false
 	certificateErrors := map[string]error{}
-	for index, overloadCount := 0, 0; ; index++ {
-		current := &attempt{client: c, call: &call, index: index}
+	for index, overloadCount, channelFailureCount := 0, 0, 0; ; index++ {
+		current := &attempt{client: c, call: &call, index: index, avoidsChannel: channelFailureCount >= maxChannelFailures}
 		queueTime := time.Now()
 		err := c.scheduleAttempt(ctx, &call, func(scheduled *flow.Request) error {
 			current.scheduled = scheduled
@@ -119,6 +135,9 @@ func (c *Client) send(ctx context.Context, call request, readResponse func(*http
 		}
 		if err == nil || ctx.Err() != nil || !c.shouldRetry(err, certificateErrors) {
 			return err
+		}
+		if current.hasLostChannel {
+			channelFailureCount++
 		}
 		if current.gateway != nil && current.gateway.isAtFault(err, index) {
 			c.avoidGateway(current.gateway, err)
@@ -171,6 +190,8 @@ type attempt struct {
 	client *Client
 	call   *request
 	index  int
+	// avoidsChannel makes the attempt use HTTP. hasLostChannel is set if its channel ended without a response.
+	avoidsChannel, hasLostChannel bool
 	// gateway is nil if no channel could be opened.
 	gateway    *gateway
 	retryAfter time.Duration // From a refusal.
@@ -189,9 +210,9 @@ func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) err
 			return readResponse(response)
 		}
 		a.retryAfter = parseRetryAfter(response.Header.Get("Retry-After"))
-		return a.client.readProblem(response, a.call.getBodySize())
+		return readProblem(response)
 	}
-	if head, cost := a.call.encodeHead(); head != nil {
+	if head, cost := a.call.encodeHead(); head != nil && !a.avoidsChannel {
 		target, active, err := a.client.connect(ctx, true)
 		if active != nil {
 			if a.gateway, err = target, errDeferred; a.index > 0 || !active.isDeferring(a.call.getScope()) {
@@ -201,6 +222,7 @@ func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) err
 			if errors.Is(err, errDeferred) {
 				a.deferringChannel = active
 			}
+			a.hasLostChannel = err != nil && api.GetCode(err) == ""
 			return target.wrapError(err)
 		}
 		if err != nil && api.GetCode(err) != api.CodeUnauthenticated { // The endpoint may be public.
@@ -214,19 +236,6 @@ func (a *attempt) run(ctx context.Context, readResponse func(*http.Response) err
 func parseRetryAfter(text string) time.Duration {
 	seconds, _ := strconv.Atoi(text)
 	return time.Duration(seconds) * time.Second
-}
-
-// readProblem returns the refusal of a request with bodySize bytes.
-func (c *Client) readProblem(response *http.Response, bodySize int) *api.Problem {
-	problem := new(api.Problem)
-	isProblem := json.NewDecoder(response.Body).Decode(problem) == nil && problem.Code != ""
-	if !isProblem && response.StatusCode == http.StatusRequestEntityTooLarge {
-		problem = c.recordProxyRefusal(bodySize)
-	} else if !isProblem {
-		problem = api.NewProblem(api.CodeInternal, "response has status %d %s and no problem document", response.StatusCode, http.StatusText(response.StatusCode))
-	}
-	problem.Status = response.StatusCode
-	return problem
 }
 
 // shouldRetry tolerates untrusted certificates until every gateway has shown one, so that a wrong CA fails without a delay.
@@ -243,11 +252,10 @@ func (c *Client) shouldRetry(err error, certificateErrors map[string]error) bool
 
 func isRetryable(err error) bool {
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
-		// A proxy may send 408 on an idle connection, where the next request reads it.
-		return problem.Status == http.StatusTooManyRequests || problem.Status == http.StatusRequestTimeout ||
+		return problem.Status == http.StatusTooManyRequests ||
 			problem.Status >= http.StatusInternalServerError && problem.Code != api.CodeStorageFull && problem.Code != api.CodeBlockLost
 	}
-	return !isUntrusted(err)
+	return !isUntrusted(err) && !errors.Is(err, ErrProxySettings)
 }
 
 func isUntrusted(err error) bool {

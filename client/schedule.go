@@ -12,6 +12,8 @@ func (r *request) isBulk() bool {
 	return max(int64(r.getBodySize()), r.responseSize) >= flow.MinScheduledSize
 }
 
+func (r *request) isBulkUpload() bool { return r.contentType == api.MediaTypeBlocks && r.isBulk() }
+
 // scheduleAttempt calls transmit when the link has room for call. Only block transfers wait; a commit never does.
 func (c *Client) scheduleAttempt(ctx context.Context, call *request, transmit func(*flow.Request) error) error {
 	if call.contentType == api.MediaTypeBlocks {

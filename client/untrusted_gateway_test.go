@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 )
 
 func TestOneUntrustedGatewayEndsNoCallOrWatch(t *testing.T) {
@@ -21,7 +22,7 @@ func TestOneUntrustedGatewayEndsNoCallOrWatch(t *testing.T) {
 		if requestCount.Add(1) <= failureCount {
 			panic(http.ErrAbortHandler)
 		}
-		refuseChannel(func(http.ResponseWriter, *http.Request) {}).ServeHTTP(response, request)
+		fakegateway.Wrap(writeNamespace).ServeHTTP(response, request)
 	}))
 	defer restarting.Close()
 	connectClient := func(gateways ...string) *Client {

@@ -27,7 +27,7 @@ func (r *request) addVerificationTime(claims []api.BlockClaim, pageCount int) {
 // getRetryExtension returns how much longer r is retried after err. After the timeout of a proxy, the gateway continues the verification.
 func (r *request) getRetryExtension(err error) time.Duration {
 	const statusCloudflareTimeout = 524
-	if problem, ok := errors.AsType[*api.Problem](err); ok && (problem.Status == http.StatusGatewayTimeout || problem.Status == statusCloudflareTimeout) {
+	if foreign, ok := errors.AsType[foreignResponseError](err); ok && (foreign.status == http.StatusGatewayTimeout || foreign.status == statusCloudflareTimeout) {
 		return r.verificationTime
 	}
 	return 0

@@ -19,7 +19,10 @@ func TestCommitThroughAProxyWaitsForTheVerificationOfItsBlocks(t *testing.T) {
 		if request.Method == http.MethodPost {
 			_, _ = io.Copy(io.Discard, request.Body)
 			_ = wait.Sleep(request.Context(), 2*initialProxiedTimeout+time.Second) // It fails for an abandoned attempt.
+			acknowledgeCommit(response, 1)
+			return
 		}
+		writeNamespace(response, request)
 	})
 	_, err := sdk.GetNamespace(t.Context(), 1)
 	require.NoError(t, err)

@@ -62,6 +62,10 @@ type Watcher struct {
 	frames []wire.EntryFrame // Owned by Run.
 	// mayLackQuorum is set if the last stream over HTTP met an unavailable shard. Run owns it.
 	mayLackQuorum bool
+	// deliveredCount is the number of entries so far. Run owns it.
+	deliveredCount int
+	// pushRetry says until when the journals are polled, because a channel or a stream has delivered nothing.
+	pushRetry retrySchedule
 
 	mutex         sync.Mutex
 	subscriptions map[api.NamespaceID]*subscription
@@ -167,23 +171,28 @@ func (w *Watcher) takeAll() []*subscription {
 func (w *Watcher) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, w.wake)()
 	certificateErrors := map[string]error{}
-	for failureCount := 0; ctx.Err() == nil; {
+	for failureCount, channelFailureCount := 0, 0; ctx.Err() == nil; {
 		if len(w.takeAll()) == 0 {
 			<-w.signal
 			continue
 		}
 		target, active, err := w.client.connect(ctx, false)
 		startTime := time.Now()
-		if active != nil {
-			err = (&channelWatch{Watcher: w, channel: active}).run(ctx)
+		if active != nil && channelFailureCount < maxChannelFailures {
+			previousCount := w.deliveredCount
+			if err = (&channelWatch{Watcher: w, channel: active}).run(ctx); w.deliveredCount > previousCount {
+				channelFailureCount = 0
+			} else if err != nil {
+				channelFailureCount++
+			}
 		} else if err == nil {
-			err = w.watchOverHTTP(ctx, target, failureCount)
+			err = w.watchOverHTTP(ctx, target, failureCount, active != nil)
 		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
 		if time.Since(startTime) > 2*heartbeatTimeout {
-			failureCount = 0
+			failureCount, channelFailureCount = 0, 0
 			clear(certificateErrors)
 		}
 		if err == nil || ctx.Err() != nil {
@@ -280,6 +289,7 @@ func (w *Watcher) deliverFrames(frames []wire.EntryFrame, cursor *api.Cursor) (e
 		}
 	}
 	cursor.Seq += api.Seq(len(frames))
+	w.deliveredCount += len(frames)
 	if w.handler.OnFrames != nil {
 		err = w.handler.OnFrames(frames)
 	}

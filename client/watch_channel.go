@@ -126,7 +126,7 @@ func (w *channelWatch) readStream(current *subscription) error {
 			return err
 		}
 	} else if errors.Is(endError, io.EOF) {
-		endError = w.client.readProblem(newResponse(head, data, io.EOF), 0) //nolint:bodyclose // The body is in memory.
+		endError = readProblem(newResponse(head, data, io.EOF)) //nolint:bodyclose // The body is in memory.
 	}
 	if api.GetCode(endError) == "" {
 		return endError

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/bandwidth"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
 // syncRetryTimeout is short because sync retries by itself, and reports that it is offline meanwhile.
@@ -22,20 +23,17 @@ func (f *bandwidthFlags) addFlags(set *pflag.FlagSet) {
 	set.StringVar(&f.downloadLimit, "download-limit", "0", "download `bytes` per second; 0 is unlimited")
 }
 
-func (f *bandwidthFlags) newLimitedClient() (*client.Client, error) {
+// newLimitedClient stores the login of the client in login.
+func (f *bandwidthFlags) newLimitedClient(login *syncer.Login) (_ *client.Client, err error) {
 	uploadRate, uploadErr := humanize.ParseBytes(f.uploadLimit)
 	downloadRate, downloadErr := humanize.ParseBytes(f.downloadLimit)
 	if uploadErr != nil || downloadErr != nil || int64(uploadRate|downloadRate) < 0 {
 		return nil, newUsageError("--upload-limit is %q and --download-limit is %q, expected sizes such as 5MB", f.uploadLimit, f.downloadLimit)
 	}
-	current, err := loadProfile()
-	if err != nil {
+	if *login, err = loadLogin(); err != nil {
 		return nil, err
 	}
-	config, err := current.newConfig()
-	if err != nil {
-		return nil, err
-	}
+	config := login.Config
 	config.RetryTimeout = syncRetryTimeout
 	if uploadRate > 0 || downloadRate > 0 {
 		config.DialContext = bandwidth.LimitDialer((&net.Dialer{Timeout: syncRetryTimeout}).DialContext, int64(uploadRate), int64(downloadRate))

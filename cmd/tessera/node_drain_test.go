@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 )
 
 // After a restore, a node can hold blocks although the table assigns it nothing.
@@ -33,7 +34,7 @@ func TestCrashOfANodeWithUnassignedBlocksDoesNotEndTheWaitForItsDrain(t *testing
 				node.ID, node.Role, node.IsDraining = "storage-0", "storage", true
 				assert.NoError(t, json.NewEncoder(response).Encode(api.Cluster{Nodes: []api.Node{node}}))
 			})
-			gateway := httptest.NewServer(routes)
+			gateway := httptest.NewServer(fakegateway.Wrap(routes.ServeHTTP))
 			defer gateway.Close()
 			sdk, err := client.New(client.Config{Gateways: []string{gateway.URL}, Token: "token"})
 			require.NoError(t, err)

@@ -74,7 +74,8 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	if config.IsOnce && !command.Flags().Changed("delete-delay") {
 		config.RemovalDelay = 0
 	}
-	if config.Client, err = f.newLimitedClient(); err != nil {
+	config.LoadLogin = loadLogin
+	if config.Client, err = f.newLimitedClient(&config.Login); err != nil {
 		return err
 	}
 	defer config.Client.Close()

@@ -23,7 +23,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 )
 
-// startTrivialGateway serves channels and HTTP/2 with one handler, which reads the body and answers {}.
+// startTrivialGateway serves channels and HTTP/2 with one handler, which reads the body and answers with an empty commit result.
 func startTrivialGateway(b *testing.B) (gatewayURL string, tlsConfig *tls.Config) {
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
@@ -34,7 +34,7 @@ func startTrivialGateway(b *testing.B) (gatewayURL string, tlsConfig *tls.Config
 			return
 		}
 		_, _ = io.Copy(io.Discard, request.Body)
-		_, _ = io.WriteString(writer, "{}")
+		_, _ = io.WriteString(writer, `{"seq":1}`)
 	})
 	channels = channel.NewServer(handler, channel.Config{IsInStorm: func() bool { return false }})
 	go func() { _ = channels.Run(b.Context()) }()

@@ -16,6 +16,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/localcluster"
+	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -92,7 +93,7 @@ func TestStaleStatusDoesNotEndTheWaitForADrain(t *testing.T) {
 	statuses <- api.Cluster{Nodes: []api.Node{{ID: "storage-0", State: "down", IsDraining: true, AssignmentCount: 8}}}
 	statuses <- api.Cluster{Nodes: []api.Node{{ID: "storage-0", State: "up", IsDraining: true}}}
 	close(statuses)
-	gateway := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	gateway := httptest.NewServer(fakegateway.Wrap(func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/cluster" {
 			assert.NoError(t, json.NewEncoder(response).Encode(<-statuses))
 		} else {

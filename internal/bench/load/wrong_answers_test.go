@@ -9,18 +9,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
+	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 )
 
 // connectGenerator returns a generator whose gateway passes each POST to handler.
 func connectGenerator(t *testing.T, handler http.HandlerFunc) *Generator {
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(fakegateway.Wrap(func(response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
 			handler(response, request)
 		} else {
-			http.NotFound(response, request)
+			fakegateway.WriteProblem(response, api.NewProblem(api.CodeNotFound, "no journal"))
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -55,9 +57,10 @@ func TestRemoteWatchersWaitUntilTheWritersHaveFinished(t *testing.T) {
 			isAnnounced.Store(true)
 		} else if !isAnnounced.Load() {
 			refusals <- struct{}{}
-			response.WriteHeader(http.StatusNotFound)
+			fakegateway.WriteProblem(response, api.NewProblem(api.CodeNotFound, "no such user"))
+			return
 		}
-		_, _ = response.Write([]byte("{}"))
+		_, _ = response.Write([]byte(`{"name": "created"}`))
 	}
 	startVerification := func(isRemote bool) (*Generator, <-chan error) {
 		generator, results := connectGenerator(t, handler), make(chan error, 1)

@@ -39,11 +39,14 @@ type session struct {
 	reportTime time.Time
 	// historyID is that of the last registration.
 	historyID string
+	// loginCount is loginFollower.replacementCount at the start of the session.
+	loginCount int64
 }
 
 func (s *supervisor) runSession(ctx context.Context) (err error) {
 	inbox := engine.NewInbox()
 	current := &session{supervisor: s, watcher: watcher.NewInactive(errPollingRequested, inbox.RequestScan)}
+	current.loginCount = s.logins.replacementCount.Load()
 	if current.marker, err = os.Stat(s.directory.getStatePath(processLockName)); err != nil {
 		return errRootMissing
 	}
@@ -101,8 +104,13 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	if err = errors.Join(err, current.Close()); err != nil && !current.isRootPresent() {
 		return errRootMissing
 	}
+	if err == nil && current.hasStaleLogin() {
+		return errLoginReplaced
+	}
 	return err
 }
+
+func (s *session) hasStaleLogin() bool { return s.loginCount != s.logins.replacementCount.Load() }
 
 func (s *session) isRootPresent() bool {
 	marker, err := os.Stat(s.directory.getStatePath(processLockName))
@@ -110,7 +118,7 @@ func (s *session) isRootPresent() bool {
 }
 
 func (s *session) runSteps(ctx context.Context) error {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !s.hasStaleLogin() {
 		idleTime, err := s.runStep(ctx)
 		if err != nil {
 			return err

@@ -70,6 +70,16 @@ func (s *stream) getError(namespace api.NamespaceID) error {
 	return s.err
 }
 
+// listCursors returns the cursor of each subscriber, and whether the last connection attempt has failed.
+func (s *stream) listCursors() (cursors []api.Cursor, isDisconnected bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, current := range s.subscribers {
+		cursors = append(cursors, current.cursor)
+	}
+	return cursors, s.err != nil
+}
+
 // deliverEntries runs the stream until ctx ends.
 func (s *stream) deliverEntries(ctx context.Context) {
 	var refresher sync.WaitGroup

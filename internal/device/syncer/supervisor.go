@@ -120,7 +120,7 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 // isRecoverable reports whether a session has ended because of its volume or its state, so that a new one may succeed.
 func isRecoverable(err error) bool {
 	_, isSystemError := errors.AsType[syscall.Errno](err)
-	return isSystemError || errors.Is(err, errRootMissing) || errors.Is(err, localdb.ErrWriteFailed) || errors.Is(err, statedb.ErrCorrupt)
+	return isSystemError || errors.Is(err, errLoginReplaced) || errors.Is(err, errRootMissing) || errors.Is(err, localdb.ErrWriteFailed) || errors.Is(err, statedb.ErrCorrupt)
 }
 
 // claimDirectory takes the lock that excludes other sync processes, and stores the binding.
@@ -213,6 +213,8 @@ func (s *supervisor) completeReport(report status.Report) status.Report {
 	report.Directory = s.directory.Path
 	if err := s.getPauseError(); err != nil {
 		report.State, report.Reason = status.Paused, err.Error()
+	} else if refusal := s.logins.refusal.Load(); refusal != nil && report.State != status.Paused {
+		report.State, report.Reason = status.Offline, (*refusal).Error()
 	} else if err := s.stream.getError(s.directory.Namespace); err != nil && report.State != status.Paused && report.State != status.Offline {
 		report.State, report.Reason = status.Offline, err.Error()
 	} else if loss := s.lossState.Load(); loss != nil && report.State == status.Synced {

@@ -47,6 +47,9 @@ type Config struct {
 	Client      *client.Client
 	Directories []Directory
 	Logger      *slog.Logger
+	// LoadLogin, if set, returns the saved login, which a process that is disconnected compares with Login, that of Client.
+	LoadLogin func() (Login, error)
+	Login     Login
 	// IsOnce makes Run return as soon as nothing more can be synced.
 	IsOnce bool
 	// HasWindowsNames enforces the file name rules of Windows on any platform.
@@ -58,6 +61,7 @@ type Config struct {
 // Run syncs the directories until ctx ends. With IsOnce it returns the final status of each.
 func Run(ctx context.Context, config Config) ([]status.Report, error) {
 	shared := &process{config: config, stream: newStream(config.Client, config.Logger)}
+	shared.logins = &loginFollower{client: config.Client, stream: shared.stream, logger: config.Logger, loadLogin: config.LoadLogin, fingerprint: config.Login.Fingerprint}
 	if len(config.Directories) > 1 {
 		var namespaces []api.NamespaceID
 		for _, directory := range config.Directories {
@@ -87,6 +91,9 @@ func Run(ctx context.Context, config Config) ([]status.Report, error) {
 	if !config.IsOnce {
 		group.Go(func() error { shared.stream.deliverEntries(ctx); return nil })
 	}
+	if !config.IsOnce && config.LoadLogin != nil {
+		group.Go(func() error { shared.logins.run(ctx); return nil })
+	}
 	return reports, group.Wait()
 }
 
@@ -94,6 +101,7 @@ func Run(ctx context.Context, config Config) ([]status.Report, error) {
 type process struct {
 	config   Config
 	stream   *stream
+	logins   *loginFollower
 	siblings *engine.Siblings
 	losses   lossPoller
 	// rootPaths has the paths of the directories as keys.

@@ -90,7 +90,8 @@ func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.R
 		}
 	}
 	if len(allowedMethods) == 0 {
-		writeProblem(writer, api.NewProblem(api.CodeNotFound, "no endpoint has the path %q", request.URL.Path))
+		h.announceEcho(writer)
+		writeProblem(writer, api.NewProblem(api.CodeNotFound, "%s %q", api.UnknownPathDetail, request.URL.Path))
 		return
 	}
 	allowed := strings.Join(allowedMethods, ", ")

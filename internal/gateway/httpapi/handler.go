@@ -82,5 +82,5 @@ func (h *Handler) Channels() *channel.Server { return h.channels }
 
 // NewServerHandler returns the handler for an http.Server. Its requests wait briefly until started is closed.
 func (h *Handler) NewServerHandler(started <-chan struct{}) http.Handler {
-	return limitBodyTime(delayUntilStarted(started, h))
+	return echoRequestID(limitBodyTime(delayUntilStarted(started, h)))
 }

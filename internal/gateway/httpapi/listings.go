@@ -63,6 +63,7 @@ func (c *call) writeCompactListing(listing *wire.Listing) error {
 	header := c.writer.Header()
 	header.Set("Content-Type", api.MediaTypeListing)
 	header.Set("Content-Length", strconv.Itoa(len(encoded)))
+	header.Set(api.HeaderBodyLength, strconv.Itoa(len(encoded)))
 	header["Cache-Control"] = cacheNoStore
 	_, _ = c.writer.Write(encoded) // A client that is gone needs no answer.
 	return nil

@@ -259,7 +259,7 @@ func (c *committer) sendCommit(ctx context.Context, commit *statedb.PendingCommi
 		return c.cancelCommit(ctx, request, errors.Join(err, errCommitCanceled))
 	case len(request.Blocks) > 0 && (code == api.CodeStorageFull || code == api.CodeInvalidBlock || code == api.CodeTooLarge):
 		return c.sendCommit(ctx, commit)
-	case code == api.CodeMissingBlocks || code == api.CodeStorageFull:
+	case code == api.CodeMissingBlocks || code == api.CodeStorageFull || errors.Is(err, client.ErrProxyBodyLimit):
 		return c.cancelCommit(ctx, request, err)
 	}
 	return result, err
@@ -313,7 +313,11 @@ func (c *committer) cancelCommit(ctx context.Context, request client.Commit, ref
 	_, err := c.config.Server.Commit(ctx, c.config.Namespace, cancellation)
 	switch code := api.GetCode(err); {
 	case code == api.CodeIdempotencyKeyReused:
-		return c.config.Server.Commit(ctx, c.config.Namespace, request)
+		result, err := c.config.Server.Commit(ctx, c.config.Namespace, request)
+		if errors.Is(err, client.ErrProxyBodyLimit) { // The outcome stays unknown.
+			err = api.NewProblem(api.CodeInternal, "%v", err)
+		}
+		return result, err
 	case err == nil || code == api.CodeConflict || code == api.CodeNotFound:
 		err = refusal
 	}

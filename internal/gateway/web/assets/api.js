@@ -4,6 +4,9 @@ import {encodePath} from './format.js';
 
 const MAX_ATTEMPTS = 8;
 const RETRY_DELAY_MS = 1000;
+// Each attempt of a request may take this much longer than the one before.
+const TIMEOUT_STEP_MS = 30_000;
+const REQUEST_ID = 'Tessera-Request-Id';
 
 /**
  * identity is the reply to GET /v1/me, or null before sign-in.
@@ -11,7 +14,7 @@ const RETRY_DELAY_MS = 1000;
  */
 export const session = {identity: null};
 
-/** An error response. A network failure has status 0. */
+/** An error response. A network failure, and a response that no gateway sent, have status 0. */
 export class Problem extends Error {
   constructor(status, body) {
     super(body?.detail ?? (status ? `The server answered with status ${status}.` : 'The server is unreachable.'));
@@ -37,14 +40,14 @@ export const formatNamespaceURL = (namespace, suffix, parameters = {}) => format
 
 export const formatUserURL = (user, suffix = '') => `/v1/users/${encodeURIComponent(user)}${suffix}`;
 
-/** Calls send(headers) until it has a definite outcome. All attempts share one idempotency key. */
+/** Calls send(headers, attempt) until it has a definite outcome. All attempts share one idempotency key. */
 export async function sendWithRetries(send) {
   const headers = {'Idempotency-Key': crypto.randomUUID()};
   if (session.identity) headers['Tessera-Session'] = session.identity.device;
   let isOutcomeUnknown = false;
   for (let attempt = 1; ; attempt++) {
     try {
-      return await send(headers);
+      return await send(headers, attempt);
     } catch (error) {
       if (error.status === 401 && session.identity) dispatchEvent(new Event('session-changed'));
       isOutcomeUnknown ||= isRetryable(error) && error.status !== 429;
@@ -55,19 +58,46 @@ export async function sendWithRetries(send) {
   }
 }
 
+/** Reports whether a response without a request ID may be a gateway's. It mirrors checkRouteWithoutEcho in the Go SDK. */
+async function isEchoMissingOnRoute() {
+  const nonce = crypto.randomUUID();
+  try {
+    const reply = await fetch(`/v1/challenge/${nonce}`, {headers: {[REQUEST_ID]: nonce}, redirect: 'error', signal: AbortSignal.timeout(TIMEOUT_STEP_MS)});
+    const isEchoExpected = reply.headers.has('Tessera-All-Gateways-Echo') && reply.headers.has(REQUEST_ID);
+    return !isEchoExpected && (await reply.json()).detail === `no endpoint has the path "/v1/challenge/${nonce}"`;
+  } catch {
+    return false;
+  }
+}
+
+/** Returns result, the decoded body of a response, or throws a Problem. Unless a gateway sent it for requestID, the outcome is unknown. */
+async function settleRequest(requestID, status, getHeader, result) {
+  const isSuccess = status < 300;
+  const hasShape = isSuccess ? status === 204 || result?.constructor === Object : result?.status === status && result.code;
+  const echoedID = getHeader(REQUEST_ID);
+  if (!hasShape || (echoedID ? echoedID !== requestID : getHeader('Age') || !await isEchoMissingOnRoute())) {
+    if (status === 413) throw new Problem(status, {detail: 'A proxy in front of the server refuses a request of this size.'});
+    throw new Problem(0, {detail: `The server is unreachable. A proxy or another server answered with status ${status}.`});
+  }
+  if (!isSuccess) throw new Problem(status, result);
+  return result;
+}
+
 /** Sends body as JSON and returns the decoded response, or throws a Problem. */
 export function sendRequest(method, url, body, extraHeaders) {
-  return sendWithRetries(async (headers) => {
+  return sendWithRetries(async (headers, attempt) => {
+    const requestID = crypto.randomUUID();
     let response, result;
     try {
-      response = await fetch(url, {method, headers: {'Content-Type': 'application/json', ...headers, ...extraHeaders}, body: JSON.stringify(body)});
+      response = await fetch(url, {
+        method, headers: {'Content-Type': 'application/json', [REQUEST_ID]: requestID, ...headers, ...extraHeaders}, body: JSON.stringify(body),
+        redirect: 'error', signal: AbortSignal.timeout(attempt * TIMEOUT_STEP_MS),
+      });
       result = response.headers.get('Content-Type')?.includes('json') ? await response.json() : null;
     } catch {
       throw new Problem(0);
     }
-    if (!response.ok) throw new Problem(response.status, result);
-    if (!result && response.status !== 204) throw new Problem(0); // A proxy has answered with a page of its own.
-    return result;
+    return settleRequest(requestID, response.status, (name) => response.headers.get(name), result);
   });
 }
 
@@ -76,16 +106,13 @@ export function sendWithProgress(method, url, body, headers, onProgress, signal)
   return new Promise((resolve, reject) => {
     signal?.throwIfAborted();
     const request = new XMLHttpRequest();
+    const requestID = crypto.randomUUID();
     const abortRequest = () => request.abort();
     request.open(method, url);
-    for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
+    for (const [name, value] of Object.entries({...headers, [REQUEST_ID]: requestID})) request.setRequestHeader(name, value);
     request.responseType = 'json';
     request.upload.onprogress = (event) => onProgress(event.loaded);
-    request.onload = () => {
-      if (request.status >= 300) reject(new Problem(request.status, request.response));
-      else if (request.response) resolve(request.response);
-      else reject(new Problem(0)); // A proxy has answered with a page of its own.
-    };
+    request.onload = () => resolve(settleRequest(requestID, request.status, (name) => request.getResponseHeader(name), request.response));
     request.onerror = () => reject(new Problem(0));
     request.onabort = () => reject(signal?.reason ?? new Problem(0));
     request.onloadend = () => signal?.removeEventListener('abort', abortRequest);
