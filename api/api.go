@@ -26,6 +26,7 @@
 //	GET    NS/history?path|file_id&page_token&limit           Listing of one file's revisions, newest first
 //	GET    NS/seq?time                                        SeqResult
 //	GET    NS/journal?after&limit&history_id                  JournalPage
+//	GET    NS/forks                                           ForkList
 //	GET    NS/locks                                           LockList
 //	PUT    NS/locks/{path}                                    Lock
 //	DELETE NS/locks/{path}?force

@@ -719,6 +719,22 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/forks:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: listForks
+      tags: [Journal]
+      summary: List the former histories
+      description: After `history_mismatch`, this gives the seq up to which a cursor of a former history is still valid.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ForkList"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/locks:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -2192,6 +2208,25 @@ components:
         user: {type: string}
         device: {type: string}
         time: {type: string, format: date-time}
+    Fork:
+      description: Names a history that a restore or a forced recovery has ended.
+      type: object
+      required: [history_id, seq]
+      properties:
+        history_id: {type: string}
+        seq:
+          description: The last entry of that history that the current one also has, or 0.
+          $ref: "#/components/schemas/Seq"
+    ForkList:
+      description: Holds the histories from which the current journal of a namespace descends.
+      type: object
+      required: [history_id, forks]
+      properties:
+        history_id: {type: string}
+        forks:
+          description: The newest 256, newest first. Histories that ended before cluster version 4 are omitted.
+          type: array
+          items: {$ref: "#/components/schemas/Fork"}
     LockList:
       description: Holds every lock of a namespace.
       type: object

@@ -32,7 +32,7 @@ func TestEveryKindOfLostCommitIsResubmittedAfterAServerRestore(t *testing.T) {
 	require.NoError(t, errors.Join(ana.disk.MakeSymlink("r2", "latest"), ana.disk.SetPermissions("render", 0o755)))
 	w.editOffline(func() { ana.editFile("cut", "ana"); ben.editFile("cut", "ben") }, ben)
 	expected := w.requireConvergence()
-	require.NoError(t, simulated.restoreBackupWithTimes(w.getTime, commitCount))
+	require.NoError(t, simulated.restoreBackup(w.getTime, commitCount))
 	ana.engine.ReportReconnection()
 	ben.engine.ReportReconnection()
 	require.Equal(t, expected, w.requireConvergence())

@@ -1,8 +1,6 @@
 package syncsim
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
@@ -116,7 +113,7 @@ func TestRollbackSurvivesANewHistory(t *testing.T) {
 			require.NoError(t, ana.disk.SetModifiedTime("cut", original.ModifiedTime))
 			w.runFor(time.Second)
 			ana.stopClient()
-			require.NoError(t, simulated.restoreBackupWithTimes(w.getTime, commitCount))
+			require.NoError(t, simulated.restoreBackup(w.getTime, commitCount))
 			ben.restartClient()
 			w.runFor(5 * time.Second)
 			require.Equal(t, snapshot{"cut": "r1"}, w.readServer())
@@ -124,24 +121,6 @@ func TestRollbackSurvivesANewHistory(t *testing.T) {
 			require.Equal(t, snapshot{"cut": "r1"}, w.requireConvergence())
 		})
 	}
-}
-
-// restoreBackupWithTimes is restoreBackup in which each commit keeps its time, as in a real backup.
-func (s *server) restoreBackupWithTimes(now func() time.Time, commitCount int) error {
-	ctx, commits := context.Background(), s.commits[:commitCount]
-	page, err := connection{s, ownerScope}.ReadJournal(ctx, api.Cursor{HistoryID: s.historyID}, commitCount)
-	if err != nil {
-		return err
-	}
-	replayTime := page.Entries[0].Time
-	err = s.restoreBackup(func() time.Time { return cmp.Or(replayTime, now()) }, 0)
-	for index, recorded := range commits {
-		replayTime = page.Entries[index].Time
-		_, commitErr := s.shards.Commit(ctx, recorded.scope, recorded.commit)
-		err = errors.Join(err, commitErr)
-	}
-	replayTime, s.commits = time.Time{}, commits
-	return err
 }
 
 func TestNewFileDoesNotDescendFromAFormerHistoryOfItsPath(t *testing.T) {

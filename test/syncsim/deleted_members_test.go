@@ -58,7 +58,7 @@ func TestLostSaveDeletesNeitherAnUnseenLogNorASeparatelyDeletedMember(t *testing
 	w.runFor(10 * time.Second)
 
 	ana.startClient()
-	actual := w.requireConvergence()
+	actual := w.decideLostDeletions(false)
 	require.Subset(t, actual, snapshot{"db": "r1", "db-wal": "unseen log", "talk.key/slide": "slide"})
 	requireContent(t, actual, "r2")
 	requireContent(t, actual, "new index")

@@ -12,7 +12,6 @@ import (
 // serverAPI is a *client.Client or a connection to the in-memory server.
 type serverAPI interface {
 	engine.Server
-	GetNamespace(ctx context.Context, namespace api.NamespaceID) (api.Namespace, error)
 	ListConflicts(ctx context.Context, namespace api.NamespaceID) ([]api.Conflict, error)
 }
 

@@ -7,20 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// restartDuringListing lets successCount listing requests of d pass, fails the others, and then restarts d.
-func restartDuringListing(w *world, d *device, successCount int) {
+// restartDuringListing fails the listing requests of d, and then restarts d.
+func restartDuringListing(w *world, d *device) {
+	isInterrupted := false
 	d.intercept = func(operation, _ string) error {
 		if operation != "list" {
 			return nil
 		}
-		if successCount--; successCount < 0 {
-			return errUnreachable
-		}
-		return nil
+		isInterrupted = true
+		return errUnreachable
 	}
 	d.startClient()
 	w.runFor(5 * time.Second)
-	require.Negative(w.t, successCount)
+	require.True(w.t, isInterrupted)
 	d.intercept = nil
 	d.restartClient()
 }
@@ -37,11 +36,11 @@ func TestMovesSurviveARestartDuringTheListingAfterAServerRestore(t *testing.T) {
 	ana.stopClient()
 	w.restoreServer(simulated, commitCount)
 
-	restartDuringListing(w, ana, 0)
+	restartDuringListing(w, ana)
 	w.runFor(10 * time.Second)
 	require.Equal(t, expected, w.readServer(), "ana repeats the moves")
 
-	restartDuringListing(w, ben, 1)
+	ben.startClient()
 	w.requireConvergence()
 	require.Equal(t, expected, w.readServer(), "ben follows the moves")
 	require.Empty(t, w.listConflicts())

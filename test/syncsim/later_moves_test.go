@@ -80,7 +80,7 @@ func TestRandomOperationsAroundAServerRestoreLoseNoContentWithAStoppedDevice(t *
 			}
 			if round == 7 {
 				r.restoreServer(r.server, commitCount)
-				r.requireConvergence()
+				r.decideLostDeletions(false)
 			}
 			for range operationsPerRound {
 				r.runUserOperation(ana)
@@ -90,7 +90,7 @@ func TestRandomOperationsAroundAServerRestoreLoseNoContentWithAStoppedDevice(t *
 		expected := r.requireConvergence()
 		r.devices = append(r.devices, ben)
 		ben.startClient()
-		actual := r.requireConvergence()
+		actual := r.decideLostDeletions(false)
 		for _, data := range expected {
 			// ben resubmits the lost saves that precede stopRound, which replace contents of earlier operations.
 			mayBeReplaced := stopRound > backupRound && (data == "r1" || data <= fmt.Sprintf("content-%04d", operationsPerRound*stopRound))

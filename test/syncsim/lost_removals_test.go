@@ -10,7 +10,7 @@ import (
 
 func (w *world) restoreServer(simulated *server, commitCount int) {
 	w.now = w.now.Add(time.Minute)
-	require.NoError(w.t, simulated.restoreBackupWithTimes(w.getTime, commitCount))
+	require.NoError(w.t, simulated.restoreBackup(w.getTime, commitCount))
 	for _, current := range w.devices {
 		if current.engine != nil {
 			current.engine.ReportReconnection()
@@ -50,7 +50,7 @@ func TestLostMovesAreRepeatedAfterAServerRestore(t *testing.T) {
 	}
 }
 
-func TestLostDeletionIsNotRepeatedAfterAServerRestore(t *testing.T) {
+func TestRejectedLostDeletionIsNotRepeatedAfterAServerRestore(t *testing.T) {
 	w, simulated := newSimulatedWorld(t, 2)
 	ana, ben := w.startWithFiles(snapshot{"job/cut": "r1", "job/clip": "r1", "old/clip": "r1"})
 	commitCount := len(simulated.commits)
@@ -64,7 +64,7 @@ func TestLostDeletionIsNotRepeatedAfterAServerRestore(t *testing.T) {
 	ben.startClient()
 	w.runFor(5 * time.Second)
 	ana.startClient()
-	require.Equal(t, snapshot{"job/cut": "ben", "job/clip": "r1", "old/clip": "r1", "old/new": "ben"}, w.requireConvergence())
+	require.Equal(t, snapshot{"job/cut": "ben", "job/clip": "r1", "old/clip": "r1", "old/new": "ben"}, w.decideLostDeletions(false))
 }
 
 func TestUncommittedChangesInASubdirectorySurviveAServerRestore(t *testing.T) {
@@ -111,7 +111,7 @@ func TestRandomOperationsLoseNoContentInAServerRestore(t *testing.T) {
 		expected := r.devices[0].takeSnapshot(".")
 		maps.DeleteFunc(expected, func(_, data string) bool { return data == directoryMarker })
 		r.restoreServer(r.server, commitCount)
-		actual := r.requireConvergence()
+		actual := r.decideLostDeletions(r.drawChance(0.5))
 		for _, data := range expected {
 			requireContent(r.t, actual, data)
 		}

@@ -113,7 +113,7 @@ func TestLostSavesAndMovesBesideADeletionSurviveAServerRestore(t *testing.T) {
 			}
 			for range 2 {
 				w.restoreServer(simulated, commitCount)
-				require.Equal(t, test.expected, w.requireConvergence())
+				require.Equal(t, test.expected, w.decideLostDeletions(false))
 			}
 		})
 	}

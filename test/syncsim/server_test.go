@@ -1,6 +1,7 @@
 package syncsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardtest"
 )
@@ -34,25 +36,51 @@ type server struct {
 	historyID string
 	blocks    sync.Map
 	commits   []recordedCommit
+	// getTime is the server's clock.
+	getTime func() time.Time
+	// hasNoForkRecords stands for a cluster that is not finalized.
+	hasNoForkRecords bool
 }
 
 type recordedCommit struct {
-	scope  shard.Scope
-	commit shard.Commit
+	scope     shard.Scope
+	commit    shard.Commit
+	historyID string
+	time      time.Time
 }
 
-// restoreBackup starts a new history that has only the first commitCount commits.
+// restoreBackup starts a new history from a backup that was made right after the first commitCount commits.
 func (s *server) restoreBackup(now func() time.Time, commitCount int) error {
-	ctx := context.Background()
-	s.shards, s.historyID, s.commits = shardtest.NewClient(1, now), s.historyID+"h", s.commits[:commitCount]
-	_, err := s.shards.CreateNamespace(ctx, ownerScope, "shared")
-	for _, user := range userNames {
-		err = errors.Join(err, s.shards.SetMember(ctx, ownerScope, user, api.RoleEditor))
+	return s.restoreCommits(now, s.commits[:commitCount:commitCount])
+}
+
+// restoreCommits replays commits, each in its history and at its time, and then starts a new history.
+func (s *server) restoreCommits(now func() time.Time, commits []recordedCommit) (err error) {
+	ctx, newHistoryID, replayTime := context.Background(), s.historyID+"h", time.Time{}
+	s.getTime, s.commits = now, commits
+	transport := shardtest.NewTransport(1, func() time.Time { return cmp.Or(replayTime, s.getTime()) })
+	s.shards = shard.NewClientWithTransport(transport, func() shard.Cluster {
+		return shard.Cluster{ShardCount: 1, HistoryID: s.historyID, Version: api.LatestClusterVersion}
+	})
+	setHistory := func(historyID string) {
+		s.historyID = historyID
+		action := &journalpb.Command_SetHistory{SetHistory: &journalpb.History{Id: historyID, MapVersion: uint64(len(historyID))}}
+		_, executeErr := transport.Execute(ctx, 0, &journalpb.Command{Action: action})
+		err = errors.Join(err, executeErr)
 	}
-	for _, recorded := range s.commits {
+	setHistory("h")
+	_, createErr := s.shards.CreateNamespace(ctx, ownerScope, "shared")
+	for _, user := range userNames {
+		err = errors.Join(err, createErr, s.shards.SetMember(ctx, ownerScope, user, api.RoleEditor))
+	}
+	for _, recorded := range commits {
+		replayTime = recorded.time
+		setHistory(recorded.historyID)
 		_, commitErr := s.shards.Commit(ctx, recorded.scope, recorded.commit)
 		err = errors.Join(err, commitErr)
 	}
+	replayTime = time.Time{}
+	setHistory(newHistoryID)
 	return err
 }
 
@@ -122,7 +150,7 @@ func (c connection) Commit(ctx context.Context, _ api.NamespaceID, request clien
 	}
 	result, err := c.shards.Commit(ctx, c.scope, commit)
 	if err == nil {
-		c.commits = append(c.commits, recordedCommit{c.scope, commit})
+		c.commits = append(c.commits, recordedCommit{c.scope, commit, c.historyID, c.getTime()})
 	}
 	return result, err
 }
@@ -167,6 +195,17 @@ func (c connection) FetchBlocks(_ context.Context, _ api.NamespaceID, refs block
 
 func (c connection) Stat(ctx context.Context, _ api.NamespaceID, query client.Query) (api.FileInfo, error) {
 	return c.shards.StatFile(ctx, c.scope, shard.Selector{FileID: query.FileID, Path: query.Path, Seq: query.Seq})
+}
+
+func (c connection) ListForks(ctx context.Context, _ api.NamespaceID) (api.ForkList, error) {
+	if c.hasNoForkRecords {
+		return api.ForkList{HistoryID: c.historyID}, nil
+	}
+	return c.shards.ListForks(ctx, c.scope)
+}
+
+func (c connection) FindSeq(ctx context.Context, _ api.NamespaceID, instant time.Time) (api.Seq, error) {
+	return c.shards.FindSeq(ctx, c.scope, instant)
 }
 
 func (c connection) ListLocks(ctx context.Context, _ api.NamespaceID) ([]api.Lock, error) {

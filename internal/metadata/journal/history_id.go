@@ -61,12 +61,13 @@ func FindNewestHistory(state kv.Reader, entries [][]byte) (historyID string, map
 }
 
 // setHistory ignores a delayed command.
-func (m *Machine) setHistory(state kv.Writer, history *journalpb.History) {
+func (m *Machine) setHistory(state kv.ReadWriter, history *journalpb.History) {
 	if m.history == nil || cmp.Or(cmp.Compare(history.RecoveryEpoch, m.history.RecoveryEpoch), cmp.Compare(history.MapVersion, m.history.MapVersion)) > 0 {
 		// Discarded commands may have raised the fence, and assigned file IDs that share links and devices still hold.
 		m.shard.Fence, m.shard.FileIdFloor = max(m.shard.Fence, history.Fence), max(m.shard.FileIdFloor, history.FileIdFloor)
 		// history.Id aliases the whole Raft entry.
 		m.history = &journalpb.History{Id: strings.Clone(history.Id), RecoveryEpoch: history.RecoveryEpoch, MapVersion: history.MapVersion}
 		state.Set(newKey(prefixHistory), encodeRecord(m.history))
+		m.numberHistory(state)
 	}
 }

@@ -41,6 +41,8 @@ const (
 	prefixMark            = 's' // namespace, superseded file ID, revision     Mark
 	prefixAccountVersion  = 'v' //                                             history ID, account version
 	prefixEarlierSpelling = 'y' // as prefixSpelling, NUL, folded name or nothing  the next folded name, or empty
+	prefixFork            = 'f' // namespace, history number                   seq before the namespace's first entry in that history
+	prefixHistoryID       = 'h' // history number                              history ID
 )
 
 const (

@@ -112,6 +112,9 @@ func (m *Machine) Apply(stored kv.ReadWriter, encodedBatch []byte) ([]*journalpb
 	if m.NeedsMigrationStep() && (raisesVersion || len(batch.Commands) == 0) {
 		m.runMigrationStep(stored)
 	}
+	if m.shard.HistoryCount == 0 {
+		m.numberHistory(state)
+	}
 	// A journal entry is about as long as its command. The limit excludes the block lists of large commands.
 	events := Events{Frames: make([]byte, 0, min(len(encodedBatch)*3/2, len(batch.Commands)*maxTypicalFrameBytes))}
 	command, execution := &journalpb.Command{}, transaction{}

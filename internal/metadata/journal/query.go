@@ -55,6 +55,9 @@ func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answe
 	case journalpb.Query_GET_NAMESPACE:
 		answer.Memberships = append(answer.Memberships, v.getMembership(query.User))
 		answer.LastPurgeSeq, answer.FeedPosition = v.head.LastPurgeSeq, getShardState(v.state).FeedPosition
+		if query.IncludesForks {
+			answer.Forks = v.listForks()
+		}
 	case journalpb.Query_LIST_MEMBERS:
 		answer.Memberships = v.listMembers()
 	case journalpb.Query_STAT_FILE, journalpb.Query_OPEN_FILE:

@@ -176,6 +176,7 @@ func (t *transaction) appendEntry() {
 	if len(t.changes) == 0 {
 		return
 	}
+	t.recordFork()
 	seq := t.getNextSeq()
 	t.head.Seq, t.head.TimeUnixNano = seq, t.getEntryTime()
 	t.storeHead()

@@ -31,7 +31,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	e.saves.deleteExpiredSteps()
 	e.disk = &diskWriter{syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
 	e.commits = &committer{syncedDirectory: directory, destinations: e.destinations, jobs: e.jobs}
-	e.journal = &journalFollower{syncedDirectory: directory, permissions: e.permissions, selection: e.selection, commits: e.commits}
+	e.journal = &journalFollower{syncedDirectory: directory, permissions: e.permissions, selection: e.selection, commits: e.commits, restoration: e.restoration}
 	e.downloads = &packageDownloader{
 		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, jobs: e.jobs, copies: e.copies,
 		disk: e.disk, versions: map[*tree.Node]packageVersion{},

@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
@@ -33,13 +34,15 @@ type syncedDirectory struct {
 	accesses  *accessLog
 	remote    remoteState
 
+	lostChanges *fork.Tracker
+
 	// isBusy, isBatched and advanceMembers are those of the executor, which depends on their callers.
 	isBusy         func(node *tree.Node) bool
 	isBatched      func(node *tree.Node) bool
 	advanceMembers func(ctx context.Context, members []*tree.Node)
 
 	mountPoints map[*tree.Node]struct{}
-	// trackingStartTime is when the engine started, or last discarded the synced tree.
+	// trackingStartTime is when the engine started, or last rewound the synced tree.
 	trackingStartTime time.Time
 	durableCursor     api.Seq
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.

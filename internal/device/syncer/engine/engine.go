@@ -26,6 +26,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/masschange"
 	"github.com/tessera-drive/tessera/internal/device/saves"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
+	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -39,6 +40,9 @@ type Server interface {
 	ListPage(ctx context.Context, namespace api.NamespaceID, kind client.ListingKind, query client.Query) (api.Listing, error)
 	ReadJournal(ctx context.Context, cursor api.Cursor, limit int) (api.JournalPage, error)
 	Stat(ctx context.Context, namespace api.NamespaceID, query client.Query) (api.FileInfo, error)
+	GetNamespace(ctx context.Context, namespace api.NamespaceID) (api.Namespace, error)
+	ListForks(ctx context.Context, namespace api.NamespaceID) (api.ForkList, error)
+	FindSeq(ctx context.Context, namespace api.NamespaceID, instant time.Time) (api.Seq, error)
 	ListLocks(ctx context.Context, namespace api.NamespaceID) ([]api.Lock, error)
 	Commit(ctx context.Context, namespace api.NamespaceID, commit client.Commit) (api.CommitResult, error)
 }
@@ -152,7 +156,8 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 	}
 	e := &Engine{syncedDirectory: &syncedDirectory{
 		Inbox: inbox, config: config, trackingStartTime: config.Now(), state: state, trees: state.Trees,
-		scanner: scanner.New(config.Filesystem, state.Trees),
+		lostChanges: fork.NewTracker(state.Trees, &state.LostChanges, config.Database),
+		scanner:     scanner.New(config.Filesystem, state.Trees),
 		transfers: &transfer.Manager{
 			Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem,
 			Database: config.Database, LookupPath: state.Trees.LookupLocalPath,
@@ -189,6 +194,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	} else if isVerificationDue(node) {
 		e.queue.addVerification(node)
 	}
+	e.lostChanges.TrackNode(node)
 	e.trackLocalChange(node)
 	e.holds.trackRemoval(node)
 	e.copies.trackConflict(node)

@@ -69,7 +69,7 @@ func (g *changeGuard) trackDestructiveChange(node *tree.Node) {
 	if node.Synced != nil && node.Synced == node.Remote && node.Local != node.Synced {
 		g.transfers.Monitor.RecordChange(g.state.Cursor, g.config.Now())
 	}
-	if node.IsDeletedLocally() && !isRepositoryInternal(node) {
+	if node.IsDeletedLocally() && !isRepositoryInternal(node) && !g.lostChanges.IsResubmitted(node) {
 		if g.deletions.CountPending() == 0 {
 			g.deletionStartSeq = g.state.Cursor
 		}
@@ -77,7 +77,7 @@ func (g *changeGuard) trackDestructiveChange(node *tree.Node) {
 	} else if g.deletions.IsPending(node) {
 		g.deletions.RemovePending(node, g.state.Commit != nil && node.Synced == nil, g.config.Now())
 	}
-	if g.isRewritten(node) && !isRepositoryInternal(node) && !g.isResubmitted(node) {
+	if g.isRewritten(node) && !isRepositoryInternal(node) && !g.lostChanges.IsResubmitted(node) {
 		g.rewrites.AddPending(node, 0)
 	} else if g.rewrites.IsPending(node) {
 		g.rewrites.RemovePending(node, g.state.Commit != nil && node.Local != nil, g.config.Now())
@@ -87,11 +87,6 @@ func (g *changeGuard) trackDestructiveChange(node *tree.Node) {
 // isRepositoryInternal exempts the files that git deletes and rewrites in bulk by itself. node has a remote entry.
 func isRepositoryInternal(node *tree.Node) bool {
 	return names.IsRepositoryInternal(node.GetPath(tree.Remote))
-}
-
-// isResubmitted reports whether a former history has acknowledged the local entry of node, which is then no change by this device's user.
-func (g *changeGuard) isResubmitted(node *tree.Node) bool {
-	return g.state.FormerCursorTime != 0 && g.config.Database.IsLastFormerVersion(g.trees.LookupLocalPath(node.ID), node.Local.Content)
 }
 
 // isRewritten reports whether a synced file has a new name, or new content that is not the output of a render.
@@ -159,6 +154,7 @@ func (g *changeGuard) isRewriteHeld(node *tree.Node) bool {
 func (g *changeGuard) confirmLocalChanges() {
 	g.transfers.Monitor.Reset(&g.state.Alarm)
 	g.state.ReturnedEntries, g.state.SuspectedChanges = nil, nil
+	g.lostChanges.ReleaseHolds()
 	g.deletions.Reset()
 	g.rewrites.Reset()
 	for node := range g.trees.All() {
@@ -170,6 +166,7 @@ func (g *changeGuard) confirmLocalChanges() {
 func (g *changeGuard) rejectHeldChanges() error {
 	defer g.transfers.Monitor.Reset(&g.state.Alarm)
 	g.restoreDeletions()
+	g.rejectLostDeletions()
 	g.queue.requeueDelayed(never)
 	g.keepEditedDocuments()
 	areRewritesHeld := g.countHeldRewrites() > 0
@@ -220,6 +217,9 @@ func (g *changeGuard) checkDeletable(root *tree.Node) error {
 	for _, node := range g.trees.ListSubtree(tree.Remote, root) {
 		if err := g.state.Locks.CheckWritable(node.FileID); err != nil {
 			return fmt.Errorf("deleted here, but %q is %w; it is restored when the lock ends", node.GetPath(tree.Remote), err)
+		}
+		if g.lostChanges.IsHeld(node) {
+			return errLostDeletion
 		}
 		if _, isConfirmed := g.confirmed[node]; isConfirmed || !node.IsDeletedLocally() {
 			continue

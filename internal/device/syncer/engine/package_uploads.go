@@ -49,6 +49,8 @@ type uploader struct {
 	overwritten map[*tree.Node]struct{}
 	// mayHaveStagedPackages is set until deleteAbandonedPackages has run.
 	mayHaveStagedPackages bool
+	// cleanedHistoryID is the history in which it was last cleared. A restore may return a staging directory.
+	cleanedHistoryID string
 }
 
 func newUploader(directory *syncedDirectory, holds *changeGuard, jobs *jobScheduler, saves *saveChecker, commits *committer) *uploader {

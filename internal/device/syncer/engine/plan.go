@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -124,9 +123,6 @@ func (x *executor) finishNode(node *tree.Node) {
 	if x.trees.Contains(node) {
 		delete(x.state.RestoredEntries, node.ID)
 	}
-	if x.state.FormerCursorTime != 0 && node.Kind == localfs.KindFile && node.Local != nil {
-		x.config.Database.RebindFormerVersions(node.GetPath(tree.Local), node.FileID)
-	}
 	if !x.conflicts.isWinnerMember(node) {
 		x.jobs.forgetNode(node)
 	}
@@ -150,6 +146,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		if err := x.conflicts.copies.relinkConflict(action.Node); err != nil {
 			return err
 		}
+		if x.lostChanges.IsHeld(action.Node) || slices.ContainsFunc(action.Members, x.lostChanges.IsHeld) {
+			return errLostDeletion
+		}
 		if x.isReturnedEntry(action.Node) || slices.ContainsFunc(action.Members, x.isReturnedEntry) {
 			return errReturnedEntry
 		}
@@ -160,7 +159,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 			return x.conflicts.renameRestoredEntry(ctx, action.Node)
 		}
 	}
-	if action.Kind == planner.Upload || action.Kind == planner.MoveRemote {
+	if (action.Kind == planner.Upload || action.Kind == planner.MoveRemote) && !x.lostChanges.IsResubmitted(action.Node) {
 		x.saves.releaseMemberPath(action.Node)
 		x.saves.linkRecreatedDocument(action.Node)
 		if err := x.saves.linkSaveAtReadPath(action.Node); err != nil {
@@ -172,9 +171,6 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	}
 	switch node := action.Node; action.Kind {
 	case planner.SetBase:
-		if isFound, err := x.restoration.findLostAttributes(ctx, node); isFound || err != nil {
-			return err
-		}
 		x.saves.setSyncedEntry(node, action.Base)
 	case planner.DropCacheChange:
 		return x.saves.dropCacheChange(ctx, node, action.Base)
@@ -236,7 +232,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	case planner.VacateRemote:
 		return x.commits.batchMove(action.Kind, node, x.findTemporaryLocation(node.Remote.Location))
 	case planner.DeleteRemote:
-		if x.saves.restoreReplacedDocument(node) || x.restoreEditedBackup(node) {
+		if !x.lostChanges.IsResubmitted(node) && (x.saves.restoreReplacedDocument(node) || x.restoreEditedBackup(node)) {
 			return nil
 		}
 		x.saves.recordUnreadMembers(node)
@@ -263,6 +259,7 @@ func (x *executor) rebindNode(source, target *tree.Node) {
 			x.trees.SetSynced(child, child.Synced.WithLocation(tree.Location{Parent: target, Name: child.Synced.Name}))
 		}
 	}
+	x.lostChanges.TransferChange(source, target)
 	if target.Base == readbase.Unused {
 		target.Base = source.Base
 	}

@@ -5,15 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -36,9 +34,7 @@ type journalFollower struct {
 	permissions *permissionKeeper
 	selection   *pathSelection
 	commits     *committer
-
-	// formerEntries is set from a change of history until the end of the next listing.
-	formerEntries map[api.FileID]statedb.FormerEntry
+	restoration *restoreDetector
 }
 
 // updateRemoteTree settles the pending commit and brings the remote tree up to date. It reports whether planning may follow.
@@ -51,10 +47,15 @@ func (f *journalFollower) updateRemoteTree(ctx context.Context) bool {
 		return false
 	}
 	err := f.exchangeChanges(ctx, delivered.entries)
-	if code := api.GetCode(err); code == api.CodeHistoryMismatch || code == api.CodeFutureCursor || errors.Is(err, errInconsistentJournal) {
-		f.addNotice(".", "the server's history changed; nothing is deleted, and the saves and moves that it lacks are committed again")
-		if err = errors.Join(f.config.Database.ArchiveVersions(f.trees), f.recordFormerEntries()); err == nil {
-			f.state.HasRemoteTree, f.state.Commit, f.state.FormerCursorTime = false, nil, max(1, f.state.CursorTime)
+	switch code := api.GetCode(err); {
+	case !f.state.HasRemoteTree:
+	case code == api.CodeHistoryMismatch || code == api.CodeFutureCursor:
+		if err = f.adoptHistory(ctx); err == nil {
+			err = f.exchangeChanges(ctx, nil)
+		}
+	case errors.Is(err, errInconsistentJournal):
+		if err = f.rewindTrees(ctx, f.state.HistoryID, 0, fork.Unknown); err == nil {
+			f.addNotice(".", "the server's files were listed again, and nothing is deleted")
 			err = f.exchangeChanges(ctx, nil)
 		}
 	}
@@ -103,32 +104,18 @@ func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.Jour
 			return err
 		}
 	}
+	if err := f.describeHistory(ctx); err != nil {
+		return err
+	}
 	if !f.remote.isRootVerified {
 		return f.verifyRoot(ctx, false)
 	}
 	return nil
 }
 
-// listRemoteTree replaces the remote tree with a listing. It discards the synced
-// tree, so entries are matched by path and an absence on either side is no deletion; but see applyListedFile.
-func (f *journalFollower) listRemoteTree(ctx context.Context) (err error) {
-	if f.formerEntries == nil { // A restart may have interrupted the listing.
-		if f.formerEntries, err = f.config.Database.LoadFormerEntries(f.trees); err != nil {
-			return err
-		}
-	}
-	// Children come first, because each change is reported to components that resolve remote paths.
-	nodes := append(slices.Collect(f.trees.All()), f.trees.ListSubtree(tree.Remote, f.trees.Root())[1:]...)
-	for _, node := range slices.Backward(nodes) {
-		if node.FileID != 0 || node.ConflictOf != 0 {
-			isCopy := node.ConflictOf != 0 && node.Local != nil
-			node.ConflictOf, node.Flags = 0, node.Flags&tree.MountPoint
-			node.SetFlag(tree.UnsentConflict, isCopy) // See relinkConflict.
-			f.trees.SetEntries(node, node.Local, nil, nil)
-			f.trees.SetFileID(node, 0)
-		}
-		f.queue.pushNode(node) // A new entry may have waited for the commit that was discarded.
-	}
+// listRemoteTree makes the first listing. Entries are matched by path, and an absence on either side is no deletion.
+func (f *journalFollower) listRemoteTree(ctx context.Context) error {
+	f.lostChanges.StartRewind(0, fork.Unknown, false).Apply() // Discards the pages of an interrupted listing.
 	f.state.Locks = nil
 	f.state.Cursor, f.state.CommittedSeq, f.trackingStartTime = 0, 0, f.config.Now()
 	for query := (client.Query{FileID: f.config.RootID, Limit: listingPageLength}); ; {
@@ -140,24 +127,15 @@ func (f *journalFollower) listRemoteTree(ctx context.Context) (err error) {
 			return err
 		}
 		for _, file := range page.Files {
-			if err := f.applyListedFile(file); err != nil {
+			if err := f.applyFileState(file); err != nil {
 				return err
 			}
 		}
 		if query.PageToken = page.NextPageToken; query.PageToken == "" {
-			moves, err := f.findLaterMoves(ctx)
-			if err != nil {
-				return err
-			}
-			f.finishListing()
-			f.applyLaterMoves(moves)
 			f.state.HasRemoteTree, f.state.HistoryID, f.state.Cursor = true, page.HistoryID, page.Seq
 		}
-		if err := f.saveState(); err != nil {
+		if err := f.saveState(); err != nil || f.state.HasRemoteTree {
 			return err
-		}
-		if f.state.HasRemoteTree {
-			return f.config.Database.ReplaceFormerEntries(nil)
 		}
 	}
 }
@@ -183,7 +161,7 @@ func (f *journalFollower) applyEntries(ctx context.Context, entries []api.Journa
 		if err := f.applyArrivals(arrivals); err != nil {
 			return err
 		}
-		f.state.Cursor = entry.Seq
+		f.state.Cursor, f.state.CursorTime = entry.Seq, localfs.ConvertTime(entry.Time)
 	}
 	return nil
 }
@@ -193,6 +171,9 @@ func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change)
 	defer func() { f.accesses.isApplyingOwnEntry = false }()
 	if err := f.recordRemoval(entry, change); err != nil {
 		return err
+	}
+	if change.Op == api.ChangePurge {
+		f.lostChanges.ApplyPurge(change.FileID)
 	}
 	change, err := f.convertChange(change)
 	if err != nil {
@@ -232,18 +213,20 @@ func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change)
 
 // applyFileState records one entry of a listing or of the journal in the remote tree.
 func (f *journalFollower) applyFileState(file api.FileInfo) error {
-	kind, isKnownKind := localKinds[file.Kind]
-	location := tree.Location{Parent: f.trees.FindByFileID(file.ParentID), Name: path.Base(file.Path)}
-	if !isKnownKind || file.FileID <= api.RootID || location.Parent == nil || location.Parent.Remote == nil || api.ValidateName(location.Name) != nil {
-		return fmt.Errorf("%s %q with ID %d and parent %d: %w", file.Kind, file.Path, file.FileID, file.ParentID, errInconsistentJournal)
+	listed, isValid := f.convertListedFile(file)
+	location := tree.Location{Parent: f.trees.FindByFileID(file.ParentID), Name: listed.Name}
+	if !isValid || location.Parent == nil || location.Parent.Remote == nil {
+		return newInconsistencyError(file)
 	}
-	location.Name = strings.Clone(location.Name) // Frees the rest of the path.
+	entry := &tree.Entry{Location: location, Content: listed.Content}
 	node := f.trees.FindByFileID(file.FileID)
 	if node == nil {
-		node = f.trees.AddNode(kind)
+		if node = f.lostChanges.FindCreatedNode(listed.Kind, entry); node == nil {
+			node = f.trees.AddNode(listed.Kind)
+		}
+		node.SetFlag(tree.UnsentConflict, false)
 		f.trees.SetFileID(node, file.FileID)
 	}
-	entry := &tree.Entry{Location: location, Content: convertContent(file, node.Remote)}
 	if err := f.recordNewContent(node, entry.Content, file); err != nil {
 		return err
 	}
@@ -260,6 +243,7 @@ func (f *journalFollower) applyFileState(file api.FileInfo) error {
 	}
 	f.state.CursorTime = max(f.state.CursorTime, localfs.ConvertTime(file.Time))
 	f.trees.SetRemote(node, entry)
+	f.lostChanges.AdvanceBase(node)
 	f.queue.cancelDelay(node)
 	f.retryKeptDirectories(location)
 	return nil

@@ -141,6 +141,9 @@ func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 		return
 	case r.holds.awaitsBlockedDeletion(node), r.findReturnedAncestor(node) != nil:
 		return
+	case r.lostChanges.IsHeld(node):
+		addItem(&report.Blocked, &report.BlockedCount, node, errLostDeletion.Error())
+		return
 	case r.hasSuspectedChange(node):
 		addItem(&report.Blocked, &report.BlockedCount, node, errSuspectedChange.Error())
 		return

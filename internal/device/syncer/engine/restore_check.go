@@ -148,9 +148,7 @@ func (r *restoreDetector) adoptVersion(node *tree.Node, content tree.Content) {
 // pastVersion is a revision in the history of a file.
 type pastVersion struct {
 	tree.Content
-	// replacementTime is the time of the next revision, in Unix nanoseconds.
-	replacementTime int64
-	revision        api.Seq
+	revision api.Seq
 }
 
 // matchesLocalFile goes by size and mtime if the hash of node has failed or must wait, because the check cannot be repeated.
@@ -238,7 +236,6 @@ func (r *restoreDetector) findDisplacedContents() map[block.Hash]bool {
 // at that location, and do not precede this device's last commit of the file. A user has put any other one there.
 func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node) iter.Seq2[pastVersion, error] {
 	return func(yield func(pastVersion, error) bool) {
-		var replacementTime int64
 		for query := (client.Query{FileID: node.FileID}); ; {
 			history, err := r.config.Server.ListPage(ctx, r.config.Namespace, client.History, query)
 			if code := api.GetCode(err); err != nil && code != api.CodeNotFound && code != api.CodePurged {
@@ -247,12 +244,11 @@ func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node)
 			}
 			for _, revision := range history.Files {
 				isAtLocation := revision.ParentID == node.Local.Parent.FileID && api.FoldName(path.Base(revision.Path)) == api.FoldName(node.Local.Name)
-				hasContent := !revision.ContentID.IsZero() || revision.Target != "" && node.Synced == nil && r.state.FormerCursorTime != 0
+				hasContent := !revision.ContentID.IsZero() || revision.Target != "" && node.Synced == nil && r.lostChanges.HasChange(node)
 				isEligible := revision.Revision <= node.Revision && hasContent && (node.Synced != nil || isAtLocation)
-				if isEligible && !yield(pastVersion{convertContent(revision, nil), replacementTime, revision.Revision}, nil) || node.Synced == nil && r.isOwnCommit(node, revision) {
+				if isEligible && !yield(pastVersion{convertContent(revision, nil), revision.Revision}, nil) || node.Synced == nil && revision.Device == r.remote.identity.Device {
 					return
 				}
-				replacementTime = localfs.ConvertTime(revision.Time)
 			}
 			if query.PageToken = history.NextPageToken; query.PageToken == "" {
 				return
@@ -261,11 +257,11 @@ func (r *restoreDetector) listPastVersions(ctx context.Context, node *tree.Node)
 	}
 }
 
-// isOwnCommit is false for an ancestor of the local file of node that this device's token has committed after all that
-// the former history showed: another program has made that rollback.
-func (r *restoreDetector) isOwnCommit(node *tree.Node, revision api.FileInfo) bool {
-	return revision.Device == r.remote.identity.Device && (localfs.ConvertTime(revision.Time) <= r.state.FormerCursorTime ||
-		!r.config.Database.IsFormerVersion(node.GetPath(tree.Local), convertContent(revision, nil)))
+// excuseChange keeps a pending check from taking the local change of node for the effect of a backup.
+func (r *restoreDetector) excuseChange(node *tree.Node) {
+	if r.state.IsRestoreCheckPending && r.lostChanges.IsResubmitted(node) {
+		r.watchedEdits[node] = node.Fingerprint
+	}
 }
 
 // maxRestoreCheckAttempts ends the wait for a directory that changes continuously.

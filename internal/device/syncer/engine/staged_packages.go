@@ -14,6 +14,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
+const stagingNamePrefix = ".#upload-"
+
 // A save of a package may exceed the limits of one commit. The whole package is then built on the server in a
 // staging directory, whose name every client ignores, and one commit puts that directory in the place of the package.
 // Each pass commits what the staging directory lacks, so an interrupted upload needs no state of its own.
@@ -21,7 +23,7 @@ import (
 // getStagingPrefix differs between the synced directories of one device.
 func (d *syncedDirectory) getStagingPrefix() string {
 	hash := block.Sum(fmt.Append(nil, d.remote.identity.Device, d.trees.Root().Fingerprint.Identity))
-	return fmt.Sprintf(".#upload-%x-", hash[:8])
+	return fmt.Sprintf("%s%x-", stagingNamePrefix, hash[:8])
 }
 
 func (d *syncedDirectory) getStagingLocation(root *tree.Node) tree.Location {
@@ -263,10 +265,10 @@ func (c *committer) adoptStagedPackage(root, staging *tree.Node, location tree.L
 // deleteAbandonedPackages follows each planning pass. Once no entry waits, no staging directory is needed.
 func (u *uploader) deleteAbandonedPackages() {
 	waitingCount := len(u.queue.stack) + len(u.queue.deferred) + len(u.queue.delays) + len(u.jobs.running) + len(u.uploads) + len(u.commits.batch.commit.Operations)
-	if !u.mayHaveStagedPackages || u.state.IsRestoreCheckPending || waitingCount > 0 {
+	if !u.mayHaveStagedPackages && u.cleanedHistoryID == u.state.HistoryID || u.state.IsRestoreCheckPending || waitingCount > 0 {
 		return
 	}
-	u.mayHaveStagedPackages = false
+	u.mayHaveStagedPackages, u.cleanedHistoryID = false, u.state.HistoryID
 	prefix := u.getStagingPrefix()
 	for _, child := range u.trees.ListChildren(tree.Remote, u.trees.Root()) {
 		if child.IsDirectory() && strings.HasPrefix(child.Remote.Name, prefix) {

@@ -57,6 +57,9 @@ func (c *saveChecker) checkFileSave(ctx context.Context, node *tree.Node) error 
 // checkSave returns errStaleSave if the changes of members would replace a revision
 // of document that their application has not read. Otherwise it makes them the base.
 func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
+	if c.lostChanges.AreResubmitted(members) {
+		return nil
+	}
 	if err := c.checkLogs(document, members); err != nil {
 		return err
 	}
@@ -99,7 +102,7 @@ func (c *saveChecker) isDerivedCompanion(node *tree.Node) bool {
 }
 
 func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.Node) (bool, error) {
-	if !isRewritten(member) || c.isDerivedCompanion(member) {
+	if !isRewritten(member) || c.isDerivedCompanion(member) || c.lostChanges.IsResubmitted(member) {
 		return false, nil
 	}
 	if !document.IsDirectory() {

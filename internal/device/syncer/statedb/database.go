@@ -11,7 +11,7 @@
 //	"b" hash prefix       node ID and offset of a block on this device
 //	"v" file ID           superseded versions
 //	"t" file ID           time of this device's last revision
-//	"f" hash of a path    versions in a former history
+//	"f" hash of a file ID versions of a member that a save of its package or group has deleted
 //	"d" file ID           time of the deletion, and the versions before it
 //	"p" hash of a name    Vacancy, by parent file ID and name
 //	"u" hash of a path    read base of the document that has left it
@@ -19,7 +19,7 @@
 //	"e" local path        UnreadDeparture
 //	"k" file ID           BackupRename
 //	"w" node ID           CreatedMember
-//	"o" file ID           FormerEntry
+//	"j" node ID           fork.LostChange
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -52,6 +52,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/locks"
 	"github.com/tessera-drive/tessera/internal/device/masschange"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -65,11 +66,11 @@ const (
 	blockPrefix         = 'b'
 	versionPrefix       = 'v'
 	commitTimePrefix    = 't'
-	formerVersionPrefix = 'f'
+	deletedMemberPrefix = 'f'
 	vacancyPrefix       = 'p'
 	vacatedBasePrefix   = 'u'
 	refusedSavePrefix   = 'r'
-	formerEntryPrefix   = 'o'
+	lostChangePrefix    = 'j'
 
 	unreadDeparturePrefix = 'e'
 	backupRenamePrefix    = 'k'
@@ -87,9 +88,10 @@ type Metadata struct {
 	Cursor        api.Seq `json:"cursor"`
 	// CommittedSeq is this device's last commit. Nothing is planned until Cursor reaches it.
 	CommittedSeq api.Seq `json:"committed_seq"`
-	// CursorTime is the time of the newest known revision, in Unix nanoseconds. FormerCursorTime was its value when the history last changed.
-	CursorTime       int64 `json:"cursor_time,omitempty"`
-	FormerCursorTime int64 `json:"former_cursor_time,omitempty"`
+	// CursorTime is the time of the newest known entry, in Unix nanoseconds.
+	CursorTime int64 `json:"cursor_time,omitempty"`
+	// Forks describes HistoryID, if it has that ID.
+	Forks api.ForkList `json:"forks,omitzero"`
 	// RootPath is where the synced subdirectory was last seen on the server.
 	RootPath string `json:"root_path,omitempty"`
 	// NodeIDLimit is at least every stored node ID. It bounds the memory that a damaged record can allocate.
@@ -191,6 +193,7 @@ type State struct {
 	PartialSaves
 	// RetainedFiles has the fingerprint of each retained file at its last hash, by displacement time.
 	RetainedFiles Table[int64, localfs.Fingerprint]
+	LostChanges   Table[tree.NodeID, fork.LostChange]
 	Trees         *tree.Tree
 	Commit        *PendingCommit
 }
@@ -290,7 +293,7 @@ func (d *Database) Load() (*State, error) {
 	if err := errors.Join(d.checkSaveCount(), d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state), d.loadPartialSaves(&state.PartialSaves)); err != nil {
 		return nil, err
 	}
-	if err := state.RetainedFiles.loadRecords(d.store, retainedFilePrefix); err != nil {
+	if err := errors.Join(state.RetainedFiles.loadRecords(d.store, retainedFilePrefix), state.LostChanges.loadRecords(d.store, lostChangePrefix)); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()

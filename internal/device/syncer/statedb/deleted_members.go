@@ -6,9 +6,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-// encodeDeletedMemberKey differs from every encodeFormerVersionKey, because no path contains NUL.
 func encodeDeletedMemberKey(node *tree.Node) []byte {
-	return encodeFormerVersionKey("\x00" + node.FileID.String())
+	return encodePathKey(deletedMemberPrefix, "\x00"+node.FileID.String())
 }
 
 // RecordDeletedMember stores the versions of the remote entry of node, which a save of its package or group deletes.
@@ -23,9 +22,4 @@ func (d *Database) RecordDeletedMember(node *tree.Node) error {
 func (d *Database) IsDeletedMember(node *tree.Node) bool {
 	versions, _ := d.readValue(encodeDeletedMemberKey(node))
 	return containsVersion(versions, node.Remote.Content)
-}
-
-// ForgetDeletedMember removes what RecordDeletedMember has stored at the remote path of node.
-func (d *Database) ForgetDeletedMember(node *tree.Node) error {
-	return d.store.Delete(encodeDeletedMemberKey(node), pebble.NoSync)
 }

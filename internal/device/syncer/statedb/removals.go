@@ -37,6 +37,12 @@ func (d *Database) FindVacancy(parentID api.FileID, name string) (vacancy Vacanc
 	return vacancy, err == nil
 }
 
+// HasLeftLocation reports whether fileID was the last entry to leave name in the directory parentID.
+func (d *Database) HasLeftLocation(fileID, parentID api.FileID, name string) bool {
+	vacancy, isFound := d.FindVacancy(parentID, name)
+	return isFound && vacancy.FileID == fileID
+}
+
 func encodeVacancyKey(parentID api.FileID, name string) []byte {
 	return encodePathKey(vacancyPrefix, fmt.Sprintf("%d/%s", parentID, name))
 }

@@ -159,6 +159,7 @@ type Query struct {
 	AllowsStale   bool   `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
 	Offset        uint64 `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
 	IncludesMarks bool   `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"` // For LIST_CONFLICTS.
+	IncludesForks bool   `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"` // For GET_NAMESPACE.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +320,13 @@ func (x *Query) GetIncludesMarks() bool {
 	return false
 }
 
+func (x *Query) GetIncludesForks() bool {
+	if x != nil {
+		return x.IncludesForks
+	}
+	return false
+}
+
 // Answer is the result of a Query.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -347,6 +355,7 @@ type Answer struct {
 	UndeletionSteps      []*UndeletionStep `protobuf:"bytes,32,rep,name=undeletion_steps,json=undeletionSteps,proto3" json:"undeletion_steps,omitempty"`
 	EarlierDeletionCount uint64            `protobuf:"varint,33,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
 	SupersededSeqs       []uint64          `protobuf:"varint,40,rep,packed,name=superseded_seqs,json=supersededSeqs,proto3" json:"superseded_seqs,omitempty"` // For LIST_CONFLICTS: one for each supersession mark. Marks follow the conflict copies.
+	Forks                []*Fork           `protobuf:"bytes,50,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -542,6 +551,66 @@ func (x *Answer) GetSupersededSeqs() []uint64 {
 	return nil
 }
 
+func (x *Answer) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+// Fork is the compact form of api.Fork.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId     string                 `protobuf:"bytes,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fork) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
+}
+
+func (x *Fork) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // UndeletionStep is the compact form of api.UndeletionStep. An omitted entry has no operation.
 type UndeletionStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -554,7 +623,7 @@ type UndeletionStep struct {
 
 func (x *UndeletionStep) Reset() {
 	*x = UndeletionStep{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +635,7 @@ func (x *UndeletionStep) String() string {
 func (*UndeletionStep) ProtoMessage() {}
 
 func (x *UndeletionStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[2]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +648,7 @@ func (x *UndeletionStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeletionStep.ProtoReflect.Descriptor instead.
 func (*UndeletionStep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UndeletionStep) GetPath() string {
@@ -618,7 +687,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +699,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[3]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +712,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Membership) GetNamespace() uint64 {
@@ -700,7 +769,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +781,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +794,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Content) GetContentId() []byte {
@@ -764,7 +833,7 @@ type BlockUse struct {
 
 func (x *BlockUse) Reset() {
 	*x = BlockUse{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +845,7 @@ func (x *BlockUse) String() string {
 func (*BlockUse) ProtoMessage() {}
 
 func (x *BlockUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +858,7 @@ func (x *BlockUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockUse.ProtoReflect.Descriptor instead.
 func (*BlockUse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BlockUse) GetNamespace() uint64 {
@@ -847,7 +916,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +928,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +941,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LostRange) GetFileId() uint64 {
@@ -907,7 +976,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x9a\b\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xc1\b\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -929,7 +998,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"history_id\x18\x0f \x01(\tR\thistoryId\x12!\n" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
 	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12%\n" +
-	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\"\xee\x03\n" +
+	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\x12%\n" +
+	"\x0eincludes_forks\x182 \x01(\bR\rincludesForks\"\xee\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -957,7 +1027,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
 	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
-	"\x13GET_ACCOUNT_VERSION\x10F\"\xf4\b\n" +
+	"\x13GET_ACCOUNT_VERSION\x10F\"\xa4\t\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -984,7 +1054,12 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0fnext_lost_range\x18\x1f \x01(\v2\x1d.tessera.journal.v1.LostRangeR\rnextLostRange\x12M\n" +
 	"\x10undeletion_steps\x18  \x03(\v2\".tessera.journal.v1.UndeletionStepR\x0fundeletionSteps\x124\n" +
 	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\x12'\n" +
-	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\"u\n" +
+	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\x12.\n" +
+	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\"7\n" +
+	"\x04Fork\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"u\n" +
 	"\x0eUndeletionStep\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12;\n" +
@@ -1028,47 +1103,49 @@ func file_internal_metadata_journal_journalpb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_journal_journalpb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_journal_journalpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_metadata_journal_journalpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
 	(Query_Type)(0),        // 0: tessera.journal.v1.Query.Type
 	(*Query)(nil),          // 1: tessera.journal.v1.Query
 	(*Answer)(nil),         // 2: tessera.journal.v1.Answer
-	(*UndeletionStep)(nil), // 3: tessera.journal.v1.UndeletionStep
-	(*Membership)(nil),     // 4: tessera.journal.v1.Membership
-	(*Content)(nil),        // 5: tessera.journal.v1.Content
-	(*BlockUse)(nil),       // 6: tessera.journal.v1.BlockUse
-	(*LostRange)(nil),      // 7: tessera.journal.v1.LostRange
-	(*Command)(nil),        // 8: tessera.journal.v1.Command
-	(*Refusal)(nil),        // 9: tessera.journal.v1.Refusal
-	(*Lock)(nil),           // 10: tessera.journal.v1.Lock
-	(*Result)(nil),         // 11: tessera.journal.v1.Result
-	(*AuditRecord)(nil),    // 12: tessera.journal.v1.AuditRecord
-	(*Operation)(nil),      // 13: tessera.journal.v1.Operation
-	(*Join)(nil),           // 14: tessera.journal.v1.Join
-	(*PagedContent)(nil),   // 15: tessera.journal.v1.PagedContent
+	(*Fork)(nil),           // 3: tessera.journal.v1.Fork
+	(*UndeletionStep)(nil), // 4: tessera.journal.v1.UndeletionStep
+	(*Membership)(nil),     // 5: tessera.journal.v1.Membership
+	(*Content)(nil),        // 6: tessera.journal.v1.Content
+	(*BlockUse)(nil),       // 7: tessera.journal.v1.BlockUse
+	(*LostRange)(nil),      // 8: tessera.journal.v1.LostRange
+	(*Command)(nil),        // 9: tessera.journal.v1.Command
+	(*Refusal)(nil),        // 10: tessera.journal.v1.Refusal
+	(*Lock)(nil),           // 11: tessera.journal.v1.Lock
+	(*Result)(nil),         // 12: tessera.journal.v1.Result
+	(*AuditRecord)(nil),    // 13: tessera.journal.v1.AuditRecord
+	(*Operation)(nil),      // 14: tessera.journal.v1.Operation
+	(*Join)(nil),           // 15: tessera.journal.v1.Join
+	(*PagedContent)(nil),   // 16: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
-	8,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
-	9,  // 2: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	4,  // 3: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	5,  // 4: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	10, // 5: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	11, // 6: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	6,  // 7: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	12, // 8: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	5,  // 9: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	7,  // 10: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	7,  // 11: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	3,  // 12: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	13, // 13: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	14, // 14: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	15, // 15: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
+	10, // 2: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	5,  // 3: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	6,  // 4: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	11, // 5: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	12, // 6: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	7,  // 7: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	13, // 8: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	6,  // 9: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	8,  // 10: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	8,  // 11: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	4,  // 12: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	3,  // 13: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	14, // 14: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	15, // 15: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	16, // 16: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -1084,7 +1161,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_journal_journalpb_query_proto_rawDesc), len(file_internal_metadata_journal_journalpb_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

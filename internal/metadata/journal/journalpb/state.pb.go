@@ -39,8 +39,10 @@ type ShardState struct {
 	// The migration to version 4 has visited the keys below migration_cursor, or all keys if is_migrated is set.
 	MigrationCursor []byte `protobuf:"bytes,30,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"`
 	IsMigrated      bool   `protobuf:"varint,31,opt,name=is_migrated,json=isMigrated,proto3" json:"is_migrated,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of histories whose IDs are stored. It is 0 before format version 4.
+	HistoryCount  uint64 `protobuf:"varint,40,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -136,6 +138,13 @@ func (x *ShardState) GetIsMigrated() bool {
 	return false
 }
 
+func (x *ShardState) GetHistoryCount() uint64 {
+	if x != nil {
+		return x.HistoryCount
+	}
+	return 0
+}
+
 // History names the cluster history to which the seqs of a shard belong.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +235,8 @@ type Head struct {
 	MemberCount   uint32                 `protobuf:"varint,5,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	OwnerCount    uint32                 `protobuf:"varint,6,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
 	LockCount     uint32                 `protobuf:"varint,7,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
-	LastPurgeSeq  uint64                 `protobuf:"varint,8,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"` // Zero if no file was ever purged.
+	LastPurgeSeq  uint64                 `protobuf:"varint,8,opt,name=last_purge_seq,json=lastPurgeSeq,proto3" json:"last_purge_seq,omitempty"`   // Zero if no file was ever purged.
+	HistoryNumber uint64                 `protobuf:"varint,15,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"` // Of the entry at seq; see forks.go.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +323,13 @@ func (x *Head) GetLockCount() uint32 {
 func (x *Head) GetLastPurgeSeq() uint64 {
 	if x != nil {
 		return x.LastPurgeSeq
+	}
+	return 0
+}
+
+func (x *Head) GetHistoryNumber() uint64 {
+	if x != nil {
+		return x.HistoryNumber
 	}
 	return 0
 }
@@ -1011,7 +1028,7 @@ var File_internal_metadata_journal_journalpb_state_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xd0\x02\n" +
+	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xf5\x02\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -1023,14 +1040,15 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\rfile_id_floor\x18\x0f \x01(\x04R\vfileIdFloor\x12)\n" +
 	"\x10migration_cursor\x18\x1e \x01(\fR\x0fmigrationCursor\x12\x1f\n" +
 	"\vis_migrated\x18\x1f \x01(\bR\n" +
-	"isMigrated\"\x9b\x01\n" +
+	"isMigrated\x12#\n" +
+	"\rhistory_count\x18( \x01(\x04R\fhistoryCount\"\x9b\x01\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\"\n" +
-	"\rfile_id_floor\x18\x05 \x01(\x04R\vfileIdFloor\"\xfd\x01\n" +
+	"\rfile_id_floor\x18\x05 \x01(\x04R\vfileIdFloor\"\xa4\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -1042,7 +1060,8 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"ownerCount\x12\x1d\n" +
 	"\n" +
 	"lock_count\x18\a \x01(\rR\tlockCount\x12$\n" +
-	"\x0elast_purge_seq\x18\b \x01(\x04R\flastPurgeSeq\"\x80\x01\n" +
+	"\x0elast_purge_seq\x18\b \x01(\x04R\flastPurgeSeq\x12%\n" +
+	"\x0ehistory_number\x18\x0f \x01(\x04R\rhistoryNumber\"\x80\x01\n" +
 	"\x04Join\x12$\n" +
 	"\x0etime_unix_nano\x18\x01 \x01(\x10R\ftimeUnixNano\x12\x1d\n" +
 	"\n" +

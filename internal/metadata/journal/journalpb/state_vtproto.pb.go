@@ -50,6 +50,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsMigrated {
 		i--
 		if m.IsMigrated {
@@ -198,6 +205,11 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryNumber))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.LastPurgeSeq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPurgeSeq))
@@ -878,6 +890,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.IsMigrated {
 		n += 3
 	}
+	if m.HistoryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -938,6 +953,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.LastPurgeSeq != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPurgeSeq))
+	}
+	if m.HistoryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1398,6 +1416,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMigrated = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryCount", wireType)
+			}
+			m.HistoryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1760,6 +1797,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastPurgeSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryNumber", wireType)
+			}
+			m.HistoryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3499,6 +3555,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMigrated = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryCount", wireType)
+			}
+			m.HistoryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3869,6 +3944,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastPurgeSeq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryNumber", wireType)
+			}
+			m.HistoryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

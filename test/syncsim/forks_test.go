@@ -1,0 +1,194 @@
+package syncsim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/status"
+)
+
+// runWithAndWithoutForkRecords runs test on two devices that have synced files.
+func runWithAndWithoutForkRecords(t *testing.T, files snapshot, test func(t *testing.T, w *world, simulated *server, ana, ben *device)) {
+	for name, hasNoForkRecords := range map[string]bool{"recorded": false, "estimated": true} {
+		t.Run(name, func(t *testing.T) {
+			w, simulated := newSimulatedWorld(t, 2)
+			simulated.hasNoForkRecords = hasNoForkRecords
+			ana, ben := w.startWithFiles(files)
+			test(t, w, simulated, ana, ben)
+		})
+	}
+}
+
+func (d *device) listBlockedPaths() (paths []string) {
+	for _, item := range d.engine.BuildReport().Blocked {
+		paths = append(paths, item.Path)
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+func TestLostDeletionsWaitForOneConfirmation(t *testing.T) {
+	files := snapshot{"deleted": "r1", "job/clip": "clip", "export": "old", "draft": "draft"}
+	runWithAndWithoutForkRecords(t, files, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		commitCount := len(simulated.commits)
+		for _, entryPath := range []string{"deleted", "job", "export"} {
+			ana.removeEntry(entryPath)
+		}
+		w.requireConvergence()
+		ana.writeFile("export", "new")
+		ana.moveEntry("draft", "final")
+		expected := w.requireConvergence()
+
+		w.restoreServer(simulated, commitCount)
+		w.runFor(time.Minute)
+		ben.restartClient()
+		w.runFor(time.Minute)
+		require.Equal(t, snapshot{"deleted": "r1", "job": directoryMarker, "job/clip": "clip", "export": "old", "final": "draft"}, w.readServer())
+		for _, current := range w.devices {
+			require.Equal(t, expected, current.takeSnapshot("."))
+			require.Equal(t, status.Blocked, current.engine.BuildReport().State)
+			require.Equal(t, []string{"deleted", "export", "job"}, current.listBlockedPaths())
+		}
+
+		ben.engine.ConfirmDeletions()
+		require.Equal(t, expected, w.requireConvergence())
+		require.Empty(t, w.listConflicts())
+	})
+}
+
+func TestDeviceBeforeTheForkContinuesWithoutAListing(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"deleted": "r1", "edited": "r1", "deleted by ben": "r1"})
+	ben.stopClient()
+	ana.removeEntry("deleted")
+	w.runFor(10 * time.Second)
+	for range 2 {
+		w.restoreServer(simulated, len(simulated.commits))
+		ana.editFile("edited", w.now.String())
+		w.runFor(10 * time.Second)
+	}
+	ben.removeEntry("deleted by ben")
+	ben.intercept = func(operation, _ string) error {
+		require.NotEqual(t, "list", operation)
+		return nil
+	}
+	ben.startClient()
+	require.Equal(t, snapshot{"edited": ana.readFile("edited")}, w.requireConvergence())
+	require.Empty(t, ben.engine.BuildReport().Notices)
+}
+
+func TestLostMovesAcrossAndWithinAPackageAreRepeatedAndFollowed(t *testing.T) {
+	files := snapshot{"take": "take", "private": "private", "song.logicx/draft": "draft", "song.logicx/data": "data"}
+	runWithAndWithoutForkRecords(t, files, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		commitCount := len(simulated.commits)
+		ben.stopClient()
+		ben.options.ExcludedPaths = []string{"excluded"}
+		ana.moveEntry("take", "song.logicx/take")
+		ana.moveEntry("song.logicx/draft", "song.logicx/final")
+		ana.moveEntry("private", "excluded")
+		w.runFor(10 * time.Second)
+		expected := w.readServer()
+		w.restoreServer(simulated, commitCount)
+		w.runFor(10 * time.Second)
+		require.Equal(t, expected, w.readServer())
+
+		ben.startClient()
+		w.runUntilSynced()
+		require.Equal(t, expected, w.readServer())
+		delete(expected, "excluded")
+		require.Equal(t, expected, ben.takeSnapshot("."))
+	})
+}
+
+func TestChangesAfterAResubmissionReachADeviceThatHadTheLostCommits(t *testing.T) {
+	files := snapshot{"cut": "r1", "draft": "draft", "render": "script", "talk.key/index": "index"}
+	runWithAndWithoutForkRecords(t, files, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		commitCount := len(simulated.commits)
+		ana.writeFiles(snapshot{"cut": "r2", "new/clip": "clip", "temporary": "temporary", "talk.key/slide": "slide"})
+		ana.moveEntry("draft", "review")
+		require.NoError(t, ana.disk.SetPermissions("render", 0o755))
+		w.requireConvergence()
+		ben.stopClient()
+		w.restoreServer(simulated, commitCount)
+		w.runFor(10 * time.Second)
+
+		ana.writeFiles(snapshot{"cut": "r3", "talk.key/slide": "new slide"})
+		ana.moveEntry("review", "final")
+		ana.moveEntry("new", "delivered")
+		ana.removeEntry("temporary")
+		require.NoError(t, ana.disk.SetPermissions("render", 0o644))
+		w.runFor(10 * time.Second)
+		expected, seq := w.readServer(), w.getSeq()
+		ben.startClient()
+		w.requireConvergence()
+		require.Equal(t, expected, w.readServer())
+		require.Equal(t, seq, w.getSeq())
+	})
+}
+
+// The second backup is from the first history, and has a commit that the history in between lacks.
+func TestRestoreOfABackupThatDoesNotKnowTheDevicesHistory(t *testing.T) {
+	runWithAndWithoutForkRecords(t, snapshot{"cut": "r1", "notes": "r1"}, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		commitCount := len(simulated.commits)
+		ben.stopClient()
+		ana.writeFiles(snapshot{"only in the first history": "first", "notes": "first"})
+		w.runFor(10 * time.Second)
+		laterBackup := slices.Clone(simulated.commits)
+		ana.stopClient()
+		w.devices = []*device{ben}
+		w.restoreServer(simulated, commitCount)
+		ben.startClient()
+		ben.editFile("cut", "second")
+		w.requireConvergence()
+
+		w.now = w.now.Add(time.Minute)
+		require.NoError(t, simulated.restoreCommits(w.getTime, laterBackup))
+		ben.engine.ReportReconnection()
+		actual := w.requireConvergence()
+		require.Subset(t, actual, snapshot{"cut": "second", "notes": "first", "only in the first history": "first"})
+		if !simulated.hasNoForkRecords {
+			require.Len(t, actual, 3)
+		}
+	})
+}
+
+func TestNewHistoryWithAnEarlierClockLosesNothing(t *testing.T) {
+	runWithAndWithoutForkRecords(t, snapshot{"cut": "r1", "notes": "r1"}, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		commitCount := len(simulated.commits)
+		ben.stopClient()
+		for _, data := range []string{"r2", "r3", "ana"} {
+			ana.editFile("cut", data)
+			w.runFor(10 * time.Second)
+		}
+		ana.stopClient()
+		require.NoError(t, simulated.restoreBackup(func() time.Time { return w.now.Add(-time.Hour) }, commitCount))
+		ben.writeFiles(snapshot{"cut": "ben", "new": "ben"})
+		ben.startClient()
+		w.runFor(10 * time.Second)
+
+		ana.startClient()
+		require.Equal(t, snapshot{"cut": "ben", formatCopyName("cut", "ana", ""): "ana", "new": "ben", "notes": "r1"}, w.requireConvergence())
+	})
+}
+
+func TestFileThatANewHistoryHasPurgedIsNotUploadedAgain(t *testing.T) {
+	runWithAndWithoutForkRecords(t, snapshot{"secret": "secret", "cut": "r1"}, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		commitCount := len(simulated.commits)
+		ana.editFile("cut", "r2")
+		w.requireConvergence()
+		ana.stopClient()
+		ben.stopClient()
+		w.restoreServer(simulated, commitCount)
+		file, err := ana.server.Stat(t.Context(), w.namespace, client.Query{Path: "secret"})
+		_, purgeErr := simulated.shards.PurgeByID(t.Context(), ownerScope, "", file.FileID)
+		require.NoError(t, errors.Join(err, purgeErr))
+		ana.startClient()
+		ben.startClient()
+		require.Equal(t, snapshot{"cut": "r2"}, w.requireConvergence())
+	})
+}
