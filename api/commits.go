@@ -85,7 +85,7 @@ type CommitRequest struct {
 	HistoryID string `json:"history_id,omitempty"`
 	// KeepLogs states that the caller maintains the logs of databases: the siblings with DatabaseLogSuffixes. Otherwise a put,
 	// copy, move or restore that replaces a database conflicts with a log that is not empty, unless the commit writes or deletes it.
-	KeepLogs bool `json:"keep_logs"` // Always encoded, because its absence identifies the sync client of release 0.1.0.
+	KeepLogs bool `json:"keep_logs"` // Always encoded, because a gateway of cluster version 3 may take its absence for true.
 }
 
 // FileResult identifies the revision that an operation produced.

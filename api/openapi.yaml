@@ -2084,8 +2084,7 @@ components:
           description: >-
             States that the caller maintains the `-wal`, `-journal` and `.wal` files of databases. Otherwise a put,
             copy, move or restore that replaces a SQLite or DuckDB database conflicts with a log that is not
-            empty, unless the commit writes or deletes it. If absent, it is true only for a commit like those of the
-            0.1.0 sync client: with `history_id`, and a put with `mtime` that edits by `file_id` or creates by `parent_id`.
+            empty, unless the commit writes or deletes it.
           type: boolean
     FileResult:
       description: Identifies the revision that an operation produced.
@@ -2109,7 +2108,7 @@ components:
       type: object
       properties:
         mtime:
-          description: The mtime on the author's device. It decides nothing on the server but the default of `keep_logs`.
+          description: The mtime on the author's device. It decides nothing on the server.
           type: string
           format: date-time
         executable: {type: boolean}

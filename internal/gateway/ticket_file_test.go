@@ -31,6 +31,6 @@ func TestKeyFileNeedsTheCredentialsOfItsGateway(t *testing.T) {
 		content, err = list.MarshalVT()
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, content, 0o600))
-		require.True(t, isResumedAt(cluster.loadKeyFile(gateway)), "a file of version 1 must load")
+		require.False(t, isResumedAt(cluster.loadKeyFile(gateway)), "unencrypted keys must not load")
 	})
 }

@@ -77,15 +77,12 @@ func (d *ticketKeyDistributor) loadKeys() error {
 	if err := list.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	switch list.FormatVersion {
-	case 1: // Its keys are not encrypted.
-	case ticketKeyFormatVersion:
-		decrypted, err := d.fileCipher.Open(nil, nil, list.EncryptedKeys, nil)
-		if err := errors.Join(err, list.UnmarshalVT(decrypted)); err != nil {
-			return fmt.Errorf("the file is damaged, or belongs to other credentials: %w", err)
-		}
-	default:
-		return fmt.Errorf("the file has format version %d, and this release reads versions 1 and %d", list.FormatVersion, ticketKeyFormatVersion)
+	if list.FormatVersion != ticketKeyFormatVersion {
+		return fmt.Errorf("the file has format version %d, and this release reads version %d", list.FormatVersion, ticketKeyFormatVersion)
+	}
+	decrypted, err := d.fileCipher.Open(nil, nil, list.EncryptedKeys, nil)
+	if err := errors.Join(err, list.UnmarshalVT(decrypted)); err != nil {
+		return fmt.Errorf("the file is damaged, or belongs to other credentials: %w", err)
 	}
 	d.runtime.TicketKeys.ImportKeys(&list)
 	return nil

@@ -8,6 +8,8 @@
 
 **Fix.** A stated `keep_logs` always applies, and the SDK always states it. `parent_id` identifies that client only in a creation.
 
-**Test.** `TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs`.
+**Test.** `TestKeepLogsIsFalseUnlessStated`.
 
 **Left.** A request that has exactly that client's shape, and no `keep_logs`, cannot be told from its requests.
+
+The gateway no longer infers `keep_logs`: an absent value is false.

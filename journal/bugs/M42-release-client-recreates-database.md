@@ -8,6 +8,6 @@
 
 **Fix.** It recognizes both.
 
-**Test.** `TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs`.
-
 **Not changed.** By reading, that client's rename of another database onto such a name has the shape of a move in the browser, so it stays `pending` until the log is deleted.
+
+The inference was later deleted with its script, because it only served the sync client of 0.1.0. That client must be upgraded before the servers.

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
@@ -20,8 +19,8 @@ func (h fileEndpoints) createCommit(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	request, err := decodeCommitRequest(encoded)
-	if err != nil {
+	var request api.CommitRequest
+	if err := decodeJSON(encoded, &request); err != nil {
 		return err
 	}
 	if err := call.requireHistory(request.HistoryID); err != nil {
@@ -32,30 +31,6 @@ func (h fileEndpoints) createCommit(ctx context.Context, call *call) error {
 		return err
 	}
 	return call.writeResult(h.files.Commit(ctx, call.newFileRequest(), request, attached))
-}
-
-// decodeCommitRequest infers keep_logs only if encoded lacks it.
-func decodeCommitRequest(encoded []byte) (api.CommitRequest, error) {
-	var decoded struct {
-		api.CommitRequest
-		StatedKeepLogs *bool `json:"keep_logs"`
-	}
-	err := decodeJSON(encoded, &decoded)
-	if decoded.StatedKeepLogs != nil {
-		decoded.KeepLogs = *decoded.StatedKeepLogs
-	} else {
-		decoded.KeepLogs = isVersion1SyncCommit(&decoded.CommitRequest)
-	}
-	return decoded.CommitRequest, err
-}
-
-// isVersion1SyncCommit recognizes an upload by the sync client of release 0.1.0, which cannot send keep_logs.
-// That client uploads the logs too, and cannot resolve a conflict with one.
-func isVersion1SyncCommit(request *api.CommitRequest) bool {
-	return request.HistoryID != "" && slices.ContainsFunc(request.Operations, func(operation api.Operation) bool {
-		isCreation := operation.ParentID != 0 && operation.BaseRevision == 0
-		return operation.Op == api.OpPut && (operation.FileID != 0 || isCreation) && !operation.ModifiedTime.IsZero()
-	})
 }
 
 // readCommitBody returns the JSON and the block frames of a commit.

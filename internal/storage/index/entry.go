@@ -64,7 +64,7 @@ func (e *Entry) decode(buffer []byte, origin runOrigin) {
 	switch flags, trashTime := Flags(sizeAndFlags&^sizeMask), int64(binary.LittleEndian.Uint64(fields[16:])); {
 	case origin == thisProcess:
 		e.Volatile = Volatile{binary.LittleEndian.Uint32(fields[12:]), flags, trashTime}
-	case origin == earlierProcess && flags&FlagTrashed != 0:
+	case flags&FlagTrashed != 0:
 		e.Flags, e.TrashTime = FlagTrashed, trashTime
 	}
 }

@@ -21,8 +21,7 @@ const (
 	// ManifestName is the name of the manifest in Options.ManifestDirectory.
 	ManifestName = "index.manifest"
 	// The last byte is the format version.
-	manifestMagic         = "TSI\x03"
-	version2ManifestMagic = "TSI\x02"
+	manifestMagic = "TSI\x03"
 )
 
 type partitionRow struct {
@@ -45,11 +44,10 @@ type checkpoint struct {
 }
 
 // manifest is stored as its magic, the partition count, five counted tables, the clock and a checksum.
-// Version 2 has only the first three tables.
+// The fifth table lists runs of format version 2, which this release neither writes nor reads.
 type manifest struct {
 	partitionCount uint32
 	runs           []runHeader
-	version2RunIDs []uint64
 	checkpoint
 }
 
@@ -70,7 +68,7 @@ func readTable[Row any](input *bytes.Reader, rows *[]Row) error {
 func (m *manifest) encode() []byte {
 	buffer := binary.LittleEndian.AppendUint32([]byte(manifestMagic), m.partitionCount)
 	buffer = appendTable(appendTable(appendTable(buffer, m.runs), m.partitions), m.segments)
-	return appendChecksum(binary.LittleEndian.AppendUint64(appendTable(appendTable(buffer, m.held), m.version2RunIDs), uint64(m.clock)))
+	return appendChecksum(binary.LittleEndian.AppendUint64(appendTable(appendTable(buffer, m.held), []uint64{}), uint64(m.clock)))
 }
 
 func appendChecksum(buffer []byte) []byte {
@@ -79,14 +77,15 @@ func appendChecksum(buffer []byte) []byte {
 
 func decodeManifest(encoded []byte) (*manifest, error) {
 	end := len(encoded) - 4
-	if end < 8 || string(encoded[:4]) != manifestMagic && string(encoded[:4]) != version2ManifestMagic ||
-		crc32.Checksum(encoded[:end], castagnoliTable) != binary.LittleEndian.Uint32(encoded[end:]) {
+	if end < 8 || string(encoded[:4]) != manifestMagic || crc32.Checksum(encoded[:end], castagnoliTable) != binary.LittleEndian.Uint32(encoded[end:]) {
 		return nil, fmt.Errorf("%s is damaged or has another format version", ManifestName)
 	}
 	result, input := &manifest{partitionCount: binary.LittleEndian.Uint32(encoded[4:])}, bytes.NewReader(encoded[8:end])
-	err := errors.Join(readTable(input, &result.runs), readTable(input, &result.partitions), readTable(input, &result.segments))
-	if err == nil && string(encoded[:4]) == manifestMagic {
-		err = errors.Join(readTable(input, &result.held), readTable(input, &result.version2RunIDs), binary.Read(input, binary.LittleEndian, &result.clock))
+	var version2RunIDs []uint64
+	err := errors.Join(readTable(input, &result.runs), readTable(input, &result.partitions), readTable(input, &result.segments),
+		readTable(input, &result.held), readTable(input, &version2RunIDs), binary.Read(input, binary.LittleEndian, &result.clock))
+	if len(version2RunIDs) > 0 {
+		return nil, fmt.Errorf("%s lists %d runs of format version 2", ManifestName, len(version2RunIDs))
 	}
 	return result, err
 }
@@ -156,9 +155,6 @@ func (x *Index) loadManifest() error {
 			releaseRuns(runs)
 			return err
 		}
-		if !slices.Contains(loaded.version2RunIDs, header.ID) && bytes.HasPrefix(encoded, []byte(manifestMagic)) {
-			opened.origin = earlierProcess
-		}
 		runs = append(runs, acquireRuns([]*run{opened})...)
 	}
 	x.runs, x.flushed = runs, loaded.checkpoint
@@ -191,9 +187,6 @@ func (x *Index) saveManifest() error {
 	saved := manifest{partitionCount: uint32(len(x.partitions)), checkpoint: x.flushed}
 	for _, listed := range x.runs {
 		saved.runs = append(saved.runs, listed.runHeader)
-		if listed.origin == version2Process {
-			saved.version2RunIDs = append(saved.version2RunIDs, listed.ID)
-		}
 	}
 	filesystem, temporaryPath := x.options.FS, x.getManifestPath()+".tmp"
 	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)

@@ -50,9 +50,7 @@ func (h runHeader) getFileSize() int64 { return int64(h.countPages())*(pageSize+
 type runOrigin uint8
 
 const (
-	// version2Process let blocks leave the trash without a record.
-	version2Process runOrigin = iota
-	earlierProcess
+	earlierProcess runOrigin = iota
 	thisProcess
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
-func TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs(t *testing.T) {
+func TestKeepLogsIsFalseUnlessStated(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, localcluster.Options{}), t.Context()
 	namespace, err := cluster.Admin.GetNamespace(ctx, cluster.CreateNamespace(cluster.Admin, "films"))
 	require.NoError(t, err)
@@ -39,7 +39,8 @@ func TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs(t *testing.T) {
 		return owner.send("POST", "/v1/namespaces/"+namespace.ID.String()+"/commits", body).StatusCode
 	}
 	require.Equal(t, 412, sendCommit(object{}, api.Operation{Path: "db"}), "creation by path")
-	require.Equal(t, 200, sendCommit(object{}, api.Operation{ParentID: api.RootID, Path: "db"}), "creation by version 1")
+	require.Equal(t, 412, sendCommit(object{}, api.Operation{ParentID: api.RootID, Path: "db"}), "creation by parent_id")
+	require.Equal(t, 200, sendCommit(object{"keep_logs": true}, api.Operation{ParentID: api.RootID, Path: "db"}), "creation with keep_logs")
 
 	database, err := cluster.Admin.Stat(ctx, namespace.ID, client.Query{Path: "db"})
 	require.NoError(t, err)
@@ -48,7 +49,8 @@ func TestOnlyCommitsOfTheVersion1SyncClientImplyKeepLogs(t *testing.T) {
 	assert.Equal(t, 412, sendCommit(object{"keep_logs": false}, edit), "keep_logs is false")
 	_, err = cluster.Admin.Commit(ctx, namespace.ID, client.Commit{HistoryID: namespace.HistoryID, Operations: newPut(edit)})
 	assert.Equal(t, api.CodeConflict, api.GetCode(err), "edit through the SDK")
-	assert.Equal(t, 200, sendCommit(object{}, edit), "edit by version 1")
+	assert.Equal(t, 412, sendCommit(object{}, edit), "edit by file_id")
+	assert.Equal(t, 200, sendCommit(object{"keep_logs": true}, edit), "edit with keep_logs")
 	log, err := cluster.Admin.Stat(ctx, namespace.ID, client.Query{Path: "db-journal"})
 	require.NoError(t, err)
 	assert.Equal(t, api.Seq(2), log.Revision, "no commit may change the log")
