@@ -78,7 +78,7 @@ func (f *fixture) requireEqualReplicas() {
 	for _, member := range members {
 		log, err := os.ReadFile(member.LogFile)
 		require.NoError(f.t, err)
-		require.False(f.t, bytes.Contains(log, []byte("state hash check failed")), "log of %s", member.ID)
+		require.False(f.t, bytes.Contains(log, []byte("state hash check failed")), "%s has logged that its state differs from that of the other replicas", member.ID)
 	}
 }
 
