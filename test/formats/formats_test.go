@@ -104,6 +104,8 @@ func verifyFixture(t *testing.T, path string, expectedShapes []string) {
 	verifyAuditOutbox(t, cluster)
 	verifyNodeCredentials(t, cluster)
 	verifySyncedDirectory(t, cluster)
+	runCLI(t, cluster, "cluster", "finalize")
+	replayExchanges(t, cluster, recorded.Revisions)
 	// The collection uses the stored reference counts, and the reads after the restore check what it kept.
 	runCLI(t, cluster, "gc", "run", "--grace-period", "0s")
 	verifyStagedPagesAreGone(t, cluster)

@@ -1544,6 +1544,9 @@ type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the view.
 	State *AppliedState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// Only version 1 set these.
+	Keys   [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values [][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
 	// Length-prefixed keys and values in ascending order, compressed with S2.
 	Pairs []byte `protobuf:"bytes,4,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	// The first key of the next chunk, or empty in the last chunk.
@@ -1587,6 +1590,20 @@ func (*SnapshotChunk) Descriptor() ([]byte, []int) {
 func (x *SnapshotChunk) GetState() *AppliedState {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
 	}
 	return nil
 }
@@ -1846,12 +1863,14 @@ const file_internal_raft_replicapb_replica_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
 	"transferId\x12\x1b\n" +
-	"\tstart_key\x18\x03 \x01(\fR\bstartKey\"\xac\x01\n" +
+	"\tstart_key\x18\x03 \x01(\fR\bstartKey\"\xcc\x01\n" +
 	"\rSnapshotChunk\x125\n" +
-	"\x05state\x18\x01 \x01(\v2\x1f.tessera.multiraft.AppliedStateR\x05state\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\v2\x1f.tessera.multiraft.AppliedStateR\x05state\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06values\x18\x03 \x03(\fR\x06values\x12\x14\n" +
 	"\x05pairs\x18\x04 \x01(\fR\x05pairs\x12\x19\n" +
 	"\bnext_key\x18\x05 \x01(\fR\anextKey\x12'\n" +
-	"\x0festimated_bytes\x18\x06 \x01(\x04R\x0eestimatedBytesJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xb5\x01\n" +
+	"\x0festimated_bytes\x18\x06 \x01(\x04R\x0eestimatedBytes\"\xb5\x01\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
