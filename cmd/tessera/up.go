@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/localcluster"
@@ -70,6 +71,7 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, isDemo b
 	fmt.Printf("Cluster is ready: %d storage nodes, %d metadata nodes, %d simulated failure domains on this machine.\n",
 		len(cluster.ListNodes(node.RoleStorage)), len(cluster.ListNodes(node.RoleMetadata)), cluster.DomainCount)
 	fmt.Printf("Gateways: %s\nCredentials and nodes: %s\n", strings.Join(cluster.Gateways, " "), filepath.Join(cluster.Directory, localcluster.ManifestFileName))
+	printPendingUpgrade(ctx, cluster)
 
 	var monitors sync.WaitGroup
 	defer monitors.Wait()
@@ -86,6 +88,18 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, isDemo b
 	fmt.Println("Press Ctrl-C to stop.")
 	<-ctx.Done()
 	return nil
+}
+
+// printPendingUpgrade prints nothing if the cluster version is the latest or cannot be read.
+func printPendingUpgrade(ctx context.Context, cluster *localcluster.Cluster) {
+	administrator, err := cluster.NewClient(cluster.AdminToken)
+	if err != nil {
+		return
+	}
+	defer administrator.Close()
+	if version, err := administrator.GetClusterVersion(ctx); err == nil && version < api.LatestClusterVersion {
+		fmt.Println("Cluster version:", formatClusterVersion(api.ClusterVersionStatus{Current: version, Target: version, Supported: api.LatestClusterVersion}))
+	}
 }
 
 func reportNodeExit(ctx context.Context, member *localcluster.Node) {

@@ -7,7 +7,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
+	_ "github.com/tessera-drive/tessera/internal/cluster/control/controlpb" // Registers its messages.
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
 
@@ -45,6 +47,22 @@ func TestLaterFieldsAreFoundAndHidden(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, encoded, reencoded, "an earlier release stores unknown fields unchanged")
 	}
+}
+
+// A field that fills a gap between released numbers would pass for a released one.
+func TestNewFieldsHaveHigherNumbersThanReleasedOnes(t *testing.T) {
+	const fieldCountOfVersion3 = 259
+	fieldCount := 0
+	for name, highestNumber := range getReleased()[3] {
+		message, err := protoregistry.GlobalTypes.FindMessageByName(name)
+		require.NoError(t, err)
+		for number := range highestNumber + 1 {
+			if message.Descriptor().Fields().ByNumber(number) != nil {
+				fieldCount++
+			}
+		}
+	}
+	require.Equal(t, fieldCountOfVersion3, fieldCount)
 }
 
 func FuzzFindLaterEncodedField(f *testing.F) {
