@@ -72,7 +72,7 @@ func (f *loginFollower) adoptLogin(ctx context.Context, saved Login, cursors []a
 		return err
 	}
 	if f.fingerprint = saved.Fingerprint; mismatch != "" {
-		f.refusal.Store(new(fmt.Errorf("the new login is not used, because %s; log in as before, or restart sync to use it", mismatch)))
+		f.refusal.Store(new(fmt.Errorf("the new login is not used, because %s", mismatch)))
 		f.logger.Warn("sync is offline", "reason", *f.refusal.Load())
 		return nil
 	}
@@ -95,16 +95,21 @@ func (f *loginFollower) findMismatch(ctx context.Context, config client.Config, 
 	if err != nil {
 		return "", err
 	}
-	if user := f.client.GetKnownUser(); user != "" && identity.User != user {
-		return fmt.Sprintf("it belongs to user %s instead of %s", identity.User, user), nil
-	}
 	for _, cursor := range cursors {
 		namespace, err := candidate.GetNamespace(ctx, cursor.Namespace)
 		if err == nil && namespace.HistoryID == cursor.HistoryID {
-			return "", nil
+			return describeUserChange(f.client.GetKnownUser(), identity.User), nil
 		} else if err != nil && api.GetCode(err) != api.CodeNamespaceNotFound {
 			return "", err
 		}
 	}
-	return "it belongs to another cluster, a restored one, or a user who is not a member", nil
+	return "it belongs to another cluster or to a user who is not a member; log in as before, or restart sync if the cluster was restored from a backup", nil
+}
+
+// describeUserChange returns "" unless previousUser is known and is not user.
+func describeUserChange(previousUser, user string) string {
+	if previousUser == "" || user == previousUser {
+		return ""
+	}
+	return fmt.Sprintf("it belongs to user %s instead of %s; restart sync to continue as that user", user, previousUser)
 }

@@ -73,7 +73,7 @@ async function isEchoMissingOnRoute() {
 /** Returns result, the decoded body of a response, or throws a Problem. Unless a gateway sent it for requestID, the outcome is unknown. */
 async function settleRequest(requestID, status, getHeader, result) {
   const isSuccess = status < 300;
-  const hasShape = isSuccess ? status === 204 || result?.constructor === Object : result?.status === status && result.code;
+  const hasShape = isSuccess ? status === 204 || [Object, Uint8Array].includes(result?.constructor) : result?.status === status && result.code;
   const echoedID = getHeader(REQUEST_ID);
   if (!hasShape || (echoedID ? echoedID !== requestID : getHeader('Age') || !await isEchoMissingOnRoute())) {
     if (status === 413) throw new Problem(status, {detail: 'A proxy in front of the server refuses a request of this size.'});
@@ -84,7 +84,16 @@ async function settleRequest(requestID, status, getHeader, result) {
 }
 
 /** Sends body as JSON and returns the decoded response, or throws a Problem. */
-export function sendRequest(method, url, body, extraHeaders) {
+export const sendRequest = (method, url, body, extraHeaders) => fetchResult(method, url, body, extraHeaders, () => null);
+
+/** Returns the size bytes at url, or throws a Problem. */
+export const readBytes = (url, size) => fetchResult('GET', url, undefined, {}, async (response) => {
+  const bytes = new Uint8Array(await response.arrayBuffer());
+  return bytes.length === size ? bytes : null;
+});
+
+/** decodeOther returns the result in a response that is not JSON, or null. */
+function fetchResult(method, url, body, extraHeaders, decodeOther) {
   return sendWithRetries(async (headers, attempt) => {
     const requestID = crypto.randomUUID();
     let response, result;
@@ -93,7 +102,7 @@ export function sendRequest(method, url, body, extraHeaders) {
         method, headers: {'Content-Type': 'application/json', [REQUEST_ID]: requestID, ...headers, ...extraHeaders}, body: JSON.stringify(body),
         redirect: 'error', signal: AbortSignal.timeout(attempt * TIMEOUT_STEP_MS),
       });
-      result = response.headers.get('Content-Type')?.includes('json') ? await response.json() : null;
+      result = response.headers.get('Content-Type')?.includes('json') ? await response.json() : await decodeOther(response);
     } catch {
       throw new Problem(0);
     }

@@ -1,4 +1,4 @@
-import {Problem, createOperation, formatNamespaceURL, readNamespace} from './api.js';
+import {createOperation, formatNamespaceURL, readBytes, readNamespace} from './api.js';
 import {SQLITE_LOG_MAGIC_NUMBERS} from './upload-groups.js';
 
 const HEADER_SIZE = 16;
@@ -21,11 +21,9 @@ async function findFile(namespace, path, revision) {
 async function readHeader(namespace, file) {
   if (file?.kind !== 'file' || !(file.size >= 4)) return null;
   const {file_id, revision, content_id} = file;
-  const response = await fetch(formatNamespaceURL(namespace, 'range', {file_id, revision, content_id, start: '0', end: Math.min(file.size, HEADER_SIZE)}))
-    .catch(() => Promise.reject(new Problem(0)));
-  if (response.ok) return new Uint8Array(await response.arrayBuffer());
-  const problem = new Problem(response.status, await response.json().catch(() => null));
-  return ['block_lost', 'not_found', 'purged'].includes(problem.code) ? null : Promise.reject(problem);
+  const end = Math.min(file.size, HEADER_SIZE);
+  return readBytes(formatNamespaceURL(namespace, 'range', {file_id, revision, content_id, start: '0', end}), end)
+    .catch((problem) => ['block_lost', 'not_found', 'purged'].includes(problem.code) ? null : Promise.reject(problem));
 }
 
 /** Reports whether the sibling that a rule names belongs to its primary file, like ConfirmCompanion in the Go package. */
