@@ -40,6 +40,8 @@ func newBenchmarkNode(b *testing.B, namespaceCount int) *benchmarkNode {
 	for index := range n.machines {
 		n.machines[index], err = journal.NewMachine(kv.NewMemory())
 		require.NoError(b, err)
+		// The machines share one keyspace, so each must finish its migration on an empty state.
+		n.machines[index].Apply(kv.NewMemory(), journal.EncodeBatch(journal.FormatVersion, 0, 0, nil))
 	}
 	for namespace := range uint64(namespaceCount) {
 		action := &journalpb.Command_CreateNamespace{CreateNamespace: &journalpb.CreateNamespace{Name: "project"}}
