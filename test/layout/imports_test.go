@@ -95,7 +95,7 @@ func TestProductContainsNoTestCode(t *testing.T) {
 }
 
 func TestDeterministicPackagesImportNoIO(t *testing.T) {
-	for _, name := range []string{"internal/metadata/journal", "internal/cluster/placement", "internal/raft/core", "internal/device/syncer/planner", "internal/device/syncer/fork", "internal/device/readbase", "internal/device/conflict", "internal/device/saves", "internal/device/names"} {
+	for _, name := range []string{"internal/metadata/journal", "internal/cluster/placement", "internal/raft/core", "internal/device/syncer/planner", "internal/device/syncer/fork", "internal/device/readbase", "internal/device/descent", "internal/device/conflict", "internal/device/saves", "internal/device/names"} {
 		for _, imported := range listPackages(t, name, "Imports") {
 			assert.NotRegexp(t, `^(os|net|syscall|crypto/rand)(/|$)`, imported, "import of %s", name)
 		}
