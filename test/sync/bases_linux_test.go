@@ -9,8 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/status"
-	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -52,6 +53,22 @@ func requireVersions(ana, ben *device, expectedOriginal string, expectedCopies .
 	slices.Sort(copies)
 	require.Equal(ana.t, expectedOriginal+"\n", ana.runShell("cat poster.psd"))
 	require.Equal(ana.t, expectedCopies, copies)
+}
+
+// requireAnnouncedSave checks that ben's save over ana's poster.psd is a conflict on both devices: a copy, or a mark of her revision.
+func requireAnnouncedSave(ana, ben *device) {
+	ana.t.Helper()
+	if requireConvergence(ana, ben); len(ana.listMatches("poster (conflict *")) > 0 {
+		requireVersions(ana, ben, "ana", "ben")
+	} else {
+		requireVersions(ana, ben, "ben")
+		marks, err := ana.ListConflictsAndMarks(ana.t.Context(), ana.namespace)
+		require.NoError(ana.t, err)
+		require.True(ana.t, slices.ContainsFunc(marks, func(mark api.Conflict) bool {
+			return mark.Original.ContentID == block.List{block.New([]byte("ana\n")).Ref}.ContentID()
+		}), "marks are %v", marks)
+	}
+	require.Positive(ana.t, ben.getStatus().ConflictCount)
 }
 
 func startWithPoster(ana, ben *device) {
@@ -99,13 +116,30 @@ var baseScenarios = map[string]scenario{
 	"stale save in place is a conflict":             newStaleSaveScenario("echo ben > poster.psd"),
 	"stale save by rename is a conflict":            newStaleSaveScenario("echo ben > t; mv t poster.psd"),
 	"stale save by unlink and create is a conflict": newStaleSaveScenario("rm poster.psd; echo ben > poster.psd"),
-	"stale save that is read back is a conflict":    newStaleSaveScenario("chmod +x poster.psd; echo ben > poster.psd; cat poster.psd"),
+	"stale save that is read back is announced": func(_ *testing.T, ana, ben *device) {
+		startWithPoster(ana, ben)
+		runInTurn(ana, ben, "ben: cat poster.psd", "ana: echo ana > poster.psd", "ben: chmod +x poster.psd; echo ben > poster.psd; cat poster.psd")
+		requireAnnouncedSave(ana, ben)
+	},
+	"stale save with polling is a conflict copy, and a turn is clean": func(t *testing.T, ana, ben *device) {
+		ana.runShell("seq 1000 > poster.psd")
+		ana.startSync()
+		ben.startSync("--poll")
+		waitForSync(ana, ben)
+		runInTurn(ana, ben, "ana: sed -i s/^100$/ana/ poster.psd", "ben: sed -i s/^200$/ben/ poster.psd")
+		requireConvergence(ana, ben)
+		require.Zero(t, ben.getStatus().ConflictCount)
+		buffer := filepath.Join(t.TempDir(), "buffer")
+		runInTurn(ana, ben, "ben: cp poster.psd "+buffer, "ana: sed -i s/^300$/ana/ poster.psd", "ben: sed s/^400$/ben/ "+buffer+" > poster.psd")
+		requireConvergence(ana, ben)
+		require.Len(t, ana.listMatches("poster (conflict ben *).psd"), 1)
+	},
 	"stale save over a substituted file is a conflict": func(_ *testing.T, ana, ben *device) {
 		startWithPoster(ana, ben)
 		runInTurn(ana, ben, "ben: cat poster.psd", "ana: mv poster.psd old.psd", "ana: echo ana > poster.psd", "ben: echo ben > poster.psd")
 		requireVersions(ana, ben, "ana", "ben")
 	},
-	"base survives restarts": func(_ *testing.T, ana, ben *device) {
+	"stale save after restarts is announced": func(_ *testing.T, ana, ben *device) {
 		startWithPoster(ana, ben)
 		for _, script := range []string{"ben: cat poster.psd", "ana: echo ana > poster.psd"} {
 			runInTurn(ana, ben, script)
@@ -114,7 +148,7 @@ var baseScenarios = map[string]scenario{
 			waitForSync(ana, ben)
 		}
 		runInTurn(ana, ben, "ben: echo ben > poster.psd")
-		requireVersions(ana, ben, "ana", "ben")
+		requireAnnouncedSave(ana, ben)
 	},
 	"read while the client is stopped causes no conflict": func(_ *testing.T, ana, ben *device) {
 		startWithPoster(ana, ben)
@@ -126,18 +160,15 @@ var baseScenarios = map[string]scenario{
 		runInTurn(ana, ben, "ben: echo ben > poster.psd")
 		requireVersions(ana, ben, "ben")
 	},
-	"first read while the client is stopped is the base": func(_ *testing.T, ana, ben *device) {
+	"save of what was read while the client was stopped is announced": func(_ *testing.T, ana, ben *device) {
 		startWithPoster(ana, ben)
 		ben.stopSync()
-		ben.runShell("sleep 0.1; cat poster.psd") // The atime has a resolution of one clock tick.
-		if ben.runShell(`find poster.psd -newerac poster.psd`) == "" {
-			prerequisite.ReportMissing(ana.t, "the volume does not record the atime")
-		}
+		ben.runShell("cat poster.psd")
 		ana.runShell("echo ana > poster.psd")
 		ben.startSync()
 		waitForSync(ana, ben)
 		runInTurn(ana, ben, "ben: echo ben > poster.psd")
-		requireVersions(ana, ben, "ana", "ben")
+		requireAnnouncedSave(ana, ben)
 	},
 	"file that was never read has no base after a restart": func(_ *testing.T, ana, ben *device) {
 		startWithPoster(ana, ben)
@@ -155,13 +186,15 @@ var baseScenarios = map[string]scenario{
 			"ana: sed -i s/5/6/ moved.psd", "ana: mv moved.psd poster.psd", "ben: sed -i s/6/7/ poster.psd")
 		requireVersions(ana, ben, "r7\nana\nben")
 	},
-	"git checkout and rsync over a colleague's changes cause no conflict": func(t *testing.T, ana, ben *device) {
+	"git checkout and rsync over a colleague's changes cause no conflict copy": func(t *testing.T, ana, ben *device) {
 		skipWithoutProgram(t, "rsync")
 		startWithRepository(t, ana, ben)
 		source := t.TempDir()
 		runInTurn(ana, ben, "ben: cat a b; git checkout -qb second; echo second > a; git commit -qam second", "ana: git checkout -q main; echo r1 > c",
 			"ben: git checkout -q second; echo ben > "+source+"/c; rsync -rI "+source+"/ .")
-		require.Zero(t, ana.getStatus().ConflictCount)
+		for _, item := range ana.getStatus().Conflicts {
+			require.Equal(t, "a", item.Path, "only the file that each checkout rewrites may have a mark")
+		}
 		require.Equal(t, "second\nben\n", ana.runShell("cat a c"))
 	},
 	"losing save keeps its base until the conflict is resolved": func(_ *testing.T, ana, ben *device) {

@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/localcluster"
-	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -26,13 +24,10 @@ func accessMapping(t *testing.T, filePath string, access func(data []byte)) {
 	require.NoError(t, errors.Join(unix.Munmap(data), file.Close()))
 }
 
-func TestOpenWithoutAReadOrMappingLeavesTheBase(t *testing.T) {
+func TestMappedEditsMakeNoCopyAndAStaleSaveAfterAnOpenIsAnnounced(t *testing.T) {
 	ana, ben := createDevices(t, testcluster.Start(t, localcluster.Options{}))
 	posterPath := filepath.Join(ben.root, "poster.psd")
 	startWithPoster(ana, ben)
-	if localfs.FindUnreadIdentity(posterPath) == 0 {
-		prerequisite.ReportMissing(t, "the volume does not record the atime and the birth time")
-	}
 	runInTurn(ana, ben, "ben: cat poster.psd", "ana: echo one > poster.psd")
 	accessMapping(t, posterPath, func(data []byte) { require.Equal(t, "one", string(data)) })
 	runInTurn(ana, ben, "ben: true", "ben: echo two > poster.psd", "ana: grep two poster.psd; echo six > poster.psd")
@@ -40,7 +35,9 @@ func TestOpenWithoutAReadOrMappingLeavesTheBase(t *testing.T) {
 		copy(data, "ten")
 		require.NoError(t, os.Chtimes(posterPath, time.Now(), time.Now()))
 	})
-	runInTurn(ana, ben, "ben: true", "ana: grep ten poster.psd; echo ana > poster.psd",
+	runInTurn(ana, ben, "ben: true", "ana: grep ten poster.psd; echo ana > poster.psd")
+	require.Empty(t, ana.listMatches("poster (conflict *"))
+	runInTurn(ana, ben,
 		"ben: : < poster.psd", "ben: : <> poster.psd", "ben: touch poster.psd", "ben: echo ben > poster.psd")
-	requireVersions(ana, ben, "ana", "ben")
+	requireAnnouncedSave(ana, ben)
 }

@@ -13,10 +13,6 @@ import (
 type accessSource struct {
 	disk              memfs.FS
 	watchedIdentities sync.Map
-	unreadPath        string
-	editedPath        string
-	// readPath is a file whose atime shows a read.
-	readPath string
 
 	mutex  sync.Mutex
 	events []readbase.Event
@@ -26,14 +22,8 @@ func (s *accessSource) WatchDirectory(_ string, identity uint64) {
 	s.watchedIdentities.Store(identity, true)
 }
 
-func (*accessSource) IsComplete() bool                { return true }
-func (s *accessSource) WasRead(filePath string) bool  { return filePath == s.readPath }
-func (s *accessSource) IsUnread(filePath string) bool { return filePath == s.unreadPath }
-func (*accessSource) Close()                          {}
-
-func (s *accessSource) WasNeverRead(filePath string) bool { return s.IsUnread(filePath) }
-
-func (s *accessSource) WasReadBeforeWrite(filePath string) bool { return filePath == s.editedPath }
+func (*accessSource) IsComplete() bool { return true }
+func (*accessSource) Close()           {}
 
 func (*accessSource) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
 	return filesystem
@@ -52,17 +42,10 @@ func (s *accessSource) recordEvent(kind readbase.EventKind, directoryIdentity ui
 	s.events = append(s.events, readbase.Event{Kind: kind, DirectoryIdentity: directoryIdentity, Name: path.Base(filePath)})
 }
 
-// recordChange runs under the lock of the volume. Removals are reported by recordRemoval.
+// recordChange runs under the lock of the volume.
 func (s *accessSource) recordChange(entryPath string) {
 	if identity := s.disk.GetParentIdentity(entryPath); identity != 0 {
 		s.recordEvent(readbase.Written, identity, entryPath)
-	}
-}
-
-// recordRemoval follows an application's deletion of the file at filePath.
-func (d *device) recordRemoval(filePath string) {
-	if directory, err := d.disk.Stat(path.Dir(filePath)); err == nil && d.accesses != nil {
-		d.accesses.recordEvent(readbase.Removed, directory.Identity, filePath)
 	}
 }
 

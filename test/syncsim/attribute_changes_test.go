@@ -58,20 +58,12 @@ func TestWriteBesideAChangeOfAttributesIsAnEdit(t *testing.T) {
 }
 
 func TestOnlyAReadMakesARevisionTheBase(t *testing.T) {
-	openFile := func(ben *device, unreadIdentityOffset uint64) {
-		root, _ := ben.disk.Stat(".")
-		file, _ := ben.disk.Stat("poster")
-		event := readbase.Event{Kind: readbase.Read, DirectoryIdentity: root.Identity, Name: "poster", UnreadIdentity: file.Identity + unreadIdentityOffset}
-		ben.accesses.events = append(ben.accesses.events, event)
-	}
 	setModifiedTime := func(ben *device) { require.NoError(t, ben.disk.SetModifiedTime("poster", 1)) } // Its event is that of a write.
 	type variant struct {
 		access   func(ben *device)
 		expected string
 	}
 	runVariants(t, snapshot{"poster": "r1"}, map[string]variant{
-		"open":                  {func(ben *device) { openFile(ben, 0) }, "ana"},
-		"open of another inode": {func(ben *device) { openFile(ben, 1) }, "ben"},
 		"touch":                 {func(ben *device) { ben.touchFile("poster") }, "ana"},
 		"touch and read":        {func(ben *device) { ben.touchFile("poster"); ben.runStep(); ben.editFile("poster", "draft") }, "ben"},
 		"new mtime":             {setModifiedTime, "ana"},

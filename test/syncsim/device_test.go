@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/device/syncer/memfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
@@ -45,10 +46,8 @@ type device struct {
 	maxPackageOperationCount int
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
-	// unreadPath is a file whose atime shows the next client that nothing has read it.
-	unreadPath string
-	// editedPath is a file whose atime shows the next client a read before its last write.
-	editedPath string
+	// isPolling leaves the client without access events, as on macOS and Windows.
+	isPolling bool
 	// lastCommit is the latest commit request, whether or not it reached the server.
 	lastCommit client.Commit
 
@@ -88,7 +87,11 @@ func (d *device) startClient() {
 	d.database, err = statedb.Open(d.stateFS, "", logger)
 	require.NoError(d.world.t, err)
 	inbox := engine.NewInbox()
-	d.accesses = &accessSource{disk: d.disk, unreadPath: d.unreadPath, editedPath: d.editedPath}
+	d.accesses = &accessSource{disk: d.disk}
+	var accesses accesswatch.Tracker
+	if !d.isPolling {
+		accesses = d.accesses
+	}
 	d.disk.OnChange = func(entryPath string, isRecursive bool) {
 		if !strings.HasPrefix(entryPath, names.StateDirectory) {
 			inbox.RequestScan(entryPath, isRecursive)
@@ -98,7 +101,7 @@ func (d *device) startClient() {
 	d.engine, err = engine.New(engine.Config{
 		Options: d.options, Namespace: d.world.namespace, RootID: d.rootID, Database: d.database, Logger: logger, Now: d.world.getTime,
 		Server:                   interceptedServer{d.server, d},
-		Accesses:                 d.accesses,
+		Accesses:                 accesses,
 		Siblings:                 d.siblings,
 		Filesystem:               memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
 		MaxPackageOperationCount: d.maxPackageOperationCount,
@@ -109,9 +112,8 @@ func (d *device) startClient() {
 			}
 			return err
 		},
-		FindRelativePath: func(target string) (string, bool) { return strings.CutPrefix(target, "/synced/") },
-		StoreOnlyPaths:   func(onlyPaths []string) error { d.options.OnlyPaths = onlyPaths; return nil },
-		StartJob:         func(job func()) { d.jobs = append(d.jobs, job) },
+		StoreOnlyPaths: func(onlyPaths []string) error { d.options.OnlyPaths = onlyPaths; return nil },
+		StartJob:       func(job func()) { d.jobs = append(d.jobs, job) },
 	}, inbox)
 	require.NoError(d.world.t, err)
 }
@@ -208,9 +210,7 @@ func (d *device) removeEntry(entryPath string) {
 	if entryPath == "." {
 		return
 	}
-	if d.disk.RemoveFile(entryPath) == nil {
-		d.recordRemoval(entryPath)
-	}
+	_ = d.disk.RemoveFile(entryPath)
 	_ = d.disk.RemoveDirectory(entryPath)
 }
 

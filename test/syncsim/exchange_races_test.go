@@ -1,7 +1,11 @@
 package syncsim
 
 import (
+	"maps"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestSavesAroundTheExchangeOfAConflictReplaceNoRevision(t *testing.T) {
@@ -25,7 +29,7 @@ func TestSavesAroundTheExchangeOfAConflictReplaceNoRevision(t *testing.T) {
 			}
 		})
 		files := w.requireConvergence()
-		requireContent(t, files, "ana")
+		require.Contains(t, slices.AppendSeq(w.readSupersededData(), maps.Values(files)), "ana")
 		requireContent(t, files, "third")
 	}
 }

@@ -15,7 +15,7 @@ func TestSaveThatExtendsAnUnreadTruncationConflicts(t *testing.T) {
 		"truncated":         {"1\n", 1},
 		"shorter and other": {"3\n", 0},
 		"longer":            {"1\n2\n3\n4\n", 0},
-		"emptied":           {"", 0},
+		"emptied":           {"", 1},
 	}, func(t *testing.T, w *world, ana, ben *device, current variant) {
 		ben.loadFile("cut.edl")
 		ana.editFile("cut.edl", current.remoteData)
@@ -23,7 +23,8 @@ func TestSaveThatExtendsAnUnreadTruncationConflicts(t *testing.T) {
 		ben.writeFile("cut.new", current.remoteData+"ben\n")
 		ben.moveEntry("cut.new", "cut.edl")
 		w.requireConvergence()
-		require.Len(t, w.listConflicts(), current.conflictCount)
+		require.Len(t, w.listMarks(), current.conflictCount)
+		require.Empty(t, w.listConflicts())
 	})
 }
 
@@ -66,8 +67,8 @@ func TestBaseFollowsARetargetedSymlink(t *testing.T) {
 			ben.loadFile("v2/comp")
 		}
 		ben.writeFile("v2/comp", "ben")
-		w.requireConvergence()
-		require.Len(t, w.listConflicts(), current.conflictCount)
+		w.requireAnnouncedSave("ana", "ben")
+		require.LessOrEqual(t, len(w.listConflicts()), current.conflictCount)
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadingBackAPackageSaveIsNoReadOfTheRevision(t *testing.T) {
+func TestPackageSaveThatIsReadBackIsAnnounced(t *testing.T) {
 	const memberPath, temporaryPath = "song.band/data", "song.band/data.tmp"
 	variants := map[string]func(w *world, ben *device){
 		"temporary member": func(w *world, ben *device) {
@@ -32,8 +32,8 @@ func TestReadingBackAPackageSaveIsNoReadOfTheRevision(t *testing.T) {
 					ben.loadFile(memberPath)
 				}
 				savePackage(w, ben)
-				requireContent(t, w.requireConvergence(), "ben")
-				require.Len(t, w.listConflicts(), expectedCount)
+				w.requireAnnouncedSave("ana", "ben")
+				require.LessOrEqual(t, len(w.listConflicts()), expectedCount)
 			})
 		})
 	}

@@ -122,15 +122,13 @@ func TestRotationOfOwnFilesInAnUnreadPackageIsNoConflict(t *testing.T) {
 	require.Equal(t, snapshot{"song.band/project": "ana", "song.band/autosave 2": "2"}, w.requireConvergence())
 }
 
-func TestReadBeforeTheFirstSyncIsTheBase(t *testing.T) {
-	runVariants(t, snapshot{"poster": "r1"}, map[string]string{"read": "poster", "unread": ""}, func(t *testing.T, w *world, ana, ben *device, readPath string) {
-		ben.editWhileStopped(func() { ben.stateFS = vfs.NewCrashableMem() })
-		ben.accesses.readPath = readPath
-		w.requireConvergence()
-		ben.accesses.readPath = ""
-		ana.editFile("poster", "ana")
-		w.requireConvergence()
-		ben.writeFile("poster", "ben")
-		require.Equal(t, readPath != "", w.requireConvergence()["poster"] == "ana")
-	})
+func TestSaveOfAVersionFromBeforeTheFirstSyncIsAnnounced(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"poster": "r1"})
+	ben.editWhileStopped(func() { ben.stateFS = vfs.NewCrashableMem() })
+	w.requireConvergence()
+	ana.editFile("poster", "ana")
+	w.requireConvergence()
+	ben.writeFile("poster", "ben")
+	w.requireAnnouncedSave("ana", "ben")
 }

@@ -20,7 +20,7 @@ func TestRecreatedOwnDirectoryOfAnUnreadPackageIsNoConflict(t *testing.T) {
 	require.Empty(t, w.listConflicts())
 }
 
-func TestSymlinkThatArrivesWithItsTargetPassesOnlyAStaleBase(t *testing.T) {
+func TestSymlinkThatArrivesWithItsTargetMakesASaveAnnounced(t *testing.T) {
 	type variant struct {
 		edit          func(ana *device)
 		savedPath     string
@@ -47,6 +47,7 @@ func TestSymlinkThatArrivesWithItsTargetPassesOnlyAStaleBase(t *testing.T) {
 		w.requireConvergence()
 		ben.writeFile(current.savedPath, "ben")
 		w.requireConvergence()
-		require.Len(t, w.listConflicts(), current.conflictCount)
+		require.LessOrEqual(t, len(w.listConflicts()), current.conflictCount)
+		require.Len(t, w.listConflictsAndMarks(), 1)
 	})
 }

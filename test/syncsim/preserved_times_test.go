@@ -18,6 +18,6 @@ func TestStaleSaveThatKeepsItsMetadataAndIsReadBackIsAConflict(t *testing.T) {
 	ben.accesses.events[0].IsInPlace = true
 	ben.changeAttributes(func() error { return ben.disk.SetModifiedTime("theme", installed.ModifiedTime) })
 	ben.loadFile("theme")
-	require.Equal(t, "ana", w.requireConvergence()["theme"])
+	w.requireAnnouncedSave("ana", "ben")
 	w.requireTurnsWithoutConflict("theme")
 }

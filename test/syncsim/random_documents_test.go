@@ -53,8 +53,9 @@ func (r *documentRun) addToken(data string) string {
 	return r.tokens[len(r.tokens)-1] + data
 }
 
+// requireAllTokens accepts a token that only a superseded revision has, while a mark offers that revision.
 func (r *documentRun) requireAllTokens(files snapshot) {
-	contents := strings.Join(slices.Collect(maps.Values(files)), "")
+	contents := strings.Join(slices.AppendSeq(r.readSupersededData(), maps.Values(files)), "")
 	for _, token := range r.tokens {
 		require.Contains(r.t, contents, token, "a save was replaced without a conflict")
 	}
@@ -78,17 +79,21 @@ func (r *documentRun) runEditorOperation(current *device) {
 
 func (r *documentRun) saveBuffer(current *device, key bufferKey) {
 	r.buffers[key] = r.addToken(r.buffers[key])
+	r.saveData(current, key.path, r.buffers[key])
+}
+
+func (r *documentRun) saveData(current *device, filePath, data string) {
 	method := pickElement(r.randomRun, []string{"in place", "by rename", "by unlink"})
-	current.traceEvent("USER save %s %s %s", key.path, method, r.buffers[key])
+	current.traceEvent("USER save %s %s %s", filePath, method, strings.Join(tokenPattern.FindAllString(data, -1), ""))
 	switch method {
 	case "by rename":
-		current.writeFile(key.path+".tmp", r.buffers[key])
-		current.moveEntry(key.path+".tmp", key.path)
+		current.writeFile(filePath+".tmp", data)
+		current.moveEntry(filePath+".tmp", filePath)
 	case "by unlink":
-		current.removeEntry(key.path)
+		current.removeEntry(filePath)
 		fallthrough
 	default:
-		current.writeFile(key.path, r.buffers[key])
+		current.writeFile(filePath, data)
 	}
 	require.NoError(r.t, current.disk.SyncDirectory("."))
 }

@@ -32,7 +32,7 @@ func TestReadOfARenamedDocumentFreesItsFormerPath(t *testing.T) {
 	}
 }
 
-func TestDeletionInAPackageIsStaleOnlyBeforeTheRead(t *testing.T) {
+func TestDeletionInAPackageIsAnnouncedAndNoCopyAfterARead(t *testing.T) {
 	files := snapshot{"book.scriv/text": "r1", "book.scriv/log": "log", "book.scriv/media": "media"}
 	type variant struct {
 		writtenPath string
@@ -58,7 +58,9 @@ func TestDeletionInAPackageIsStaleOnlyBeforeTheRead(t *testing.T) {
 				ben.removeEntry("book.scriv/index-ana")
 				ben.writeFile("book.scriv/index-ben", "ben")
 				requireContent(t, w.requireConvergence(), "ben")
-				require.Len(t, w.listConflicts(), expectedCount)
+				require.LessOrEqual(t, len(w.listConflicts()), expectedCount)
+				require.Len(t, w.listConflictsAndMarks(), 1)
+				require.Equal(t, "ana", append(w.readSupersededData(), w.readServer()["book.scriv/index-ana"])[0])
 			})
 		})
 	}

@@ -37,13 +37,12 @@ func TestBackupRenameIsRememberedAcrossARestart(t *testing.T) {
 		w.requireConvergence()
 		ana.editFile("backup.bak", "ana")
 		w.requireConvergence()
-		ben.unreadPath = "backup.bak"
 		interruptSave(ben, func() {
 			ben.writeFile("poster", "ben")
 			ben.removeEntry("backup.bak")
 		})
-		require.Equal(t, snapshot{"poster": "ben", "backup.bak": "ana", "other": "r1"}, w.requireConvergence())
-		require.Len(t, w.listConflicts(), 1)
+		w.requireAnnouncedSave("ana", "ben")
+		require.Equal(t, "ben", w.readServer()["poster"])
 	})
 }
 
@@ -65,7 +64,7 @@ func TestDeletionOfAnUnreadRevisionIsRememberedAcrossARestart(t *testing.T) {
 	}
 }
 
-func TestReadOfACreatedMemberNeverCountsForThePackage(t *testing.T) {
+func TestStaleSaveAfterAReadOfACreatedMemberIsAnnounced(t *testing.T) {
 	const dataPath, temporaryPath = "song.logicx/data", "song.logicx/data.new"
 	runVariants(t, snapshot{dataPath: "r1"}, map[string]func(ana, ben *device){
 		"restart":          func(_, ben *device) { ben.restartClient() },
@@ -77,14 +76,12 @@ func TestReadOfACreatedMemberNeverCountsForThePackage(t *testing.T) {
 		w.requireConvergence()
 		ben.writeFile(temporaryPath, "ben")
 		w.requireConvergence()
-		ben.unreadPath = dataPath
 		interruptSave(ana, ben)
 		w.requireConvergence()
 		ben.loadFile(temporaryPath)
 		w.requireConvergence()
 		ben.writeFile(dataPath, "ben")
-		require.Equal(t, "ana", w.requireConvergence()[dataPath])
-		require.Len(t, w.listConflicts(), 1)
+		w.requireAnnouncedSave("ana", "ben")
 	})
 }
 
@@ -99,24 +96,24 @@ func TestCreatedMemberConflictsOnlyWithARevisionOfItself(t *testing.T) {
 		ben.loadFile(notesPath)
 		ana.editFile(revisedPath, "ana")
 		w.requireConvergence()
+		if revisedPath != notesPath {
+			ben.loadFile(notesPath)
+		}
 		ben.writeFile(notesPath, "ben")
 		require.Equal(t, "ana", w.requireConvergence()[revisedPath])
 		require.Equal(t, revisedPath == notesPath, len(w.listConflicts()) > 0)
 	})
 }
 
-func TestSaveWhileStoppedConflictsIfItsBackupWasNeverRead(t *testing.T) {
-	runVariants(t, snapshot{"poster": "r1", "other": "r1"}, map[string]int{"unread": 1, "read": 0}, func(t *testing.T, w *world, ana, ben *device, expectedCount int) {
-		ben.loadFile("poster")
-		ana.editFile("poster", "ana")
-		w.requireConvergence()
-		ben.stopClient()
+func TestSaveThroughABackupWhileStoppedIsAnnounced(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"poster": "r1", "other": "r1"})
+	ben.loadFile("poster")
+	ana.editFile("poster", "ana")
+	w.requireConvergence()
+	ben.editWhileStopped(func() {
 		ben.moveEntry("poster", "poster.bak")
-		if ben.writeFile("poster", "ben"); expectedCount > 0 {
-			ben.unreadPath = "poster.bak"
-		}
-		ben.startClient()
-		requireContent(t, w.requireConvergence(), "ben")
-		require.Len(t, w.listConflicts(), expectedCount)
+		ben.writeFile("poster", "ben")
 	})
+	w.requireAnnouncedSave("ana", "ben")
 }

@@ -39,19 +39,19 @@ func TestBaseFollowsAbsoluteAndChainedSymlinks(t *testing.T) {
 		w.requireConvergence()
 		ben.writeFiles(snapshot{"v1/comp": "ben", "v2/comp": "ben"})
 		require.Equal(t, "ben", w.requireConvergence()["v1/comp"])
-		require.Len(t, w.listConflicts(), current.conflictCount)
+		require.Empty(t, w.listConflicts())
+		if current.conflictCount > 0 {
+			require.Contains(t, w.readSupersededData(), "ana")
+		}
 	})
 }
 
-func TestCopiedPackageBehindASymlinkConflictsOnlyIfItDiffersFromWhatWasRead(t *testing.T) {
+func TestSaveOfACopiedPackageBehindASymlinkIsAnnounced(t *testing.T) {
 	const oldPath, newPath = "v1/song.logicx/data", "v2/song.logicx/data"
-	type variant struct {
-		// steps has c for the copy, s for the symlink, o for an edit of oldPath, and n for one of newPath.
-		steps         string
-		conflictCount int
-	}
+	// steps has c for the copy, s for the symlink, o for an edit of oldPath, and n for one of newPath.
+	type variant struct{ steps, replacedData string }
 	runVariants(t, snapshot{oldPath: "r1"}, map[string]variant{
-		"copy first": {"cs", 0}, "symlink first": {"sc", 0}, "copy first, edited": {"csn", 1}, "symlink first, edited": {"scn", 1}, "unread source": {"ocs", 1},
+		"copy first": {"cs", "r1"}, "symlink first": {"sc", "r1"}, "copy first, edited": {"csn", "ana"}, "symlink first, edited": {"scn", "ana"}, "unread source": {"ocs", "ana"},
 	}, func(t *testing.T, w *world, ana, ben *device, current variant) {
 		ana.replaceSymlinks(snapshot{"current": "v1"})
 		w.requireConvergence()
@@ -66,7 +66,6 @@ func TestCopiedPackageBehindASymlinkConflictsOnlyIfItDiffersFromWhatWasRead(t *t
 			w.requireConvergence()
 		}
 		ben.writeFile(newPath, "ben")
-		w.requireConvergence()
-		require.Len(t, w.listConflicts(), current.conflictCount)
+		w.requireAnnouncedSave(current.replacedData, "ben")
 	})
 }

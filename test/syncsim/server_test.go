@@ -40,6 +40,8 @@ type server struct {
 	getTime func() time.Time
 	// hasNoForkRecords stands for a cluster that is not finalized.
 	hasNoForkRecords bool
+	// clusterVersion, if not 0, is what devices are told.
+	clusterVersion uint32
 }
 
 type recordedCommit struct {
@@ -91,7 +93,7 @@ type connection struct {
 }
 
 func (c connection) GetIdentity(context.Context) (api.Identity, error) {
-	return api.Identity{User: c.scope.User, Device: c.scope.Device, DeviceName: "laptop", Chunking: chunking}, nil
+	return api.Identity{User: c.scope.User, Device: c.scope.Device, DeviceName: "laptop", Chunking: chunking, ClusterVersion: cmp.Or(c.clusterVersion, api.LatestClusterVersion)}, nil
 }
 
 func (c connection) checkHistory(historyID string) error {
@@ -218,5 +220,10 @@ func (c connection) GetNamespace(ctx context.Context, _ api.NamespaceID) (api.Na
 
 func (c connection) ListConflicts(ctx context.Context, _ api.NamespaceID) ([]api.Conflict, error) {
 	page, err := c.shards.ListConflicts(ctx, c.scope, shard.Pagination{Limit: api.MaxListLimit})
+	return page.Conflicts, err
+}
+
+func (c connection) ListConflictsAndMarks(ctx context.Context, _ api.NamespaceID) ([]api.Conflict, error) {
+	page, err := c.shards.ListConflictsAndMarks(ctx, c.scope, shard.Pagination{Limit: api.MaxListLimit})
 	return page.Conflicts, err
 }

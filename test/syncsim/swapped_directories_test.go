@@ -57,7 +57,7 @@ func TestDeletionOfAnUnreadRevisionIsCommitted(t *testing.T) {
 	require.Empty(t, w.listConflicts())
 }
 
-func TestRevisionStaysUnreadAfterAChangeOfMetadataWhileStopped(t *testing.T) {
+func TestStaleSaveIsAnnouncedAfterAChangeOfMetadataWhileStopped(t *testing.T) {
 	runVariants(t, snapshot{"job/poster": "r1"}, map[string]func(ben *device) string{
 		"rename": func(ben *device) string { ben.moveEntry("job", "final"); return "final/poster" },
 		"chmod": func(ben *device) string {
@@ -68,10 +68,11 @@ func TestRevisionStaysUnreadAfterAChangeOfMetadataWhileStopped(t *testing.T) {
 		ben.loadFile("job/poster")
 		ana.editFile("job/poster", "ana")
 		w.requireConvergence()
-		ben.editWhileStopped(func() { ben.unreadPath = change(ben) })
+		var savedPath string
+		ben.editWhileStopped(func() { savedPath = change(ben) })
 		w.requireConvergence()
-		ben.writeFile(ben.unreadPath, "ben")
-		require.Equal(t, "ana", w.requireConvergence()[ben.unreadPath])
+		ben.writeFile(savedPath, "ben")
+		w.requireAnnouncedSave("ana", "ben")
 	})
 }
 

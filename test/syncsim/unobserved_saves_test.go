@@ -15,8 +15,9 @@ func saveThroughTemporaryFile(current *device, filePath, data string) {
 
 var saveMethods = map[string]saveMethod{"in place": (*device).writeFile, "by rename": saveThroughTemporaryFile}
 
-// requireConflictCountAfterRestart installs an unread revision on ben's disk. saveAndStop writes "ben" and ends his client.
-func requireConflictCountAfterRestart(t *testing.T, expectedCount int, saveAndStop func(ben *device, filePath string)) {
+// runWithRestart installs an unread revision on ben's disk. saveAndStop writes "ben" and ends his client.
+// The save must be announced, and unless mayBeCopy it must take the path.
+func runWithRestart(t *testing.T, mayBeCopy bool, saveAndStop func(ben *device, filePath string)) {
 	variants := map[string]string{"file": "poster", "package": "deck.key/index"}
 	runVariants(t, snapshot{"poster": "r1", "deck.key/index": "r1"}, variants, func(t *testing.T, w *world, ana, ben *device, filePath string) {
 		ben.loadFile(filePath)
@@ -24,10 +25,8 @@ func requireConflictCountAfterRestart(t *testing.T, expectedCount int, saveAndSt
 		w.requireConvergence()
 		saveAndStop(ben, filePath)
 		ben.restartClient()
-		files := w.requireConvergence()
-		requireContent(t, files, "ben")
-		require.Len(t, w.listConflicts(), expectedCount)
-		require.Equal(t, expectedCount > 0, files[filePath] == "ana")
+		w.requireAnnouncedSave("ana", "ben")
+		require.True(t, mayBeCopy || w.readServer()[filePath] == "ben")
 	})
 }
 
@@ -35,7 +34,7 @@ func TestStaleSaveJustBeforeTheClientEndsIsAConflict(t *testing.T) {
 	for endName, endClient := range map[string]func(*device){"crash": (*device).crashClient, "stop": (*device).stopClient} {
 		for methodName, saveFile := range saveMethods {
 			t.Run(endName+" after a save "+methodName, func(t *testing.T) {
-				requireConflictCountAfterRestart(t, 1, func(ben *device, filePath string) {
+				runWithRestart(t, true, func(ben *device, filePath string) {
 					saveFile(ben, filePath, "ben")
 					endClient(ben)
 				})
@@ -45,18 +44,17 @@ func TestStaleSaveJustBeforeTheClientEndsIsAConflict(t *testing.T) {
 }
 
 func TestSaveIntoAnUnreadInodeWhileStoppedIsAConflict(t *testing.T) {
-	requireConflictCountAfterRestart(t, 1, func(ben *device, filePath string) {
+	runWithRestart(t, true, func(ben *device, filePath string) {
 		ben.stopClient()
 		ben.writeFile(filePath, "ben")
-		ben.unreadPath = filePath
 	})
 }
 
-func TestEditAroundACleanStopIsNoConflict(t *testing.T) {
+func TestEditAroundACleanStopIsNoConflictCopy(t *testing.T) {
 	for methodName, saveFile := range saveMethods {
 		for orderName, isStoppedFirst := range map[string]bool{" before": false, " after": true} {
 			t.Run(methodName+orderName, func(t *testing.T) {
-				requireConflictCountAfterRestart(t, 0, func(ben *device, filePath string) {
+				runWithRestart(t, false, func(ben *device, filePath string) {
 					if isStoppedFirst {
 						ben.stopClient()
 					}
@@ -68,15 +66,14 @@ func TestEditAroundACleanStopIsNoConflict(t *testing.T) {
 	}
 }
 
-func TestEditAfterACrashIsNoConflictIfTheAccessTimeShowsARead(t *testing.T) {
-	requireConflictCountAfterRestart(t, 0, func(ben *device, filePath string) {
+func TestEditAfterACrashIsNoConflictCopy(t *testing.T) {
+	runWithRestart(t, false, func(ben *device, filePath string) {
 		ben.crashClient()
 		ben.editFile(filePath, "ben")
-		ben.editedPath = filePath
 	})
 }
 
-func TestReadOfAnUnrecordedSaveDuringTheFirstScanLeavesTheBase(t *testing.T) {
+func TestUnrecordedSaveThatIsReadDuringTheFirstScanIsAnnounced(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
 	ana, ben := w.startWithFiles(snapshot{"poster": "r1"})
 	ben.loadFile("poster")
@@ -86,23 +83,21 @@ func TestReadOfAnUnrecordedSaveDuringTheFirstScanLeavesTheBase(t *testing.T) {
 	ben.crashClient()
 	ben.restartClient()
 	ben.loadFile("poster")
-	require.Equal(t, snapshot{"poster": "ana", formatCopyName("poster", "ben", ""): "ben"}, w.requireConvergence())
+	w.requireAnnouncedSave("ana", "ben")
 }
 
 func TestStopBeforeEveryFileIsVerifiedIsNoCrash(t *testing.T) {
-	requireConflictCountAfterRestart(t, 0, func(ben *device, filePath string) {
+	runWithRestart(t, false, func(ben *device, filePath string) {
 		ben.crashClient()
-		ben.unreadPath = filePath
 		ben.restartClient()
 		ben.runStep() // No job runs, so nothing is verified.
 		ben.stopClient()
-		ben.unreadPath = ""
 		saveThroughTemporaryFile(ben, filePath, "ben")
 	})
 }
 
 func TestObservedReadSurvivesACrash(t *testing.T) {
-	requireConflictCountAfterRestart(t, 0, func(ben *device, filePath string) {
+	runWithRestart(t, false, func(ben *device, filePath string) {
 		ben.loadFile(filePath)
 		ben.runStep()
 		ben.crashClient()

@@ -1,6 +1,7 @@
 package syncsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // runWithUnreadRevision runs each variant after ben has loaded filePath, and ana's edit of it has arrived.
-// In "stale" ben's save must then conflict. In "reloaded" he reads the file just before, and it must not.
+// ben's save must then be announced. In "reloaded" he reads the file just before, and it must be no conflict copy.
 func runWithUnreadRevision(t *testing.T, filePath string, variants map[string]func(w *world, simulated *server, ana, ben *device)) {
 	for name, run := range variants {
 		for outcome, expectedCount := range map[string]int{"stale": 1, "reloaded": 0} {
@@ -21,11 +22,15 @@ func runWithUnreadRevision(t *testing.T, filePath string, variants map[string]fu
 				if run(w, simulated, ana, ben); expectedCount == 0 {
 					ben.loadFile(filePath)
 				}
+				replacedData := w.readServer()[filePath]
 				ben.writeFile(filePath, "ben")
 				w.runFor(time.Second)
 				ben.loadFile("song.band/take") // It follows the save.
-				requireContent(t, w.requireConvergence(), "ben")
-				require.Len(t, w.listConflicts(), expectedCount)
+				if w.requireConvergence(); slices.Contains(w.readSupersededData(), "ana") {
+					replacedData = "ana" // Ben may have appended to it.
+				}
+				w.requireAnnouncedSave(replacedData, "ben")
+				require.LessOrEqual(t, len(w.listConflicts()), expectedCount)
 			})
 		}
 	}

@@ -27,3 +27,9 @@ var userID = os.Geteuid()
 func (f linuxFile) KeepAccessTime() {
 	_, _ = unix.FcntlInt(uintptr(f.descriptor), unix.F_SETFL, unix.O_NOATIME) // It needs ownership of the file.
 }
+
+// MayBeCached is false only if cachestat, of Linux 6.5, finds no page.
+func (f linuxFile) MayBeCached() bool {
+	var stat unix.Cachestat_t
+	return unix.Cachestat(uint(f.descriptor), &unix.CachestatRange{}, &stat, 0) != nil || stat.Cache > 0
+}

@@ -2,6 +2,7 @@ package names
 
 import (
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/internal/base/companions"
@@ -51,4 +52,17 @@ func IsRepositoryCache(entryPath string) bool {
 func IsRepositoryInternal(entryPath string) bool {
 	innerPath := "/" + findRepositoryPath(entryPath)
 	return strings.Contains(innerPath, "/objects/") || strings.Contains(innerPath, "/refs/")
+}
+
+// RepositoryNames are the entries that make a directory the working tree of a repository.
+var RepositoryNames = [...]string{".git", ".hg", ".svn", ".jj", ".bzr"}
+
+// ReflogDirectory is where git appends a line for each change of a branch.
+const ReflogDirectory = "logs"
+
+// IsRewrittenByGit reports whether entryPath is in a git directory, and is neither a reflog nor a file that users edit.
+func IsRewrittenByGit(entryPath string) bool {
+	innerPath := findRepositoryPath(entryPath)
+	topName, _, _ := strings.Cut(innerPath, "/")
+	return !slices.Contains([]string{"", ReflogDirectory, "config", "hooks", "info"}, topName) && !strings.Contains(innerPath, "/"+ReflogDirectory+"/")
 }

@@ -14,8 +14,6 @@ const (
 	Released
 	// AttributesChanged means that the permissions, owner, extended attributes or timestamps were set.
 	AttributesChanged
-	// Removed means that the file was deleted, or renamed to another name.
-	Removed
 	// Lost means that events of any file may be missing.
 	Lost
 )
@@ -27,8 +25,6 @@ type Event struct {
 	Name              string
 	// IsInPlace is set for a Written that kept the inode.
 	IsInPlace bool
-	// UnreadIdentity is set for a Read without an access, if the file that then had Name had never been read or mapped. It is that file's identity.
-	UnreadIdentity uint64
 }
 
 // Source reports the accesses of other processes to the files of one synced directory.
@@ -39,12 +35,4 @@ type Source interface {
 	TakeEvents() []Event
 	// IsComplete reports whether all directories are watched.
 	IsComplete() bool
-	// IsUnread reports whether it is certain, without events, that the file at path has not been read since its last change.
-	IsUnread(path string) bool
-	// WasNeverRead is IsUnread since the creation of the file.
-	WasNeverRead(path string) bool
-	// WasRead reports whether it is certain, without events, that the file at path has been read since its last change.
-	WasRead(path string) bool
-	// WasReadBeforeWrite reports whether it is certain, without events, that the file at path was read before its last write.
-	WasReadBeforeWrite(path string) bool
 }

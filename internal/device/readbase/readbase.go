@@ -61,24 +61,7 @@ func ApplyResolution(keptID block.Hash) Base {
 	return Pin(keptID)
 }
 
-// IsStale reports whether a save over currentID is a conflict, unless it is a pure append.
+// IsStale reports whether a save over currentID replaces a revision that was never opened here.
 func (b Base) IsStale(currentID block.Hash) bool {
 	return b == outdated || b.IsPinned() && b != Pin(currentID)
-}
-
-// ListUnmatchedBlocks yields the offset and reference of each block of previous that saved does not have at
-// that offset. A save is a pure append if it is longer and has the bytes of these blocks at their offsets.
-func ListUnmatchedBlocks(previous, saved block.List) func(yield func(offset int64, ref block.Ref) bool) {
-	return func(yield func(int64, block.Ref) bool) {
-		var offset, savedOffset int64
-		for _, ref := range previous {
-			for len(saved) > 0 && savedOffset < offset {
-				savedOffset, saved = savedOffset+int64(saved[0].Size), saved[1:]
-			}
-			if (len(saved) == 0 || savedOffset != offset || saved[0] != ref) && !yield(offset, ref) {
-				return
-			}
-			offset += int64(ref.Size)
-		}
-	}
 }

@@ -34,17 +34,3 @@ func TestLosingSaveKeepsItsBaseUntilResolution(t *testing.T) {
 	require.True(t, Current.ApplyReplacement(block.Hash{}).IsStale(block.Hash{}), "a package has no content ID")
 	require.False(t, ApplyResolution(block.Hash{}).IsStale(block.Hash{}))
 }
-
-func TestUnmatchedBlocksAreThoseWithoutAnEqualBlockAtTheirOffset(t *testing.T) {
-	buildList := func(parts ...string) (list block.List) {
-		for _, part := range parts {
-			list = append(list, block.Ref{Hash: block.Sum([]byte(part)), Size: uint32(len(part))})
-		}
-		return list
-	}
-	var offsets []int64
-	for offset := range ListUnmatchedBlocks(buildList("aa", "bb", "cc", "d"), buildList("a", "abb", "cc", "de")) {
-		offsets = append(offsets, offset)
-	}
-	require.Equal(t, []int64{0, 2, 6}, offsets)
-}

@@ -64,7 +64,6 @@ func (o workspaceOpener) openWorkspace(ctx context.Context) (_ *workspace, err e
 	config := o.config
 	config.Namespace, config.ExcludedPaths, config.Filesystem, config.Now = o.directory.Namespace, o.directory.ExcludedPaths, opened.filesystem, time.Now
 	config.RootID, config.OnlyPaths = o.directory.RootID, o.directory.OnlyPaths
-	config.FindRelativePath = o.directory.findRelativePath
 	openDatabase := statedb.Open
 	if config.IsReadOnly {
 		openDatabase = statedb.OpenReadOnly

@@ -85,6 +85,9 @@ type File struct {
 	// MayAttachBlocks lets UploadFiles leave the blocks of a single small file to its commit.
 	MayAttachBlocks bool
 
+	// Classification is the input and the result of ClassifyFiles.
+	Classification *Classification
+
 	// Uploaded is the result of UploadFiles. Its commit must carry AttachedBlocks.
 	Uploaded       client.Content
 	AttachedBlocks []block.Block

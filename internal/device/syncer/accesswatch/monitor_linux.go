@@ -28,8 +28,6 @@ type monitor struct {
 type watch struct {
 	tracker  *tracker
 	identity uint64
-	// path is where the directory was last scanned.
-	path string
 }
 
 var getMonitor = sync.OnceValues(func() (*monitor, error) {
@@ -102,6 +100,6 @@ func (m *monitor) dispatchEvent(watchID int32, mask uint32, name []byte) {
 	case mask&unix.IN_IGNORED != 0:
 		delete(m.watches, watchID)
 	case isWatched && mask&unix.IN_ISDIR == 0:
-		target.tracker.recordEvent(entry{target.identity, string(name)}, target.path, mask)
+		target.tracker.recordEvent(entry{target.identity, string(name)}, mask)
 	}
 }

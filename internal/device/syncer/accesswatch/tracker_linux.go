@@ -3,8 +3,6 @@ package accesswatch
 import (
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -26,12 +24,6 @@ type entry struct {
 	name              string
 }
 
-// undecidedOpen has the evidence that an open without an access is no mapping either.
-type undecidedOpen struct {
-	hasNewAttributes bool
-	isBeingReplaced  bool
-}
-
 type tracker struct {
 	*monitor
 	root string
@@ -39,9 +31,7 @@ type tracker struct {
 	hasFailed bool
 	events    []readbase.Event
 	// undecided are the files that another process has opened, and has neither read nor written yet.
-	undecided map[entry]undecidedOpen
-	// gioTemporaries are the temporary files of GIO whose replaced file is still open.
-	gioTemporaries []entry
+	undecided map[entry]bool
 	// openCounts holds the opens, less the closes, since the last TakeEvents.
 	openCounts map[entry]int
 	openFiles  map[entry]openFile
@@ -55,7 +45,7 @@ func Start(root string) (Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tracker{monitor: shared, root: root, undecided: map[entry]undecidedOpen{}, openCounts: map[entry]int{}, openFiles: map[entry]openFile{}, inodeWatchIDs: map[uint64]int32{}}, nil
+	return &tracker{monitor: shared, root: root, undecided: map[entry]bool{}, openCounts: map[entry]int{}, openFiles: map[entry]openFile{}, inodeWatchIDs: map[uint64]int32{}}, nil
 }
 
 func (t *tracker) Close() {
@@ -74,7 +64,7 @@ func (t *tracker) WatchDirectory(path string, identity uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if watchID, err := unix.InotifyAddWatch(t.descriptor, filepath.Join(t.root, path), watchMask); err == nil {
-		t.watches[int32(watchID)] = watch{t, identity, path}
+		t.watches[int32(watchID)] = watch{t, identity}
 	} else if !localfs.IsAbsent(err) && !os.IsPermission(err) && !t.hasFailed {
 		t.hasFailed = true
 		t.discardEvents()
@@ -99,71 +89,19 @@ func (t *tracker) TakeEvents() (events []readbase.Event) {
 	return events
 }
 
-// IsUnread relies on relatime and strictatime, under which the first read after a change sets the atime.
-func (t *tracker) IsUnread(path string) bool {
-	var file unix.Stat_t
-	var volume unix.Statfs_t
-	path = filepath.Join(t.root, path)
-	return unix.Lstat(path, &file) == nil && unix.Statfs(path, &volume) == nil && volume.Flags&unix.ST_NOATIME == 0 && file.Atim.Nano() < file.Ctim.Nano()
-}
-
-func (t *tracker) WasNeverRead(path string) bool {
-	return localfs.FindUnreadIdentity(filepath.Join(t.root, path)) != 0
-}
-
-// WasRead also counts the reads of this process.
-func (t *tracker) WasRead(path string) bool {
-	var file unix.Stat_t
-	return unix.Lstat(filepath.Join(t.root, path), &file) == nil && file.Atim.Nano() > file.Ctim.Nano()
-}
-
-// WasReadBeforeWrite requires that the last change was that write, because a program can also set the atime.
-func (t *tracker) WasReadBeforeWrite(path string) bool {
-	var file unix.Statx_t
-	const mask = unix.STATX_ATIME | unix.STATX_BTIME | unix.STATX_CTIME | unix.STATX_MTIME
-	if unix.Statx(unix.AT_FDCWD, filepath.Join(t.root, path), unix.AT_SYMLINK_NOFOLLOW, mask, &file) != nil || file.Mask&mask != mask {
-		return false
-	}
-	return isEarlier(file.Btime, file.Atime) && isEarlier(file.Atime, file.Mtime) && file.Mtime == file.Ctime
-}
-
-func isEarlier(left, right unix.StatxTimestamp) bool {
-	return left.Sec < right.Sec || left.Sec == right.Sec && left.Nsec < right.Nsec
-}
-
-func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
-	if mask&(departureMask|unix.IN_CLOSE_WRITE) != 0 {
-		t.gioTemporaries = slices.DeleteFunc(t.gioTemporaries, func(temporary entry) bool { return temporary == file })
-	}
-	if mask&departureMask != 0 {
-		t.appendEvent(readbase.Removed, file)
-		return
-	}
-	if mask&unix.IN_OPEN != 0 {
-		t.undecided[file] = undecidedOpen{}
+func (t *tracker) recordEvent(file entry, mask uint32) {
+	switch isUndecided := t.undecided[file]; {
+	case mask&departureMask != 0:
+	case mask&unix.IN_OPEN != 0:
+		t.undecided[file] = true
 		t.openCounts[file]++
-		return
-	}
-	if mask&unix.IN_CREATE != 0 {
-		t.recordReplacedFile(file)
-	}
-	open, isUndecided := t.undecided[file]
-	if mask&unix.IN_ATTRIB != 0 && mask&writeMask == 0 {
-		if t.appendEvent(readbase.AttributesChanged, file); isUndecided {
-			open.hasNewAttributes = true
-			t.undecided[file] = open
-		}
-		return
-	}
-	switch delete(t.undecided, file); {
 	case mask&writeMask != 0:
+		delete(t.undecided, file)
 		t.appendDetailedEvent(readbase.Event{Kind: readbase.Written, IsInPlace: mask&unix.IN_MODIFY != 0}, file)
-	case !isUndecided, open.hasNewAttributes && mask&unix.IN_CLOSE_WRITE != 0: // The latter is touch, which also sets the atime.
-	case open.isBeingReplaced && mask&unix.IN_CLOSE != 0:
-	case mask&unix.IN_CLOSE_WRITE != 0 && t.takeGIOTemporary(file.directoryIdentity):
-	case mask&unix.IN_CLOSE != 0:
-		t.appendDetailedEvent(readbase.Event{Kind: readbase.Read, UnreadIdentity: localfs.FindUnreadIdentity(filepath.Join(t.root, directoryPath, file.name))}, file)
-	default:
+	case mask&unix.IN_ATTRIB != 0:
+		t.appendEvent(readbase.AttributesChanged, file)
+	case isUndecided: // An access, or a close, which may follow a mapping.
+		delete(t.undecided, file)
 		t.appendEvent(readbase.Read, file)
 	}
 	if mask&unix.IN_CLOSE != 0 {
@@ -174,37 +112,6 @@ func (t *tracker) recordEvent(file entry, directoryPath string, mask uint32) {
 	if mask&unix.IN_CLOSE_WRITE != 0 {
 		t.appendEvent(readbase.Released, file)
 	}
-}
-
-var (
-	rsyncTemporaryName = regexp.MustCompile(`^\.(.+)\.[0-9A-Za-z]{6}$`)
-	gioTemporaryName   = regexp.MustCompile(`^\.goutputstream-[0-9A-Za-z]{6}$`)
-)
-
-// recordReplacedFile marks the open file that temporary is to replace. rsync and GIO never map
-// that file, and replace it too soon after the close for its atime to show that.
-func (t *tracker) recordReplacedFile(temporary entry) {
-	var replacedNames []string
-	if match := rsyncTemporaryName.FindStringSubmatch(temporary.name); match != nil {
-		replacedNames = []string{match[1], "." + match[1]}
-	} else if gioTemporaryName.MatchString(temporary.name) {
-		t.gioTemporaries = append(t.gioTemporaries, temporary)
-	}
-	for _, name := range replacedNames {
-		replaced := entry{temporary.directoryIdentity, name}
-		if _, isUndecided := t.undecided[replaced]; isUndecided {
-			t.undecided[replaced] = undecidedOpen{isBeingReplaced: true}
-		}
-	}
-}
-
-// takeGIOTemporary reports whether GIO is about to close a replaced file in a directory. It does so right after it creates its temporary file.
-func (t *tracker) takeGIOTemporary(directoryIdentity uint64) bool {
-	index := slices.IndexFunc(t.gioTemporaries, func(temporary entry) bool { return temporary.directoryIdentity == directoryIdentity })
-	if index >= 0 {
-		t.gioTemporaries = slices.Delete(t.gioTemporaries, index, index+1)
-	}
-	return index >= 0
 }
 
 func (t *tracker) appendEvent(kind readbase.EventKind, file entry) {
@@ -222,7 +129,6 @@ func (t *tracker) appendDetailedEvent(event readbase.Event, file entry) {
 
 func (t *tracker) discardEvents() {
 	t.events = []readbase.Event{{Kind: readbase.Lost}}
-	t.gioTemporaries = nil
 	clear(t.undecided)
 	t.forgetDescriptors()
 }

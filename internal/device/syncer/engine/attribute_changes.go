@@ -63,17 +63,3 @@ func (l *accessLog) mayBeCached(node *tree.Node) bool {
 	mappable, isMappable := file.(localfs.Mappable)
 	return !isMappable || mappable.MayBeCached()
 }
-
-// recordHashedContent runs before the local tree shows content, which node has while no writer has it open.
-func (l *accessLog) recordHashedContent(node *tree.Node, content tree.Content) {
-	document := findDocument(node)
-	switch wasRead, isOverwritten := l.overwritten[document][node]; {
-	case node.Synced == nil:
-	case node.Synced.HasSameData(content):
-		if delete(l.overwritten[document], node); wasRead {
-			l.recordRead(node)
-		}
-	case !isOverwritten && l.getChangeCause(node) == attributesOrMapping: // The revision was mapped.
-		l.recordRead(node)
-	}
-}

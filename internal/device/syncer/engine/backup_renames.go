@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tessera-drive/tessera/block"
@@ -50,4 +51,38 @@ func (x *executor) restoreEditedBackup(document *tree.Node) bool {
 	x.addNotice(document.GetPath(tree.Remote), conflict.KeptRemoteNotice)
 	x.forgetLocalDeletions(members)
 	return true
+}
+
+// deleteRemote batches the deletion of node. If that is a backup with another device's change,
+// which its successor is not known to contain, a guard of the successor carries a mark.
+func (x *executor) deleteRemote(ctx context.Context, node *tree.Node) error {
+	rename, isRenamed := x.state.BackupRenames.FindRecord(node.FileID)
+	if !isRenamed || x.saves.isExpiredStep(rename.Time) {
+		return x.commits.batchDeletion(node)
+	}
+	successor, superseded := x.findByPath(tree.Local, rename.FormerPath), x.classifier.findDeletedRevision(x.trees.ListSubtree(tree.Remote, node))
+	if successor == nil || successor.ConflictOf != 0 || superseded.Seq == 0 {
+		return x.commits.batchDeletion(node)
+	}
+	if x.isBusy(successor) || successor.Remote == nil || successor.IsMoved(tree.Local) || !x.commits.batch.hasRoom(guardOperationCount, 0) {
+		return errPostponed
+	}
+	result, err := x.classifier.selectMarkOrCopy(ctx)
+	if err == nil {
+		err = x.commits.batchDeletion(node)
+	}
+	if err != nil {
+		return err
+	}
+	guard := conflict.NewGuard(successor.FileID, x.commits.getBaseRevision(successor), successor.Remote.Parent.FileID, successor.Remote.Name, x.findTemporaryLocation(successor.Remote.Location).Name)
+	if result == markedSave {
+		addMark(&guard[1], superseded)
+	} else {
+		guard[1].ConflictOf = node.FileID
+	}
+	for _, operation := range guard {
+		x.commits.batch.appendOperation(operation, x.trees.Root(), nil)
+	}
+	x.commits.batch.isClosed = true // The guard advances the revision of successor.
+	return nil
 }

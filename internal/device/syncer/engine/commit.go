@@ -154,6 +154,9 @@ func (c *committer) batchPut(node *tree.Node, version *tree.Entry, uploaded uplo
 
 // batchVersion addresses operation, which creates or replaces the remote entry of node with version.
 func (c *committer) batchVersion(node *tree.Node, version *tree.Entry, operation api.Operation) error {
+	if operation.Op == api.OpPut {
+		addMark(&operation, c.classifier.findMark(node, version.ID))
+	}
 	switch {
 	case node.Remote == nil:
 		operation.ParentID, operation.Path = getRemoteAddress(version.Location)
@@ -178,7 +181,11 @@ func (c *committer) newMoveOperation(node *tree.Node, destination tree.Location)
 }
 
 func (c *committer) batchMove(kind planner.Kind, node *tree.Node, destination tree.Location) error {
-	err := c.batch.addOperation(kind, node, c.newMoveOperation(node, destination), node.Synced.WithLocation(destination))
+	operation := c.newMoveOperation(node, destination)
+	if kind == planner.MoveRemote && node.IsMoved(tree.Local) {
+		addMark(&operation, c.classifier.findReplacementMark(node))
+	}
+	err := c.batch.addOperation(kind, node, operation, node.Synced.WithLocation(destination))
 	if err == nil && kind == planner.MoveRemote && planner.IsMovedAndEdited(node) {
 		return c.moveDeletedCompanions(node)
 	}
@@ -364,6 +371,7 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 	if node.Local == nil {
 		node.Fingerprint.Stamp = 0 // It vouched for the previous synced content.
 	}
+	c.classifier.applyEffect(operation, node, effect.Synced)
 	node.SetFlag(tree.UnsentConflict|tree.OverwrittenByMove, false)
 	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
 	c.jobs.forgetNode(node)

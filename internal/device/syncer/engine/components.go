@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"maps"
 	"time"
 
@@ -8,11 +9,14 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
 // addComponents creates the components in the order of their dependencies, which have no cycle.
 func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	directory := e.syncedDirectory
+	e.predecessors, e.marks = newPredecessorLog(e.config, e.state), markTable{&e.config, e.state}
+	e.classifier = newSaveClassifier(&e.config, e.trees, &e.remote, e.predecessors)
 	e.usage = &usageMonitor{syncedDirectory: directory, writers: newWriterState(), lastUses: map[*tree.Node]usage{}}
 	e.holds = newChangeGuard(directory)
 	e.destinations = &destinationTracker{syncedDirectory: directory, holds: e.holds, searches: map[*tree.Node]*destinationSearch{}, retryTime: never}
@@ -55,12 +59,18 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 
 	directory.isBusy, directory.advanceMembers = conditions{e.executor}.IsBusy, e.executor.advanceMembers
 	directory.isBatched = func(node *tree.Node) bool { return e.commits.batch.actions[node] != planner.None }
-	e.accesses.partialSaves = &e.state.PartialSaves
+	e.classifier.startJob = func(ctx context.Context, node *tree.Node, classification *transfer.Classification) error {
+		if e.jobs.running[node] != "" {
+			return errPostponed
+		}
+		file := e.jobs.describeFile(classifyJob, node)
+		file.Classification = classification
+		return e.jobs.startFileJob(ctx, classifyJob, node, file)
+	}
 	e.accesses.onDescriptorEvent = e.usage.handleDescriptorEvent
 	e.accesses.onUnpin = func(document *tree.Node) {
 		e.copies.releaseOwnCopy(document)
 		e.saves.releaseFormerPaths(document)
-		e.hasUnsyncedRead = true
 	}
 	maps.Copy(e.scanner.Deselections, e.state.Deselections)
 	e.state.Deselections = e.scanner.Deselections

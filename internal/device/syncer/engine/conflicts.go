@@ -98,9 +98,6 @@ func (r *conflictResolver) makeConflictCopy(ctx context.Context, node *tree.Node
 	delete(r.waitCounts, node)
 	r.copies.reportConflictCopy(node, location, "was changed here and on another device")
 	if moved, err := r.getStagingArea(location.Parent).TakeSnapshot(location.GetPath(tree.Local)); err != nil || moved.ComputeChecksum() != snapshot.ComputeChecksum() {
-		// After a save just before the exchange, no event says which version a read has seen.
-		r.accesses.applyEventsBeforeScan()
-		defer r.accesses.recordSaveSinceInstallation(node)
 		conflictCopy.SetFlag(tree.OwnConflictCopy, false)
 	}
 	r.transferToCopy(node, conflictCopy, location)
@@ -116,7 +113,7 @@ func (r *conflictResolver) transferToCopy(node, conflictCopy *tree.Node, locatio
 	if node.Synced != nil {
 		previousID = node.Synced.ID
 	}
-	if findDocument(node) == node {
+	if r.predecessors.recordDeparture(node); findDocument(node) == node {
 		r.accesses.setBase(node, node.Base.ApplyConflict(previousID))
 		r.accesses.recordDeparture(node) // The server may give its path to another entry before it is downloaded.
 		if node.Remote != nil && node.Remote.Location != node.Local.Location {
@@ -197,6 +194,7 @@ func (r *conflictResolver) giveConflictName(node *tree.Node, cause string) error
 		return err
 	}
 	r.usage.recordDisplacedEditor(node.Local.Location, location, node.Kind)
+	r.predecessors.recordDeparture(node)
 	for _, member := range r.trees.ListSubtree(tree.Local, node) {
 		if member.Kind == localfs.KindFile && member.Local.DiffersFrom(member.Synced) {
 			r.accesses.recordUse(member)

@@ -57,10 +57,14 @@ func (r *copyRegistry) trackConflict(node *tree.Node) {
 	} else if resolved, wasCommitted := r.committedCopies[node]; wasCommitted {
 		delete(r.committedCopies, node)
 		original := r.trees.FindByFileID(resolved.originalID)
-		if original == nil || original.Remote == nil || !original.Base.IsPinned() || !names.IsConflictName(resolved.name, r.getAuthor()) {
+		if original == nil || original.Remote == nil || !names.IsConflictName(resolved.name, r.getAuthor()) {
 			return
 		}
-		if isCopyKept := !resolved.authoredID.IsZero() && resolved.authoredID == original.Remote.ID; !isCopyKept && !r.accesses.isApplyingOwnEntry {
+		isCopyKept := !resolved.authoredID.IsZero() && resolved.authoredID == original.Remote.ID
+		if isCopyKept {
+			r.predecessors.recordKeptCopy(original)
+		}
+		if !original.Base.IsPinned() || !isCopyKept && !r.accesses.isApplyingOwnEntry {
 			return
 		}
 		// The resolution says nothing about a save that is not yet a copy, or that is another copy.

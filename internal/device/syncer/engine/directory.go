@@ -32,7 +32,11 @@ type syncedDirectory struct {
 	retained  *retention.Store
 	queue     workQueue
 	accesses  *accessLog
-	remote    remoteState
+	// classifier and predecessors own their state.
+	classifier   *saveClassifier
+	predecessors *predecessorLog
+	marks        markTable
+	remote       remoteState
 
 	lostChanges *fork.Tracker
 
@@ -47,8 +51,6 @@ type syncedDirectory struct {
 	durableCursor     api.Seq
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
 	unsyncedDirectories map[*tree.Node]struct{}
-	// hasUnsyncedRead means that a revision has become a base since the last fsync of the state. A crash would make its next save a conflict.
-	hasUnsyncedRead bool
 	// editedDirectories have entries that an application changed, and may not have fsynced.
 	editedDirectories  map[*tree.Node]struct{}
 	isDirectorySyncDue bool
@@ -84,7 +86,7 @@ func (d *syncedDirectory) saveState() error {
 	if err := d.syncEditedDirectories(); err != nil {
 		return err
 	}
-	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor || d.hasUnsyncedRead
+	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor
 	directories := listSortedNodes(d.unsyncedDirectories)
 	for index, err := range d.syncDirectories(directories) {
 		directory := directories[index]
@@ -100,7 +102,7 @@ func (d *syncedDirectory) saveState() error {
 		}
 		delete(d.unsyncedDirectories, directory)
 	}
-	d.durableCursor, d.hasUnsyncedRead = d.state.Cursor, false
+	d.durableCursor = d.state.Cursor
 	return errors.Join(d.config.Database.Save(d.state, isDurable), d.config.Database.GetFailure())
 }
 

@@ -55,9 +55,6 @@ func (d *syncedDirectory) syncHashedFiles(files []*transfer.File) {
 // trackLocalChange schedules an fsync of the directories in which an application has created, moved or deleted node.
 func (d *syncedDirectory) trackLocalChange(node *tree.Node) {
 	d.isDirectorySyncDue = d.isDirectorySyncDue || node.Local == node.Synced
-	if node.NeedsHash() && findDocument(node).Base.IsPinned() {
-		d.unsyncedDirectories[node.Local.Parent] = struct{}{} // After a crash, only a durable record shows that the save is stale.
-	}
 	if node.Local == node.Synced || node.NeedsHash() { // completeHash schedules it for a file.
 		return
 	}

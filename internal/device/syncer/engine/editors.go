@@ -108,6 +108,14 @@ func (u *usageMonitor) forgetClosedEditors() {
 	}
 }
 
+// dropClosedEditors runs at start-up. An editor that has closed may have been opened again, so only the bytes can show that a save is stale.
+func (u *usageMonitor) dropClosedEditors() {
+	maps.DeleteFunc(u.state.StaleEditors, func(documentPath string, editor statedb.StaleEditor) bool {
+		location, isFound := u.findLocalLocation(documentPath)
+		return editor.CopyPath == "" && isFound && u.verifyDirectory(location.Parent) == nil && !u.isRecordedLockHeld(location)
+	})
+}
+
 // followMovedEditors adds the new path of each document whose directory has moved.
 func (u *usageMonitor) followMovedEditors() {
 	for documentPath, editor := range maps.Clone(u.state.StaleEditors) {

@@ -43,6 +43,7 @@ type Server interface {
 	GetNamespace(ctx context.Context, namespace api.NamespaceID) (api.Namespace, error)
 	ListForks(ctx context.Context, namespace api.NamespaceID) (api.ForkList, error)
 	FindSeq(ctx context.Context, namespace api.NamespaceID, instant time.Time) (api.Seq, error)
+	ListConflictsAndMarks(ctx context.Context, namespace api.NamespaceID) ([]api.Conflict, error)
 	ListLocks(ctx context.Context, namespace api.NamespaceID) ([]api.Lock, error)
 	Commit(ctx context.Context, namespace api.NamespaceID, commit client.Commit) (api.CommitResult, error)
 }
@@ -92,10 +93,8 @@ type Config struct {
 	WatchDirectory func(path string, identity uint64)
 	// IsWatched, if set, reports whether the owner requests a scan of each change.
 	IsWatched func() bool
-	// Accesses, if set, reports what applications read. Without it, a save is based on the revision on disk.
+	// Accesses, if set, reports what applications read. Without it, only their bytes show that saves are stale.
 	Accesses accesswatch.Tracker
-	// FindRelativePath, if set, returns what follows the synced directory in the absolute target of a symlink.
-	FindRelativePath func(target string) (relativePath string, isInside bool)
 	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
 	IsReadOnly bool
 	// StoreExclusions durably replaces the ExcludedPaths of the next start, when an excluded entry moves.
@@ -176,6 +175,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 	}
 	e.aliases.restoreAliases()
 	e.accesses.restoreBases()
+	e.usage.dropClosedEditors()
 	if !config.IsReadOnly {
 		e.local.recoverDisplacedEntries()
 		e.conflicts.finishGroupRename()
@@ -202,6 +202,8 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.usage.writers.trackNode(node)
 	e.executor.renamedFiles.trackNode(node)
 	e.accesses.trackNode(node)
+	e.predecessors.trackNode(node)
+	e.classifier.trackNode(node)
 	setMembership(e.mountPoints, node, node.Local != nil && node.HasFlag(tree.MountPoint))
 	e.config.Siblings.trackNode(e.config.Namespace, node, e.config.Now, e.scanner.DescribeDeparture)
 	e.destinations.trackNode(node)

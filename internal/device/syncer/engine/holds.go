@@ -198,6 +198,7 @@ func (g *changeGuard) rejectHeldChanges() error {
 			if findDocument(node) == node { // An application may have loaded the rejected version. The download pins a package.
 				g.accesses.setBase(node, node.Base.ApplyReplacement(node.Local.ID))
 			}
+			g.predecessors.recordDeparture(node)
 			g.trees.SetLocal(node, nil)
 			g.addNotice(directory, "holds the rejected versions of the files that are downloaded again; delete it when you no longer need them")
 		}

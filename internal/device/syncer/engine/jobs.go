@@ -21,6 +21,7 @@ const (
 	hashJob     jobKind = "hashing"
 	verifyJob   jobKind = "verifying"
 	compareJob  jobKind = "comparing"
+	classifyJob jobKind = "checking for a conflict"
 	uploadJob   jobKind = "uploading"
 	downloadJob jobKind = "downloading"
 )
@@ -109,8 +110,6 @@ type jobScheduler struct {
 	observations     map[*tree.Node]observation
 	missingBlocks    map[*tree.Node][]block.Hash // From a refused commit.
 	comparisons      map[*tree.Node]comparison
-	// unreadIdentities holds the inodes that this run has installed over a used file. An append keeps the inode.
-	unreadIdentities map[*tree.Node]uint64
 	// retainedDownloads stay staged while their nodes are in sync; see stageCrossings.
 	retainedDownloads map[*tree.Node]struct{}
 	// standaloneUploads need no other file in their commit; see batchSupersededUpload.
@@ -125,8 +124,8 @@ func newJobScheduler(directory *syncedDirectory, usage *usageMonitor, holds *cha
 		syncedDirectory: directory, usage: usage, holds: holds, growths: map[*tree.Node]*growth{}, mayHaveLeftovers: true,
 		running: map[*tree.Node]jobKind{}, laneCounts: map[lane]int{}, batches: map[batchKey]*job{},
 		uploads: map[*tree.Node]upload{}, staged: map[*tree.Node]stagedFile{}, observations: map[*tree.Node]observation{},
-		overwrittenUploads: map[*tree.Node]bool{}, unreadIdentities: map[*tree.Node]uint64{},
-		comparisons: map[*tree.Node]comparison{}, standaloneUploads: map[*tree.Node]bool{}, cancellations: map[*tree.Node]context.CancelFunc{},
+		overwrittenUploads: map[*tree.Node]bool{},
+		comparisons:        map[*tree.Node]comparison{}, standaloneUploads: map[*tree.Node]bool{}, cancellations: map[*tree.Node]context.CancelFunc{},
 		missingBlocks: map[*tree.Node][]block.Hash{}, retainedDownloads: map[*tree.Node]struct{}{},
 	}
 }
@@ -163,9 +162,6 @@ func (s *jobScheduler) forgetNode(node *tree.Node) {
 	delete(s.uploads, node)
 	if _, isRetained := s.retainedDownloads[node]; !isRetained {
 		delete(s.staged, node)
-	}
-	if node.Local == nil {
-		delete(s.unreadIdentities, node)
 	}
 	delete(s.observations, node)
 	delete(s.missingBlocks, node)
@@ -243,7 +239,7 @@ func (s *jobScheduler) describeFile(kind jobKind, node *tree.Node) *transfer.Fil
 }
 
 func (s *jobScheduler) launchBatchedJobs(ctx context.Context) {
-	for _, kind := range [...]jobKind{hashJob, verifyJob, compareJob, uploadJob, downloadJob} {
+	for _, kind := range [...]jobKind{hashJob, verifyJob, compareJob, classifyJob, uploadJob, downloadJob} {
 		s.launchBatch(ctx, batchKey{kind, false})
 		s.launchBatch(ctx, batchKey{kind, true})
 	}
@@ -272,6 +268,8 @@ func (s *jobScheduler) launchJob(ctx context.Context, selected lane, launched *j
 			s.verifyFiles(ctx, launched.files)
 		case compareJob:
 			s.transfers.CompareFiles(ctx, launched.files)
+		case classifyJob:
+			s.transfers.ClassifyFiles(ctx, launched.files)
 		case uploadJob:
 			if launched.isPackage {
 				s.transfers.UploadPackage(ctx, launched.files)
@@ -311,6 +309,8 @@ func (s *jobScheduler) completeJob(selected lane, completed *job) {
 			continue
 		case completed.kind == uploadJob && file.Err == nil:
 			s.uploads[node] = upload{file.Content.ID, file.Uploaded, file.AttachedBlocks, completed.startStates[index]}
+		case completed.kind == classifyJob && !errors.Is(file.Err, transfer.ErrNeedsHash):
+			s.classifier.completeComparison(node, file)
 		case node.Fingerprint != file.Fingerprint:
 		case completed.kind == hashJob:
 			s.completeHash(node, file)
@@ -349,9 +349,7 @@ func (s *jobScheduler) completeHash(node *tree.Node, file *transfer.File) {
 		file.Content.ModifiedTime = node.Synced.ModifiedTime
 	}
 	node.Verification, s.editedDirectories[node.Local.Parent] = tree.Verified, struct{}{}
-	if file.Err = s.checkUnexplainedChange(node, file); !file.WasOpen {
-		s.accesses.recordHashedContent(node, file.Content)
-	}
+	file.Err = s.checkUnexplainedChange(node, file)
 	delete(s.accesses.changes, node)
 	s.trees.SetLocal(node, node.Local.WithContent(file.Content))
 }

@@ -90,14 +90,12 @@ func (w *diskWriter) installFile(node *tree.Node, version *tree.Entry, stagedPat
 	if err != nil {
 		return err
 	}
-	w.accesses.recordMissedReads(node)
 	area := w.copies.getReplacementArea(node, map[string]versionedNode{".": {node, version}})
 	area.InheritedPath = inheritedPath
 	fingerprint, err := area.InstallFile(stagedPath, path, current)
 	if err != nil {
 		return w.convertCreationError(path, err)
 	}
-	w.passBasesToTarget(node, version.Target)
 	w.recordInstalledVersion(node, version, fingerprint)
 	return nil
 }
@@ -106,9 +104,6 @@ func (w *diskWriter) installFile(node *tree.Node, version *tree.Entry, stagedPat
 func (w *diskWriter) recordInstalledVersion(node *tree.Node, version *tree.Entry, fingerprint localfs.Fingerprint) {
 	w.accesses.applyEventsUntilRename(node.Remote.Location)
 	w.setInstalledEntry(node, version, fingerprint)
-	if node.Base.IsPinned() {
-		w.jobs.unreadIdentities[node] = fingerprint.Identity
-	}
 }
 
 // setInstalledEntry is recordInstalledVersion for a caller that has applied the events of the previous entry.
@@ -250,6 +245,9 @@ func (w *diskWriter) deleteLocal(node *tree.Node) error {
 	}
 	if err := remove(node); err != nil {
 		return err
+	}
+	if node.Remote != nil { // The journal has reported any other deletion.
+		w.predecessors.recordDeparture(node)
 	}
 	if w.accesses.recordDeparture(node); node.IsMoved(tree.Remote) { // To a path that is excluded here.
 		w.accesses.recordReadPaths(node, node.GetPath(tree.Local))

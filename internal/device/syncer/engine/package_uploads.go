@@ -199,10 +199,6 @@ func (u *uploader) uploadNode(ctx context.Context, node *tree.Node) error {
 	case localfs.KindSymlink:
 		return u.commits.batchVersion(node, node.Local, api.Operation{Op: api.OpSymlink, Attributes: api.Attributes{Target: node.Local.Target}})
 	}
-	identity, isInstalled := u.jobs.unreadIdentities[node]
-	if err := u.saves.checkTruncation(ctx, node, isInstalled && identity != node.Fingerprint.Identity); err != nil {
-		return err
-	}
 	if err := u.saves.checkFileSave(ctx, node); err != nil {
 		return err
 	}
@@ -266,6 +262,16 @@ func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []
 	if needsGuard && len(u.commits.batch.commit.Operations) > operationCount {
 		u.copyExcludedMembers(root)
 		u.addPackageGuard(root)
+	}
+	operations := u.commits.batch.commit.Operations[operationCount:]
+	if slices.ContainsFunc(operations, func(operation api.Operation) bool { return operation.SupersededRevision != 0 }) {
+		return
+	}
+	for index, operation := range slices.Backward(operations) { // A deletion cannot carry the mark for its member.
+		if operation.Op == api.OpPut || operation.Op == api.OpMove && root.IsDirectory() && root.Remote != nil {
+			addMark(&operations[index], u.classifier.findDocumentMark(members))
+			break
+		}
 	}
 }
 

@@ -203,7 +203,6 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked, !version.isWinner()); err != nil {
 		return err
 	}
-	d.accesses.recordMissedReads(root)
 	fingerprints, err := d.copies.getReplacementArea(root, version.indexMembers(root, installed)).InstallPackage(entries, targetPath, current)
 	if err != nil {
 		return d.disk.convertCreationError(targetPath, err)
@@ -233,9 +232,6 @@ func (d *packageDownloader) listPackageEntries(root *tree.Node, version packageV
 func (d *packageDownloader) recordInstalledPackage(root *tree.Node, version packageVersion, installed []*tree.Node, fingerprints map[string]localfs.Fingerprint) {
 	// The directories of the new package have new identities, so its events stay unresolved until all members are recorded.
 	d.accesses.applyEventsBeforeScan()
-	for _, member := range installed {
-		d.accesses.recordRevisedMember(member)
-	}
 	for _, member := range slices.Backward(d.trees.ListSubtree(tree.Local, root)) {
 		d.trees.SetEntries(member, nil, nil, member.Remote)
 	}

@@ -225,6 +225,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	case planner.Upload:
 		return x.uploads.uploadNode(ctx, node)
 	case planner.MoveRemote:
+		if err := x.saves.checkMove(ctx, node); err != nil {
+			return err
+		}
 		x.saves.recordBackupRename(node)
 		x.recordRenamedContents(node)
 		x.accesses.recordLocalMove(node)
@@ -236,7 +239,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 			return nil
 		}
 		x.saves.recordUnreadMembers(node)
-		return x.commits.batchDeletion(node)
+		return x.deleteRemote(ctx, node)
 	default:
 		panic(fmt.Sprintf("planner returned action %q for node %d", action.Kind, node.ID))
 	}

@@ -76,7 +76,7 @@ func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.Jour
 			return err
 		}
 	}
-	if err := f.permissions.listServerLocks(ctx); err != nil {
+	if err := cmp.Or(f.permissions.listServerLocks(ctx), f.marks.listMarks(ctx)); err != nil {
 		return err
 	}
 	// The result of a commit binds file IDs, so it must precede the commit's journal entry.
@@ -116,7 +116,7 @@ func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.Jour
 // listRemoteTree makes the first listing. Entries are matched by path, and an absence on either side is no deletion.
 func (f *journalFollower) listRemoteTree(ctx context.Context) error {
 	f.lostChanges.StartRewind(0, fork.Unknown, false).Apply() // Discards the pages of an interrupted listing.
-	f.state.Locks = nil
+	f.state.Locks, f.state.MarksHistoryID = nil, ""
 	f.state.Cursor, f.state.CommittedSeq, f.trackingStartTime = 0, 0, f.config.Now()
 	for query := (client.Query{FileID: f.config.RootID, Limit: listingPageLength}); ; {
 		page, err := f.config.Server.ListPage(ctx, f.config.Namespace, client.Tree, query)
@@ -175,10 +175,12 @@ func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change)
 	if change.Op == api.ChangePurge {
 		f.lostChanges.ApplyPurge(change.FileID)
 	}
+	f.marks.applyChange(entry, change)
 	change, err := f.convertChange(change)
 	if err != nil {
 		return err
 	}
+	f.predecessors.trackChange(change)
 	switch change.Op {
 	case api.ChangeCreate, api.ChangeUpdate, api.ChangeMkdir, api.ChangeMove:
 		if change.Op == api.ChangeMove {

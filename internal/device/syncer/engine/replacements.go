@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"path"
 	"slices"
 	"time"
@@ -45,12 +46,13 @@ func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
 		return false
 	}
 	successor := c.trees.FindChild(tree.Local, document.Remote.Location)
-	_, wasSaved := c.accesses.overwritten[document][document] // That save may have another name by now.
+	_, wasSaved := c.accesses.overwritten[document] // That save may have another name by now.
 	if hasUnreadRevision(document) && (wasSaved && !names.IsDatabaseLog(document.Remote.Name) || successor != nil && successor.Kind == document.Kind) {
 		c.forgetLocalDeletions(c.trees.ListSubtree(tree.Remote, document))
 		return true
 	}
 	c.recordUnreadDeparture(document)
+	c.predecessors.recordOwnDeparture(document)
 	return false
 }
 
@@ -61,19 +63,29 @@ func (c *saveChecker) recordBackupRename(document *tree.Node) {
 	}
 }
 
-// checkReplacedMembers returns errStaleSave if a save writes files of an unread package and deletes another device's. It cancels the deletions, so the package conflicts.
-func (c *saveChecker) checkReplacedMembers(document *tree.Node, members []*tree.Node) error {
-	isWritten := func(member *tree.Node) bool {
-		return member.Kind == localfs.KindFile && member.Local != nil && (member.Synced == nil || member.Local.Content != member.Synced.Content) && c.accesses.isWrittenUnread(document, member)
-	}
+// checkDeletedMembers returns errStaleSave if a save writes files of a document and deletes another device's, and either
+// the package is unread or the cluster has no mark for that. It cancels the deletions, so the document conflicts.
+func (c *saveChecker) checkDeletedMembers(ctx context.Context, document *tree.Node, members []*tree.Node) (err error) {
 	isForeignDeletion := func(member *tree.Node) bool {
-		return !member.IsDirectory() && member.IsDeletedLocally() && !member.HasFlag(tree.AuthoredHere) && !c.accesses.removalsAfterRead[document][member]
+		return !member.IsDirectory() && member.IsDeletedLocally() && !member.HasFlag(tree.AuthoredHere)
 	}
-	if !slices.ContainsFunc(members, isWritten) || !slices.ContainsFunc(members, isForeignDeletion) {
-		return nil
+	result := cleanSave
+	switch {
+	case !slices.ContainsFunc(members, isWrittenFile):
+	case document.IsDirectory() && hasUnreadRevision(document) && slices.ContainsFunc(members, isForeignDeletion):
+		result = copiedSave
+	case c.classifier.findDeletedRevision(members).Seq != 0:
+		result, err = c.classifier.selectMarkOrCopy(ctx)
+	}
+	if result != copiedSave {
+		return err
 	}
 	c.forgetLocalDeletions(members)
 	return errStaleSave
+}
+
+func isWrittenFile(node *tree.Node) bool {
+	return node.Kind == localfs.KindFile && node.Local != nil && (node.Synced == nil || node.Local.Content != node.Synced.Content)
 }
 
 func (c *saveChecker) recordUnreadDeparture(root *tree.Node) {
@@ -120,9 +132,13 @@ func (c *saveChecker) linkRecreatedEntry(node *tree.Node) {
 	departure, _ := c.state.UnreadDepartures.FindRecord(node.GetPath(tree.Local))
 	c.state.UnreadDepartures.DeleteRecord(node.GetPath(tree.Local))
 	if departure.FileID != node.FileID && departure.HistoryID == c.state.HistoryID && !c.isExpiredStep(departure.Time) {
-		node.ConflictOf = departure.FileID
-		node.SetFlag(tree.UnsentConflict, true)
-		c.copies.reportConflictCopy(node, node.Local.Location, "was created in place of a revision that nothing here had read")
-		c.trees.MarkChanged(node)
+		c.linkReplacement(node, departure.FileID)
 	}
+}
+
+func (c *saveChecker) linkReplacement(node *tree.Node, replacedID api.FileID) {
+	node.ConflictOf = replacedID
+	node.SetFlag(tree.UnsentConflict, true)
+	c.copies.reportConflictCopy(node, node.Local.Location, "was created in place of a revision whose change it may lack")
+	c.trees.MarkChanged(node)
 }

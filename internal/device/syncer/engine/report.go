@@ -73,6 +73,7 @@ func (r *reporter) buildReport() status.Report {
 	for _, node := range listSortedNodes(r.copies.linkedNodes) {
 		addItem(&report.Conflicts, &report.ConflictCount, node, r.copies.describeConflict(node))
 	}
+	r.marks.reportMarks(&report)
 	r.permissions.reportServerLocks(&report)
 	r.reportDeselectedEdits(&report)
 	r.reportRetainedFiles(&report)

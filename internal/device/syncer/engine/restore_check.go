@@ -293,7 +293,6 @@ func (r *restoreDetector) adoptSupersededDownloads(ctx context.Context) error {
 		if version, err := r.findUnrecordedDownload(ctx, node); err != nil {
 			return err
 		} else if version != nil {
-			r.accesses.recordUnreadDownload(node)
 			r.adoptVersion(node, version.Content)
 		}
 	}

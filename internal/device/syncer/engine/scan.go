@@ -83,9 +83,6 @@ func (o *localObserver) scanChanges() error {
 	if !o.hasScanned && o.state.IsRestoreCheckPending && result.KeptFileCount == 0 && result.ReplacedFileCount > 0 {
 		o.state.AreAllFilesReplaced = true
 	}
-	if !o.hasScanned {
-		o.accesses.finishRestoringBases()
-	}
 	if o.holds.isConfirmationPending {
 		o.holds.confirmLocalChanges()
 	}

@@ -209,6 +209,7 @@ func (u *uploader) publishPackage(root, staging *tree.Node) error {
 	}
 	move := api.Operation{Op: api.OpMove, FileID: staging.FileID, BaseRevision: u.state.Cursor, ConflictOf: root.ConflictOf}
 	move.DestinationParentID, move.Destination = getRemoteAddress(root.Local.Location)
+	addMark(&move, u.classifier.findDocumentMark(slices.Concat(u.trees.ListSubtree(tree.Local, root), u.trees.ListSubtree(tree.Remote, root))))
 	batch.appendOperation(api.Operation{Op: api.OpCheck, FileID: staging.FileID, BaseRevision: u.state.Cursor}, root, nil)
 	if root.Remote != nil {
 		batch.appendOperation(api.Operation{Op: api.OpDelete, FileID: root.FileID, BaseRevision: u.state.Cursor}, u.trees.Root(), nil)

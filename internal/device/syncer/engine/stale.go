@@ -2,12 +2,12 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
@@ -54,8 +54,8 @@ func (c *saveChecker) checkFileSave(ctx context.Context, node *tree.Node) error 
 	return c.checkSave(ctx, node, []*tree.Node{node})
 }
 
-// checkSave returns errStaleSave if the changes of members would replace a revision
-// of document that their application has not read. Otherwise it makes them the base.
+// checkSave returns errStaleSave if the changes of members must become a conflict copy of document, and
+// errPostponed until jobs have the evidence. Otherwise the classifier has their marks, and they are the base.
 func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
 	if c.lostChanges.AreResubmitted(members) {
 		return nil
@@ -63,35 +63,88 @@ func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, member
 	if err := c.checkLogs(document, members); err != nil {
 		return err
 	}
+	if err := c.checkFiles(members, func(member *tree.Node) error { return c.checkMember(ctx, document, member) }); err != nil {
+		return err
+	}
+	if err := c.checkDeletedMembers(ctx, document, members); err != nil {
+		return err
+	}
 	for _, member := range members {
-		if isStale, err := c.isStaleSave(ctx, document, member); err != nil {
-			return err
-		} else if isStale {
-			return c.discardBase(member)
+		if document.IsDirectory() {
+			c.advanceBase(document, member)
+		} else { // Each file of a group has its own base.
+			c.advanceBase(member, member)
 		}
-	}
-	if document.IsDirectory() {
-		if err := c.checkReplacedMembers(document, members); err != nil {
-			return err
-		}
-		c.advanceBase(document, members)
-		return nil
-	}
-	for index, member := range members { // Each file of a group has its own base.
-		c.advanceBase(member, members[index:index+1])
 	}
 	return nil
 }
 
-// advanceBase follows a save that is not stale. A new file or an append says nothing about an unread revision.
-func (c *saveChecker) advanceBase(document *tree.Node, members []*tree.Node) {
-	_, wasRead := c.accesses.writesBeforeRead[document]
-	hasNewData := false
-	for _, member := range members {
-		hasNewData = hasNewData || member.Synced == nil || isRewritten(member)
-		wasRead = wasRead || isRewritten(member) && (c.accesses.overwritten[document][member] || member == document && c.isDerivedCompanion(member))
+// checkFiles calls check for each local file among nodes. It goes on after errPostponed, so that their jobs run together.
+func (c *saveChecker) checkFiles(nodes []*tree.Node, check func(*tree.Node) error) (postponement error) {
+	for _, node := range nodes {
+		if node.Kind != localfs.KindFile || node.Local == nil {
+			continue
+		}
+		if err := check(node); errors.Is(err, errPostponed) {
+			postponement = err
+		} else if err != nil {
+			return err
+		}
 	}
-	if wasRead || hasNewData && !hasUnreadRevision(document) {
+	return postponement
+}
+
+func (c *saveChecker) checkMember(ctx context.Context, document, member *tree.Node) error {
+	if c.lostChanges.IsResubmitted(member) {
+		return nil
+	}
+	if member.Remote == nil || member.Synced == nil {
+		return c.checkReplacement(ctx, member)
+	}
+	if member.Local.Content == member.Synced.Content {
+		return nil
+	}
+	if !document.IsDirectory() {
+		document = member
+	}
+	isDerived := c.isDerivedCompanion(member)
+	hasStaleEditor := c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)
+	if hasStaleEditor && !isDerived && isRewritten(member) && !member.Local.HasSameData(member.Remote.Content) {
+		return c.discardBase(member)
+	}
+	// A writer that still has the file open may have mapped it.
+	result, err := c.classifier.classifySave(ctx, member, hasUnreadRevision(document) && !isDerived && !member.HasFlag(tree.HashedWhileOpen))
+	if result == copiedSave {
+		return c.discardBase(member)
+	}
+	return err
+}
+
+// checkReplacement takes a file that is new at its path. Without marks, it is listed as a conflict of the deleted file that had the path.
+func (c *saveChecker) checkReplacement(ctx context.Context, node *tree.Node) error {
+	result, err := c.classifier.classifyReplacement(ctx, node)
+	if result == copiedSave {
+		c.linkReplacement(node, c.classifier.saves[node].Revision.FileID)
+	}
+	return err
+}
+
+// checkMove precedes the move of the subtree root, which may be the first or the last step of a save.
+func (c *saveChecker) checkMove(ctx context.Context, root *tree.Node) error {
+	if !root.IsMoved(tree.Local) || c.lostChanges.IsResubmitted(root) {
+		return nil
+	}
+	c.predecessors.recordOwnDeparture(root)
+	if root.ConflictOf != 0 {
+		return nil
+	}
+	return c.checkFiles(c.trees.ListSubtree(tree.Local, root), func(node *tree.Node) error { return c.checkReplacement(ctx, node) })
+}
+
+// advanceBase follows a save that is no conflict copy. A new file or an append says nothing about an unread revision.
+func (c *saveChecker) advanceBase(document, member *tree.Node) {
+	isUnread := hasUnreadRevision(document)
+	if member.Synced == nil && !isUnread || isRewritten(member) && (!isUnread || member == document && !c.classifier.isAppend(member)) {
 		c.accesses.setBase(document, readbase.Current)
 	}
 }
@@ -101,51 +154,6 @@ func (c *saveChecker) isDerivedCompanion(node *tree.Node) bool {
 	return (names.IsDatabaseLog(node.Local.Name) || path.Ext(node.Local.Name) == ".shx") && planner.FindGroup(c.trees, node) != nil
 }
 
-func (c *saveChecker) isStaleSave(ctx context.Context, document, member *tree.Node) (bool, error) {
-	if !isRewritten(member) || c.isDerivedCompanion(member) || c.lostChanges.IsResubmitted(member) {
-		return false, nil
-	}
-	if !document.IsDirectory() {
-		document = member
-	}
-	if (c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)) && !member.Local.HasSameData(member.Remote.Content) {
-		return true, nil
-	}
-	if !c.accesses.isWrittenUnread(document, member) || c.accesses.createdMembers[document][member] {
-		return false, nil
-	}
-	isAppend, err := c.isPureAppend(ctx, member)
-	return !isAppend, err
-}
-
-// isPureAppend reports whether the local file of node starts with its remote content. It reads only the blocks that differ.
-func (c *saveChecker) isPureAppend(ctx context.Context, node *tree.Node) (bool, error) {
-	if node.Local.Size <= node.Remote.Size {
-		return false, nil
-	}
-	state := api.FileState{FileID: node.FileID, Size: node.Remote.Size, ContentID: node.Remote.ID}
-	previous, err := c.config.Server.GetBlockList(ctx, c.config.Namespace, api.FileInfo{FileState: state, Revision: node.Revision})
-	if err != nil {
-		return false, err
-	}
-	saved, isFound := c.config.Database.FindBlockList(node.ID, tree.Local, node.Local.ID)
-	if !isFound {
-		saved = nil
-	}
-	file, err := c.openLocalFile(node)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	for offset, ref := range readbase.ListUnmatchedBlocks(previous, saved) {
-		data := make([]byte, ref.Size)
-		if count, _ := file.ReadAt(data, offset); block.Sum(data[:count]) != ref.Hash {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
 // setSyncedEntry executes planner.SetBase, which may find that this device wrote what the server already has.
 func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
 	if node.Local != nil && synced != nil && node.Local.HasSameData(synced.Content) && (node.Synced == nil || !node.Synced.HasSameData(synced.Content)) {
@@ -153,9 +161,10 @@ func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
 		if c.state.IsRestoreCheckPending && node.Synced != nil { // A crash may have left its installation unrecorded.
 			c.usage.recordStaleLock(node.Local.Location)
 		}
-		isPinned := c.state.IsRestoreCheckPending && node.Local.Equal(node.Remote) && c.accesses.recordUnreadDownload(node)
-		// Without a synced entry, the file may only have been matched again, as after an exclusion or a change of history.
-		if document := findDocument(node); document.Base.IsPinned() && !isPinned && (node.Synced != nil || c.accesses.wasReadWithoutEvent(node)) {
+		if node.Kind == localfs.KindFile && node.Synced == nil {
+			c.predecessors.recordUnknownPast(node)
+		}
+		if document := findDocument(node); document.Base.IsPinned() && node.Synced != nil { // Otherwise it was only matched again, as after an exclusion.
 			c.accesses.setBase(document, readbase.Current)
 		}
 	}

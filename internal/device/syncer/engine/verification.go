@@ -27,7 +27,6 @@ func (d *syncedDirectory) scheduleVerifications() {
 		}
 	}
 	d.state.NeedsVerification = true
-	d.accesses.mayHaveCrashed, d.state.MayHaveUnrecordedSaves = d.state.MayHaveUnrecordedSaves, true
 }
 
 // verifyRemountedVolumes follows a scan. A volume that was mounted again may have lost power meanwhile, so its files are read.
@@ -73,13 +72,9 @@ func isVerificationDue(node *tree.Node) bool {
 
 // Stop records a clean shutdown. No step may follow it.
 func (e *Engine) Stop() error {
-	if err := e.local.recordPendingSaves(); err != nil {
-		return err
-	}
 	if !e.state.IsRestoreCheckPending {
 		e.state.StopTime = e.config.Now().UnixNano()
 	}
-	e.state.MayHaveUnrecordedSaves = e.accesses.mayHaveCrashed && !e.local.hasScanned
 	e.state.NeedsVerification = false
 	for node := range e.trees.All() {
 		e.state.NeedsVerification = e.state.NeedsVerification || isVerificationDue(node)

@@ -18,8 +18,9 @@
 //	"r" node ID           base revision and versions of saves that were refused without a record
 //	"e" local path        UnreadDeparture
 //	"k" file ID           BackupRename
-//	"w" node ID           CreatedMember
 //	"j" node ID           fork.LostChange
+//	"x" file ID           Predecessors, also by the hash of a path
+//	"y" file ID, revision Mark
 //
 // A node record is kind and flags (one byte each); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
@@ -74,7 +75,9 @@ const (
 
 	unreadDeparturePrefix = 'e'
 	backupRenamePrefix    = 'k'
-	createdMemberPrefix   = 'w'
+	predecessorPrefix     = 'x'
+	markPrefix            = 'y'
+	// States of versions 1 to 4 may have keys with the prefix 'w', which are ignored.
 )
 
 // ErrCorrupt means that the database is damaged. The state can be rebuilt from the disk and the server.
@@ -115,8 +118,12 @@ type Metadata struct {
 	PresenceTime int64 `json:"presence_time,omitempty"`
 	// NeedsVerification is set while a client runs, and after a crash until every file has been read.
 	NeedsVerification bool `json:"needs_verification,omitempty"`
-	// MayHaveUnrecordedSaves is set while a client runs, and after a crash until a client has scanned and stopped.
-	MayHaveUnrecordedSaves bool `json:"unrecorded_saves,omitempty"`
+	// HasPredecessors is false in a state of version 4 or lower, whose files have no Predecessors yet.
+	HasPredecessors bool `json:"has_predecessors,omitempty"`
+	// HasRetargetedSymlink means that another device has ever changed, moved or deleted a local symlink.
+	HasRetargetedSymlink bool `json:"retargeted_symlink,omitempty"`
+	// MarksHistoryID is the history whose marks have been listed.
+	MarksHistoryID string `json:"marks_history_id,omitempty"`
 	// MountIDs are the localfs.Info.MountID of the volumes at the last scan.
 	MountIDs []uint64 `json:"mount_ids,omitempty"`
 	// StopTime is the last clean shutdown, in Unix nanoseconds.
@@ -191,6 +198,8 @@ type storedCommit struct {
 type State struct {
 	Metadata
 	PartialSaves
+	// Marks is indexed by the superseded revision.
+	Marks Table[string, Mark]
 	// RetainedFiles has the fingerprint of each retained file at its last hash, by displacement time.
 	RetainedFiles Table[int64, localfs.Fingerprint]
 	LostChanges   Table[tree.NodeID, fork.LostChange]
@@ -290,7 +299,8 @@ func (d *Database) readJSON(prefix byte, output any) error {
 // Load reads the state.
 func (d *Database) Load() (*State, error) {
 	state := &State{Trees: tree.New(), Metadata: Metadata{NodeIDLimit: defaultNodeIDLimit}}
-	if err := errors.Join(d.checkSaveCount(), d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state), d.loadPartialSaves(&state.PartialSaves)); err != nil {
+	if err := errors.Join(d.checkSaveCount(), d.readJSON(metadataPrefix, &state.Metadata), d.loadNodes(state), d.loadCommit(state), d.loadPartialSaves(&state.PartialSaves),
+		state.Marks.loadRecords(d.store, markPrefix)); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(state.RetainedFiles.loadRecords(d.store, retainedFilePrefix), state.LostChanges.loadRecords(d.store, lostChangePrefix)); err != nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
 // PartialSaves holds the local changes that may be the first steps of a save, because the client may restart before the last step.
@@ -20,7 +19,6 @@ type PartialSaves struct {
 	// UnreadDepartures is indexed by local path.
 	UnreadDepartures Table[string, UnreadDeparture]
 	BackupRenames    Table[api.FileID, BackupRename]
-	CreatedMembers   Table[tree.NodeID, CreatedMember]
 }
 
 // UnreadDeparture is the committed deletion or move of an entry that had an unread revision.
@@ -37,17 +35,10 @@ type BackupRename struct {
 	ContentIDs map[block.Hash]bool `json:"content_ids"`
 }
 
-// CreatedMember is a file that was created here while its package had an unread revision.
-type CreatedMember struct {
-	PackageID tree.NodeID `json:"package_id"`
-	WasRead   bool        `json:"was_read,omitempty"`
-}
-
 func (d *Database) loadPartialSaves(saves *PartialSaves) error {
 	return errors.Join(
 		saves.UnreadDepartures.loadRecords(d.store, unreadDeparturePrefix),
 		saves.BackupRenames.loadRecords(d.store, backupRenamePrefix),
-		saves.CreatedMembers.loadRecords(d.store, createdMemberPrefix),
 	)
 }
 

@@ -1,0 +1,277 @@
+package engine
+
+import (
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/companions"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/readbase"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// predecessorLog knows the earlier versions of each file that an application here may still have in memory. It needs no events.
+//
+// A version is recorded when the remote tree changes, so it is durable before the disk changes. It is recorded for
+// the file, which an application may follow through a move, and for the path, to which others save. A save ends both records.
+type predecessorLog struct {
+	database *statedb.Database
+	state    *statedb.State
+	now      func() time.Time
+
+	symlinks map[*tree.Node]struct{}
+}
+
+func newPredecessorLog(config Config, state *statedb.State) *predecessorLog {
+	log := &predecessorLog{database: config.Database, state: state, now: config.Now, symlinks: map[*tree.Node]struct{}{}}
+	if !state.HasPredecessors { // An older release has recorded only that a file had earlier versions.
+		for node := range state.Trees.All() {
+			if node.Kind == localfs.KindFile && node.Local != nil && node.Remote != nil && !node.HasFlag(tree.AuthoredHere) && log.database.HasSupersededVersion(node.FileID) {
+				log.recordUnknownPast(node)
+			}
+		}
+		state.HasPredecessors = true
+	}
+	return log
+}
+
+// listKeys returns the key of the local path of node, and then that of its file, where it has them.
+func (l *predecessorLog) listKeys(node *tree.Node) (keys []statedb.PredecessorKey) {
+	if isBeneath(node, l.state.Trees.Root()) {
+		keys = append(keys, statedb.NewPathKey(node.GetPath(tree.Local)))
+	}
+	if node.FileID != 0 {
+		keys = append(keys, statedb.NewFileKey(node.FileID))
+	}
+	return keys
+}
+
+func (l *predecessorLog) addVersion(version statedb.Predecessor, keys ...statedb.PredecessorKey) {
+	for _, key := range keys {
+		record, _ := l.database.FindPredecessors(key)
+		if !record.DepartureTime.IsZero() {
+			record = statedb.Predecessors{}
+		}
+		if record.AddVersion(version) {
+			l.database.SetPredecessors(key, record)
+		}
+	}
+}
+
+// trackNode records the synced version of a file that another device has replaced.
+func (l *predecessorLog) trackNode(node *tree.Node) {
+	switch {
+	case node.Kind == localfs.KindSymlink:
+		setMembership(l.symlinks, node, node.Local != nil)
+		isRetargeted := node.Synced != nil && node.Remote != nil && node.Local == node.Synced && node.Remote.Target != node.Synced.Target && node.Revision > l.state.Cursor
+		l.state.HasRetargetedSymlink = l.state.HasRetargetedSymlink || isRetargeted
+	case node.Kind != localfs.KindFile || node.Synced == nil || node.Remote == nil || node.HasFlag(tree.AuthoredHere):
+	case node.Synced.ID != node.Remote.ID && node.Synced.ID != readbase.UnknownContentID:
+		l.addVersion(statedb.Predecessor{FileID: node.FileID, ContentID: node.Synced.ID}, l.listKeys(node)...)
+	}
+}
+
+// recordUnknownPast takes a file that has its remote content, although no record says that the engine put it there.
+func (l *predecessorLog) recordUnknownPast(node *tree.Node) {
+	l.addVersion(statedb.Predecessor{FileID: node.FileID}, statedb.NewFileKey(node.FileID))
+}
+
+// trackChange precedes a change from the journal. This device's own changes are already in the synced tree.
+func (l *predecessorLog) trackChange(change api.Change) {
+	trees := l.state.Trees
+	node, destination := trees.FindByFileID(change.FileID), tree.Location{Parent: trees.FindByFileID(change.ParentID), Name: path.Base(change.Path)}
+	isDeletion := change.Op == api.ChangeDelete || change.Op == api.ChangePurge
+	isArrival := (change.Op == api.ChangeCreate || change.Op == api.ChangeMove) && (node == nil || node.Synced == nil || node.Synced.Location != destination)
+	// The guard of a package moves it to a temporary name and back.
+	if node != nil && node.ID != tree.RootID && node.Synced != nil && (isDeletion || isArrival && !names.IsTemporaryName(destination.Name)) {
+		l.recordDeparture(node)
+	}
+	if !isArrival || destination.Parent == nil || destination.Parent.Remote == nil || !l.isInLocalDocument(destination) {
+		return
+	}
+	if counterpart := trees.FindChild(tree.Local, destination); change.Kind == api.KindFile && counterpart == nil {
+		l.addVersion(statedb.Predecessor{}, statedb.NewFileKey(change.FileID))
+	} else if node != nil && node.Remote != nil {
+		l.recordAddedMembers(node, counterpart)
+	}
+}
+
+// isInLocalDocument reports whether the remote location belongs to a package or database that is on disk.
+func (l *predecessorLog) isInLocalDocument(location tree.Location) bool {
+	if root := planner.FindPackage(tree.Remote, location.Parent); root != nil {
+		return root.Local != nil
+	}
+	primaryName := companions.GetPrimaryName(location.Name)
+	isDocument := primaryName != location.Name || names.IsPackage(location.Name)
+	return isDocument && l.state.Trees.FindChild(tree.Local, tree.Location{Parent: location.Parent, Name: primaryName}) != nil
+}
+
+// recordAddedMembers takes each file beneath the remote directory that its local counterpart, which may be nil, lacks.
+func (l *predecessorLog) recordAddedMembers(directory, counterpart *tree.Node) {
+	for _, child := range l.state.Trees.ListChildren(tree.Remote, directory) {
+		var localChild *tree.Node
+		if counterpart != nil {
+			localChild = l.state.Trees.FindChild(tree.Local, tree.Location{Parent: counterpart, Name: child.Remote.Name})
+		}
+		if child.Kind == localfs.KindFile && localChild == nil {
+			l.addVersion(statedb.Predecessor{}, statedb.NewFileKey(child.FileID))
+		}
+		l.recordAddedMembers(child, localChild)
+	}
+}
+
+// recordDeparture runs before the local subtree root leaves its path, other than by a user's action here.
+func (l *predecessorLog) recordDeparture(root *tree.Node) {
+	if !isBeneath(root, l.state.Trees.Root()) {
+		return
+	}
+	for _, node := range l.state.Trees.ListSubtree(tree.Local, root) {
+		switch {
+		case node.Kind == localfs.KindSymlink:
+			l.state.HasRetargetedSymlink = true
+		case node.Kind != localfs.KindFile || node.Synced != nil && node.Synced.ID == readbase.UnknownContentID:
+		case node.Synced == nil:
+			l.addVersion(statedb.Predecessor{}, statedb.NewPathKey(node.GetPath(tree.Local)))
+		default:
+			l.addVersion(statedb.Predecessor{FileID: node.FileID, ContentID: node.Synced.ID}, statedb.NewPathKey(node.GetPath(tree.Local)))
+		}
+	}
+}
+
+// recordOwnDeparture precedes the deletion or move of the subtree root, which may be the first step of a save.
+func (l *predecessorLog) recordOwnDeparture(root *tree.Node) {
+	if root.Remote.Parent.Local == nil {
+		return
+	}
+	rootPath := root.Remote.GetPath(tree.Local)
+	for _, node := range l.state.Trees.ListSubtree(tree.Remote, root) {
+		if node.Kind != localfs.KindFile {
+			continue
+		}
+		if record, isFound := l.findFileRecord(node); isFound {
+			record.DepartureTime = l.now()
+			l.database.SetPredecessors(statedb.NewPathKey(path.Join(rootPath, getRelativePath(tree.Remote, root, node))), record)
+		}
+	}
+}
+
+// findFileRecord returns the predecessors that follow the remote file node, with the revision that a save would replace.
+func (l *predecessorLog) findFileRecord(node *tree.Node) (record statedb.Predecessors, hasVersions bool) {
+	record, _ = l.database.FindPredecessors(statedb.NewFileKey(node.FileID))
+	isKept := record.Revision.HistoryID == l.state.HistoryID && record.Revision.FileID == node.FileID && (node.HasFlag(tree.AuthoredHere) || record.Revision.ContentID == node.Remote.ID)
+	if !isKept {
+		record.Revision = statedb.Revision{HistoryID: l.state.HistoryID, FileID: node.FileID, Seq: node.Revision, ContentID: node.Remote.ID}
+		record.AppendedID = block.Hash{}
+	}
+	return record, len(record.Versions) > 0 && record.OwnID != node.Remote.ID
+}
+
+// hasPredecessor reports whether the remote file node has a change that no save here is known to contain.
+func (l *predecessorLog) hasPredecessor(node *tree.Node) bool {
+	record, hasVersions := l.findFileRecord(node)
+	return node.Kind == localfs.KindFile && hasVersions &&
+		slices.ContainsFunc(record.Versions, func(version statedb.Predecessor) bool { return version.ContentID != record.Revision.ContentID })
+}
+
+// describeReplacement returns the comparison for a file that takes the path of one that this device has just deleted or moved, or nil.
+func (l *predecessorLog) describeReplacement(node *tree.Node) *transfer.Classification {
+	record, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
+	if l.now().Sub(record.DepartureTime).Abs() > maxRecreationDelay || record.Revision.HistoryID != l.state.HistoryID || record.Revision.FileID == node.FileID {
+		return nil
+	}
+	classification := &transfer.Classification{Revision: record.Revision}
+	l.addComparisons(classification, record.Versions)
+	return classification
+}
+
+// describeSave returns the comparison for a save over the remote content of node. It may have no predecessors.
+// The revision is stored, because an append or new attributes make node.Revision this device's own.
+func (l *predecessorLog) describeSave(node *tree.Node) *transfer.Classification {
+	record, _ := l.findFileRecord(node)
+	classification := &transfer.Classification{Revision: record.Revision, AcceptsAppend: !record.AppendedID.IsZero()}
+	if record.OwnID == node.Remote.ID {
+		return classification
+	}
+	byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
+	if !byPath.DepartureTime.IsZero() { // A user here has put node in the place of that file.
+		byPath.Versions = nil
+	}
+	l.addComparisons(classification, slices.DeleteFunc(byPath.Versions, func(version statedb.Predecessor) bool {
+		return version.FileID == node.FileID && node.HasFlag(tree.AuthoredHere) // The file was saved under another name.
+	}))
+	l.addComparisons(classification, record.Versions)
+	if len(classification.Predecessors) == 0 && !node.HasFlag(tree.AuthoredHere) && l.mayBeNewSymlinkTarget(node) {
+		record.Versions, classification.Predecessors = []statedb.Predecessor{{}}, []statedb.Predecessor{{}}
+	}
+	if len(classification.Predecessors) > 0 {
+		l.database.SetPredecessors(statedb.NewFileKey(node.FileID), record)
+	}
+	return classification
+}
+
+// addComparisons requires the whole change from the last of versions, and from the first if it was saved here.
+func (l *predecessorLog) addComparisons(classification *transfer.Classification, versions []statedb.Predecessor) {
+	versions = slices.DeleteFunc(slices.Clone(versions), func(version statedb.Predecessor) bool { return version.ContentID == classification.Revision.ContentID })
+	for index, version := range slices.Backward(versions) {
+		isEqual := func(other statedb.Predecessor) bool {
+			return other == version || !other.ContentID.IsZero() && other.ContentID == version.ContentID
+		}
+		switch isRequired := index == len(versions)-1 || index == 0 && l.database.FindCommitTime(version.FileID) != 0; {
+		case slices.ContainsFunc(classification.Predecessors, isEqual):
+		case isRequired:
+			classification.Predecessors = append(classification.Predecessors, version)
+		case !slices.ContainsFunc(classification.OlderPredecessors, isEqual):
+			classification.OlderPredecessors = append(classification.OlderPredecessors, version)
+		}
+	}
+}
+
+// mayBeNewSymlinkTarget reports whether a path through a symlink may have led to another file than node.
+// Whatever the chain is, its last link names node or one of its ancestors.
+func (l *predecessorLog) mayBeNewSymlinkTarget(node *tree.Node) bool {
+	if !l.state.HasRetargetedSymlink {
+		return false
+	}
+	isNamed := map[string]bool{".": true, "..": true}
+	for ; node.ID != tree.RootID; node = node.Local.Parent {
+		isNamed[api.FoldName(node.Local.Name)] = true
+	}
+	for link := range l.symlinks {
+		if isNamed[api.FoldName(path.Base(link.Local.Target))] {
+			return true
+		}
+	}
+	return false
+}
+
+// recordAppend keeps the predecessors of node beyond the commit of contentID, because a program can append without reading.
+func (l *predecessorLog) recordAppend(node *tree.Node, contentID block.Hash) {
+	if record, isFound := l.database.FindPredecessors(statedb.NewFileKey(node.FileID)); isFound {
+		record.AppendedID = contentID
+		l.database.SetPredecessors(statedb.NewFileKey(node.FileID), record)
+	}
+}
+
+// recordKeptCopy takes a file whose remote content is this device's former conflict copy.
+func (l *predecessorLog) recordKeptCopy(node *tree.Node) {
+	record, _ := l.database.FindPredecessors(statedb.NewFileKey(node.FileID))
+	record.OwnID = node.Remote.ID
+	l.database.SetPredecessors(statedb.NewFileKey(node.FileID), record)
+}
+
+// recordSave runs when the put of saved is acknowledged, before it becomes the synced entry of node.
+func (l *predecessorLog) recordSave(node *tree.Node, saved *tree.Entry) {
+	record, _ := l.database.FindPredecessors(statedb.NewFileKey(node.FileID))
+	if hasNewData := node.Synced == nil || !node.Synced.HasSameData(saved.Content); hasNewData && record.AppendedID != saved.ID {
+		for _, key := range l.listKeys(node) {
+			l.database.DeletePredecessors(key)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package statedb
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+)
+
+// maxPredecessorCount bounds the comparisons of one save.
+const maxPredecessorCount = 8
+
+// Predecessor is an earlier version of a file, which an application on this device may still have in memory.
+// Without ContentID it is the version of FileID that precedes the revision. The zero value is unrelated to the revision.
+type Predecessor struct {
+	FileID    api.FileID `json:"file_id,omitzero"`
+	ContentID block.Hash `json:"content_id,omitzero"`
+}
+
+// Revision identifies a revision of a file, and its content.
+type Revision struct {
+	HistoryID string     `json:"history_id"`
+	FileID    api.FileID `json:"file_id"`
+	Seq       api.Seq    `json:"seq"`
+	ContentID block.Hash `json:"content_id"`
+}
+
+// Predecessors is what the next save of a file or path is compared with.
+type Predecessors struct {
+	// Versions has the oldest first.
+	Versions []Predecessor `json:"versions,omitempty"`
+	// Revision is the other device's, while this device has only appended to it, changed its attributes, or taken it from its path.
+	Revision Revision `json:"revision,omitzero"`
+	// AppendedID is the last save that was found to be an append to Revision.
+	AppendedID block.Hash `json:"appended_id,omitzero"`
+	// OwnID is a losing save of this device that a resolution has made the file's content.
+	OwnID block.Hash `json:"own_id,omitzero"`
+	// DepartureTime is when this device deleted Revision, or moved it from the path.
+	DepartureTime time.Time `json:"departure_time,omitzero"`
+}
+
+// AddVersion makes version the newest. It keeps the oldest one whatever the limit, and reports whether p has changed.
+func (p *Predecessors) AddVersion(version Predecessor) bool {
+	index := slices.IndexFunc(p.Versions, func(known Predecessor) bool {
+		return known == version || !known.ContentID.IsZero() && known.ContentID == version.ContentID
+	})
+	switch {
+	case index >= 0 && index == len(p.Versions)-1:
+		return false
+	case index >= 0:
+		version = p.Versions[index] // Its file is known to have had that content.
+		p.Versions = slices.Delete(p.Versions, index, index+1)
+	case len(p.Versions) >= maxPredecessorCount:
+		p.Versions = slices.Delete(p.Versions, 1, 2)
+	}
+	p.Versions = append(p.Versions, version)
+	return true
+}
+
+// PredecessorKey selects the Predecessors of a file or of a path.
+type PredecessorKey []byte
+
+// NewFileKey returns the key that follows a file through moves.
+func NewFileKey(fileID api.FileID) PredecessorKey {
+	return binary.BigEndian.AppendUint64([]byte{predecessorPrefix}, uint64(fileID))
+}
+
+// NewPathKey returns the key that stays at a local path when another file takes it.
+func NewPathKey(path string) PredecessorKey {
+	return encodePathKey(predecessorPrefix, api.FoldName(path))
+}
+
+// FindPredecessors returns the zero value if there is no record. An unreadable record gives an unrelated predecessor.
+func (d *Database) FindPredecessors(key PredecessorKey) (predecessors Predecessors, isFound bool) {
+	encoded, err := d.readValue(key)
+	if err != nil || encoded != nil && json.Unmarshal(encoded, &predecessors) != nil {
+		return Predecessors{Versions: []Predecessor{{}}}, true
+	}
+	return predecessors, encoded != nil
+}
+
+// SetPredecessors is durable with the next durable Save, which also reports a failure of the store.
+func (d *Database) SetPredecessors(key PredecessorKey, predecessors Predecessors) {
+	if encoded, err := json.Marshal(predecessors); err == nil { // Only a time beyond the year 9999 fails.
+		_ = d.store.Set(key, encoded, pebble.NoSync)
+	}
+}
+
+// DeletePredecessors is durable like SetPredecessors.
+func (d *Database) DeletePredecessors(key PredecessorKey) {
+	if _, isFound := d.FindPredecessors(key); isFound {
+		_ = d.store.Delete(key, pebble.NoSync)
+	}
+}
+
+// Mark is an open supersession mark on the server.
+type Mark struct {
+	// FileID, Path and User describe the save.
+	FileID api.FileID `json:"file_id"`
+	Path   string     `json:"path"`
+	User   string     `json:"user"`
+
+	SupersededFileID   api.FileID `json:"superseded_file_id"`
+	SupersededRevision api.Seq    `json:"superseded_revision"`
+}
+
+// HasSupersededVersion reports whether a file is known to have had other content before its current revision.
+func (d *Database) HasSupersededVersion(fileID api.FileID) bool {
+	versions, _ := d.readValue(encodeVersionKey(fileID))
+	return len(versions) > 0
+}

@@ -1,0 +1,240 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/descent"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+const (
+	// maxClassificationFetchSize bounds the downloads for one save.
+	maxClassificationFetchSize = 128 << 20
+	// maxCachedBlockSize bounds the fetched blocks of one save that stay in memory.
+	maxCachedBlockSize = 16 << 20
+)
+
+var errVersionGone = errors.New("the server no longer has the version")
+
+// Classification is the comparison of a save with the revision that it replaces.
+type Classification struct {
+	Revision statedb.Revision
+	// The save must contain the change from each of Predecessors. From OlderPredecessors, it may also have rewritten parts of it.
+	Predecessors, OlderPredecessors []statedb.Predecessor
+	// AcceptsAppend means that an append to Revision has passed before.
+	AcceptsAppend bool
+	// Device is this device.
+	Device string
+
+	// Verdict is the highest of the comparisons. If Err is set, it is at least descent.Overlaps.
+	Verdict descent.Verdict
+	Err     error
+	// IsAppend means that the save starts with the bytes of Revision, and IsRewrite that it does not. After an error neither may be set.
+	IsAppend, IsRewrite bool
+	// IsPastRevision is set with descent.Reverts if the history has the content of the save.
+	IsPastRevision bool
+}
+
+// ClassifyFiles completes the Classification of each hashed file. File.Err is set only if another attempt may succeed.
+func (m *Manager) ClassifyFiles(ctx context.Context, files []*File) {
+	for _, file := range files {
+		list, isFound := m.Database.FindBlockList(file.NodeID, tree.Local, file.Content.ID)
+		if !isFound {
+			file.Err = ErrNeedsHash
+			continue
+		}
+		file.Err = m.readUnchanged(file, func(source localfs.File, _ localfs.Info) error {
+			run := &classificationRun{
+				Classification: file.Classification, transfers: m, save: descent.Version{Blocks: list, Source: source},
+				histories: map[api.FileID][]api.FileInfo{}, cache: map[block.Ref][]byte{},
+			}
+			err := run.compareSave(ctx)
+			if isGone(err) || errors.Is(err, errVersionGone) || errors.Is(err, descent.ErrTooLarge) {
+				run.Verdict, run.Err, err = max(run.Verdict, descent.Overlaps), err, nil
+			}
+			return err
+		})
+	}
+}
+
+// classificationRun holds what the comparisons of one save share.
+type classificationRun struct {
+	*Classification
+	transfers *Manager
+	save      descent.Version
+
+	histories map[api.FileID][]api.FileInfo
+	// savedOffsets locates the blocks that need no download.
+	savedOffsets            map[block.Ref]int64
+	cache                   map[block.Ref][]byte
+	cachedSize, fetchedSize int64
+}
+
+func (r *classificationRun) compareSave(ctx context.Context) error {
+	revision, err := r.openVersion(ctx, r.Revision.FileID, r.Revision.ContentID)
+	if err != nil {
+		return err
+	}
+	if r.IsAppend, err = descent.HasPrefix(r.save, revision); err != nil || r.IsAppend && r.AcceptsAppend {
+		return err
+	}
+	r.IsRewrite = !r.IsAppend
+	required, err := r.resolvePredecessors(ctx, r.Predecessors)
+	if err != nil {
+		return err
+	}
+	for _, predecessor := range required {
+		verdict, compareErr := r.compareWith(ctx, predecessor, revision)
+		r.Verdict, err = max(r.Verdict, verdict), errors.Join(err, compareErr)
+	}
+	if r.Verdict == descent.Reverts {
+		contentID := r.save.Blocks.ContentID()
+		r.IsPastRevision = slices.ContainsFunc(r.histories[r.Revision.FileID], func(past api.FileInfo) bool { return past.ContentID == contentID })
+	}
+	if r.Verdict != descent.Contains || err != nil {
+		return err
+	}
+	older, err := r.resolvePredecessors(ctx, r.OlderPredecessors)
+	for _, predecessor := range older {
+		if verdict, err := r.compareWith(ctx, predecessor, revision); verdict > descent.Overlaps || err != nil {
+			r.Verdict = descent.Lacks
+			return err
+		}
+	}
+	return err
+}
+
+func (r *classificationRun) compareWith(ctx context.Context, predecessor statedb.Predecessor, revision descent.Version) (_ descent.Verdict, err error) {
+	var previous descent.Version
+	if predecessor.FileID != 0 {
+		if previous, err = r.openVersion(ctx, predecessor.FileID, predecessor.ContentID); err != nil {
+			return descent.Overlaps, err
+		}
+	}
+	return descent.CompareVersions(previous, revision, r.save)
+}
+
+// resolvePredecessors replaces each predecessor without a content ID by the version
+// that precedes the revision, and by this device's last one. If this device saved the revision, there are none.
+func (r *classificationRun) resolvePredecessors(ctx context.Context, predecessors []statedb.Predecessor) (resolved []statedb.Predecessor, _ error) {
+	for _, predecessor := range predecessors {
+		if predecessor.FileID == 0 || !predecessor.ContentID.IsZero() {
+			resolved = append(resolved, predecessor)
+			continue
+		}
+		history, err := r.listRevisions(ctx, r.Revision.FileID)
+		if err != nil {
+			return nil, err
+		}
+		isPreceding := true
+		for index, past := range history {
+			if past.Revision > r.Revision.Seq || index+1 < len(history) && history[index+1].ContentID == past.ContentID {
+				continue // The next one has introduced its content.
+			}
+			isOwn := past.Device == r.Device
+			if past.ContentID != r.Revision.ContentID && (isPreceding || isOwn) {
+				resolved, isPreceding = append(resolved, statedb.Predecessor{FileID: past.FileID, ContentID: past.ContentID}), false
+			}
+			if isOwn {
+				break
+			}
+		}
+	}
+	return resolved, nil
+}
+
+// listRevisions returns the newest api.DefaultListLimit revisions of a file, newest first.
+func (r *classificationRun) listRevisions(ctx context.Context, fileID api.FileID) ([]api.FileInfo, error) {
+	if _, isListed := r.histories[fileID]; !isListed {
+		listing, err := r.transfers.Server.ListPage(ctx, r.transfers.Namespace, client.History, client.Query{FileID: fileID})
+		if err != nil {
+			return nil, err
+		}
+		r.histories[fileID] = slices.DeleteFunc(listing.Files, func(past api.FileInfo) bool { return past.Op == api.ChangeDelete })
+	}
+	return r.histories[fileID], nil
+}
+
+func (r *classificationRun) openVersion(ctx context.Context, fileID api.FileID, contentID block.Hash) (descent.Version, error) {
+	history, err := r.listRevisions(ctx, fileID)
+	if err != nil {
+		return descent.Version{}, err
+	}
+	index := slices.IndexFunc(history, func(past api.FileInfo) bool { return past.ContentID == contentID })
+	if index < 0 {
+		return descent.Version{}, fmt.Errorf("content %s of file %d: %w", contentID, fileID, errVersionGone)
+	}
+	list, err := r.transfers.Server.GetBlockList(ctx, r.transfers.Namespace, history[index])
+	reader := &versionReader{blocks: list, offsets: listOffsets(list), readBlock: func(ref block.Ref) ([]byte, error) { return r.readBlock(ctx, ref) }}
+	return descent.Version{Blocks: list, Source: reader}, err
+}
+
+// readBlock takes a block from the save if that has it.
+func (r *classificationRun) readBlock(ctx context.Context, ref block.Ref) (data []byte, err error) {
+	if cached, isCached := r.cache[ref]; isCached {
+		return cached, nil
+	}
+	if r.savedOffsets == nil {
+		r.savedOffsets = map[block.Ref]int64{}
+		for index, offset := range listOffsets(r.save.Blocks) {
+			r.savedOffsets[r.save.Blocks[index]] = offset
+		}
+	}
+	if offset, isSaved := r.savedOffsets[ref]; isSaved {
+		data = make([]byte, ref.Size)
+		_, err = io.ReadFull(io.NewSectionReader(r.save.Source, offset, int64(ref.Size)), data)
+	} else if r.fetchedSize += int64(ref.Size); r.fetchedSize > maxClassificationFetchSize {
+		err = descent.ErrTooLarge
+	} else {
+		data, err = io.ReadAll(&remoteReader{ctx: ctx, transfers: r.transfers, refs: block.List{ref}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.cachedSize += int64(ref.Size); r.cachedSize > maxCachedBlockSize {
+		clear(r.cache)
+		r.cachedSize = int64(ref.Size)
+	}
+	r.cache[ref] = data
+	return data, nil
+}
+
+func listOffsets(list block.List) []int64 {
+	offsets := make([]int64, len(list))
+	for index := 1; index < len(list); index++ {
+		offsets[index] = offsets[index-1] + int64(list[index-1].Size)
+	}
+	return offsets
+}
+
+// versionReader is the io.ReaderAt of a block list.
+type versionReader struct {
+	blocks    block.List
+	offsets   []int64
+	readBlock func(block.Ref) ([]byte, error)
+}
+
+func (v *versionReader) ReadAt(buffer []byte, offset int64) (count int, _ error) {
+	index := sort.Search(len(v.blocks), func(index int) bool { return v.offsets[index]+int64(v.blocks[index].Size) > offset })
+	for ; count < len(buffer); index++ {
+		if index == len(v.blocks) {
+			return count, io.EOF
+		}
+		data, err := v.readBlock(v.blocks[index])
+		if err != nil {
+			return count, err
+		}
+		count += copy(buffer[count:], data[offset+int64(count)-v.offsets[index]:])
+	}
+	return count, nil
+}
