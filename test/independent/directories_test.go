@@ -235,6 +235,20 @@ func (d *directoryWorkload) recordFinalState(t *testing.T) {
 			r.Revisions = append(r.Revisions, revision)
 		}
 	}
+	for token, hasMore := "", true; hasMore; hasMore = token != "" {
+		var page struct {
+			NextPageToken string `json:"next_page_token"`
+			Conflicts     []struct {
+				SupersededRevision int64 `json:"superseded_revision"`
+			}
+		}
+		reply := d.owner.requireStatus(t, 200, "GET", d.prefix+"/conflicts?include=superseded&page_token="+url.QueryEscape(token), nil)
+		require.NoError(t, json.Unmarshal(reply.body, &page))
+		for _, listed := range page.Conflicts {
+			r.SupersededSeqs = append(r.SupersededSeqs, listed.SupersededRevision)
+		}
+		token = page.NextPageToken
+	}
 	r.Owner, r.FinalTrees = d.owner.id, map[string]map[string]string{}
 	expected := r.computeFinalTree()
 	for _, member := range d.clients {

@@ -9,14 +9,15 @@ import (
 
 // directoryRecord holds what applications did in synced directories, and what the server kept of it.
 type directoryRecord struct {
-	Owner         string // The device that created the documents and writes the counter.
-	Saves         []localSave
-	FailedReads   []failedRead
-	Confirmations []confirmation
-	Observations  []counterObservation
-	Stops         map[string][]interval // By device, the times without a running client.
-	Revisions     []serverRevision      // In the order of the journal.
-	FinalTrees    map[string]map[string]string
+	Owner          string // The device that created the documents and writes the counter.
+	Saves          []localSave
+	FailedReads    []failedRead
+	Confirmations  []confirmation
+	Observations   []counterObservation
+	Stops          map[string][]interval // By device, the times without a running client.
+	Revisions      []serverRevision      // In the order of the journal.
+	SupersededSeqs []int64               // The revisions that the list of conflicts offers at the end.
+	FinalTrees     map[string]map[string]string
 }
 
 // localSave lasts from the read of ParentHash until Hash is durable.
@@ -117,8 +118,8 @@ func (d directoryChecker) checkContents() {
 	}
 }
 
-// checkBases requires that each revision of a document descends from the one that it replaces, and that no document is deleted.
-// A client that did not run between a read and its save cannot know the base.
+// checkBases requires that each revision of a document descends from the one that it replaces, or that a supersession
+// mark announces it, and that no document is deleted. A client that did not run between a read and its save cannot tell its own revisions apart.
 func (d directoryChecker) checkBases() {
 	previousByPath := map[string]serverRevision{}
 	for _, revision := range d.Revisions {
@@ -135,9 +136,9 @@ func (d directoryChecker) checkBases() {
 		}
 		previousByPath[revision.Path] = revision
 		d.countCheck("P3", revision.Device)
-		for hash := revision.Hash; hash != previous.Hash; {
+		for hash := revision.Hash; hash != previous.Hash && !slices.Contains(d.SupersededSeqs, previous.Seq); {
 			save, isSave := d.savesByHash[hash]
-			if (!isSave && !d.isCommitted(hash, previous.Seq)) || (isSave && save.Device == revision.Device && save.overlapsAny(d.Stops[save.Device])) {
+			if (!isSave && !d.isCommitted(hash, previous.Seq)) || (isSave && save.Device == revision.Device && save.Device == previous.Device && save.overlapsAny(d.Stops[save.Device])) {
 				break // The ancestor is an interrupted save, or has an unknown base.
 			}
 			if !isSave || d.isCommittedAt(hash, revision.Path, previous.Seq) {
