@@ -186,5 +186,8 @@ func (s *Store) moveRecord(source record, destination location) {
 	s.visitRecord(source, func(found *index.Entry) {
 		found.SegmentID, found.Offset = destination.segmentID, destination.offset
 		found.Flags &^= index.FlagUnreadable
+		if found.HasAnyFlag(index.FlagTrashed) {
+			s.trashMark.unwritten.addEntry(newTrashEntry(entryMoved, found))
+		}
 	})
 }

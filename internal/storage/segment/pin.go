@@ -20,7 +20,7 @@ func (s *Store) Pin(ref block.Ref, epoch uint64) bool {
 		}
 		isPinned, unchecked, err := s.pinEntry(s.index.Update, ref, epoch, trusted)
 		if errors.Is(err, errTrashMarked) {
-			isPinned, unchecked, _ = s.pinEntry(s.updateWithoutTrashMark, ref, epoch, trusted)
+			isPinned, unchecked, _ = s.pinEntry(s.updateForRestoration, ref, epoch, trusted)
 		}
 		if unchecked == nil || unchecked == checked {
 			return isPinned
@@ -53,7 +53,7 @@ func (s *Store) pinEntry(update func(block.Hash, func(*index.Entry)) error, ref 
 		} else if isPinned = file == trusted || file.isRecentlyVerified(); !isPinned {
 			unchecked = file
 		}
-		if isPinned && found.HasAnyFlag(index.FlagTrashed) && !s.admitRestoration() {
+		if isPinned && found.HasAnyFlag(index.FlagTrashed) && !s.admitRestoration(ref.Hash) {
 			isPinned, restorationError = false, errTrashMarked
 		}
 		if isPinned {

@@ -27,6 +27,9 @@ func (s *Store) recoverSegments() (lastID uint32, err error) {
 	if lastID, err = s.listSegments(); err != nil {
 		return 0, err
 	}
+	if logged := s.trashMark.loaded; logged != nil {
+		lastID = max(lastID, logged.lastSegmentID)
+	}
 	files, staleSizes := s.files.list(), map[uint32]int64{}
 	for _, id := range s.index.ListSegments() {
 		if lastID = max(lastID, id); s.files.get(id) == nil {

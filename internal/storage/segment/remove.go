@@ -21,8 +21,11 @@ func (s *Store) getTrashTime(instant time.Time) int64 { return int64(instant.Sub
 
 // loadTrash continues the clock and the trash of the index.
 func (s *Store) loadTrash() error {
-	s.trashTimeOrigin = s.options.GetTime().Add(-time.Duration(s.index.GetFlushedClock()))
-	err := s.loadTrashMark()
+	err, clock := s.loadTrashMark(), s.index.GetFlushedClock()
+	if logged := s.trashMark.loaded; logged != nil {
+		clock = max(clock, logged.clock)
+	}
+	s.trashTimeOrigin = s.options.GetTime().Add(-time.Duration(clock))
 	for _, partition := range s.index.ListPartitionsWithTrash() {
 		s.trash.add(partition, math.MinInt64)
 	}
@@ -60,17 +63,25 @@ func (t *trashSchedule) takeExpired(cutoff int64) (partitions []placement.Partit
 // Trash moves to the trash each of hashes whose stamp is below belowEpoch, atomically with respect
 // to pins and writes, and returns their number. A trashed block stays readable until EmptyTrash.
 func (s *Store) Trash(hashes []block.Hash, belowEpoch uint64, now time.Time) (trashedCount int) {
+	s.trashMark.mutex.Lock()
+	defer s.trashMark.mutex.Unlock()
 	trashTime := s.getTrashTime(now)
 	for _, hash := range hashes {
 		s.visitEntry(hash, func(found *index.Entry) {
 			if info := getInfo(found); !info.IsTrashed && info.Stamp < belowEpoch {
-				found.Flags, found.TrashTime = found.Flags|index.FlagTrashed, trashTime
-				s.trash.add(placement.FindPartition(hash, s.options.PartitionCount), trashTime)
+				s.trashEntry(found, trashTime)
+				s.trashMark.unwritten.addEntry(newTrashEntry(entryTrashed, found))
 				trashedCount++
 			}
 		})
 	}
 	return trashedCount
+}
+
+// trashEntry runs inside a visit.
+func (s *Store) trashEntry(found *index.Entry, trashTime int64) {
+	found.Flags, found.TrashTime = found.Flags|index.FlagTrashed, trashTime
+	s.trash.add(s.FindPartition(found.Hash), trashTime)
 }
 
 // EmptyTrash removes the blocks that were trashed at or before cutoff, and returns their number.

@@ -65,6 +65,8 @@ type Options struct {
 	BusySyncInterval time.Duration
 	// AllowsDirectWrites, if set, reports whether a sustained flow of large blocks may bypass the page cache.
 	AllowsDirectWrites func() bool
+	// AllowsTrashLog, if set, reports whether the cluster version permits the format of trash_log.go.
+	AllowsTrashLog func() bool
 	// WriteCacheSize is how many of the newest written bytes stay in the page cache. 0 means no limit.
 	WriteCacheSize int64
 	// CheckDirectory, if set, fails while a restart would not find Directory. The store then pins nothing.
@@ -189,6 +191,9 @@ func Open(options Options) (*Store, error) {
 	err := store.loadTrash()
 	if err == nil {
 		lastSegmentID, err = store.recoverSegments()
+	}
+	if err == nil {
+		err = store.applyTrashLog()
 	}
 	if err == nil {
 		err = store.loadDamageMarks(lastSegmentID > 0)

@@ -68,6 +68,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *cont
 		PartitionCount:     len(controlClient.Map().Table),
 		BusySyncInterval:   busySyncInterval,
 		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },
+		AllowsTrashLog:     func() bool { return controlClient.Map().GetClusterVersion() >= 4 },
 		WriteCacheSize:     writeCacheSize,
 		CheckDirectory:     runtime.Disk.CheckPath,
 		Logger:             runtime.Logger,
