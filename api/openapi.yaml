@@ -288,7 +288,7 @@ paths:
       operationId: purgeFile
       tags: [Files]
       summary: Erase every revision of a file
-      description: "Irreversible. Administrators only, and only while the setting `purge.enabled` is true."
+      description: "Irreversible. Administrators only, and only while the setting `purge.enabled` is true. From cluster version 4 on, purging a purged file succeeds and changes nothing."
       parameters:
         - $ref: "#/components/parameters/idempotency_key"
       requestBody:

@@ -29,7 +29,8 @@ func warnOfUndoneChanges(period string, includesControlGroup, includesShards boo
   purged files                         tessera log NAMESPACE:PATH
 `)
 	}
-	fmt.Fprintln(os.Stderr, "Gateways that kept their data directories repeat the revocations of devices, users, links and members themselves.")
+	fmt.Fprintln(os.Stderr, "The cluster repeats all but the changes of nodes and settings itself, before it serves, from copies on gateways and storage nodes.\n"+
+		"Those made before `tessera cluster finalize` may have no copy.")
 }
 
 // warnOfUndoneRecovery calls warnOfUndoneChanges for a forced recovery of groups.

@@ -87,7 +87,7 @@ func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool
 	isAdministrator := user.IsAdministrator && !a.isRevocationPendingLocked(newAdministratorGrant(user))
 	return Identity{
 		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: isAdministrator, IsOperator: a.isOperatorLocked(device.Id),
-		ExpiresUnixMs: device.ExpiresUnixMs,
+		ExpiresUnixMs: device.ExpiresUnixMs, IsReplayPending: a.isReplayPendingLocked(),
 	}, true
 }
 

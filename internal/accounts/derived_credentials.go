@@ -52,8 +52,8 @@ func (w *accountWriter) revokeDerivedCredentials(user, deviceID, actorID string,
 				return false, err
 			}
 			deviceCount++
-		} else if _, exists := w.batch.Get([]byte(recordKey)); exists {
-			w.batch.Delete([]byte(recordKey))
+		} else if link := records.Read[ShareLink](w.batch, recordKey); link != nil {
+			w.deleteShareLink(link)
 			linkCount++
 		}
 	}

@@ -19,11 +19,15 @@ type GrantKind string
 const (
 	GrantDevice        GrantKind = "device"        // User, ID
 	GrantSession       GrantKind = "session"       // User, ID
-	GrantDerived       GrantKind = "derived"       // User, ID, RevokerID: the devices and links that device ID has created
+	GrantDerived       GrantKind = "derived"       // User, ID, RevokerID: the devices and links that device ID has created, before version 4
 	GrantEnabled       GrantKind = "enabled"       // User, StartUnixNano
 	GrantAdministrator GrantKind = "administrator" // User, StartUnixNano
 	GrantLink          GrantKind = "link"          // Namespace, ID
 	GrantMembership    GrantKind = "membership"    // Namespace, User, StartUnixNano
+
+	// Added in version 4.
+	GrantRole GrantKind = "role" // Namespace, User, StartUnixNano, Role, Version: each role above Role that the membership had before role version Version
+	GrantFile GrantKind = "file" // Namespace, FileID, Version, StartUnixNano: a purged file, with its last revision and the time of that
 )
 
 // Grant identifies one period of access. Access that is given again is another Grant,
@@ -35,6 +39,9 @@ type Grant struct {
 	ID            string    `json:"id,omitempty"`
 	RevokerID     string    `json:"revoker_id,omitempty"`
 	StartUnixNano int64     `json:"start_unix_nano,omitempty"`
+	Role          api.Role  `json:"role,omitempty"`
+	FileID        uint64    `json:"file_id,omitempty"`
+	Version       uint64    `json:"version,omitempty"`
 	// RetentionID is the value in clustermap.Map.RetainedGrants at the time of the revocation, or 0. Package revocations sets it.
 	RetentionID uint64 `json:"retention_id,omitempty"`
 }
@@ -54,6 +61,10 @@ func newDeviceGrant(device *Device) Grant {
 	return Grant{Kind: GrantDevice, User: device.User, ID: device.Id}
 }
 
+// ErrReplayPending refuses a request in a new history until the revocations of the earlier ones are in effect.
+var ErrReplayPending = api.NewProblem(api.CodeUnavailable, "after a restore or a forced recovery, this gateway serves once it has repeated the earlier "+
+	"revocations, which it reads from the storage nodes; start those, or remove the lost ones with the operator's token")
+
 // GrantSet holds revoked grants across histories. Its methods must not block or call the Client.
 type GrantSet interface {
 	InsertGrant(grant Grant)
@@ -61,7 +72,7 @@ type GrantSet interface {
 }
 
 // TrackRevocations inserts each revoked device and each disabled or demoted user that this gateway sees into revokedGrants.
-// In each history, Authenticate refuses those grants until MarkRepeated. It must precede Run. Gateways only.
+// In each history, Authenticate refuses the grants in that set until MarkRepeated. It must precede Run. Gateways only.
 func (c *Client) TrackRevocations(revokedGrants GrantSet) { c.cache.revokedGrants = revokedGrants }
 
 // MarkRepeated records that the account cache has the repeated revocations of historyID.
@@ -77,8 +88,22 @@ func (a *accountCache) setHistory(historyID string) {
 	a.historyID = historyID
 }
 
+// isReplayed reports whether MarkRepeated has been called for historyID, or need not be. a may be nil.
+func (a *accountCache) isReplayed(historyID string) bool {
+	if a == nil || a.revokedGrants == nil {
+		return true
+	}
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.repeatedHistoryID == historyID
+}
+
+func (a *accountCache) isReplayPendingLocked() bool {
+	return a.historyID != a.repeatedHistoryID && a.revokedGrants != nil
+}
+
 func (a *accountCache) isRevocationPendingLocked(grant Grant) bool {
-	return a.historyID != a.repeatedHistoryID && a.revokedGrants != nil && a.revokedGrants.ContainsGrant(grant)
+	return a.isReplayPendingLocked() && a.revokedGrants.ContainsGrant(grant)
 }
 
 // reportEndedGrantsLocked precedes the application of change.

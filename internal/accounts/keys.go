@@ -25,4 +25,7 @@ const (
 	prefixNamespace      = "nr" // ID of a reserved namespace: a counter, which is added to the ID
 	prefixNamespaceCount = "nn" // user name: number of reserved namespaces
 	prefixDeletion       = "xd" // Unix milliseconds, and a key to delete at that time: empty
+
+	// Added in version 4.
+	prefixOutbox = "ro" // result of formatOutboxKey: RevokedGrant
 )

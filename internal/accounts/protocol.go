@@ -12,10 +12,11 @@ import (
 const (
 	methodListAudit      rpc.Method = 204
 	methodListShareLinks rpc.Method = 207
+	methodListOutbox     rpc.Method = 220
 )
 
 // ForwardedMethods are the methods that a gateway sends through a relay.
-var ForwardedMethods = []rpc.Method{methodListAudit, methodListShareLinks}
+var ForwardedMethods = []rpc.Method{methodListAudit, methodListShareLinks, methodListOutbox}
 
 // Methods that gateways and metadata nodes serve to each other.
 const (
@@ -41,11 +42,15 @@ type Replica interface {
 	View(read func(kv.Reader) error) error
 }
 
-type queryService struct{ replica Replica }
+type queryService struct {
+	replica      Replica
+	getHistoryID func() string
+}
 
-// HandleQueries serves the audit log and the share links from replica.
-func HandleQueries(server *rpc.Server, replica Replica) {
-	service := queryService{replica}
+// HandleQueries serves the audit log, the share links and the outbox from replica.
+func HandleQueries(server *rpc.Server, replica Replica, getHistoryID func() string) {
+	service := queryService{replica, getHistoryID}
+	rpc.HandleUnary(server, methodListOutbox, service.listOutbox)
 	rpc.HandleUnary(server, methodListAudit, service.listAudit)
 	rpc.HandleUnary(server, methodListShareLinks, service.listShareLinks)
 }

@@ -22,6 +22,8 @@ type ShareLinkRequest struct {
 
 	File     api.FileState
 	Lifetime time.Duration
+	// CreatorRoleVersion is that of ShareLink.
+	CreatorRoleVersion uint64
 	// Refusal is set if the current state allows no new link. Only a retry of an applied request then succeeds.
 	Refusal error
 }
@@ -39,7 +41,7 @@ func (c *Client) CreateShareLink(ctx context.Context, actor Identity, request Sh
 		Namespace: uint64(request.Namespace), Id: formatHashID(tokenHash), TokenHash: tokenHash[:], User: actor.User, LifetimeMs: request.Lifetime.Milliseconds(),
 	}
 	if request.Refusal == nil { // The control group refuses a link without a file, after it has looked for a receipt.
-		link.FileId, link.Path = uint64(request.File.FileID), request.File.Path
+		link.FileId, link.Path, link.CreatorRoleVersion = uint64(request.File.FileID), request.File.Path, request.CreatorRoleVersion
 	}
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
 		RequestId: c.deriveSecret(request.RetrySecret, "create link", namespace), RequestDigest: computeSecretID(deriveToken("")), Salt: salt,

@@ -26,17 +26,17 @@ const followerReadDelay = 500 * time.Millisecond
 
 var dailyShareLinkLimit = dailyLimit{"share links", 10_000}
 
-// RevokeShareLinksOfUser deletes the links that user has created in namespace. The caller has checked actor's role.
-func (c *Client) RevokeShareLinksOfUser(ctx context.Context, actor Identity, namespace api.NamespaceID, user string) error {
+// RevokeShareLinksOfUser deletes the links that user has created in namespace, and returns them. The caller has checked actor's role.
+func (c *Client) RevokeShareLinksOfUser(ctx context.Context, actor Identity, namespace api.NamespaceID, user string) ([]*ShareLink, error) {
 	links, err := c.ListShareLinks(ctx, namespace)
-	if err != nil || !slices.ContainsFunc(links, func(link *ShareLink) bool { return link.User == user }) {
-		return err
+	if links = slices.DeleteFunc(links, func(link *ShareLink) bool { return link.User != user }); err != nil || len(links) == 0 {
+		return nil, err
 	}
 	_, err = c.executeCommand(ctx, &controlpb.Command{
 		RevokeShareLinksOfUser: &ShareLink{Namespace: uint64(namespace), User: user},
 		AuditEvent:             actor.NewEvent("link.revoke", namespace.String(), "earlier links of "+user),
 	})
-	return err
+	return links, err
 }
 
 // RevokeShareLink deletes a link. Unless actor owns namespace, it must be the link's creator.
@@ -100,6 +100,9 @@ func (c *Client) queryShareLinks(ctx context.Context, query *ShareLink) ([]*Shar
 	if answered := followerList.Load(); answered != nil {
 		list, err = answered, nil
 	}
+	if list.HistoryId != "" && !c.cache.isReplayed(list.HistoryId) {
+		return nil, ErrReplayPending
+	}
 	return slices.DeleteFunc(list.Links, func(link *ShareLink) bool { return isShareLinkExpired(link, c.clock.Now().UnixMilli()) }), err
 }
 
@@ -109,7 +112,7 @@ func (s queryService) listShareLinks(ctx context.Context, query *ShareLink) (*co
 	if err := s.replica.ReadIndex(ctx); err != nil {
 		return nil, err
 	}
-	list := &controlpb.ShareLinkList{}
+	list := &controlpb.ShareLinkList{HistoryId: s.getHistoryID()}
 	return list, s.replica.View(func(stored kv.Reader) error {
 		list.Links = slices.DeleteFunc(scanShareLinks(stored, query), func(link *ShareLink) bool {
 			creator := records.Read[User](stored, prefixUser+link.User)
@@ -151,7 +154,7 @@ func (w *accountWriter) createShareLink(link *ShareLink, creatorID string) error
 func (w *accountWriter) revokeShareLinksOfUser(request *ShareLink) {
 	for _, link := range scanShareLinks(w.batch, &ShareLink{Namespace: request.Namespace}) {
 		if link.User == request.User {
-			w.batch.Delete([]byte(formatShareLinkKey(link)))
+			w.deleteShareLink(link)
 		}
 	}
 }
@@ -164,8 +167,14 @@ func (w *accountWriter) revokeShareLink(request *ShareLink) error {
 	if request.User != "" && request.User != link.User {
 		return rpc.Errorf(rpc.PermissionDenied, "link %s can be revoked only by its creator %q or an owner", link.Id, link.User)
 	}
-	w.batch.Delete([]byte(formatShareLinkKey(link)))
+	w.deleteShareLink(link)
 	return nil
+}
+
+// deleteShareLink revokes a link that could still work.
+func (w *accountWriter) deleteShareLink(link *ShareLink) {
+	w.batch.Delete([]byte(formatShareLinkKey(link)))
+	w.recordRevocation(Grant{Kind: GrantLink, Namespace: link.Namespace, ID: link.Id})
 }
 
 func isShareLinkExpired(link *ShareLink, nowUnixMs int64) bool {

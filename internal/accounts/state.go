@@ -23,6 +23,8 @@ type accountWriter struct {
 	isVersion1 bool
 	// grantUnixMs is unixMs, or 0 in an entry before version 3.
 	grantUnixMs int64
+	// hasOutbox is set from version 4 on.
+	hasOutbox bool
 }
 
 var dailyDeviceLimit = dailyLimit{"devices", 2 * api.MaxDevicesPerUser}
@@ -32,7 +34,7 @@ func ReadVersion(stored kv.Reader) uint64 { return records.ReadCounter(stored, k
 
 // ApplyCommand applies the account parts of command to a state at version. It returns the new version, also with an error.
 func ApplyCommand(batch kv.ReadWriter, version uint64, command *controlpb.Command) (uint64, error) {
-	writer := accountWriter{batch: batch, version: version, unixMs: command.UnixMs, isVersion1: command.FormatVersion < 2}
+	writer := accountWriter{batch: batch, version: version, unixMs: command.UnixMs, isVersion1: command.FormatVersion < 2, hasOutbox: command.FormatVersion >= 4}
 	if command.FormatVersion >= 3 {
 		writer.grantUnixMs = command.UnixMs
 	}
@@ -83,6 +85,9 @@ func (w *accountWriter) applyCommand(command *controlpb.Command) (err error) {
 	if err == nil && command.ReserveNamespace != nil {
 		err = w.reserveNamespace(command.ReserveNamespace)
 	}
+	for _, grant := range command.CopiedGrants {
+		w.batch.Delete([]byte(formatOutboxKey(grant)))
+	}
 	return err
 }
 
@@ -130,6 +135,9 @@ func (w *accountWriter) updateUser(update *controlpb.UserUpdate) error {
 	if err != nil {
 		return err
 	}
+	if update.BaseChangedAt != 0 && update.BaseChangedAt != user.ChangedAt {
+		return rpc.Errorf(rpc.FailedPrecondition, "user %q has changed_at %d, and base_changed_at is %d", user.Name, user.ChangedAt, update.BaseChangedAt)
+	}
 	wasAdministrator, wasDisabled := user.IsAdministrator, user.IsDisabled
 	if update.IsAdministrator != nil {
 		user.IsAdministrator = *update.IsAdministrator
@@ -139,6 +147,12 @@ func (w *accountWriter) updateUser(update *controlpb.UserUpdate) error {
 	}
 	if err := w.updateAdministratorIndex(user, records.ReadCounter(w.batch, prefixDeviceCount+user.Name)); err != nil {
 		return err
+	}
+	if !wasDisabled && user.IsDisabled {
+		w.recordRevocation(newEnabledGrant(user))
+	}
+	if wasAdministrator && !user.IsAdministrator {
+		w.recordRevocation(newAdministratorGrant(user))
 	}
 	if update.UnlinksOidcIdentity {
 		w.unlinkOIDCIdentity(user)
@@ -201,6 +215,9 @@ func (w *accountWriter) revokeDevice(user, deviceID string) error {
 	err := w.writeDevice(device, records.ReadCounter(w.batch, formatCountKey(device))-1)
 	if err == nil && !w.isVersion1 {
 		w.batch.Delete([]byte(formatOriginKey(user, prefixDevice+deviceID)))
+		if isExpired := device.ExpiresUnixMs != 0 && w.unixMs >= device.ExpiresUnixMs; !isExpired {
+			w.recordRevocation(newDeviceGrant(device))
+		}
 		endUnixMs := cmp.Or(device.ExpiresUnixMs, w.unixMs)
 		ScheduleDeletion(w.batch, prefixDevice+device.Id, endUnixMs)
 		ScheduleDeletion(w.batch, records.FormatNumberKey(prefixChange, device.ChangedAt), endUnixMs)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 var (
@@ -32,6 +33,8 @@ type Identity struct {
 	IsAdministrator bool
 	// IsOperator marks the device that the bootstrap created. Only it administers the cluster without a quorum of the control group.
 	IsOperator bool
+	// IsReplayPending is set in a new history until MarkRepeated. An earlier history may have revoked the device.
+	IsReplayPending bool
 	// ExpiresUnixMs is set for a browser session only.
 	ExpiresUnixMs int64
 }
@@ -146,12 +149,34 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, idempotencyKey,
 	if update.UnlinksOidcIdentity {
 		details = append(details, "unlink_oidc=true")
 	}
-	return c.executeAndRefresh(ctx, &controlpb.Command{
+	return c.executeUserUpdate(ctx, &controlpb.Command{
 		RequestId:     c.deriveSecret(idempotencyKey, "update user", actor.User, actor.DeviceID),
 		RequestDigest: c.deriveSecret(idempotencyKey, name, strings.Join(details, " ")),
 		UpdateUser:    update,
 		AuditEvent:    actor.NewEvent("user.update", name, strings.Join(details, " ")),
 	})
+}
+
+// executeUserUpdate makes an update that gives access conditional on the cached user. A copy of it that is
+// delayed beyond the end of the call thus cannot undo a later disabling or demotion.
+func (c *Client) executeUserUpdate(ctx context.Context, command *controlpb.Command) error {
+	update := command.UpdateUser
+	if givesAccess := update.GetIsAdministrator() || update.IsDisabled != nil && !*update.IsDisabled; !givesAccess || c.control.Map().GetClusterVersion() < 4 {
+		return c.executeAndRefresh(ctx, command)
+	}
+	for err := error(nil); ; {
+		if _, refreshError := c.control.Refresh(ctx); refreshError != nil {
+			return refreshError
+		}
+		user, _ := c.cache.findUser(update.Name)
+		if err != nil && user.GetChangedAt() == update.BaseChangedAt {
+			return err
+		}
+		update.BaseChangedAt = user.GetChangedAt()
+		if err = c.executeAndRefresh(ctx, command); rpc.GetCode(err) != rpc.FailedPrecondition {
+			return err
+		}
+	}
 }
 
 // CreateDevice creates a device of user and returns it with its token, which is not stored.

@@ -50,9 +50,9 @@ func (j shardJournal) ReadEntries(ctx context.Context, user string, id api.Names
 }
 
 // newHub returns a hub whose streams end on revocation and on a change of history.
-func (g *Gateway) newHub(ctx context.Context) *fanout.Hub {
+func (g *Gateway) newHub(ctx context.Context, shards *shard.Client) *fanout.Hub {
 	hub := fanout.NewHub(ctx, fanout.Config{
-		Journal:               shardJournal{g.shards, func() { g.handler.VerifyStreams(ctx) }, g.files},
+		Journal:               shardJournal{shards, func() { g.handler.VerifyStreams(ctx) }, g.files},
 		RingBytes:             ringBytes,
 		FeedTimeout:           feedTimeout,
 		MaxCoalescingInterval: maxCoalescingInterval,

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
@@ -20,7 +21,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/files"
 	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
-	"github.com/tessera-drive/tessera/internal/gateway/revocations"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -118,11 +118,12 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	g.revocations = revocations.NewLog(runtime, g.control, g.control.Accounts, g.shards)
 	g.control.Accounts.SetShardVersions(g.shards)
 	g.reach = newReachMonitor(runtime, g.control, shardPool)
-	g.files = files.NewService(runtime, g.control, g.shards, g.buffers)
-	g.hub = g.newHub(ctx)
+	servedShards := g.shards.WithReplayGate(g.revocations.WaitForShard)
+	g.files = files.NewService(runtime, g.control, servedShards, g.buffers)
+	g.hub = g.newHub(ctx, servedShards)
 	registerer := prometheus.WrapRegistererWithPrefix("tessera_gateway_", runtime.Metrics)
 	g.handler = httpapi.NewHandler(httpapi.Config{
-		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: g.shards, Files: g.files, Hub: g.hub, Revocations: g.revocations,
+		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: servedShards, Files: g.files, Hub: g.hub, Revocations: g.revocations,
 		Gate: g.gate, Buffers: g.buffers, CheckStorage: g.reach.checkStorage, IsIsolated: g.isIsolated, IsInStorm: g.listener.IsInStorm,
 	})
 	g.channels = g.handler.Channels()

@@ -1,4 +1,4 @@
-# H34: a refused change of a role deletes inactive links (open)
+# H34: a refused change of a role deletes inactive links
 
 **Found by.** An independent test of the core.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The gateway revokes those links in the control group before the shard judges the request.
 
-**Why it stays open.** No fix was tried. Revoking afterwards would let the links work again if the gateway crashed in between. The gateway could check the roles first, but a retry needs a lookup of its key in the shard.
+**Fix.** From cluster version 4 on, a link stores its creator's [role version](../revocation-outbox.md), and a role change deletes nothing. Revoking afterwards would let the links work again if the gateway crashed in between.
 
-**Test.** `test/repro/access/H34-*`.
+**Test.** `TestRoleChangeDeletesNoLinkAndRevivesNone` and `test/repro/access/H34-*`.

@@ -21,4 +21,7 @@ So the flags count only while an empty file, `trash+HISTORY`, exists. A pin remo
 
 **Cost.** Version 3 of the manifest. Time in which a node is stopped does not count toward the trash period.
 
-**Open.** A rebuild of the index, or a crash within a second of a restoration, leaves the trash to the next cycle. The node then has no record of which trashed blocks a commit has pinned, so erasing any could lose data. A second record outside the index was not attempted. The script's variant `rebuild` shows it.
+**A rebuild, or a crash soon after a restoration.** Both left the trash to the next cycle, because the node had no record of which trashed blocks a commit had pinned. From cluster version 4 on, the file is a log of trashed, moved and restored copies, which decides at the start.
+A pin appends and fsyncs 53 bytes; if that fails, it removes the file as before. Entries name a location, so that a new copy of the block is not trashed, and a segment ID in the log is never used again.
+Records inside the segments were rejected: compaction would have to keep each restoration as long as any earlier record of its block, and a rebuild reads only summaries. A damaged log restores all the trash, which loses nothing.
+A start looks up each trashed block once. `TestRandomOperationsTrashNoPinnedBlockAndKeepTheFlushedTrash` and `TestTrashAndItsAgeSurviveARestorationACrashAndARebuild` cover it.

@@ -18,10 +18,9 @@ The manual recorded this limit. A stolen token worked again after a restore, or 
 | Identify a grant by its account version | Versions repeat in a new history |
 | Keep the copy on storage nodes | They may not change accounts, and a revocation would have to wait for them |
 
-**Still open.** No copy survives if every gateway loses its disk too; the variant `gateways-lost` of the script shows that. A lowered role is not repeated, because raising it again leaves no record.
-A purge is not repeated, because a late replay would erase revisions that were saved in the new history. The variants `lowered-role` and `purge` show those two. The last administrator and a namespace's last owner keep their access.
-After a forced recovery, a link or membership works until a gateway has repeated its revocation.
+That left out lowered roles, purges, and the loss of every gateway's disk. From cluster version 4 on, the [outbox](../revocation-outbox.md) covers them, and a new history is served only after the repetition.
+The last administrator and a namespace's last owner keep their access.
 
-**Tests.** `TestForcedRecoveryKeepsTheRevocationsThatAGatewayHasSeen`, `TestRestoreKeepsTheRevocationsThatAGatewayHasStored`, `TestForcedRecoveryKeepsMemberRemovalsAndInterruptionsOfAccess`.
+**Tests.** `TestRestoreIsServedOnlyAfterStorageNodesHaveSuppliedTheRevocations`, `TestForcedRecoveryKeepsTheRevocationsThatAGatewayHasSeen`, `TestRestoreKeepsTheRevocationsThatAGatewayHasStored`, `TestForcedRecoveryKeepsMemberRemovalsAndInterruptionsOfAccess`.
 
 **Cost.** A file of up to 100,000 records of each kind on every gateway, and fields in version 3. A revocation waits up to 0.5 s for those writes.

@@ -27,8 +27,10 @@ type fixture struct {
 	namespace  api.NamespaceID
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{Cluster: testcluster.Start(t, localcluster.Options{}), t: t, backupPath: filepath.Join(t.TempDir(), "metadata.backup")}
+func newFixture(t *testing.T) *fixture { return newFixtureWithOptions(t, localcluster.Options{}) }
+
+func newFixtureWithOptions(t *testing.T, options localcluster.Options) *fixture {
+	f := &fixture{Cluster: testcluster.Start(t, options), t: t, backupPath: filepath.Join(t.TempDir(), "metadata.backup")}
 	f.alice = f.CreateDevice("alice", "laptop")
 	f.namespace = f.CreateNamespace(f.alice.Client, "project")
 	return f

@@ -117,7 +117,7 @@ func (w *fixtureWriter) fillAuditOutbox() {
 	t, ctx := w.t, w.t.Context()
 	router, shards := w.connectToGroups()
 	listRecords := func() []*journalpb.AuditRecord {
-		records, _, err := shards.ListAuditRecords(ctx, shards.GetShard(homeNamespace))
+		records, _, err := shards.ListAuditRecords(ctx, shards.GetShard(homeNamespace), nil)
 		require.NoError(t, err)
 		return records
 	}

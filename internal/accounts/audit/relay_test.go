@@ -31,11 +31,23 @@ func (l *recordingLog) AppendAuditEvents(_ context.Context, events []*accounts.A
 	return l.err
 }
 
+// recordingCopier retains every grant that it receives, and returns isDurable and err.
+type recordingCopier struct {
+	grants    []accounts.Grant
+	isDurable bool
+	err       error
+}
+
+func (c *recordingCopier) CopyGrants(_ context.Context, grants []accounts.Grant) (bool, error) {
+	c.grants = append(c.grants, grants...)
+	return c.isDurable, c.err
+}
+
 func newRelay(t *testing.T) (Relay, *recordingLog) {
 	shards, log := shardtest.NewClient(1, func() time.Time { return actionTime }), &recordingLog{}
 	_, err := shards.CreateNamespace(t.Context(), ownerScope, "project")
 	require.NoError(t, err)
-	return Relay{Shards: shards, Log: log}, log
+	return Relay{Shards: shards, Log: log, Copier: &recordingCopier{isDurable: true}}, log
 }
 
 func TestUnconfirmedEventIsResentWithTheSameID(t *testing.T) {
@@ -86,10 +98,37 @@ func TestDelayedDeletionKeepsRecordOfAnotherHistory(t *testing.T) {
 	for _, relay := range []Relay{original, recovered} {
 		require.NoError(t, relay.Shards.SetMember(t.Context(), ownerScope, "bo", api.RoleViewer))
 	}
-	records, _, err := original.Shards.ListAuditRecords(t.Context(), 0)
+	records, _, err := original.Shards.ListAuditRecords(t.Context(), 0, nil)
 	require.NoError(t, err)
 	require.NoError(t, recovered.Shards.DeleteAuditRecords(t.Context(), 0, records))
 	require.NoError(t, recovered.FlushOutbox(t.Context(), 0))
 	require.Len(t, log.events, 1)
 	require.NotEqual(t, records[0].Id, log.events[0].Id)
+}
+
+func TestRevocationsAreCopiedWithoutTheControlGroupAndKeptUntilTheyAreDurable(t *testing.T) {
+	const removalCount = 200 // The outbox has two pages.
+	relay, log := newRelay(t)
+	for index := range removalCount {
+		require.NoError(t, relay.Shards.SetMember(t.Context(), ownerScope, fmt.Sprint("user", index), api.RoleViewer))
+		require.NoError(t, relay.Shards.RemoveMember(t.Context(), ownerScope, fmt.Sprint("user", index)))
+	}
+	relay.Copier = &recordingCopier{err: errors.New("no holder answers")}
+	require.ErrorIs(t, relay.FlushOutbox(t.Context(), 0), ErrNotCopied)
+	for _, step := range []struct {
+		logError  error
+		isDurable bool
+	}{{errors.New("no quorum"), true}, {nil, false}} {
+		copier := &recordingCopier{isDurable: step.isDurable}
+		relay.Copier, log.err = copier, step.logError
+		err := relay.FlushOutbox(t.Context(), 0)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, ErrNotCopied)
+		require.Len(t, copier.grants, removalCount)
+	}
+	relay.Copier = &recordingCopier{isDurable: true}
+	require.NoError(t, relay.FlushOutbox(t.Context(), 0))
+	records, _, err := relay.Shards.ListAuditRecords(t.Context(), 0, nil)
+	require.NoError(t, err)
+	require.Empty(t, records)
 }

@@ -67,6 +67,14 @@ func (s *Service) publishState(state *appliedState) {
 // LocalMap returns the map in the local replica, which may be stale or empty.
 func (s *Service) LocalMap() *clustermap.Map { return s.state.Load().Map }
 
+// getServedHistoryID returns the history of the local replica's state. Between a forced recovery and the new history, it matches none.
+func (s *Service) getServedHistoryID() string {
+	if current := s.LocalMap(); current.RecoveryEpoch == s.replica.Status().RecoveryEpoch {
+		return current.HistoryID
+	}
+	return "recovering"
+}
+
 // Run serves until ctx ends.
 func (s *Service) Run(ctx context.Context, replica Replica) {
 	s.replica, s.probePool = replica, s.runtime.NewPool()
@@ -76,7 +84,7 @@ func (s *Service) Run(ctx context.Context, replica Replica) {
 	rpc.HandleUnary(server, methodExecute, s.executeCommand)
 	rpc.HandleUnary(server, methodExecuteUserCommand, s.executeUserCommand)
 	rpc.HandleUnary(server, methodUpdateMap, s.updateMap)
-	accounts.HandleQueries(server, replica)
+	accounts.HandleQueries(server, replica, s.getServedHistoryID)
 	rpc.HandleUnary(server, methodListNodeReports, s.listNodeReports)
 	rpc.HandleUnary(server, methodReadLocalMap, s.selectChanges)
 	rpc.HandleUnary(server, methodCheckDisks, s.checkDisks)

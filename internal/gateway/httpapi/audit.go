@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts/audit"
+	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 )
 
 const auditTimeout = 15 * time.Second
@@ -20,11 +22,16 @@ func (h *Handler) recordAudit(ctx context.Context, call *call, action, target, d
 	return nil
 }
 
-// flushAuditOutbox makes an action in the call's namespace visible in the audit log before its acknowledgement.
-// A failure only delays the event, because the shard's leader also flushes the outbox.
-func (h *Handler) flushAuditOutbox(ctx context.Context, call *call) {
-	relay, shardIndex := audit.Relay{Shards: h.shards, Log: h.accounts}, h.shards.GetShard(call.scope.Namespace)
-	if err := relay.FlushOutbox(ctx, shardIndex); err != nil {
+// flushAuditOutbox makes an action in the call's namespace visible in the audit log before its acknowledgement, and copies
+// its revocation. It fails only without such a copy: a late event is harmless, and the shard's leader also flushes the outbox.
+func (h *Handler) flushAuditOutbox(ctx context.Context, call *call) error {
+	relay, shardIndex := audit.Relay{Shards: h.shards, Log: h.accounts, Copier: h.revocations.Copier}, h.shards.GetShard(call.scope.Namespace)
+	err := relay.FlushOutbox(ctx, shardIndex)
+	if errors.Is(err, audit.ErrNotCopied) && h.shards.GetClusterVersion() >= 4 {
+		return revocations.NewNotCopiedProblem(err)
+	}
+	if err != nil {
 		h.runtime.Logger.Warn("audit outbox was not flushed; the shard's leader will retry", "shard", shardIndex, "error", err)
 	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
 )
 
 // cookieKind describes one of the gateway's cookies.
@@ -27,7 +28,21 @@ var (
 )
 
 // authenticate identifies the caller by its bearer token or, without an Authorization header, by its session cookie.
+// Until the replay of a new history it accepts only the operator's requests for the cluster, which the replay may need.
 func (h *Handler) authenticate(ctx context.Context, request *http.Request) (accounts.Identity, error) {
+	identity, err := h.identifyCaller(ctx, request)
+	if identity.IsReplayPending && (!identity.IsOperator || !isClusterRequest(request)) {
+		return accounts.Identity{}, accounts.ErrReplayPending
+	}
+	return identity, err
+}
+
+// isClusterRequest includes the requests with which a command connects.
+func isClusterRequest(request *http.Request) bool {
+	return strings.HasPrefix(request.URL.Path, "/v1/cluster") || request.URL.Path == "/v1/me" || request.URL.Path == devicewire.Path
+}
+
+func (h *Handler) identifyCaller(ctx context.Context, request *http.Request) (accounts.Identity, error) {
 	authorization := request.Header.Get("Authorization")
 	if authorization == "" {
 		return h.authenticateSession(ctx, request)

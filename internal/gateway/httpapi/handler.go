@@ -9,13 +9,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
-	"github.com/tessera-drive/tessera/internal/gateway/revocations"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 

@@ -57,7 +57,7 @@ func (h fileEndpoints) releaseLock(ctx context.Context, call *call) error {
 		return err
 	}
 	if released != nil && released.User != call.identity.User {
-		h.flushAuditOutbox(ctx, call)
+		_ = h.flushAuditOutbox(ctx, call) // A failure concerns the revocation of another request.
 	}
 	return call.writeNoContent()
 }

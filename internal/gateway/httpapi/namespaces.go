@@ -126,7 +126,9 @@ func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
 		return err
 	}
 	h.files.ForgetEditor(call.scope.Namespace, member.User)
-	h.flushAuditOutbox(ctx, call)
+	if err := h.flushAuditOutbox(ctx, call); err != nil {
+		return err
+	}
 	return call.writeJSON(http.StatusOK, member)
 }
 
@@ -141,9 +143,11 @@ func (h namespaceEndpoints) removeMember(ctx context.Context, call *call) error 
 		return err
 	}
 	h.files.ForgetEditor(call.scope.Namespace, user)
-	if wasMember {
-		h.revocations.AddGrant(ctx, accounts.Grant{Kind: accounts.GrantMembership, Namespace: uint64(call.scope.Namespace), User: user, StartUnixNano: joinUnixNano})
+	if wasMember { // Only before cluster version 4.
+		h.revocations.AddGrants(ctx, accounts.Grant{Kind: accounts.GrantMembership, Namespace: uint64(call.scope.Namespace), User: user, StartUnixNano: joinUnixNano})
 	}
-	h.flushAuditOutbox(ctx, call)
+	if err := h.flushAuditOutbox(ctx, call); err != nil {
+		return err
+	}
 	return call.writeNoContent()
 }

@@ -28,8 +28,10 @@ func (h fileEndpoints) purgeFile(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	h.flushAuditOutbox(ctx, call)
-	// After a failure, a retry or the next GC cycle continues the erasure.
+	if err := h.flushAuditOutbox(ctx, call); err != nil {
+		return err
+	}
+	// After a failure, the shard's leader continues the erasure.
 	if err := h.shards.FinishPurges(ctx, h.shards.GetShard(call.scope.Namespace)); err != nil {
 		return api.NewProblem(api.CodeUnavailable, "file ID %s is purged, but some of its blocks are still referenced: %v", result.FileID, err)
 	}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -19,6 +20,11 @@ const (
 
 // authorize returns the caller's identity if it has the credential that the endpoint requires.
 func (c *call) authorize(ctx context.Context) (identity accounts.Identity, err error) {
+	if strings.HasPrefix(c.request.URL.Path, "/v1/") && !isClusterRequest(c.request) {
+		if err := c.handler.revocations.WaitForAccounts(ctx); err != nil {
+			return identity, err
+		}
+	}
 	if c.access == accessPublic {
 		return identity, nil
 	}

@@ -12,13 +12,15 @@ import (
 
 const parallelLinkLookupCount = 16
 
-// explainLinkRefusal returns why no link of a creator with role works, or "". A non-member's role is "".
-func (h *Handler) explainLinkRefusal(role api.Role) string {
+// explainLinkRefusal returns why link does not work, or "". role and writeVersion are its creator's. A non-member's role is "".
+func (h *Handler) explainLinkRefusal(link *accounts.ShareLink, role api.Role, writeVersion uint64) string {
 	switch {
 	case MaxLinkLifetime.Get(h.runtime.Settings) == 0:
 		return "share links are disabled"
 	case role != api.RoleEditor && role != api.RoleOwner:
 		return "its creator is no longer an editor"
+	case writeVersion != link.CreatorRoleVersion:
+		return "its creator was not an editor for a time"
 	}
 	return ""
 }
@@ -38,17 +40,21 @@ func (h linkEndpoints) describeShareLinks(ctx context.Context, scope shard.Scope
 	group.SetLimit(parallelLinkLookupCount)
 	for index, link := range links {
 		described[index] = convertShareLink(link)
-		group.Go(func() error { return h.updateLinkState(ctx, scope, &described[index], roles[link.User]) })
+		group.Go(func() error { return h.updateLinkState(ctx, scope, link, &described[index], roles[link.User]) })
 	}
 	return described, group.Wait()
 }
 
-func (h linkEndpoints) updateLinkState(ctx context.Context, scope shard.Scope, link *api.ShareLink, creatorRole api.Role) error {
+func (h linkEndpoints) updateLinkState(ctx context.Context, scope shard.Scope, stored *accounts.ShareLink, link *api.ShareLink, creatorRole api.Role) error {
 	creator, err := h.accounts.GetUser(ctx, link.User)
 	if err != nil {
 		return err
 	}
-	if link.InactiveReason = h.explainLinkRefusal(creatorRole); creator.IsDisabled {
+	_, versions, err := h.shards.GetRoleVersions(ctx, scope, link.User)
+	if err != nil {
+		return err
+	}
+	if link.InactiveReason = h.explainLinkRefusal(stored, creatorRole, versions.GetWriteVersion()); creator.IsDisabled {
 		link.InactiveReason = "its creator is disabled"
 	}
 	target, err := h.shards.StatFile(ctx, scope, shard.Selector{FileID: link.FileID})

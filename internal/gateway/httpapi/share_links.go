@@ -40,7 +40,7 @@ func (h linkEndpoints) createShareLink(ctx context.Context, call *call) error {
 	return call.writeJSON(http.StatusCreated, created)
 }
 
-// resolveLinkRequest sets request.File and request.Lifetime.
+// resolveLinkRequest sets the fields of request that depend on the current state.
 func (h linkEndpoints) resolveLinkRequest(ctx context.Context, call *call, request *accounts.ShareLinkRequest) error {
 	if err := h.files.RequireEditor(ctx, call.scope); err != nil {
 		return err
@@ -60,8 +60,12 @@ func (h linkEndpoints) resolveLinkRequest(ctx context.Context, call *call, reque
 	if file.Kind == api.KindSymlink {
 		return api.NewProblem(api.CodeInvalidRequest, "%q is a symlink, expected a file or directory", file.Path)
 	}
-	request.File, request.Lifetime = file.FileState, lifetime
-	return nil
+	_, versions, err := h.shards.GetRoleVersions(ctx, call.scope, call.scope.User)
+	if err == nil && versions.GetWriteVersion() != 0 && h.control.Map().GetClusterVersion() < 4 {
+		_, err = h.control.Refresh(ctx) // The shard has learned of the finalization first.
+	}
+	request.File, request.Lifetime, request.CreatorRoleVersion = file.FileState, lifetime, versions.GetWriteVersion()
+	return err
 }
 
 func (h linkEndpoints) listShareLinks(ctx context.Context, call *call) error {
@@ -88,7 +92,9 @@ func (h linkEndpoints) revokeShareLink(ctx context.Context, call *call) error {
 	if err := h.accounts.RevokeShareLink(ctx, call.identity, namespace, linkID, call.getIdempotencyKey()); err != nil {
 		return err
 	}
-	h.revocations.AddGrant(ctx, accounts.Grant{Kind: accounts.GrantLink, Namespace: uint64(namespace.ID), ID: linkID})
+	if err := h.revocations.CopyAccountRevocations(ctx, accounts.Grant{Kind: accounts.GrantLink, Namespace: uint64(namespace.ID), ID: linkID}); err != nil {
+		return err
+	}
 	return call.writeNoContent()
 }
 

@@ -51,8 +51,8 @@ func (h *Handler) authorizeShareLink(ctx context.Context, call *call) (link *acc
 	if call.scope.User == "" { // Later checks run concurrently with the download.
 		call.scope = shard.Scope{Namespace: api.NamespaceID(link.Namespace), User: link.User}
 	}
-	namespace, err = h.shards.GetNamespace(ctx, call.scope)
-	if err == nil && h.explainLinkRefusal(namespace.Role) != "" {
+	namespace, versions, err := h.shards.GetRoleVersions(ctx, call.scope, link.User)
+	if err == nil && h.explainLinkRefusal(link, namespace.Role, versions.GetWriteVersion()) != "" {
 		err = accounts.ErrInvalidShareLink
 	}
 	return link, namespace, err

@@ -115,7 +115,7 @@ func (h accountEndpoints) deleteSession(ctx context.Context, call *call) error {
 		return err
 	}
 	h.deleteCookie(call.writer, sessionCookie)
-	if err := h.accounts.ConfirmAccountChanges(ctx, accounts.Revocation{User: call.identity.User, DeviceID: call.identity.DeviceID}); err != nil {
+	if err := h.confirmRevocation(ctx, accounts.Revocation{User: call.identity.User, DeviceID: call.identity.DeviceID}); err != nil {
 		return err
 	}
 	return call.writeNoContent()

@@ -64,13 +64,21 @@ func (h accountEndpoints) updateUser(ctx context.Context, call *call) error {
 		return err
 	}
 	if request.IsDisabled != nil && *request.IsDisabled || request.IsAdministrator != nil && !*request.IsAdministrator {
-		h.revocations.WaitUntilStored(ctx)
-		if err := h.accounts.ConfirmAccountChanges(ctx, accounts.Revocation{User: name}); err != nil {
+		if err := h.confirmRevocation(ctx, accounts.Revocation{User: name}); err != nil {
 			return err
 		}
 	}
 	user, err := h.accounts.GetUser(ctx, name)
 	return call.writeResult(convertUser(user), err)
+}
+
+// confirmRevocation returns nil once neither a restore nor a partition can hide a committed revocation.
+// See revocations.Log.CopyAccountRevocations for grants.
+func (h *Handler) confirmRevocation(ctx context.Context, revocation accounts.Revocation, grants ...accounts.Grant) error {
+	if err := h.revocations.CopyAccountRevocations(ctx, grants...); err != nil {
+		return err
+	}
+	return h.accounts.ConfirmAccountChanges(ctx, revocation)
 }
 
 // getManagedUser returns the {user} of the path if the caller is that user or an administrator.
@@ -135,8 +143,8 @@ func (h accountEndpoints) revokeDevice(ctx context.Context, call *call) error {
 	if err := h.accounts.RevokeDevice(ctx, call.identity, user, revocation.DeviceID); err != nil {
 		return err
 	}
-	h.revocations.AddGrant(ctx, accounts.Grant{Kind: accounts.GrantDerived, User: user, ID: revocation.DeviceID, RevokerID: call.identity.DeviceID})
-	if err := h.accounts.ConfirmAccountChanges(ctx, revocation); err != nil {
+	derived := accounts.Grant{Kind: accounts.GrantDerived, User: user, ID: revocation.DeviceID, RevokerID: call.identity.DeviceID}
+	if err := h.confirmRevocation(ctx, revocation, derived); err != nil {
 		return err
 	}
 	return call.writeNoContent()

@@ -14,7 +14,7 @@ const maxListedAuditRecords = 256
 func (t *transaction) isAudited() bool {
 	switch t.command.Action.(type) {
 	case *journalpb.Command_SetMember, *journalpb.Command_Purge:
-		return !t.isRedundantRemoval || !t.command.GetSetMember().GetOmitsRedundantAudit()
+		return !t.isRepeatedPurge && (!t.isRedundantRemoval || !t.command.GetSetMember().GetOmitsRedundantAudit())
 	case *journalpb.Command_ReleaseLock:
 		return t.result.Lock != nil && t.result.Lock.User != t.command.User
 	}
@@ -26,7 +26,7 @@ func (t *transaction) isAudited() bool {
 func (t *transaction) storeAuditRecord() {
 	number := t.shard.WrittenAuditCount
 	id := slices.Concat(appendInteger(nil, number), appendInteger(nil, uint64(t.leaderTime)), t.command.IdempotencyId)
-	t.buffer.setRecord(newKey(prefixAuditRecord, number), &journalpb.AuditRecord{Id: id, TimeUnixNano: t.leaderTime, Command: t.command, Result: t.result})
+	t.buffer.setRecord(newKey(prefixAuditRecord, number), &journalpb.AuditRecord{Id: id, TimeUnixNano: t.leaderTime, Command: t.command, Result: t.result, Revocation: t.revocation})
 	t.shard.WrittenAuditCount++
 }
 
@@ -40,12 +40,14 @@ func (t *transaction) deleteAuditRecords(ids [][]byte) {
 	}
 }
 
-// listAuditRecords uses point lookups, because a scan would visit the tombstone of every deleted record.
-func listAuditRecords(state *writeBuffer) (records []*journalpb.AuditRecord, hasMore bool) {
+// listAuditRecords omits the records with a number below firstNumber. It uses point lookups, because a scan would visit
+// the tombstone of every deleted record.
+func listAuditRecords(state *writeBuffer, firstNumber uint64) (records []*journalpb.AuditRecord, hasMore bool) {
 	shard := getShardState(state)
-	pendingCount := shard.WrittenAuditCount - shard.DeletedAuditCount
+	firstNumber = min(max(firstNumber, shard.DeletedAuditCount), shard.WrittenAuditCount)
+	pendingCount := shard.WrittenAuditCount - firstNumber
 	for offset := range min(pendingCount, maxListedAuditRecords) {
-		records = append(records, getRecord[journalpb.AuditRecord](state, newKey(prefixAuditRecord, shard.DeletedAuditCount+offset)))
+		records = append(records, getRecord[journalpb.AuditRecord](state, newKey(prefixAuditRecord, firstNumber+offset)))
 	}
 	return records, pendingCount > maxListedAuditRecords
 }

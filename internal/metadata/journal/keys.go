@@ -38,6 +38,7 @@ const (
 	prefixPurgedBlock     = 'X' // namespace, block hash                       empty; without the hash: the next page hash of the sweep
 	prefixSpelling        = 'Y' // namespace, directory ID, incarnation, name by cherokee.CompleteFolding  last spelling
 	prefixLostBlock       = 'Z' // block hash                                  packed block reference
+	prefixRoleVersions    = 'r' // namespace, user                             RoleVersions
 	prefixMark            = 's' // namespace, superseded file ID, revision     Mark
 	prefixAccountVersion  = 'v' //                                             history ID, account version
 	prefixEarlierSpelling = 'y' // as prefixSpelling, NUL, folded name or nothing  the next folded name, or empty

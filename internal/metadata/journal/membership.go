@@ -29,6 +29,11 @@ func (v *view) getRole(user string) api.Role {
 	return api.Role(role)
 }
 
+func (v *view) getJoin(user string) *journalpb.Join {
+	stored, _ := v.state.Get(newJoinKey(user, v.namespace))
+	return decodeRecord[journalpb.Join](stored)
+}
+
 // newNamespaceNotFound is the same for an absent namespace and for a non-member.
 func (v *view) newNamespaceNotFound() *refusal {
 	return newRefusal(api.CodeNamespaceNotFound, "namespace %s does not exist, or the user is not a member", api.NamespaceID(v.namespace))
@@ -73,9 +78,12 @@ func (t *transaction) executeSetMember(member *journalpb.SetMember) *refusal {
 		role = cmp.Or(t.getRole(member.User), role)
 		t.result.Role = string(role)
 	}
-	if member.ReportsRemovedJoin && role == "" && t.getRole(member.User) != "" {
-		stored, _ := t.state.Get(newJoinKey(member.User, t.namespace))
-		t.result.RemovedJoin = decodeRecord[journalpb.Join](stored)
+	if t.shard.FormatVersion >= 4 {
+		if reason := t.recordRoleChange(member, role); reason != nil {
+			return reason
+		}
+	} else if member.ReportsRemovedJoin && role == "" && t.getRole(member.User) != "" {
+		t.result.RemovedJoin = t.getJoin(member.User)
 	}
 	return t.setMember(member.User, role)
 }

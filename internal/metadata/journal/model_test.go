@@ -159,7 +159,7 @@ func (m *model) applyPurgeByID(file modelEntry) api.Code {
 	case file.kind == api.KindDirectory:
 		return api.CodeInvalidRequest
 	case m.isPurged[file.id]:
-		return api.CodePurged
+		return ""
 	case exists:
 		commit.markAncestors(current.path)
 		commit.tree.removeSubtree(current.path)

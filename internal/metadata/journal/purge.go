@@ -74,9 +74,21 @@ func (t *transaction) purgeFile(purge *journalpb.Purge) *refusal {
 	if last.isDirectory() {
 		return newRefusal(api.CodeInvalidRequest, "%q is a directory; purge its files individually", last.getPath())
 	}
+	current := t.getNode(last.FileId) // last may be an earlier state, at purge.Path.
+	if current == nil {
+		return newRefusal(api.CodeInternal, "the node of file ID %d is unreadable", last.FileId)
+	}
+	if t.isRepeatedPurge = last.IsPurged && t.shard.FormatVersion >= 4; t.isRepeatedPurge {
+		t.addFileResult(current)
+		return nil
+	}
 	if reason := checkNotPurged(last); reason != nil {
 		return reason
 	}
+	if purge.ExpectedRevision != 0 && purge.ExpectedRevision != current.Revision {
+		return newRefusal(api.CodeInvalidState, "file ID %d has revision %d, and expected_revision is %d", last.FileId, current.Revision, purge.ExpectedRevision)
+	}
+	revocation := &journalpb.Revocation{FileId: last.FileId, Revision: current.Revision, RevisionUnixNano: current.TimeUnixNano}
 	target := t.findByID(last.FileId)
 	if target != nil && purge.FileId == 0 && t.findByPath(rootEntry, purge.Path) == nil {
 		return newRefusal(api.CodeInvalidState, "%q was moved to %q; purge it under that path", purge.Path, target.getPath())
@@ -94,6 +106,12 @@ func (t *transaction) purgeFile(purge *journalpb.Purge) *refusal {
 	t.addFileResult(target.node)
 	t.head.LastPurgeSeq = t.getNextSeq()
 	t.events.Purges = append(t.events.Purges, Purge{Namespace: api.NamespaceID(t.namespace), Seq: t.head.LastPurgeSeq})
+	if t.shard.FormatVersion >= 4 {
+		t.startErasure()
+		if isReplay := t.command.User == ""; !isReplay {
+			t.revocation = revocation
+		}
+	}
 	return nil
 }
 

@@ -34,7 +34,9 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 	case journalpb.Query_LIST_LOST_BLOCKS:
 		listLostBlocks(state, query, answer)
 	case journalpb.Query_LIST_AUDIT_RECORDS:
-		answer.AuditRecords, answer.HasMore = listAuditRecords(state)
+		answer.AuditRecords, answer.HasMore = listAuditRecords(state, query.Offset)
+	case journalpb.Query_PLAN_REPLAY:
+		answer.ReplayCommand, reason = planReplay(state, query)
 	case journalpb.Query_PREVIEW_COMMIT:
 		reason = previewCommit(state, query.Command, answer)
 	default:
@@ -51,8 +53,14 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 }
 
 func (v *view) answerMemberQuery(query *journalpb.Query, answer *journalpb.Answer) *refusal {
+	if (query.Type == journalpb.Query_FIND_MISSING_BLOCKS || query.Type == journalpb.Query_READ_PAGE) && v.hasPendingPurge() {
+		return newPendingPurgeRefusal()
+	}
 	switch query.Type {
 	case journalpb.Query_GET_NAMESPACE:
+		if query.Member != "" {
+			answer.RoleVersions = v.getRoleVersions(query.Member)
+		}
 		answer.Memberships = append(answer.Memberships, v.getMembership(query.User))
 		answer.LastPurgeSeq, answer.FeedPosition = v.head.LastPurgeSeq, getShardState(v.state).FeedPosition
 		if query.IncludesForks {

@@ -44,6 +44,10 @@ type transaction struct {
 	indexedChangeCount, scannedLinkCount, measuredEntryCount int
 	// isRedundantRemoval is set if the command removes a user who is not a member.
 	isRedundantRemoval bool
+	// isRepeatedPurge is set if the command purges a file that is already purged.
+	isRepeatedPurge bool
+	// revocation goes to the outbox with the audit record.
+	revocation *journalpb.Revocation
 	// isCreatingParents is set while createParents creates directories.
 	isCreatingParents bool
 	// The next two fields serve markPurgedBlock.
@@ -86,6 +90,9 @@ func (t *transaction) executeCommand() *journalpb.Result {
 	}
 	if reason := t.authorizeCommand(); reason != nil {
 		return &journalpb.Result{Refusal: reason}
+	}
+	if isBlockedByPurge(t.command, t.shard) {
+		return &journalpb.Result{Refusal: newPendingPurgeRefusal()}
 	}
 	if reason := t.executeAction(); reason != nil {
 		t.buffer.discardWrites()
@@ -141,6 +148,9 @@ func (t *transaction) executeAction() *refusal {
 		t.raiseAccountVersion(action.RaiseAccountVersion)
 	case *journalpb.Command_ExpirePages:
 		t.result.HasMore = t.erasePurgedRevisions() || t.expirePages(action.ExpirePages.BeforeUnixNano) || t.sweepPurgedBlocks()
+		if !t.result.HasMore {
+			t.shard.PurgingNamespaces = nil
+		}
 	case *journalpb.Command_AdvanceAge:
 		if t.shard.Age == action.AdvanceAge.ExpectedAge {
 			t.shard.Age++

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/internal/accounts/audit"
+	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/diskhealth"
@@ -155,8 +156,12 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 	})
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	copier := revocations.Copier{Pool: pool, GetMap: s.controlClient.Map}
 	tasks.Go(func() {
-		audit.Relay{Shards: shards, Log: s.controlClient.Accounts}.RunPeriodically(ctx, s.runtime.Logger, s.isShardLeader)
+		copier.FlushAccountOutboxPeriodically(ctx, s.controlClient.Accounts, s.runtime.Logger, s.isControlLeader)
+	})
+	tasks.Go(func() {
+		audit.Relay{Shards: shards, Log: s.controlClient.Accounts, Copier: copier}.RunPeriodically(ctx, s.runtime.Logger, s.isShardLeader)
 	})
 	reader := &references.Reader{GetMap: s.controlClient.Map, Shards: shards, Pool: pool, Settings: s.runtime.Settings}
 	collector, checker := gc.NewCollector(s.controlClient, s.controlClient.Clock.Now, reader), fsck.NewChecker(s.controlClient, reader)

@@ -58,6 +58,8 @@ type Cluster struct {
 type Client struct {
 	transport  Transport
 	getCluster func() Cluster
+	// waitForReplay may be nil; see WithReplayGate.
+	waitForReplay ReplayGate
 }
 
 // NewClientWithTransport returns a client that sends its requests through transport.
@@ -182,9 +184,10 @@ func (c *Client) executeInShard(ctx context.Context, shard int, command *journal
 }
 
 func (c *Client) executeInNamespace(ctx context.Context, command *journalpb.Command) (result *journalpb.Result, err error) {
-	err = c.callInHistory(ctx, command.HistoryId, func(historyID string) (err error) {
+	shard := c.GetShard(api.NamespaceID(command.Namespace))
+	err = c.callWhenServing(ctx, shard, command.HistoryId, func(historyID string) (err error) {
 		command.HistoryId = historyID
-		result, err = c.executeInShard(ctx, c.GetShard(api.NamespaceID(command.Namespace)), command)
+		result, err = c.executeInShard(ctx, shard, command)
 		return err
 	})
 	return result, err
@@ -203,7 +206,7 @@ func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Que
 
 // queryInHistory is queryShard that also sets query.HistoryId to the history of the answer.
 func (c *Client) queryInHistory(ctx context.Context, shard int, query *journalpb.Query) (answer *journalpb.Answer, err error) {
-	err = c.callInHistory(ctx, query.HistoryId, func(historyID string) (err error) {
+	err = c.callWhenServing(ctx, shard, query.HistoryId, func(historyID string) (err error) {
 		query.HistoryId = historyID
 		answer, err = c.queryShard(ctx, shard, query)
 		return err
@@ -224,6 +227,8 @@ func convertRefusal(refusal *journalpb.Refusal) error {
 		return fmt.Errorf("%w: %s", ErrStalePins, refusal.Detail)
 	case api.Code(refusal.Code) == journal.CodeOtherHistory:
 		return fmt.Errorf("%w: %s", errOtherHistory, refusal.Detail)
+	case api.Code(refusal.Code) == journal.CodePendingPurge:
+		return errPendingPurge
 	case refusal.RecordedChunking != nil:
 		chunking := block.Chunking{Chunker: block.Fixed, BlockSize: int(refusal.RecordedChunking.BlockSize)}
 		if refusal.RecordedChunking.IsContentDefined {

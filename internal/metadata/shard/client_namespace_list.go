@@ -35,7 +35,11 @@ func (c *Client) ListAvailableNamespaces(ctx context.Context, user string, isUnr
 				return api.NamespaceList{Namespaces: namespaces}, nil
 			}
 		}
-		answer, err := c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user, AllowsStale: true})
+		var answer *journalpb.Answer
+		err := c.passReplayGate(ctx, shard, c.getCluster().HistoryID)
+		if err == nil {
+			answer, err = c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user, AllowsStale: true})
+		}
 		list := api.NamespaceList{Namespaces: decodeMemberships(answer, c.getCluster().HistoryID, user), IsStale: true, IsIncomplete: err != nil}
 		for index := range list.Namespaces {
 			list.Namespaces[index].IsUnavailable = true

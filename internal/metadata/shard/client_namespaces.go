@@ -117,7 +117,7 @@ func (c *Client) SetExpectedMember(ctx context.Context, scope Scope, user string
 		expectedRole = ""
 	}
 	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), ExpectedRole: new(string(expectedRole))}}
-	_, err := c.executeInNamespace(ctx, command)
+	_, err := c.assignRole(ctx, scope, command)
 	return err
 }
 
@@ -126,7 +126,7 @@ func (c *Client) AddMember(ctx context.Context, scope Scope, user string, role a
 	command := scope.newCommand(scope.IdempotencyKey)
 	command.RequestDigest = computeRequestDigest([]byte("add-member:" + string(role) + ":" + user))
 	command.Action = &journalpb.Command_SetMember{SetMember: &journalpb.SetMember{User: user, Role: string(role), KeepsExistingRole: true}}
-	result, err := c.executeInNamespace(ctx, command)
+	result, err := c.assignRole(ctx, scope, command)
 	return api.Role(result.GetRole()), err
 }
 
@@ -138,7 +138,7 @@ func (c *Client) RemoveMember(ctx context.Context, scope Scope, user string) err
 }
 
 // RemoveCurrentMember is RemoveMember that adds an audit record only if user is a member.
-// It returns what FindJoinTime gave before the removal.
+// Before cluster version 4, which writes it to the outbox instead, it returns what FindJoinTime gave before the removal.
 func (c *Client) RemoveCurrentMember(ctx context.Context, scope Scope, user string) (joinUnixNano int64, wasMember bool, err error) {
 	result, err := c.changeMember(ctx, scope, &journalpb.SetMember{User: user, OmitsRedundantAudit: true, ReportsRemovedJoin: true})
 	return result.GetRemovedJoin().GetTimeUnixNano(), result.GetRemovedJoin() != nil, err
@@ -154,6 +154,9 @@ func (c *Client) changeMember(ctx context.Context, scope Scope, member *journalp
 	command := scope.newCommand(scope.IdempotencyKey)
 	command.RequestDigest = computeRequestDigest([]byte("member:" + member.Role + ":" + member.User))
 	command.Action = &journalpb.Command_SetMember{SetMember: member}
+	if member.Role != "" {
+		return c.assignRole(ctx, scope, command)
+	}
 	return c.executeInNamespace(ctx, command)
 }
 

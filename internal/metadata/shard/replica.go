@@ -26,11 +26,12 @@ var errReplicaClosed = rpc.Errorf(rpc.NotLeader, "the replica was closed")
 // Every replica retains recent events, so a feed resumes on any of them.
 type replica struct {
 	// machine and unpublished belong to the Raft runtime's goroutine.
-	machine       *journal.Machine
-	unpublished   []journal.Events
-	age           atomic.Uint64
-	history       atomic.Pointer[journalpb.History]
-	formatVersion atomic.Uint32
+	machine          *journal.Machine
+	unpublished      []journal.Events
+	age              atomic.Uint64
+	hasPendingPurges atomic.Bool
+	history          atomic.Pointer[journalpb.History]
+	formatVersion    atomic.Uint32
 
 	needsMigrationStep atomic.Bool
 
@@ -47,6 +48,7 @@ type replica struct {
 func newReplica(machine *journal.Machine) *replica {
 	created := &replica{machine: machine, lastPosition: machine.FeedPosition()}
 	created.age.Store(machine.Age())
+	created.hasPendingPurges.Store(machine.HasPendingPurges())
 	created.history.Store(machine.History())
 	created.formatVersion.Store(machine.GetFormatVersion())
 	created.needsMigrationStep.Store(machine.NeedsMigrationStep())
@@ -73,6 +75,7 @@ func (r *replica) Apply(state kv.ReadWriter, _ uint64, entry []byte) any {
 // Publish implements multiraft.Observer.
 func (r *replica) Publish(uint64) {
 	r.age.Store(r.machine.Age())
+	r.hasPendingPurges.Store(r.machine.HasPendingPurges())
 	r.history.Store(r.machine.History())
 	r.formatVersion.Store(r.machine.GetFormatVersion())
 	r.needsMigrationStep.Store(r.machine.NeedsMigrationStep())

@@ -115,6 +115,7 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 	s.startScanWorkers(ctx)
 	s.workers.Go(func() { s.recordHistories(ctx, getEndpoint) })
 	s.workers.Go(func() { s.runMigrations(ctx, getEndpoint) })
+	s.workers.Go(func() { s.finishPurgesPeriodically(ctx, getEndpoint) })
 	s.advanceAgesPeriodically(ctx, getEndpoint)
 	s.mutex.Lock()
 	s.isStopped = true

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/diskhealth"
@@ -39,7 +40,9 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	controlClient.AddStatsSource(status.fillNodeStats)
 	reportExistingSegments(runtime, controlClient)
 
+	holder := revocations.NewHolder(runtime)
 	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return holder.Run(taskContext) })
 	tasks.Go(func() error { return controlClient.Run(taskContext) })
 	tasks.Go(func() error {
 		controlClient.FollowCachedMaps(taskContext)

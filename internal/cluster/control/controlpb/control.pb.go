@@ -1425,8 +1425,10 @@ type ShareLink struct {
 	LifetimeMs    int64  `protobuf:"varint,8,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// The account version at creation.
 	AccountVersion uint64 `protobuf:"varint,9,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Added in version 4: the creator's journal.RoleVersions.write_version. The link works only while that is unchanged.
+	CreatorRoleVersion uint64 `protobuf:"varint,10,opt,name=creator_role_version,json=creatorRoleVersion,proto3" json:"creator_role_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShareLink) Reset() {
@@ -1522,9 +1524,18 @@ func (x *ShareLink) GetAccountVersion() uint64 {
 	return 0
 }
 
+func (x *ShareLink) GetCreatorRoleVersion() uint64 {
+	if x != nil {
+		return x.CreatorRoleVersion
+	}
+	return 0
+}
+
 type ShareLinkList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Links         []*ShareLink           `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Links []*ShareLink           `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// The history of the links. Empty from a release without the field.
+	HistoryId     string `protobuf:"bytes,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1577,134 @@ func (x *ShareLinkList) GetLinks() []*ShareLink {
 	return nil
 }
 
+func (x *ShareLinkList) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
+}
+
+// RevokedGrant is an accounts.Grant in the outbox of the control group. Added in version 4.
+type RevokedGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Namespace     uint64                 `protobuf:"fixed64,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Id            string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	StartUnixNano int64                  `protobuf:"varint,5,opt,name=start_unix_nano,json=startUnixNano,proto3" json:"start_unix_nano,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedGrant) Reset() {
+	*x = RevokedGrant{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedGrant) ProtoMessage() {}
+
+func (x *RevokedGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedGrant.ProtoReflect.Descriptor instead.
+func (*RevokedGrant) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RevokedGrant) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *RevokedGrant) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *RevokedGrant) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *RevokedGrant) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RevokedGrant) GetStartUnixNano() int64 {
+	if x != nil {
+		return x.StartUnixNano
+	}
+	return 0
+}
+
+type RevokedGrantList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grants        []*RevokedGrant        `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedGrantList) Reset() {
+	*x = RevokedGrantList{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedGrantList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedGrantList) ProtoMessage() {}
+
+func (x *RevokedGrantList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedGrantList.ProtoReflect.Descriptor instead.
+func (*RevokedGrantList) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RevokedGrantList) GetGrants() []*RevokedGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 // AccountChange is the newest state of one user or one device.
 type AccountChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1577,7 +1716,7 @@ type AccountChange struct {
 
 func (x *AccountChange) Reset() {
 	*x = AccountChange{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1728,7 @@ func (x *AccountChange) String() string {
 func (*AccountChange) ProtoMessage() {}
 
 func (x *AccountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1741,7 @@ func (x *AccountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange.ProtoReflect.Descriptor instead.
 func (*AccountChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccountChange) GetUser() *User {
@@ -1634,7 +1773,7 @@ type AccountDelta struct {
 
 func (x *AccountDelta) Reset() {
 	*x = AccountDelta{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1785,7 @@ func (x *AccountDelta) String() string {
 func (*AccountDelta) ProtoMessage() {}
 
 func (x *AccountDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1798,7 @@ func (x *AccountDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountDelta.ProtoReflect.Descriptor instead.
 func (*AccountDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountDelta) GetBaseVersion() uint64 {
@@ -1706,13 +1845,15 @@ type UserUpdate struct {
 	// A forced recovery sets these to the values of User that a node has seen. A later one shows a lost interruption of access.
 	EnabledUnixMs  int64 `protobuf:"varint,5,opt,name=enabled_unix_ms,json=enabledUnixMs,proto3" json:"enabled_unix_ms,omitempty"`
 	PromotedUnixMs int64 `protobuf:"varint,6,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Added in version 4. If set, it must be the user's changed_at, so that a delayed command cannot undo a later change.
+	BaseChangedAt uint64 `protobuf:"varint,7,opt,name=base_changed_at,json=baseChangedAt,proto3" json:"base_changed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserUpdate) Reset() {
 	*x = UserUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1865,7 @@ func (x *UserUpdate) String() string {
 func (*UserUpdate) ProtoMessage() {}
 
 func (x *UserUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1878,7 @@ func (x *UserUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserUpdate.ProtoReflect.Descriptor instead.
 func (*UserUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UserUpdate) GetName() string {
@@ -1782,6 +1923,13 @@ func (x *UserUpdate) GetPromotedUnixMs() int64 {
 	return 0
 }
 
+func (x *UserUpdate) GetBaseChangedAt() uint64 {
+	if x != nil {
+		return x.BaseChangedAt
+	}
+	return 0
+}
+
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Assigned by the state machine: 1, 2, 3 and so on.
@@ -1800,7 +1948,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1960,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1973,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditEvent) GetSeq() uint64 {
@@ -1925,13 +2073,15 @@ type Command struct {
 	UpdateJob *Job `protobuf:"bytes,51,opt,name=update_job,json=updateJob,proto3" json:"update_job,omitempty"`
 	// Added in version 3: the device that first requested a repeated revoke_device. It need not exist any more.
 	OriginalRevokerId string `protobuf:"bytes,52,opt,name=original_revoker_id,json=originalRevokerId,proto3" json:"original_revoker_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Added in version 4. These have their copies, and leave the outbox.
+	CopiedGrants  []*RevokedGrant `protobuf:"bytes,70,rep,name=copied_grants,json=copiedGrants,proto3" json:"copied_grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2093,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2106,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Command) GetRequestId() string {
@@ -2120,6 +2270,13 @@ func (x *Command) GetOriginalRevokerId() string {
 	return ""
 }
 
+func (x *Command) GetCopiedGrants() []*RevokedGrant {
+	if x != nil {
+		return x.CopiedGrants
+	}
+	return nil
+}
+
 // NamespaceReservation counts a new namespace against the limit of its creator.
 type NamespaceReservation struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2134,7 +2291,7 @@ type NamespaceReservation struct {
 
 func (x *NamespaceReservation) Reset() {
 	*x = NamespaceReservation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2303,7 @@ func (x *NamespaceReservation) String() string {
 func (*NamespaceReservation) ProtoMessage() {}
 
 func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2316,7 @@ func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReservation.ProtoReflect.Descriptor instead.
 func (*NamespaceReservation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NamespaceReservation) GetUser() string {
@@ -2202,7 +2359,7 @@ type DailyUsage struct {
 
 func (x *DailyUsage) Reset() {
 	*x = DailyUsage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2371,7 @@ func (x *DailyUsage) String() string {
 func (*DailyUsage) ProtoMessage() {}
 
 func (x *DailyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2384,7 @@ func (x *DailyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyUsage.ProtoReflect.Descriptor instead.
 func (*DailyUsage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DailyUsage) GetDay() int64 {
@@ -2263,7 +2420,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2432,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2445,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetUnixMs() int64 {
@@ -2334,7 +2491,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2503,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2516,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 // Position is the state that a node has cached.
@@ -2377,7 +2534,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2546,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2559,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Position) GetHistoryId() string {
@@ -2443,7 +2600,7 @@ type AccountConfirmation struct {
 
 func (x *AccountConfirmation) Reset() {
 	*x = AccountConfirmation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2612,7 @@ func (x *AccountConfirmation) String() string {
 func (*AccountConfirmation) ProtoMessage() {}
 
 func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2625,7 @@ func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountConfirmation.ProtoReflect.Descriptor instead.
 func (*AccountConfirmation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccountConfirmation) GetNodeId() string {
@@ -2494,7 +2651,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2663,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2676,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Changes) GetHistoryId() string {
@@ -2597,7 +2754,7 @@ type NodeStats struct {
 
 func (x *NodeStats) Reset() {
 	*x = NodeStats{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2766,7 @@ func (x *NodeStats) String() string {
 func (*NodeStats) ProtoMessage() {}
 
 func (x *NodeStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2779,7 @@ func (x *NodeStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStats.ProtoReflect.Descriptor instead.
 func (*NodeStats) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeStats) GetUsedBytes() uint64 {
@@ -2787,7 +2944,7 @@ type DiskState struct {
 
 func (x *DiskState) Reset() {
 	*x = DiskState{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2956,7 @@ func (x *DiskState) String() string {
 func (*DiskState) ProtoMessage() {}
 
 func (x *DiskState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2969,7 @@ func (x *DiskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskState.ProtoReflect.Descriptor instead.
 func (*DiskState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DiskState) GetId() uint64 {
@@ -2846,7 +3003,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3015,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3028,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProbeRequest) GetNodeId() string {
@@ -2891,7 +3048,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +3060,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3073,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ProbeResult) GetFailure() string {
@@ -2937,7 +3094,7 @@ type VerifiedPartition struct {
 
 func (x *VerifiedPartition) Reset() {
 	*x = VerifiedPartition{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3106,7 @@ func (x *VerifiedPartition) String() string {
 func (*VerifiedPartition) ProtoMessage() {}
 
 func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3119,7 @@ func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedPartition.ProtoReflect.Descriptor instead.
 func (*VerifiedPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerifiedPartition) GetPartition() uint32 {
@@ -2993,7 +3150,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3162,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3175,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PartitionReport) GetPartition() uint32 {
@@ -3060,7 +3217,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3229,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3242,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportBatch) GetNodeId() string {
@@ -3122,7 +3279,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3291,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3304,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -3192,7 +3349,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3361,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3374,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeReport) GetStats() *NodeStats {
@@ -3261,7 +3418,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3430,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3443,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeReports) GetByNode() map[string]*NodeReport {
@@ -3342,7 +3499,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3511,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3524,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MapUpdate) GetUpdate() isMapUpdate_Update {
@@ -3623,7 +3780,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3792,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3805,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PartitionList) GetPartitions() []uint32 {
@@ -3677,7 +3834,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3846,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3859,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LossReport) GetSummary() *LossSummary {
@@ -3736,7 +3893,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3905,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3918,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -3781,7 +3938,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3950,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3963,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -3835,7 +3992,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +4004,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4017,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -3894,7 +4051,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4063,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4076,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -3946,7 +4103,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4115,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4128,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -4010,7 +4167,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4179,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4192,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -4140,7 +4297,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4309,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4322,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -4253,7 +4410,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4422,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4435,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -4326,7 +4483,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4495,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4508,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -4522,7 +4679,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"lifetimeMs\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12(\n" +
 	"\x10issuer_device_id\x18\x06 \x01(\tR\x0eissuerDeviceId\x12'\n" +
-	"\x0faccount_version\x18\a \x01(\x04R\x0eaccountVersion\"\x8b\x02\n" +
+	"\x0faccount_version\x18\a \x01(\x04R\x0eaccountVersion\"\xbd\x02\n" +
 	"\tShareLink\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -4534,9 +4691,21 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0fcreated_unix_ms\x18\a \x01(\x03R\rcreatedUnixMs\x12\x1f\n" +
 	"\vlifetime_ms\x18\b \x01(\x03R\n" +
 	"lifetimeMs\x12'\n" +
-	"\x0faccount_version\x18\t \x01(\x04R\x0eaccountVersion\"A\n" +
+	"\x0faccount_version\x18\t \x01(\x04R\x0eaccountVersion\x120\n" +
+	"\x14creator_role_version\x18\n" +
+	" \x01(\x04R\x12creatorRoleVersion\"`\n" +
 	"\rShareLinkList\x120\n" +
-	"\x05links\x18\x01 \x03(\v2\x1a.tessera.control.ShareLinkR\x05links\"k\n" +
+	"\x05links\x18\x01 \x03(\v2\x1a.tessera.control.ShareLinkR\x05links\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\tR\thistoryId\"\x8c\x01\n" +
+	"\fRevokedGrant\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12&\n" +
+	"\x0fstart_unix_nano\x18\x05 \x01(\x03R\rstartUnixNano\"I\n" +
+	"\x10RevokedGrantList\x125\n" +
+	"\x06grants\x18\x01 \x03(\v2\x1d.tessera.control.RevokedGrantR\x06grants\"k\n" +
 	"\rAccountChange\x12)\n" +
 	"\x04user\x18\x01 \x01(\v2\x15.tessera.control.UserR\x04user\x12/\n" +
 	"\x06device\x18\x02 \x01(\v2\x17.tessera.control.DeviceR\x06device\"\xc9\x01\n" +
@@ -4545,7 +4714,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
 	"\achanges\x18\x03 \x03(\v2\x1e.tessera.control.AccountChangeR\achanges\x12\x19\n" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12'\n" +
-	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\xa1\x02\n" +
+	"\x0fdeleted_version\x18\x05 \x01(\x04R\x0edeletedVersion\"\xc9\x02\n" +
 	"\n" +
 	"UserUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
@@ -4554,7 +4723,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"isDisabled\x88\x01\x01\x122\n" +
 	"\x15unlinks_oidc_identity\x18\x04 \x01(\bR\x13unlinksOidcIdentity\x12&\n" +
 	"\x0fenabled_unix_ms\x18\x05 \x01(\x03R\renabledUnixMs\x12(\n" +
-	"\x10promoted_unix_ms\x18\x06 \x01(\x03R\x0epromotedUnixMsB\x13\n" +
+	"\x10promoted_unix_ms\x18\x06 \x01(\x03R\x0epromotedUnixMs\x12&\n" +
+	"\x0fbase_changed_at\x18\a \x01(\x04R\rbaseChangedAtB\x13\n" +
 	"\x11_is_administratorB\x0e\n" +
 	"\f_is_disabled\"\xc0\x01\n" +
 	"\n" +
@@ -4566,7 +4736,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x06action\x18\x05 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\tR\x06target\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\b \x01(\fR\x02id\"\xa6\n" +
+	"\x02id\x18\b \x01(\fR\x02id\"\xea\n" +
 	"\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
@@ -4597,7 +4767,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\tstart_job\x182 \x01(\v2\x14.tessera.control.JobR\bstartJob\x123\n" +
 	"\n" +
 	"update_job\x183 \x01(\v2\x14.tessera.control.JobR\tupdateJob\x12.\n" +
-	"\x13original_revoker_id\x184 \x01(\tR\x11originalRevokerId\"\x82\x01\n" +
+	"\x13original_revoker_id\x184 \x01(\tR\x11originalRevokerId\x12B\n" +
+	"\rcopied_grants\x18F \x03(\v2\x1d.tessera.control.RevokedGrantR\fcopiedGrants\"\x82\x01\n" +
 	"\x14NamespaceReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x1b\n" +
@@ -4815,7 +4986,7 @@ func file_internal_cluster_control_controlpb_control_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),              // 0: tessera.control.Cluster
 	(*RetainedGrant)(nil),        // 1: tessera.control.RetainedGrant
@@ -4833,47 +5004,49 @@ var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Invitation)(nil),           // 13: tessera.control.Invitation
 	(*ShareLink)(nil),            // 14: tessera.control.ShareLink
 	(*ShareLinkList)(nil),        // 15: tessera.control.ShareLinkList
-	(*AccountChange)(nil),        // 16: tessera.control.AccountChange
-	(*AccountDelta)(nil),         // 17: tessera.control.AccountDelta
-	(*UserUpdate)(nil),           // 18: tessera.control.UserUpdate
-	(*AuditEvent)(nil),           // 19: tessera.control.AuditEvent
-	(*Command)(nil),              // 20: tessera.control.Command
-	(*NamespaceReservation)(nil), // 21: tessera.control.NamespaceReservation
-	(*DailyUsage)(nil),           // 22: tessera.control.DailyUsage
-	(*Receipt)(nil),              // 23: tessera.control.Receipt
-	(*Empty)(nil),                // 24: tessera.control.Empty
-	(*Position)(nil),             // 25: tessera.control.Position
-	(*AccountConfirmation)(nil),  // 26: tessera.control.AccountConfirmation
-	(*Changes)(nil),              // 27: tessera.control.Changes
-	(*NodeStats)(nil),            // 28: tessera.control.NodeStats
-	(*DiskState)(nil),            // 29: tessera.control.DiskState
-	(*ProbeRequest)(nil),         // 30: tessera.control.ProbeRequest
-	(*ProbeResult)(nil),          // 31: tessera.control.ProbeResult
-	(*VerifiedPartition)(nil),    // 32: tessera.control.VerifiedPartition
-	(*PartitionReport)(nil),      // 33: tessera.control.PartitionReport
-	(*ReportBatch)(nil),          // 34: tessera.control.ReportBatch
-	(*Heartbeat)(nil),            // 35: tessera.control.Heartbeat
-	(*NodeReport)(nil),           // 36: tessera.control.NodeReport
-	(*NodeReports)(nil),          // 37: tessera.control.NodeReports
-	(*MapUpdate)(nil),            // 38: tessera.control.MapUpdate
-	(*PartitionList)(nil),        // 39: tessera.control.PartitionList
-	(*LossReport)(nil),           // 40: tessera.control.LossReport
-	(*SettingsUpdate)(nil),       // 41: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),          // 42: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),         // 43: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),           // 44: tessera.control.AuditQuery
-	(*AuditPage)(nil),            // 45: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),        // 46: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),           // 47: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil),  // 48: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),   // 49: tessera.control.ForceRecoverResult
-	nil,                          // 50: tessera.control.NodeStats.SlowNodesEntry
-	nil,                          // 51: tessera.control.NodeReports.ByNodeEntry
-	nil,                          // 52: tessera.control.SettingsUpdate.ValuesEntry
-	nil,                          // 53: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	(*Job)(nil),                  // 54: tessera.control.Job
-	(*GroupEpoch)(nil),           // 55: tessera.control.GroupEpoch
-	(*HistoryCounters)(nil),      // 56: tessera.control.HistoryCounters
+	(*RevokedGrant)(nil),         // 16: tessera.control.RevokedGrant
+	(*RevokedGrantList)(nil),     // 17: tessera.control.RevokedGrantList
+	(*AccountChange)(nil),        // 18: tessera.control.AccountChange
+	(*AccountDelta)(nil),         // 19: tessera.control.AccountDelta
+	(*UserUpdate)(nil),           // 20: tessera.control.UserUpdate
+	(*AuditEvent)(nil),           // 21: tessera.control.AuditEvent
+	(*Command)(nil),              // 22: tessera.control.Command
+	(*NamespaceReservation)(nil), // 23: tessera.control.NamespaceReservation
+	(*DailyUsage)(nil),           // 24: tessera.control.DailyUsage
+	(*Receipt)(nil),              // 25: tessera.control.Receipt
+	(*Empty)(nil),                // 26: tessera.control.Empty
+	(*Position)(nil),             // 27: tessera.control.Position
+	(*AccountConfirmation)(nil),  // 28: tessera.control.AccountConfirmation
+	(*Changes)(nil),              // 29: tessera.control.Changes
+	(*NodeStats)(nil),            // 30: tessera.control.NodeStats
+	(*DiskState)(nil),            // 31: tessera.control.DiskState
+	(*ProbeRequest)(nil),         // 32: tessera.control.ProbeRequest
+	(*ProbeResult)(nil),          // 33: tessera.control.ProbeResult
+	(*VerifiedPartition)(nil),    // 34: tessera.control.VerifiedPartition
+	(*PartitionReport)(nil),      // 35: tessera.control.PartitionReport
+	(*ReportBatch)(nil),          // 36: tessera.control.ReportBatch
+	(*Heartbeat)(nil),            // 37: tessera.control.Heartbeat
+	(*NodeReport)(nil),           // 38: tessera.control.NodeReport
+	(*NodeReports)(nil),          // 39: tessera.control.NodeReports
+	(*MapUpdate)(nil),            // 40: tessera.control.MapUpdate
+	(*PartitionList)(nil),        // 41: tessera.control.PartitionList
+	(*LossReport)(nil),           // 42: tessera.control.LossReport
+	(*SettingsUpdate)(nil),       // 43: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),          // 44: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),         // 45: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),           // 46: tessera.control.AuditQuery
+	(*AuditPage)(nil),            // 47: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),        // 48: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),           // 49: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil),  // 50: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),   // 51: tessera.control.ForceRecoverResult
+	nil,                          // 52: tessera.control.NodeStats.SlowNodesEntry
+	nil,                          // 53: tessera.control.NodeReports.ByNodeEntry
+	nil,                          // 54: tessera.control.SettingsUpdate.ValuesEntry
+	nil,                          // 55: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	(*Job)(nil),                  // 56: tessera.control.Job
+	(*GroupEpoch)(nil),           // 57: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 58: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	4,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -4886,59 +5059,61 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	7,  // 7: tessera.control.MapDelta.partitions:type_name -> tessera.control.Partition
 	11, // 8: tessera.control.User.oidc_identity:type_name -> tessera.control.OIDCIdentity
 	14, // 9: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
-	10, // 10: tessera.control.AccountChange.user:type_name -> tessera.control.User
-	12, // 11: tessera.control.AccountChange.device:type_name -> tessera.control.Device
-	16, // 12: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
-	8,  // 13: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
-	10, // 14: tessera.control.Command.create_user:type_name -> tessera.control.User
-	18, // 15: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
-	12, // 16: tessera.control.Command.create_device:type_name -> tessera.control.Device
-	12, // 17: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
-	13, // 18: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
-	14, // 19: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
-	14, // 20: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
-	19, // 21: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
-	19, // 22: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
-	11, // 23: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	14, // 24: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
-	21, // 25: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
-	9,  // 26: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	54, // 27: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	54, // 28: tessera.control.Command.update_job:type_name -> tessera.control.Job
-	14, // 29: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
-	8,  // 30: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	17, // 31: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	29, // 32: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	50, // 33: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
-	33, // 34: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	6,  // 35: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	25, // 36: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	28, // 37: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	28, // 38: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	51, // 39: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	41, // 40: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	42, // 41: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	43, // 42: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	24, // 43: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	34, // 44: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	39, // 45: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	40, // 46: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
-	32, // 47: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
-	24, // 48: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	55, // 49: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
-	56, // 50: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	19, // 51: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	3,  // 52: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	52, // 53: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	19, // 54: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	46, // 55: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	53, // 56: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	36, // 57: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	16, // 10: tessera.control.RevokedGrantList.grants:type_name -> tessera.control.RevokedGrant
+	10, // 11: tessera.control.AccountChange.user:type_name -> tessera.control.User
+	12, // 12: tessera.control.AccountChange.device:type_name -> tessera.control.Device
+	18, // 13: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
+	8,  // 14: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
+	10, // 15: tessera.control.Command.create_user:type_name -> tessera.control.User
+	20, // 16: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
+	12, // 17: tessera.control.Command.create_device:type_name -> tessera.control.Device
+	12, // 18: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
+	13, // 19: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
+	14, // 20: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
+	14, // 21: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
+	21, // 22: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
+	21, // 23: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
+	11, // 24: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	14, // 25: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
+	23, // 26: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
+	9,  // 27: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
+	56, // 28: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	56, // 29: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	16, // 30: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
+	14, // 31: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
+	8,  // 32: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	19, // 33: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	31, // 34: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
+	52, // 35: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	35, // 36: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	6,  // 37: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	27, // 38: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	30, // 39: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	30, // 40: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	53, // 41: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	43, // 42: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	44, // 43: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	45, // 44: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	26, // 45: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	36, // 46: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	41, // 47: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	42, // 48: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	34, // 49: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
+	26, // 50: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
+	57, // 51: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	58, // 52: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	21, // 53: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	3,  // 54: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	54, // 55: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	21, // 56: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	48, // 57: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	55, // 58: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	38, // 59: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -4948,9 +5123,9 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 	}
 	file_internal_cluster_control_controlpb_job_proto_init()
 	file_internal_cluster_control_controlpb_recovery_proto_init()
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[18].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[38].OneofWrappers = []any{
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[40].OneofWrappers = []any{
 		(*MapUpdate_Settings)(nil),
 		(*MapUpdate_Drain)(nil),
 		(*MapUpdate_Remove)(nil),
@@ -4966,14 +5141,14 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_RetainedGrantDigest)(nil),
 		(*MapUpdate_TargetVersion)(nil),
 	}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_control_proto_rawDesc), len(file_internal_cluster_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

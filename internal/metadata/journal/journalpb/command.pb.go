@@ -975,7 +975,8 @@ type SetMember struct {
 	ExpectedRole        *string                `protobuf:"bytes,4,opt,name=expected_role,json=expectedRole,proto3,oneof" json:"expected_role,omitempty"`                   // If set, the user's current role must equal it. Empty means no member.
 	OmitsRedundantAudit bool                   `protobuf:"varint,5,opt,name=omits_redundant_audit,json=omitsRedundantAudit,proto3" json:"omits_redundant_audit,omitempty"` // The removal of a non-member then has no audit record.
 	ReportsRemovedJoin  bool                   `protobuf:"varint,6,opt,name=reports_removed_join,json=reportsRemovedJoin,proto3" json:"reports_removed_join,omitempty"`    // Added in version 3.
-	IsRepeated          bool                   `protobuf:"varint,7,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`                              // Added in version 3. A gateway repeats a removal of an earlier history. Only the audit event differs.
+	IsRepeated          bool                   `protobuf:"varint,7,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`                              // Added in version 3. A gateway repeats a revocation of an earlier history.
+	BaseRoleVersion     *uint64                `protobuf:"varint,8,opt,name=base_role_version,json=baseRoleVersion,proto3,oneof" json:"base_role_version,omitempty"`       // Added in version 4. If set, it must be the user's RoleVersions.version.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1057,6 +1058,13 @@ func (x *SetMember) GetIsRepeated() bool {
 		return x.IsRepeated
 	}
 	return false
+}
+
+func (x *SetMember) GetBaseRoleVersion() uint64 {
+	if x != nil && x.BaseRoleVersion != nil {
+		return *x.BaseRoleVersion
+	}
+	return 0
 }
 
 type AcquireLock struct {
@@ -1174,11 +1182,12 @@ func (x *ReleaseLock) GetExpected() *Lock {
 }
 
 type Purge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	FileId        uint64                 `protobuf:"varint,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"` // Replaces path.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Path             string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	FileId           uint64                 `protobuf:"varint,2,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`                               // Replaces path.
+	ExpectedRevision uint64                 `protobuf:"varint,3,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"` // Added in version 4. If set, it must be the file's last revision.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Purge) Reset() {
@@ -1221,6 +1230,13 @@ func (x *Purge) GetPath() string {
 func (x *Purge) GetFileId() uint64 {
 	if x != nil {
 		return x.FileId
+	}
+	return 0
+}
+
+func (x *Purge) GetExpectedRevision() uint64 {
+	if x != nil {
+		return x.ExpectedRevision
 	}
 	return 0
 }
@@ -1461,10 +1477,11 @@ func (x *DeleteAuditRecords) GetIds() [][]byte {
 type AuditRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the cluster, also across restores and forced recoveries.
-	Id            []byte   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	TimeUnixNano  int64    `protobuf:"fixed64,2,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // The leader's clock.
-	Command       *Command `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
-	Result        *Result  `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Id            []byte      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	TimeUnixNano  int64       `protobuf:"fixed64,2,opt,name=time_unix_nano,json=timeUnixNano,proto3" json:"time_unix_nano,omitempty"` // The leader's clock.
+	Command       *Command    `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	Result        *Result     `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Revocation    *Revocation `protobuf:"bytes,5,opt,name=revocation,proto3" json:"revocation,omitempty"` // Added in version 4. The record is then kept until the revocation has its copies.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1527,6 +1544,13 @@ func (x *AuditRecord) GetResult() *Result {
 	return nil
 }
 
+func (x *AuditRecord) GetRevocation() *Revocation {
+	if x != nil {
+		return x.Revocation
+	}
+	return nil
+}
+
 // Result is the outcome of a Command.
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1539,7 +1563,7 @@ type Result struct {
 	HasMore       bool     `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`            // ExpirePages reached its limit.
 	Role          string   `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                  // The member's role after a SetMember with keeps_existing_role.
 	Path          string   `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                  // The last path of a file that was purged by its ID.
-	RemovedJoin   *Join    `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"` // The membership that a SetMember with reports_removed_join has ended.
+	RemovedJoin   *Join    `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"` // The membership that a SetMember with reports_removed_join has ended, before version 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1898,7 +1922,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x01(\fR\x06blocks\x12,\n" +
 	"\x04pins\x18\x02 \x01(\v2\x18.tessera.journal.v1.PinsR\x04pins\"%\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa6\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xed\x02\n" +
 	"\tSetMember\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12.\n" +
@@ -1907,18 +1931,21 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x15omits_redundant_audit\x18\x05 \x01(\bR\x13omitsRedundantAudit\x120\n" +
 	"\x14reports_removed_join\x18\x06 \x01(\bR\x12reportsRemovedJoin\x12\x1f\n" +
 	"\vis_repeated\x18\a \x01(\bR\n" +
-	"isRepeatedB\x10\n" +
-	"\x0e_expected_role\":\n" +
+	"isRepeated\x12/\n" +
+	"\x11base_role_version\x18\b \x01(\x04H\x01R\x0fbaseRoleVersion\x88\x01\x01B\x10\n" +
+	"\x0e_expected_roleB\x14\n" +
+	"\x12_base_role_version\":\n" +
 	"\vAcquireLock\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\afile_id\x18\x02 \x01(\x04R\x06fileId\"t\n" +
 	"\vReleaseLock\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\tis_forced\x18\x02 \x01(\bR\bisForced\x124\n" +
-	"\bexpected\x18\x03 \x01(\v2\x18.tessera.journal.v1.LockR\bexpected\"4\n" +
+	"\bexpected\x18\x03 \x01(\v2\x18.tessera.journal.v1.LockR\bexpected\"a\n" +
 	"\x05Purge\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
-	"\afile_id\x18\x02 \x01(\x04R\x06fileId\"\"\n" +
+	"\afile_id\x18\x02 \x01(\x04R\x06fileId\x12+\n" +
+	"\x11expected_revision\x18\x03 \x01(\x04R\x10expectedRevision\"\"\n" +
 	"\n" +
 	"RaiseFence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"7\n" +
@@ -1931,12 +1958,15 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"AdvanceAge\x12!\n" +
 	"\fexpected_age\x18\x01 \x01(\x04R\vexpectedAge\"&\n" +
 	"\x12DeleteAuditRecords\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xae\x01\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xee\x01\n" +
 	"\vAuditRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x125\n" +
 	"\acommand\x18\x03 \x01(\v2\x1b.tessera.journal.v1.CommandR\acommand\x122\n" +
-	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\"\xb8\x02\n" +
+	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\x12>\n" +
+	"\n" +
+	"revocation\x18\x05 \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
+	"revocation\"\xb8\x02\n" +
 	"\x06Result\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x19\n" +
@@ -2003,7 +2033,8 @@ var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*History)(nil),            // 22: tessera.journal.v1.History
 	(*Attributes)(nil),         // 23: tessera.journal.v1.Attributes
 	(*Lock)(nil),               // 24: tessera.journal.v1.Lock
-	(*Join)(nil),               // 25: tessera.journal.v1.Join
+	(*Revocation)(nil),         // 25: tessera.journal.v1.Revocation
+	(*Join)(nil),               // 26: tessera.journal.v1.Join
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -2028,18 +2059,19 @@ var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	24, // 19: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
 	1,  // 20: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
 	19, // 21: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
-	20, // 22: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	24, // 23: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	25, // 24: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
-	24, // 25: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	2,  // 26: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
-	19, // 27: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	2,  // 28: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 22: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
+	20, // 23: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	24, // 24: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	26, // 25: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
+	24, // 26: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 27: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	19, // 28: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 29: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }

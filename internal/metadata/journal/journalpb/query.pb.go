@@ -49,6 +49,7 @@ const (
 	Query_LIST_LOST_RANGES         Query_Type = 32
 	Query_PLAN_UNDELETION          Query_Type = 33
 	Query_GET_ACCOUNT_VERSION      Query_Type = 70 // Added in version 4. Answer.seq has that of history_id.
+	Query_PLAN_REPLAY              Query_Type = 60
 )
 
 // Enum value maps for Query_Type.
@@ -79,6 +80,7 @@ var (
 		32: "LIST_LOST_RANGES",
 		33: "PLAN_UNDELETION",
 		70: "GET_ACCOUNT_VERSION",
+		60: "PLAN_REPLAY",
 	}
 	Query_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -106,6 +108,7 @@ var (
 		"LIST_LOST_RANGES":         32,
 		"PLAN_UNDELETION":          33,
 		"GET_ACCOUNT_VERSION":      70,
+		"PLAN_REPLAY":              60,
 	}
 )
 
@@ -156,10 +159,12 @@ type Query struct {
 	Command      *Command               `protobuf:"bytes,14,opt,name=command,proto3" json:"command,omitempty"`
 	HistoryId    string                 `protobuf:"bytes,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"` // As in Command.
 	// Lets any replica answer a LIST_NAMESPACES, and the leader a PREVIEW_COMMIT, from its own state without a quorum.
-	AllowsStale   bool   `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
-	Offset        uint64 `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
-	IncludesMarks bool   `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"` // For LIST_CONFLICTS.
-	IncludesForks bool   `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"` // For GET_NAMESPACE.
+	AllowsStale   bool        `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
+	Offset        uint64      `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
+	IncludesMarks bool        `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"` // For LIST_CONFLICTS.
+	IncludesForks bool        `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"` // For GET_NAMESPACE.
+	Member        string      `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                     // For GET_NAMESPACE: the user whose role_versions the answer has.
+	Revocation    *Revocation `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                             // For PLAN_REPLAY.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +332,20 @@ func (x *Query) GetIncludesForks() bool {
 	return false
 }
 
+func (x *Query) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *Query) GetRevocation() *Revocation {
+	if x != nil {
+		return x.Revocation
+	}
+	return nil
+}
+
 // Answer is the result of a Query.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -356,6 +375,8 @@ type Answer struct {
 	EarlierDeletionCount uint64            `protobuf:"varint,33,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
 	SupersededSeqs       []uint64          `protobuf:"varint,40,rep,packed,name=superseded_seqs,json=supersededSeqs,proto3" json:"superseded_seqs,omitempty"` // For LIST_CONFLICTS: one for each supersession mark. Marks follow the conflict copies.
 	Forks                []*Fork           `protobuf:"bytes,50,rep,name=forks,proto3" json:"forks,omitempty"`
+	RoleVersions         *RoleVersions     `protobuf:"bytes,60,opt,name=role_versions,json=roleVersions,proto3" json:"role_versions,omitempty"`
+	ReplayCommand        *Command          `protobuf:"bytes,61,opt,name=replay_command,json=replayCommand,proto3" json:"replay_command,omitempty"` // For PLAN_REPLAY. Absent if the revocation is in effect.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -554,6 +575,20 @@ func (x *Answer) GetSupersededSeqs() []uint64 {
 func (x *Answer) GetForks() []*Fork {
 	if x != nil {
 		return x.Forks
+	}
+	return nil
+}
+
+func (x *Answer) GetRoleVersions() *RoleVersions {
+	if x != nil {
+		return x.RoleVersions
+	}
+	return nil
+}
+
+func (x *Answer) GetReplayCommand() *Command {
+	if x != nil {
+		return x.ReplayCommand
 	}
 	return nil
 }
@@ -976,7 +1011,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xc1\b\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xaa\t\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -999,7 +1034,11 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\fallows_stale\x18\x10 \x01(\bR\vallowsStale\x12\x16\n" +
 	"\x06offset\x18\x1e \x01(\x04R\x06offset\x12%\n" +
 	"\x0eincludes_marks\x18( \x01(\bR\rincludesMarks\x12%\n" +
-	"\x0eincludes_forks\x182 \x01(\bR\rincludesForks\"\xee\x03\n" +
+	"\x0eincludes_forks\x182 \x01(\bR\rincludesForks\x12\x16\n" +
+	"\x06member\x18< \x01(\tR\x06member\x12>\n" +
+	"\n" +
+	"revocation\x18= \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
+	"revocation\"\xff\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1027,7 +1066,9 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10LIST_LOST_BLOCKS\x10\x1f\x12\x14\n" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
 	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
-	"\x13GET_ACCOUNT_VERSION\x10F\"\xa4\t\n" +
+	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
+	"\vPLAN_REPLAY\x10<\"\xaf\n" +
+	"\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1055,7 +1096,9 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10undeletion_steps\x18  \x03(\v2\".tessera.journal.v1.UndeletionStepR\x0fundeletionSteps\x124\n" +
 	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\x12'\n" +
 	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\x12.\n" +
-	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\"7\n" +
+	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\x12E\n" +
+	"\rrole_versions\x18< \x01(\v2 .tessera.journal.v1.RoleVersionsR\froleVersions\x12B\n" +
+	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\"7\n" +
 	"\x04Fork\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x10\n" +
@@ -1115,37 +1158,42 @@ var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
 	(*BlockUse)(nil),       // 7: tessera.journal.v1.BlockUse
 	(*LostRange)(nil),      // 8: tessera.journal.v1.LostRange
 	(*Command)(nil),        // 9: tessera.journal.v1.Command
-	(*Refusal)(nil),        // 10: tessera.journal.v1.Refusal
-	(*Lock)(nil),           // 11: tessera.journal.v1.Lock
-	(*Result)(nil),         // 12: tessera.journal.v1.Result
-	(*AuditRecord)(nil),    // 13: tessera.journal.v1.AuditRecord
-	(*Operation)(nil),      // 14: tessera.journal.v1.Operation
-	(*Join)(nil),           // 15: tessera.journal.v1.Join
-	(*PagedContent)(nil),   // 16: tessera.journal.v1.PagedContent
+	(*Revocation)(nil),     // 10: tessera.journal.v1.Revocation
+	(*Refusal)(nil),        // 11: tessera.journal.v1.Refusal
+	(*Lock)(nil),           // 12: tessera.journal.v1.Lock
+	(*Result)(nil),         // 13: tessera.journal.v1.Result
+	(*AuditRecord)(nil),    // 14: tessera.journal.v1.AuditRecord
+	(*RoleVersions)(nil),   // 15: tessera.journal.v1.RoleVersions
+	(*Operation)(nil),      // 16: tessera.journal.v1.Operation
+	(*Join)(nil),           // 17: tessera.journal.v1.Join
+	(*PagedContent)(nil),   // 18: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
 	9,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
-	10, // 2: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	5,  // 3: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	6,  // 4: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	11, // 5: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	12, // 6: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	7,  // 7: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	13, // 8: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	6,  // 9: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	8,  // 10: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	8,  // 11: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	4,  // 12: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	3,  // 13: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
-	14, // 14: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	15, // 15: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	16, // 16: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 2: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
+	11, // 3: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	5,  // 4: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	6,  // 5: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	12, // 6: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	13, // 7: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	7,  // 8: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	14, // 9: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	6,  // 10: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	8,  // 11: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	8,  // 12: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	4,  // 13: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	3,  // 14: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	15, // 15: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
+	9,  // 16: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
+	16, // 17: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	17, // 18: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	18, // 19: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }

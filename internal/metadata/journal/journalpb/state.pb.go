@@ -40,9 +40,11 @@ type ShardState struct {
 	MigrationCursor []byte `protobuf:"bytes,30,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"`
 	IsMigrated      bool   `protobuf:"varint,31,opt,name=is_migrated,json=isMigrated,proto3" json:"is_migrated,omitempty"`
 	// The number of histories whose IDs are stored. It is 0 before format version 4.
-	HistoryCount  uint64 `protobuf:"varint,40,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryCount uint64 `protobuf:"varint,40,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
+	// Added in version 4: the namespaces that may still reference the blocks of a purged file.
+	PurgingNamespaces []uint64 `protobuf:"fixed64,20,rep,packed,name=purging_namespaces,json=purgingNamespaces,proto3" json:"purging_namespaces,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -143,6 +145,13 @@ func (x *ShardState) GetHistoryCount() uint64 {
 		return x.HistoryCount
 	}
 	return 0
+}
+
+func (x *ShardState) GetPurgingNamespaces() []uint64 {
+	if x != nil {
+		return x.PurgingNamespaces
+	}
+	return nil
 }
 
 // History names the cluster history to which the seqs of a shard belong.
@@ -395,6 +404,156 @@ func (x *Join) GetFirstCommitUnixNano() int64 {
 	return 0
 }
 
+// RoleVersions orders the changes of one user's role in a namespace, from version 4 on. It outlasts a removal.
+type RoleVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the last accepted change. It exceeds every version of an earlier history.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The version at which the user last gained write access.
+	WriteVersion  uint64 `protobuf:"varint,2,opt,name=write_version,json=writeVersion,proto3" json:"write_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoleVersions) Reset() {
+	*x = RoleVersions{}
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoleVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoleVersions) ProtoMessage() {}
+
+func (x *RoleVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoleVersions.ProtoReflect.Descriptor instead.
+func (*RoleVersions) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RoleVersions) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RoleVersions) GetWriteVersion() uint64 {
+	if x != nil {
+		return x.WriteVersion
+	}
+	return 0
+}
+
+// Revocation is a removal, a lowered role or a purge, in a form that another history can repeat.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// user and join_unix_nano identify a membership, which has at most role below role_version. An empty role ends it.
+	User         string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	JoinUnixNano int64  `protobuf:"fixed64,2,opt,name=join_unix_nano,json=joinUnixNano,proto3" json:"join_unix_nano,omitempty"`
+	Role         string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	RoleVersion  uint64 `protobuf:"varint,4,opt,name=role_version,json=roleVersion,proto3" json:"role_version,omitempty"`
+	// A purge has these instead: the file, and its last revision with the time of that.
+	FileId           uint64 `protobuf:"varint,5,opt,name=file_id,json=fileId,proto3" json:"file_id,omitempty"`
+	Revision         uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	RevisionUnixNano int64  `protobuf:"fixed64,7,opt,name=revision_unix_nano,json=revisionUnixNano,proto3" json:"revision_unix_nano,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Revocation) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Revocation) GetJoinUnixNano() int64 {
+	if x != nil {
+		return x.JoinUnixNano
+	}
+	return 0
+}
+
+func (x *Revocation) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Revocation) GetRoleVersion() uint64 {
+	if x != nil {
+		return x.RoleVersion
+	}
+	return 0
+}
+
+func (x *Revocation) GetFileId() uint64 {
+	if x != nil {
+		return x.FileId
+	}
+	return 0
+}
+
+func (x *Revocation) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Revocation) GetRevisionUnixNano() int64 {
+	if x != nil {
+		return x.RevisionUnixNano
+	}
+	return 0
+}
+
 // Attributes is the compact form of api.Attributes.
 type Attributes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -408,7 +567,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +579,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +592,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attributes) GetMtimeSeconds() int64 {
@@ -497,7 +656,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +668,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +681,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Node) GetFileId() uint64 {
@@ -669,7 +828,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +840,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +853,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetFileId() uint64 {
@@ -722,7 +881,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +893,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +906,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mark) GetFileId() uint64 {
@@ -778,7 +937,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +949,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +962,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lock) GetFileId() uint64 {
@@ -854,7 +1013,7 @@ type PagedContent struct {
 
 func (x *PagedContent) Reset() {
 	*x = PagedContent{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1025,7 @@ func (x *PagedContent) String() string {
 func (*PagedContent) ProtoMessage() {}
 
 func (x *PagedContent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1038,7 @@ func (x *PagedContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PagedContent.ProtoReflect.Descriptor instead.
 func (*PagedContent) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PagedContent) GetReferenceCount() uint64 {
@@ -922,7 +1081,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1093,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1106,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PageHeader) GetReferenceCount() uint64 {
@@ -982,7 +1141,7 @@ type BlockReference struct {
 
 func (x *BlockReference) Reset() {
 	*x = BlockReference{}
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1153,7 @@ func (x *BlockReference) String() string {
 func (*BlockReference) ProtoMessage() {}
 
 func (x *BlockReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_journal_journalpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1166,7 @@ func (x *BlockReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReference.ProtoReflect.Descriptor instead.
 func (*BlockReference) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockReference) GetReferenceCount() uint64 {
@@ -1028,7 +1187,7 @@ var File_internal_metadata_journal_journalpb_state_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xf5\x02\n" +
+	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xa4\x03\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -1041,7 +1200,8 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x10migration_cursor\x18\x1e \x01(\fR\x0fmigrationCursor\x12\x1f\n" +
 	"\vis_migrated\x18\x1f \x01(\bR\n" +
 	"isMigrated\x12#\n" +
-	"\rhistory_count\x18( \x01(\x04R\fhistoryCount\"\x9b\x01\n" +
+	"\rhistory_count\x18( \x01(\x04R\fhistoryCount\x12-\n" +
+	"\x12purging_namespaces\x18\x14 \x03(\x06R\x11purgingNamespaces\"\x9b\x01\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
@@ -1066,7 +1226,19 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\x0etime_unix_nano\x18\x01 \x01(\x10R\ftimeUnixNano\x12\x1d\n" +
 	"\n" +
 	"is_creator\x18\x02 \x01(\bR\tisCreator\x123\n" +
-	"\x16first_commit_unix_nano\x18\x03 \x01(\x10R\x13firstCommitUnixNano\"\x8f\x01\n" +
+	"\x16first_commit_unix_nano\x18\x03 \x01(\x10R\x13firstCommitUnixNano\"M\n" +
+	"\fRoleVersions\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
+	"\rwrite_version\x18\x02 \x01(\x04R\fwriteVersion\"\xe0\x01\n" +
+	"\n" +
+	"Revocation\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12$\n" +
+	"\x0ejoin_unix_nano\x18\x02 \x01(\x10R\fjoinUnixNano\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12!\n" +
+	"\frole_version\x18\x04 \x01(\x04R\vroleVersion\x12\x17\n" +
+	"\afile_id\x18\x05 \x01(\x04R\x06fileId\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12,\n" +
+	"\x12revision_unix_nano\x18\a \x01(\x10R\x10revisionUnixNano\"\x8f\x01\n" +
 	"\n" +
 	"Attributes\x12#\n" +
 	"\rmtime_seconds\x18\x01 \x01(\x03R\fmtimeSeconds\x12\x1f\n" +
@@ -1142,23 +1314,25 @@ func file_internal_metadata_journal_journalpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_journal_journalpb_state_proto_rawDescData
 }
 
-var file_internal_metadata_journal_journalpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_metadata_journal_journalpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_journal_journalpb_state_proto_goTypes = []any{
 	(*ShardState)(nil),     // 0: tessera.journal.v1.ShardState
 	(*History)(nil),        // 1: tessera.journal.v1.History
 	(*Head)(nil),           // 2: tessera.journal.v1.Head
 	(*Join)(nil),           // 3: tessera.journal.v1.Join
-	(*Attributes)(nil),     // 4: tessera.journal.v1.Attributes
-	(*Node)(nil),           // 5: tessera.journal.v1.Node
-	(*Link)(nil),           // 6: tessera.journal.v1.Link
-	(*Mark)(nil),           // 7: tessera.journal.v1.Mark
-	(*Lock)(nil),           // 8: tessera.journal.v1.Lock
-	(*PagedContent)(nil),   // 9: tessera.journal.v1.PagedContent
-	(*PageHeader)(nil),     // 10: tessera.journal.v1.PageHeader
-	(*BlockReference)(nil), // 11: tessera.journal.v1.BlockReference
+	(*RoleVersions)(nil),   // 4: tessera.journal.v1.RoleVersions
+	(*Revocation)(nil),     // 5: tessera.journal.v1.Revocation
+	(*Attributes)(nil),     // 6: tessera.journal.v1.Attributes
+	(*Node)(nil),           // 7: tessera.journal.v1.Node
+	(*Link)(nil),           // 8: tessera.journal.v1.Link
+	(*Mark)(nil),           // 9: tessera.journal.v1.Mark
+	(*Lock)(nil),           // 10: tessera.journal.v1.Lock
+	(*PagedContent)(nil),   // 11: tessera.journal.v1.PagedContent
+	(*PageHeader)(nil),     // 12: tessera.journal.v1.PageHeader
+	(*BlockReference)(nil), // 13: tessera.journal.v1.BlockReference
 }
 var file_internal_metadata_journal_journalpb_state_proto_depIdxs = []int32{
-	4, // 0: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
+	6, // 0: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -1177,7 +1351,7 @@ func file_internal_metadata_journal_journalpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_journal_journalpb_state_proto_rawDesc), len(file_internal_metadata_journal_journalpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

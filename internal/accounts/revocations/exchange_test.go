@@ -29,7 +29,7 @@ func (c staticControl) Map() *clustermap.Map { return c.current }
 func newUnconnectedLog(t *testing.T, current *clustermap.Map, maxCount int) *Log {
 	opened, err := openStore(filepath.Join(t.TempDir(), fileName), maxCount)
 	require.NoError(t, err)
-	return &Log{runtime: &node.Runtime{}, control: staticControl{current: current}, store: opened}
+	return &Log{runtime: &node.Runtime{}, control: staticControl{current: current}, Holder: &Holder{store: opened}}
 }
 
 func TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn(t *testing.T) {
@@ -40,7 +40,7 @@ func TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn(t *testing.T) {
 		}}
 		peer, fetching, full := newUnconnectedLog(t, current, maxCountPerKind), newUnconnectedLog(t, current, maxCountPerKind), newUnconnectedLog(t, current, 1)
 		network, server := simnet.New(), rpc.NewServer(rpc.ServerOptions{})
-		rpc.HandleUnary(server, methodListGrants, peer.handleListGrants)
+		handleJSON(server, methodListGrants, peer.listGrants)
 		go server.Serve(t.Context(), network.Listen("peer"))
 		pool := rpc.NewPool(rpc.PoolOptions{Dial: network.NewDialer("gateway")})
 		defer pool.Close()
@@ -48,8 +48,8 @@ func TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn(t *testing.T) {
 		full.InsertGrant(own)
 		for _, gateway := range []*Log{fetching, full} {
 			gateway.pool = pool
-			gateway.progress.Store(shardsRepeated)
-			go gateway.fetchFromPeers(t.Context())
+			gateway.progress.Store(progress{historyID: "history"})
+			go gateway.exchangeWithHolders(t.Context())
 		}
 
 		grantCount := 0
@@ -58,7 +58,7 @@ func TestGatewayFetchesMissedRevocationsWithoutEvictingItsOwn(t *testing.T) {
 				grantCount++
 				peer.InsertGrant(accounts.Grant{Kind: []accounts.GrantKind{accounts.GrantLink, accounts.GrantMembership}[grantCount%2], ID: fmt.Sprint(grantCount)})
 			}
-			time.Sleep(fetchInterval + time.Second)
+			time.Sleep(exchangeInterval + time.Second)
 			grants, _ := fetching.store.listGrants()
 			require.Equal(t, grantCount, len(grants))
 		}
@@ -74,7 +74,7 @@ func TestGatewayWithAFullListFetchesOnlyTheNewestRevocations(t *testing.T) {
 		const maxCount = 20
 		peer, full := newUnconnectedLog(t, &clustermap.Map{Version: 1}, maxCount), newUnconnectedLog(t, &clustermap.Map{Version: 1}, maxCount)
 		network, server := simnet.New(), rpc.NewServer(rpc.ServerOptions{})
-		rpc.HandleUnary(server, methodListGrants, peer.handleListGrants)
+		handleJSON(server, methodListGrants, peer.listGrants)
 		go server.Serve(t.Context(), network.Listen("peer"))
 		full.pool = rpc.NewPool(rpc.PoolOptions{Dial: network.NewDialer("gateway")})
 		defer full.pool.Close()
@@ -85,7 +85,9 @@ func TestGatewayWithAFullListFetchesOnlyTheNewestRevocations(t *testing.T) {
 		own, _ := full.store.listGrants()
 		missed, _ := peer.store.listGrants()
 		for range 2 { // Each restart fetches everything again.
-			full.fetchGrants(t.Context(), "peer", grantCursor{})
+			fetched, _, err := full.fetchGrants(t.Context(), "peer", grantCursor{})
+			require.NoError(t, err)
+			full.addFetchedGrants(fetched)
 			actual, _ := full.store.listGrants()
 			require.Equal(t, slices.Concat(own[2:], missed[maxCount-2:]), actual)
 		}

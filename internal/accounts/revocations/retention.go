@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"strings"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
@@ -15,7 +14,11 @@ import (
 
 // computeDigest returns the key of grant in clustermap.Map.RetainedGrants. It is stored, so it must not change.
 func computeDigest(grant accounts.Grant) uint64 {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s\x00%d\x00%s\x00%s\x00%d", grant.Kind, grant.Namespace, grant.User, grant.ID, grant.StartUnixNano))
+	fields := fmt.Appendf(nil, "%s\x00%d\x00%s\x00%s\x00%d", grant.Kind, grant.Namespace, grant.User, grant.ID, grant.StartUnixNano)
+	if grant.Version != 0 {
+		fields = fmt.Appendf(fields, "\x00%s\x00%d\x00%d", grant.Role, grant.FileID, grant.Version)
+	}
+	hash := sha256.Sum256(fields)
 	return binary.BigEndian.Uint64(hash[:])
 }
 
@@ -30,24 +33,4 @@ func setRetentionID(grant accounts.Grant, current *clustermap.Map) accounts.Gran
 // isRetained reports whether current has retained the access after the revocation of revoked.
 func isRetained(revoked accounts.Grant, current *clustermap.Map) bool {
 	return setRetentionID(revoked, current).RetentionID > revoked.RetentionID
-}
-
-// InsertGrant implements accounts.GrantSet.
-func (l *Log) InsertGrant(grant accounts.Grant) {
-	grant.User, grant.ID = strings.Clone(grant.User), strings.Clone(grant.ID) // They may alias an RPC reply.
-	l.addRecord(record{Revoked: grant})
-	l.insertRetainedGrants(grant)
-}
-
-// insertRetainedGrants stores grants with their retention IDs. The first accounts precede the first map, so it keeps them for a later call until there is one.
-func (l *Log) insertRetainedGrants(grants ...accounts.Grant) {
-	l.pendingMutex.Lock()
-	defer l.pendingMutex.Unlock()
-	l.pendingGrants = append(l.pendingGrants, grants...)
-	if current := l.control.Map(); current.Version > 0 {
-		for _, grant := range l.pendingGrants {
-			l.addRecord(record{Revoked: setRetentionID(grant, current)})
-		}
-		l.pendingGrants = nil
-	}
 }

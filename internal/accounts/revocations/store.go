@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -16,9 +17,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 )
 
-// record is one line of the file. It has one of its fields.
+// record is one line of the file. It has Revoked or RepeatedHistoryID.
 type record struct {
 	Revoked accounts.Grant `json:"revoked,omitzero"`
+	// Digest is the computeDigest of a purge, which a damaged line must not turn into that of another file.
+	Digest uint64 `json:"digest,omitempty"`
 	// RepeatedHistoryID names the history in which all earlier revocations are in effect.
 	RepeatedHistoryID string `json:"repeated_history_id,omitempty"`
 }
@@ -53,6 +56,8 @@ func openStore(path string, maxCountPerKind int) (*store, error) {
 		var decoded record
 		if lineError := json.Unmarshal(line, &decoded); lineError != nil {
 			err = lineError
+		} else if decoded.Revoked.Kind == accounts.GrantFile && decoded.Digest != computeDigest(decoded.Revoked) {
+			err = fmt.Errorf("the purge in the line %q does not have its digest", line)
 		} else {
 			s.addRecord(decoded)
 		}
@@ -94,7 +99,7 @@ func (s *store) hasRoom(kind accounts.GrantKind) bool {
 	return len(s.grantsByKind[kind]) < s.maxCountPerKind
 }
 
-// listGrantsAfter returns the first maxCount grants that were added after cursor. It omits sessions, which are many and expire.
+// listGrantsAfter returns the first maxCount grants that were added after cursor.
 func (s *store) listGrantsAfter(cursor grantCursor, maxCount int) grantPage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -102,11 +107,9 @@ func (s *store) listGrantsAfter(cursor grantCursor, maxCount int) grantPage {
 		cursor.Version = 0
 	}
 	page := grantPage{Next: grantCursor{s.id, s.version}}
-	for kind, grants := range s.grantsByKind {
-		if kind != accounts.GrantSession {
-			start := sort.Search(len(grants), func(index int) bool { return s.versionByGrant[grants[index]] > cursor.Version })
-			page.Grants = append(page.Grants, grants[start:min(len(grants), start+maxCount)]...)
-		}
+	for _, grants := range s.grantsByKind {
+		start := sort.Search(len(grants), func(index int) bool { return s.versionByGrant[grants[index]] > cursor.Version })
+		page.Grants = append(page.Grants, grants[start:min(len(grants), start+maxCount)]...)
 	}
 	slices.SortFunc(page.Grants, func(left, right accounts.Grant) int {
 		return cmp.Compare(s.versionByGrant[left], s.versionByGrant[right])
@@ -172,6 +175,9 @@ func (s *store) appendRecords(records []record) error {
 
 func encodeRecords(records []record) (content []byte) {
 	for _, line := range records {
+		if line.Revoked.Kind == accounts.GrantFile {
+			line.Digest = computeDigest(line.Revoked)
+		}
 		encoded, _ := json.Marshal(line) // Strings and integers always encode.
 		content = append(append(content, encoded...), '\n')
 	}

@@ -1,0 +1,179 @@
+package revocations
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	maxParallelRepetitions = 32
+	repetitionRetryDelay   = 200 * time.Millisecond
+)
+
+// repeatInNewHistories runs until ctx ends. A new history cancels the repetition in the previous one.
+func (l *Log) repeatInNewHistories(ctx context.Context) {
+	for current, err := l.control.WaitForChange(ctx, 0); err == nil; {
+		l.insertRetainedGrants()
+		first := current
+		historyContext, cancel := context.WithCancel(ctx)
+		var repetition sync.WaitGroup
+		repetition.Go(func() { l.repeatRevocations(historyContext, first) })
+		for err == nil && current.HistoryID == first.HistoryID {
+			current, err = l.control.WaitForChange(ctx, current.Version)
+		}
+		cancel()
+		repetition.Wait()
+	}
+}
+
+// repeatRevocations returns when every holder's grants are in effect in the history of current, or ctx has ended.
+func (l *Log) repeatRevocations(ctx context.Context, current *clustermap.Map) {
+	historyID := current.HistoryID
+	reportProgress := func(pendingShards map[int]bool) {
+		l.accounts.MarkRepeated(historyID)
+		l.progress.Store(progress{historyID, pendingShards})
+	}
+	_, repeatedHistoryID := l.store.listGrants()
+	if hasLostNothing := current.GetHistoryNumber() == 0; hasLostNothing || historyID == repeatedHistoryID {
+		reportProgress(nil)
+	} else if l.collectAndReplay(ctx, reportProgress) != nil {
+		return
+	}
+	if historyID != repeatedHistoryID {
+		l.addRecord(record{RepeatedHistoryID: historyID})
+	}
+}
+
+func (l *Log) collectAndReplay(ctx context.Context, reportProgress func(pendingShards map[int]bool)) error {
+	holders := newCollection(l)
+	defer holders.fetches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := holders.waitForQuorum(ctx); err != nil {
+		return err
+	}
+	// A shard without a quorum must not delay the grants that arrive later.
+	var replays sync.WaitGroup
+	declined := slices.DeleteFunc(holders.takeNewGrants(), l.store.containsGrant)
+	grants, _ := l.store.listGrants()
+	replays.Go(func() { l.replayGrants(ctx, append(declined, grants...), reportProgress) })
+	err := holders.replayLateAnswers(ctx, func(late []accounts.Grant) {
+		replays.Go(func() { l.replayGrants(ctx, late, func(map[int]bool) {}) })
+	})
+	replays.Wait()
+	return cmp.Or(err, ctx.Err())
+}
+
+// replayGrants revokes grants in all groups. It calls reportProgress when the control group has finished, and after each later shard.
+func (l *Log) replayGrants(ctx context.Context, grants []accounts.Grant, reportProgress func(pendingShards map[int]bool)) {
+	grantsByShard, pendingShards := map[int][]accounts.Grant{}, map[int]bool{}
+	var accountGrants []accounts.Grant
+	for _, grant := range grants {
+		if grant.Kind == accounts.GrantMembership || grant.Kind == accounts.GrantRole || grant.Kind == accounts.GrantFile {
+			shardIndex := l.shards.GetShard(api.NamespaceID(grant.Namespace))
+			grantsByShard[shardIndex], pendingShards[shardIndex] = append(grantsByShard[shardIndex], grant), true
+		} else {
+			accountGrants = append(accountGrants, grant)
+		}
+	}
+	finishedShards := make(chan int, len(grantsByShard))
+	for shardIndex, shardGrants := range grantsByShard {
+		go func() {
+			l.revokeGrants(ctx, shardGrants, l.repeatInShard)
+			finishedShards <- shardIndex
+		}()
+	}
+	for l.repeatInControlGroup(ctx, accountGrants); ; delete(pendingShards, <-finishedShards) {
+		if ctx.Err() == nil {
+			reportProgress(maps.Clone(pendingShards))
+		}
+		if len(pendingShards) == 0 {
+			return
+		}
+	}
+}
+
+// repeatInControlGroup returns once the account cache has the revocation of grants, or ctx has ended.
+func (l *Log) repeatInControlGroup(ctx context.Context, grants []accounts.Grant) {
+	refreshAccounts := func() {
+		_ = retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error {
+			_, err := l.control.Refresh(ctx)
+			return err
+		})
+	}
+	if len(grants) > 0 {
+		refreshAccounts()
+		l.revokeGrants(ctx, grants, l.accounts.RepeatRevocation)
+		refreshAccounts()
+	}
+}
+
+// revokeGrants retries revoke for each of grants until it succeeds or ctx ends.
+// It retains the last administrator or owner, and a purged file that has later revisions.
+func (l *Log) revokeGrants(ctx context.Context, grants []accounts.Grant, revoke func(context.Context, accounts.Grant) error) {
+	var calls errgroup.Group
+	calls.SetLimit(maxParallelRepetitions)
+	for _, grant := range slices.Backward(grants) { // A new history lacks the newest revocations.
+		calls.Go(func() error {
+			return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error {
+				if isRetained(grant, l.control.Map()) {
+					return nil
+				}
+				access := grant
+				access.RetentionID = 0
+				err := revoke(ctx, access)
+				if rpc.GetCode(err) == rpc.FailedPrecondition || api.GetCode(err) == api.CodeInvalidState {
+					l.runtime.Logger.Warn("a revocation of an earlier history was not repeated", "grant", grant, "error", err)
+					return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error { return l.control.RetainGrant(ctx, computeDigest(grant)) })
+				}
+				return err
+			})
+		})
+	}
+	_ = calls.Wait() // It fails only if ctx has ended.
+}
+
+// ConvertShardRevocation returns the grant that revocation has ended in namespace.
+func ConvertShardRevocation(namespace uint64, revocation *shard.Revocation) accounts.Grant {
+	grant := accounts.Grant{Kind: accounts.GrantMembership, Namespace: namespace, User: revocation.User, StartUnixNano: revocation.JoinUnixNano}
+	switch {
+	case revocation.FileId != 0:
+		grant.Kind, grant.FileID, grant.Version, grant.StartUnixNano = accounts.GrantFile, revocation.FileId, revocation.Revision, revocation.RevisionUnixNano
+	case revocation.Role != "":
+		grant.Kind, grant.Role, grant.Version = accounts.GrantRole, api.Role(revocation.Role), revocation.RoleVersion
+	}
+	return grant
+}
+
+func (l *Log) repeatInShard(ctx context.Context, grant accounts.Grant) error {
+	if grant.Kind == accounts.GrantMembership {
+		return l.repeatRemoval(ctx, grant)
+	}
+	revocation := &shard.Revocation{User: grant.User, JoinUnixNano: grant.StartUnixNano, Role: string(grant.Role), RoleVersion: grant.Version}
+	if grant.Kind == accounts.GrantFile {
+		revocation = &shard.Revocation{FileId: grant.FileID, Revision: grant.Version, RevisionUnixNano: grant.StartUnixNano}
+	}
+	return l.shards.ReplayRevocation(ctx, api.NamespaceID(grant.Namespace), revocation)
+}
+
+func (l *Log) repeatRemoval(ctx context.Context, membership accounts.Grant) error {
+	scope := shard.Scope{Namespace: api.NamespaceID(membership.Namespace), User: membership.User}
+	joinUnixNano, isMember, err := l.shards.FindJoinTime(ctx, scope.Namespace, scope.User)
+	if !isMember || joinUnixNano != membership.StartUnixNano {
+		return err
+	}
+	return l.shards.RepeatMemberRemoval(ctx, scope)
+}
