@@ -30,7 +30,7 @@ A record names one grant, so a replay is harmless at any time and in any order:
 | Purge | That file ID, unless its last revision has a higher number or a later time than the purged one |
 
 **Role versions** start above the history's file ID floor, so a grant in a later history exceeds every earlier record. A link stores the version at which its creator last gained write access, and works only while that is unchanged.
-A change of a role also carries the version that its gateway has read. Without that, a command whose request had failed with 503 could apply after a later removal (`TestDelayedGrantDoesNotUndoALaterRemoval`). Enabling and promoting a user had the same fault, and carry `changed_at`.
+A change of a role also carries the version that its gateway has read. Without that, a command whose request had failed with 503 could apply after a later removal (`TestDelayedGrantDoesNotUndoALaterRemoval`). A stale version gives 503, so that only a client that still waits repeats the request. Enabling and promoting a user had the same fault, and carry `changed_at`.
 
 **Another kind of access,** such as a group's member or a shortened expiry, needs a `GrantKind` that identifies one period of it, a call of `recordRevocation` or a `journalpb.Revocation` in its entry, and a case in the replay. An expiry that is part of the grant needs no record, because the backup has it.
 

@@ -49,7 +49,7 @@ func TestDelayedUpdateDoesNotUndoALaterDisabling(t *testing.T) {
 	require.NoError(t, applyAtVersion(state, 4, &controlpb.Command{CreateUser: &User{Name: "ada", IsDisabled: true}}))
 	delayed := &controlpb.UserUpdate{Name: "ada", IsDisabled: new(false), BaseChangedAt: ReadVersion(state)}
 	require.NoError(t, applyAtVersion(state, 4, &controlpb.Command{UpdateUser: &controlpb.UserUpdate{Name: "ada", IsDisabled: new(true)}}))
-	require.Equal(t, rpc.FailedPrecondition, rpc.GetCode(applyAtVersion(state, 4, &controlpb.Command{UpdateUser: delayed})))
+	require.Equal(t, rpc.AlreadyExists, rpc.GetCode(applyAtVersion(state, 4, &controlpb.Command{UpdateUser: delayed})))
 }
 
 // This is why the outbox does not depend on what gateways see.

@@ -136,7 +136,7 @@ func (w *accountWriter) updateUser(update *controlpb.UserUpdate) error {
 		return err
 	}
 	if update.BaseChangedAt != 0 && update.BaseChangedAt != user.ChangedAt {
-		return rpc.Errorf(rpc.FailedPrecondition, "user %q has changed_at %d, and base_changed_at is %d", user.Name, user.ChangedAt, update.BaseChangedAt)
+		return rpc.Errorf(rpc.AlreadyExists, "user %q already has changed_at %d, and base_changed_at is %d", user.Name, user.ChangedAt, update.BaseChangedAt)
 	}
 	wasAdministrator, wasDisabled := user.IsAdministrator, user.IsDisabled
 	if update.IsAdministrator != nil {

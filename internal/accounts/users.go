@@ -157,26 +157,22 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, idempotencyKey,
 	})
 }
 
-// executeUserUpdate makes an update that gives access conditional on the cached user. A copy of it that is
-// delayed beyond the end of the call thus cannot undo a later disabling or demotion.
+// executeUserUpdate makes an update that gives access conditional on the cached user, which the caller has refreshed.
+// However long it is delayed, it thus cannot undo a later disabling or demotion.
 func (c *Client) executeUserUpdate(ctx context.Context, command *controlpb.Command) error {
 	update := command.UpdateUser
 	if givesAccess := update.GetIsAdministrator() || update.IsDisabled != nil && !*update.IsDisabled; !givesAccess || c.control.Map().GetClusterVersion() < 4 {
 		return c.executeAndRefresh(ctx, command)
 	}
-	for err := error(nil); ; {
-		if _, refreshError := c.control.Refresh(ctx); refreshError != nil {
-			return refreshError
-		}
-		user, _ := c.cache.findUser(update.Name)
-		if err != nil && user.GetChangedAt() == update.BaseChangedAt {
-			return err
-		}
-		update.BaseChangedAt = user.GetChangedAt()
-		if err = c.executeAndRefresh(ctx, command); rpc.GetCode(err) != rpc.FailedPrecondition {
-			return err
-		}
+	base, err := c.GetUser(ctx, update.Name)
+	if err != nil {
+		return err
 	}
+	update.BaseChangedAt = base.ChangedAt
+	if err = c.executeAndRefresh(ctx, command); rpc.GetCode(err) == rpc.AlreadyExists {
+		return api.NewProblem(api.CodeUnavailable, "user %q was changed during the request; repeat it", update.Name)
+	}
+	return err
 }
 
 // CreateDevice creates a device of user and returns it with its token, which is not stored.

@@ -9,7 +9,7 @@ import (
 // is copied to nodes that a restore does not change. journal/revocation-outbox.md has the design.
 
 // CodeStaleRole refuses a SetMember whose base_role_version is not current, so that a delayed command cannot undo a
-// later change. It is not recorded, and never reaches a device: a caller that still waits reads the version again.
+// later change. It is not recorded, and reaches a device as api.CodeUnavailable, so only one that still waits repeats the request.
 const CodeStaleRole api.Code = "stale_role"
 
 func newRoleVersionsKey(namespace uint64, user string) []byte {

@@ -49,22 +49,23 @@ func (c *Client) GetRoleVersions(ctx context.Context, scope Scope, user string) 
 	return namespace, answer.GetRoleVersions(), err
 }
 
-// assignRole executes a SetMember with a role. A copy of it that is delayed beyond the end of the call takes
-// effect only if no other change of that user's role has been accepted since.
+// assignRole executes a SetMember with a role. However long it is delayed, it takes effect only if no other change of
+// that user's role is accepted meanwhile. It is not repeated here, because its sender may have given up and removed the user.
 func (c *Client) assignRole(ctx context.Context, scope Scope, command *journalpb.Command) (*journalpb.Result, error) {
-	for {
-		if member := command.GetSetMember(); c.GetClusterVersion() >= 4 {
-			// The command of a caller who is no member is refused, or returns its recorded result.
-			_, versions, err := c.GetRoleVersions(ctx, scope, member.User)
-			if err != nil && api.GetCode(err) != api.CodeNamespaceNotFound {
-				return nil, err
-			}
-			member.BaseRoleVersion = new(versions.GetVersion())
+	member := command.GetSetMember()
+	if c.GetClusterVersion() >= 4 {
+		// The command of a caller who is no member is refused, or returns its recorded result.
+		_, versions, err := c.GetRoleVersions(ctx, scope, member.User)
+		if err != nil && api.GetCode(err) != api.CodeNamespaceNotFound {
+			return nil, err
 		}
-		if result, err := c.executeInNamespace(ctx, command); api.GetCode(err) != journal.CodeStaleRole {
-			return result, err
-		}
+		member.BaseRoleVersion = new(versions.GetVersion())
 	}
+	result, err := c.executeInNamespace(ctx, command)
+	if api.GetCode(err) == journal.CodeStaleRole {
+		err = api.NewProblem(api.CodeUnavailable, "the role of user %q was changed during the request; repeat it", member.User)
+	}
+	return result, err
 }
 
 // ReplayRevocation repeats a lowered role or a purge of an earlier history, unless it is in effect. It gives
