@@ -28,6 +28,8 @@ type Identity struct {
 	Chunking        block.Chunking `json:"chunking"`
 	// Gateways are the URLs of the cluster's gateways, in order.
 	Gateways []string `json:"gateways,omitempty"`
+	// ClusterID stays the same through restores. It is empty if the gateway is older than cluster version 4.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// Time is the cluster's time, to which journal times and expiries refer.
 	Time time.Time `json:"time"`
 	// ClusterVersion is absent, and means BaseClusterVersion, if the gateway's release has no later one.

@@ -2488,6 +2488,9 @@ components:
           description: The cluster's time, to which journal times and expiries refer.
           type: string
           format: date-time
+        cluster_id:
+          description: Identifies the cluster, and stays the same through restores.
+          type: string
         cluster_version:
           description: Selects the features that the cluster offers. It is 3 if absent.
           type: integer

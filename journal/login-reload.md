@@ -16,6 +16,7 @@ Sync read the profile once. After a revocation, `tessera login` succeeded and sy
 
 A namespace ID does not identify a cluster: that of a home namespace is derived from the user's name. Sync would take another cluster for a restored one, and upload the whole directory to it.
 The new login must therefore see a synced namespace with the history ID of its cursor. After a restore that fails too, and the status asks for a restart.
+A start has the same hazard, so the sync state keeps the cluster's ID, and the engine refuses a gateway that names another.
 
 The user must be the same, or pending changes would be committed in a colleague's name. A process that has never been online does not know its user, and checks only the cluster and the membership.
 

@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/prerequisite"
+	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
 func listItemPaths(items []status.Item) (paths []string) {
@@ -32,6 +35,17 @@ func (d *device) moveToVolume() (mount func(volumeName string), unmount func()) 
 			prerequisite.ReportMissing(d.t, "cannot bind a directory: %v", err)
 		}
 	}, unmount
+}
+
+func TestHomeDirectoryIsNotUploadedToAnotherCluster(t *testing.T) {
+	first, _ := createDevices(t, testcluster.Start(t, localcluster.Options{}))
+	second, _ := createDevices(t, testcluster.Start(t, localcluster.Options{}))
+	first.namespace = api.DeriveHomeNamespaceID("ana")
+	first.syncScript("echo r1 > private")
+	second.namespace, second.root = first.namespace, first.root
+	require.Contains(t, second.syncOnce(1), "another cluster")
+	require.Empty(t, second.listRemotePaths())
+	first.syncOnce(0)
 }
 
 var omissionScenarios = map[string]scenario{

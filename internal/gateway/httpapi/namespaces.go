@@ -58,6 +58,7 @@ func (h namespaceEndpoints) getIdentity(_ context.Context, call *call) error {
 		HomeNamespace:   api.DeriveHomeNamespaceID(call.identity.User),
 		Chunking:        settings.GetChunking(h.runtime.Settings),
 		Gateways:        h.control.Map().ListGatewayURLs(),
+		ClusterID:       h.runtime.ClusterID,
 		ClusterVersion:  h.control.Map().GetClusterVersion(),
 		Time:            h.control.Clock.Now().UTC(),
 	})

@@ -63,12 +63,26 @@ func (f *journalFollower) updateRemoteTree(ctx context.Context) bool {
 	return err == nil
 }
 
+var errOtherCluster = errors.New("this directory was synced with another cluster; log in to that one, or delete .tessera to upload the directory to this one")
+
+// loadIdentity refuses another cluster, which would look like a restored one: the ID of a home namespace depends only on the user's name.
+func (f *journalFollower) loadIdentity(ctx context.Context) error {
+	identity, err := f.config.Server.GetIdentity(ctx)
+	if err != nil {
+		return err
+	}
+	if f.state.ClusterID = cmp.Or(f.state.ClusterID, identity.ClusterID); identity.ClusterID != "" && identity.ClusterID != f.state.ClusterID {
+		return errOtherCluster
+	}
+	f.remote.identity, f.transfers.Chunking = identity, identity.Chunking
+	return nil
+}
+
 func (f *journalFollower) exchangeChanges(ctx context.Context, pushed []api.JournalEntry) (err error) {
 	if f.remote.identity.User == "" {
-		if f.remote.identity, err = f.config.Server.GetIdentity(ctx); err != nil {
+		if err := f.loadIdentity(ctx); err != nil {
 			return err
 		}
-		f.transfers.Chunking = f.remote.identity.Chunking
 	}
 	if !f.state.HasRemoteTree {
 		f.remote.needsJournalRead, pushed = true, nil // They may belong to the former history.

@@ -95,6 +95,8 @@ type Metadata struct {
 	CursorTime int64 `json:"cursor_time,omitempty"`
 	// Forks describes HistoryID, if it has that ID.
 	Forks api.ForkList `json:"forks,omitzero"`
+	// ClusterID is that of the first gateway that named one.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// RootPath is where the synced subdirectory was last seen on the server.
 	RootPath string `json:"root_path,omitempty"`
 	// NodeIDLimit is at least every stored node ID. It bounds the memory that a damaged record can allocate.
