@@ -114,10 +114,13 @@ func (f *fleet) runUntilStable() {
 	}
 }
 
-var fleetSeedCount = flag.Uint64("fleet-seeds", 20, "number of random fleets")
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "seed of the first random fleet")
+	seedCount = flag.Uint64("seeds", 20, "number of random fleets")
+)
 
 func TestRandomFleetsConvergeWithoutOverflowingADisk(t *testing.T) {
-	for seed := range *fleetSeedCount {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			nodes := makeNodes(8+random.IntN(8), 3+random.IntN(4))

@@ -15,7 +15,10 @@ import (
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
-var seedCount = flag.Int("seeds", 40, "number of seeds for the comparison with the model")
+var (
+	firstSeed = flag.Int("first-seed", 0, "first seed for the comparison with the model")
+	seedCount = flag.Int("seeds", 40, "number of seeds for the comparison with the model")
+)
 
 // A few names that collide under case folding and normalization make every kind of conflict frequent.
 var generatedNames = []string{"a", "A", "b", "c", "caf\u00e9", "cafe\u0301"}
@@ -74,7 +77,7 @@ func (g generator) generateOperation() api.Operation {
 }
 
 func TestRandomCommitsMatchModel(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t)

@@ -195,6 +195,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 		e.queue.addVerification(node)
 	}
 	e.lostChanges.TrackNode(node)
+	e.restoration.trackDirectory(node)
 	e.trackLocalChange(node)
 	e.holds.trackRemoval(node)
 	e.copies.trackConflict(node)

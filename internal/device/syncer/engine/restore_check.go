@@ -64,6 +64,7 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 	}
 	r.holdReturnedEntries(isRestored, isRecopied)
 	r.watchedEdits, r.state.AreAllFilesReplaced = nil, false
+	r.state.DepartedDirectories.DeleteRecords(func(tree.NodeID) bool { return true })
 }
 
 // undoRestore does nothing unless an entry is older than its base or missing. A copy to another disk also gives new inodes.

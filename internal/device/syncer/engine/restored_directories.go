@@ -14,8 +14,18 @@ import (
 // Creating or deleting an entry sets the mtime of its directory to the current time. A restore then sets
 // it to that of the backup, which shows the changes on the server that the backup cannot know.
 
+// trackDirectory follows every change of node. A scan that overlaps a rename may give the directory to the node of its new path.
+func (r *restoreDetector) trackDirectory(node *tree.Node) {
+	if r.state.IsRestoreCheckPending && node.IsDirectory() && node.Local == nil && node.Fingerprint.Identity != 0 {
+		r.state.DepartedDirectories.SetRecord(node.Fingerprint.Identity, node.ID)
+	}
+}
+
 // findBackupTime returns the mtime of a local directory if it precedes the ctime. FAT and FUSE volumes need not maintain either.
 func (r *restoreDetector) findBackupTime(directory *tree.Node) (backupTime int64, isFound bool) {
+	if formerID, hasDeparted := r.state.DepartedDirectories.FindRecord(directory.Fingerprint.Identity); hasDeparted && formerID != directory.ID {
+		return 0, false // It was renamed within the synced directory, which also sets only the ctime.
+	}
 	info, err := r.config.Filesystem.Stat(directory.GetPath(tree.Local))
 	return info.ModifiedTime, err == nil && !info.HasWeakIdentity && info.ModifiedTime < info.ChangeTime
 }

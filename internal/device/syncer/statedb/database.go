@@ -18,6 +18,7 @@
 //	"r" node ID           base revision and versions of saves that were refused without a record
 //	"e" local path        UnreadDeparture
 //	"k" file ID           BackupRename
+//	"g" identity          node ID that a local directory has left
 //	"j" node ID           fork.LostChange
 //	"x" file ID           Predecessors, also by the hash of a path
 //	"y" file ID, revision Mark
@@ -72,6 +73,8 @@ const (
 	vacatedBasePrefix   = 'u'
 	refusedSavePrefix   = 'r'
 	lostChangePrefix    = 'j'
+
+	departedDirectoryPrefix = 'g'
 
 	unreadDeparturePrefix = 'e'
 	backupRenamePrefix    = 'k'
@@ -204,9 +207,11 @@ type State struct {
 	Marks Table[string, Mark]
 	// RetainedFiles has the fingerprint of each retained file at its last hash, by displacement time.
 	RetainedFiles Table[int64, localfs.Fingerprint]
-	LostChanges   Table[tree.NodeID, fork.LostChange]
-	Trees         *tree.Tree
-	Commit        *PendingCommit
+	// DepartedDirectories has, by identity, the node that a directory has left since the last restore check.
+	DepartedDirectories Table[uint64, tree.NodeID]
+	LostChanges         Table[tree.NodeID, fork.LostChange]
+	Trees               *tree.Tree
+	Commit              *PendingCommit
 }
 
 // Database is an open state database. Load and Save belong to one goroutine; any may call the other methods.
@@ -306,6 +311,9 @@ func (d *Database) Load() (*State, error) {
 		return nil, err
 	}
 	if err := errors.Join(state.RetainedFiles.loadRecords(d.store, retainedFilePrefix), state.LostChanges.loadRecords(d.store, lostChangePrefix)); err != nil {
+		return nil, err
+	}
+	if err := state.DepartedDirectories.loadRecords(d.store, departedDirectoryPrefix); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()
