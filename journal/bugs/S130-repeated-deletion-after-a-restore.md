@@ -11,3 +11,5 @@
 **Test.** `TestLostDeletionIsNotRepeatedAfterAServerRestore`, and `test/repro/sync/S130-*`, which failed before. The cases that expected a repeated deletion are removed.
 
 **Cost.** S52 is open again for deletions.
+
+With the [fork seq](../fork-seq.md), such a deletion is held until a user decides. The test is now `TestRejectedLostDeletionIsNotRepeatedAfterAServerRestore`.

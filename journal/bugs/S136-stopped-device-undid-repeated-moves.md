@@ -28,4 +28,8 @@ Three designs ran the same 2,626 random restores, in which two devices change tw
 With the chosen design, no run lost a path or gained a conflict that it did not before. The last design was rejected, because a renamed member damages the document, and a returning path does not.
 Moving nested packages too never converged in 1 of 2,000 seeds.
 
-**Still open.** The old path returns after a move into a package, or of an excluded file. A stopped device also does not follow a move within a package.
+That left the old path after a move into a package, or of an excluded file. A stopped device also did not follow a move within a package.
+
+## Closed
+
+The [fork seq](../fork-seq.md) replaces these rules: every move is a local or a remote change against the tree at the fork. **Test.** `TestLostMovesAcrossAndWithinAPackageAreRepeatedAndFollowed`.

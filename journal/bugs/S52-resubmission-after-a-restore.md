@@ -19,5 +19,11 @@
 **Rejected or failed.** Absence from the former tree proves no deletion: after two restores, the server may have files that the device never saw.
 Repeating a move across the boundary of a package never converged in 1 of 1,000 seeds. Such a move, and one onto a path that is in use, leaves both entries.
 
-**Still open.** Deleted files return. Repeating each deletion that the device had seen was built, and undone because of [S130](S130-repeated-deletion-after-a-restore.md).
+**Open until the fork seq.** Deleted files returned. Repeating each deletion that the device had seen was built, and undone because of [S130](S130-repeated-deletion-after-a-restore.md).
 No rule in a client can fix both. A plain deletion, and one that followed a copy to another namespace, leave the same entries in the journal that the device reads. The first must be repeated, and the second must not.
+
+## Closed
+
+The [fork seq](../fork-seq.md) replaces the fixes above. A lost deletion is held: the file does not return to the disk, and one confirmation deletes it on the server. The script now checks the hold, and then confirms it.
+
+**Tests.** `TestLostDeletionsWaitForOneConfirmation` and `test/syncsim/random_restores_test.go`.

@@ -6,8 +6,8 @@
 
 **Cause.** By reading: a change is repeated only if the restored revision is no newer than the time of the device's cursor, or is a recorded ancestor. The state of version 1 has no such time.
 
-**Fix.** None. Two were examined, and neither was built before the release.
-Comparing file IDs and revisions alone is unsound, because the new history reuses revision numbers: a colleague's later change would be undone.
-Reading the entry at the cursor after the upgrade would supply the time, and is the fix to try.
+**Fix.** The [fork seq](../fork-seq.md) needs no time. For a server without fork records, the device reads the entry at its cursor once after its upgrade, which supplies the time.
 
-**Test.** `U37-restore-reverts-changes-synced-by-release`, which fails.
+**Rejected.** Comparing file IDs and revisions alone is unsound, because the new history reuses revision numbers: a colleague's later change would be undone.
+
+**Tests.** `U37-restore-reverts-changes-synced-by-release`, and `TestStateWithoutACursorTimeResubmitsItsLostChanges`.

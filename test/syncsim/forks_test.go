@@ -2,14 +2,18 @@ package syncsim
 
 import (
 	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
 // runWithAndWithoutForkRecords runs test on two devices that have synced files.
@@ -191,4 +195,91 @@ func TestFileThatANewHistoryHasPurgedIsNotUploadedAgain(t *testing.T) {
 		ben.startClient()
 		require.Equal(t, snapshot{"cut": "r2"}, w.requireConvergence())
 	})
+}
+
+func TestResubmittedSaveKeepsItsSupersessionMark(t *testing.T) {
+	for _, filePath := range []string{"cut", "cut.key/index"} {
+		for _, resubmitter := range []string{"author", "colleague"} {
+			t.Run(filePath+" by "+resubmitter, func(t *testing.T) {
+				w, simulated := newPollingWorld(t)
+				ana, ben := w.startWithFiles(snapshot{filePath: "r1"})
+				ana.editFile(filePath, "ana")
+				w.requireConvergence()
+				commitCount := len(simulated.commits)
+				ben.editFile(filePath, "ben")
+				w.requireAnnouncedSave("ana", "ben")
+				require.Len(t, w.listMarks(), 1)
+
+				stopped := map[string]*device{"author": ana, "colleague": ben}[resubmitter]
+				stopped.stopClient()
+				w.restoreServer(simulated, commitCount)
+				w.runFor(10 * time.Second)
+				stopped.startClient()
+				w.requireAnnouncedSave("ana", "ben")
+			})
+		}
+	}
+}
+
+func TestStaleSaveAfterAServerRestoreIsAnnounced(t *testing.T) {
+	for _, filePath := range []string{"cut", "cut.key/index"} {
+		for commitCount, lost := range []string{"file", "revision", "nothing"} {
+			for _, firstIndex := range []int{0, 1} {
+				t.Run(fmt.Sprintf("%s, %s lost, device %d first", filePath, lost, firstIndex), func(t *testing.T) {
+					w, simulated := newPollingWorld(t)
+					ana, ben := w.startWithFiles(snapshot{filePath: "r1"})
+					ana.editFile(filePath, "ana")
+					w.requireConvergence()
+					require.Len(t, simulated.commits, 2)
+					second := w.devices[1-firstIndex]
+					second.isOffline = true
+					w.restoreServer(simulated, commitCount)
+					w.runFor(10 * time.Second)
+					second.isOffline = false
+					w.requireConvergence()
+					ben.editFile(filePath, "ben")
+					w.requireAnnouncedSave("ana", "ben")
+				})
+			}
+		}
+	}
+}
+
+// eraseHistoryDescription removes what the state of format version 1 lacks. The client is stopped.
+func (d *device) eraseHistoryDescription() {
+	database, err := statedb.Open(d.stateFS, "", slog.New(slog.DiscardHandler))
+	require.NoError(d.world.t, err)
+	state, err := database.Load()
+	require.NoError(d.world.t, err)
+	state.CursorTime, state.Forks = 0, api.ForkList{}
+	require.NoError(d.world.t, errors.Join(database.Save(state, true), database.Close()))
+}
+
+func TestStateWithoutACursorTimeResubmitsItsLostChanges(t *testing.T) {
+	for name, runsBeforeRestore := range map[string]bool{"upgraded before the restore": true, "upgraded after the restore": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithAndWithoutForkRecords(t, snapshot{"draft": "draft", "cut": "r1", "render": "script"}, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+				commitCount := len(simulated.commits)
+				ben.stopClient()
+				w.devices = []*device{ana}
+				ana.moveEntry("draft", "final")
+				ana.editFile("cut", "r2")
+				require.NoError(t, ana.disk.SetPermissions("render", 0o755))
+				expected := w.requireConvergence()
+				ana.stopClient()
+				if ana.eraseHistoryDescription(); runsBeforeRestore {
+					ana.startClient()
+					w.requireConvergence()
+					ana.stopClient()
+				}
+				w.restoreServer(simulated, commitCount)
+				ana.startClient()
+				actual := w.requireConvergence()
+				if requireContents(t, actual, expected); runsBeforeRestore || !simulated.hasNoForkRecords {
+					require.Equal(t, expected, actual)
+					require.True(t, w.listFiles(client.History, client.Query{Path: "render"})[0].IsExecutable)
+				}
+			})
+		})
+	}
 }

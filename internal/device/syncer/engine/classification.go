@@ -10,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/descent"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -46,6 +47,7 @@ type saveClassifier struct {
 	trees        *tree.Tree
 	remote       *remoteState
 	predecessors *predecessorLog
+	lostChanges  *fork.Tracker
 	// startJob hands a comparison to a job, whose result goes to completeComparison.
 	startJob func(ctx context.Context, node *tree.Node, classification *transfer.Classification) error
 
@@ -57,9 +59,9 @@ type saveClassifier struct {
 	clusterVersionTime time.Time
 }
 
-func newSaveClassifier(config *Config, trees *tree.Tree, remote *remoteState, predecessors *predecessorLog) *saveClassifier {
+func newSaveClassifier(config *Config, trees *tree.Tree, remote *remoteState, predecessors *predecessorLog, lostChanges *fork.Tracker) *saveClassifier {
 	return &saveClassifier{
-		config: config, trees: trees, remote: remote, predecessors: predecessors,
+		config: config, trees: trees, remote: remote, predecessors: predecessors, lostChanges: lostChanges,
 		saves: map[*tree.Node]classifiedSave{}, failureCounts: map[*tree.Node]int{}, containedRevisions: map[api.FileID]block.Hash{},
 	}
 }
@@ -198,7 +200,13 @@ func (c *saveClassifier) findMark(node *tree.Node, contentID block.Hash) statedb
 	if save := c.saves[node]; save.isMarked && save.contentID == contentID && save.Revision.HistoryID == c.predecessors.state.HistoryID {
 		return save.Revision
 	}
-	return statedb.Revision{}
+	return c.findLostMark(node)
+}
+
+// findLostMark returns the revision that a lost save of one of nodes had marked, or the zero value.
+func (c *saveClassifier) findLostMark(nodes ...*tree.Node) statedb.Revision {
+	mark := c.lostChanges.FindMark(nodes...)
+	return statedb.Revision{FileID: mark.FileID, Seq: mark.Revision}
 }
 
 // findReplacementMark is findMark for a move of the local subtree root to the path of other files.
@@ -222,6 +230,9 @@ func (c *saveClassifier) findDocumentMark(members []*tree.Node) statedb.Revision
 				return superseded
 			}
 		}
+	}
+	if superseded := c.findLostMark(members...); superseded.Seq != 0 || c.lostChanges.AreResubmitted(members) {
+		return superseded
 	}
 	if !slices.ContainsFunc(members, isWrittenFile) {
 		return statedb.Revision{}

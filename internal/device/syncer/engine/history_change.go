@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -126,11 +127,24 @@ func (f *journalFollower) rewindTrees(ctx context.Context, historyID string, seq
 			}
 		}
 	}
-	f.state.Cursor, f.state.CursorTime, f.state.CommittedSeq, f.state.Locks = seq, cursorTime, 0, nil
+	f.state.Cursor, f.state.CursorTime, f.state.CommittedSeq, f.state.Locks, f.state.MarksHistoryID = seq, cursorTime, 0, nil, ""
 	f.trackingStartTime, f.remote.isRootVerified, f.remote.needsJournalRead = f.config.Now(), false, true
+	markedNodes := map[statedb.Mark]*tree.Node{}
+	for _, mark := range f.state.Marks.All() {
+		if precision == fork.Recorded && mark.SupersededRevision <= seq {
+			markedNodes[mark] = f.trees.FindByFileID(mark.FileID) // Apply may unbind it.
+		}
+	}
 	for _, node := range rewind.Apply() {
 		f.restoration.excuseChange(node)
 		f.queue.cancelDelay(node)
+	}
+	for mark, marked := range markedNodes {
+		for _, node := range [...]*tree.Node{marked, f.trees.FindByFileID(mark.SupersededFileID)} {
+			if node != nil {
+				f.lostChanges.KeepMark(node, fork.Mark{FileID: mark.SupersededFileID, Revision: mark.SupersededRevision})
+			}
+		}
 	}
 	f.queue.requeueSkipped()
 	return nil

@@ -80,6 +80,12 @@ func (r *Rewind) AddEntry(listed ListedEntry) bool {
 
 // Apply changes the trees, and returns the nodes that it has changed.
 func (r *Rewind) Apply() (changed []*tree.Node) {
+	for id, change := range r.changes.All() {
+		if change.Mark.Revision > r.seq || r.precision != Recorded {
+			change.Mark = Mark{} // The new history may not have its revision.
+			r.changes.SetRecord(id, change)
+		}
+	}
 	onChange := r.trees.OnChange
 	r.trees.OnChange = nil // Until the end, the remote entries form no tree.
 	for node := range r.trees.All() {

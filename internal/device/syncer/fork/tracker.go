@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -49,6 +50,14 @@ type LostChange struct {
 	// IsHeld marks a deletion that needs a user's confirmation. It may have been the second half of a move
 	// to another namespace, whose first half is lost too.
 	IsHeld bool `json:"held,omitempty"`
+	// Mark is the supersession mark that the lost save had. Without it, the resubmission would replace that revision silently.
+	Mark Mark `json:"mark,omitzero"`
+}
+
+// Mark names a superseded revision that both histories have.
+type Mark struct {
+	FileID   api.FileID `json:"file_id"`
+	Revision api.Seq    `json:"revision"`
 }
 
 // Table stores the lost changes.
@@ -129,11 +138,29 @@ func (t *Tracker) ReleaseHolds() (held []*tree.Node) {
 	return held
 }
 
+// KeepMark adds mark to the lost change of node, if it has one. Of several marks the newest stays, because the saves of the others precede it.
+func (t *Tracker) KeepMark(node *tree.Node, mark Mark) {
+	if change, isFound := t.changes.FindRecord(node.ID); isFound && mark.Revision > change.Mark.Revision {
+		change.Mark = mark
+		t.changes.SetRecord(node.ID, change)
+	}
+}
+
+// FindMark returns the mark that the next commit of one of nodes repeats, or the zero value.
+func (t *Tracker) FindMark(nodes ...*tree.Node) Mark {
+	for _, node := range nodes {
+		if change, _ := t.changes.FindRecord(node.ID); change.Mark.Revision != 0 {
+			return change.Mark
+		}
+	}
+	return Mark{}
+}
+
 // TransferChange runs before target gets the local entry of source.
 func (t *Tracker) TransferChange(source, target *tree.Node) {
 	if change, isFound := t.changes.FindRecord(source.ID); isFound {
 		targetChange, _ := t.changes.FindRecord(target.ID)
-		change.IsHeld = targetChange.IsHeld
+		change.IsHeld, change.Mark = targetChange.IsHeld, cmp.Or(change.Mark, targetChange.Mark)
 		t.changes.SetRecord(target.ID, change)
 		t.changes.SetRecord(source.ID, LostChange{IsDeletion: true})
 	}
