@@ -31,6 +31,7 @@
 //	PUT    NS/locks/{path}                                    Lock
 //	DELETE NS/locks/{path}?force
 //	GET    NS/conflicts?include                               ConflictList
+//	POST   NS/resolution-plans     ResolutionRequest          ResolutionPlan
 //	POST   NS/purge                PurgeRequest               FileResult
 //	GET    /v1/watch?cursor                                   server-sent events, or watch frames
 //

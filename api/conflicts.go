@@ -28,6 +28,8 @@ type Conflict struct {
 	// SupersededSeq is the last Seq at which SupersededRevision was current. The
 	// other files of its package or database belong to it as they were at this Seq.
 	SupersededSeq Seq `json:"superseded_seq,omitempty"`
+	// Document is the path of the package or primary file to which Copy belongs, or else of Copy. The marks of one document end together.
+	Document string `json:"document,omitempty"`
 }
 
 // NewEndOperation ends the supersession mark c, unless it has ended or its entry has changed
@@ -45,4 +47,51 @@ func (c *Conflict) NewEndOperation(seq Seq) Operation {
 type ConflictList struct {
 	Conflicts     []Conflict `json:"conflicts"`
 	NextPageToken string     `json:"next_page_token,omitempty"`
+}
+
+// KeptVersion is a user's choice for a supersession mark.
+type KeptVersion string
+
+const (
+	// KeepCurrent changes no file.
+	KeepCurrent KeptVersion = "current"
+	// KeepSuperseded makes the superseded version the next revision of its document.
+	KeepSuperseded KeptVersion = "superseded"
+	// KeepBoth saves the superseded version beside its document.
+	KeepBoth KeptVersion = "both"
+)
+
+// ResolutionRequest asks for the commit that ends supersession marks.
+type ResolutionRequest struct {
+	Keep KeptVersion `json:"keep"`
+	// Marks are elements of a ConflictList. With KeepSuperseded, those of one document have one SupersededSeq.
+	Marks []Conflict `json:"marks"`
+	// Seq is the state that the user has seen, in the history HistoryID, which may be empty.
+	Seq       Seq    `json:"seq"`
+	HistoryID string `json:"history_id,omitempty"`
+}
+
+// Validate returns a *Problem if r is malformed or has more marks than a commit can end.
+func (r *ResolutionRequest) Validate() error {
+	switch {
+	case r.Keep != KeepCurrent && r.Keep != KeepSuperseded && r.Keep != KeepBoth:
+		return NewProblem(CodeInvalidRequest, "keep is %.50q, expected %s, %s or %s", r.Keep, KeepCurrent, KeepSuperseded, KeepBoth)
+	case len(r.Marks) == 0 || r.Seq == 0:
+		return NewProblem(CodeInvalidRequest, "request has %d marks and seq %d, expected neither to be 0", len(r.Marks), r.Seq)
+	case len(r.Marks) > MaxOperationsPerCommit:
+		return NewProblem(CodeTooLarge, "request has %d marks, the limit is %d", len(r.Marks), MaxOperationsPerCommit)
+	}
+	for index := range r.Marks {
+		if mark := &r.Marks[index]; mark.SupersededRevision == 0 || mark.SupersededSeq < mark.SupersededRevision || min(mark.Copy.FileID, mark.Original.FileID) <= RootID {
+			return NewProblem(CodeInvalidRequest, "marks[%d] is not a listed supersession mark", index)
+		}
+	}
+	return nil
+}
+
+// ResolutionPlan is one commit. It conflicts if a mark has ended, or if a document has changed since ResolutionRequest.Seq.
+type ResolutionPlan struct {
+	Operations []Operation `json:"operations"`
+	// CopyPaths are the paths at which KeepBoth saves the superseded versions.
+	CopyPaths []string `json:"copy_paths,omitempty"`
 }

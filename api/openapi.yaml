@@ -638,6 +638,29 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "404": {$ref: "#/components/responses/NotFound"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/resolution-plans:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: planResolution
+      tags: [Listings]
+      summary: Plan the commit that ends supersession marks
+      description: >-
+        Changes nothing. A package, or a database with its logs, is kept as a whole. Gives `too_large` if one commit
+        cannot hold the operations, and `already_exists` if another entry has the path of a deleted document.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/ResolutionRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ResolutionPlan"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/seq:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -2254,6 +2277,35 @@ components:
         superseded_seq:
           description: The last `seq` at which `superseded_revision` was current. The rest of its package or database is read at this `seq`.
           allOf: [{$ref: "#/components/schemas/Seq"}]
+        document:
+          description: In a mark, the path of the package or primary file to which `copy` belongs, or else of `copy`. The marks of one document end together.
+          type: string
+    ResolutionRequest:
+      type: object
+      required: [keep, marks, seq]
+      properties:
+        keep:
+          description: "`current` changes no file, `superseded` makes the superseded version the next revision of its document, and `both` saves it beside the document."
+          type: string
+          enum: [current, superseded, both]
+        marks:
+          description: Up to 4,096 listed marks. Except with `current`, they name at most 64 files and packages. With `superseded`, those of one document have one `superseded_seq`.
+          type: array
+          items: {$ref: "#/components/schemas/Conflict"}
+        seq:
+          description: The state that the user has seen.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
+        history_id: {type: string}
+    ResolutionPlan:
+      description: One commit. It conflicts if a mark has ended, or if a document has changed since `seq`.
+      type: object
+      required: [operations]
+      properties:
+        operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+        copy_paths:
+          description: The paths at which `both` saves the superseded versions.
+          type: array
+          items: {type: string}
     ConflictList:
       description: One page of the unresolved conflicts of a namespace.
       type: object

@@ -26,7 +26,7 @@ type namespaceConflict struct {
 func init() {
 	rootCommand.AddCommand(&cobra.Command{
 		Use:     "conflicts [NAMESPACE | DIRECTORY]",
-		Short:   "List unresolved conflicts, by default of all your namespaces",
+		Short:   "List unresolved conflicts and superseded revisions, by default of all your namespaces",
 		GroupID: groupSync,
 		Args:    cobra.MaximumNArgs(1),
 		RunE:    withClient(runConflicts),
@@ -43,7 +43,7 @@ func runConflicts(command *cobra.Command, sdk *client.Client, arguments []string
 	requests.SetLimit(parallelListingCount)
 	for index, namespace := range namespaces {
 		requests.Go(func() (err error) {
-			listings[index], err = sdk.ListConflicts(ctx, namespace.ID)
+			listings[index], err = sdk.ListConflictsAndMarks(ctx, namespace.ID)
 			return err
 		})
 	}
@@ -56,20 +56,33 @@ func runConflicts(command *cobra.Command, sdk *client.Client, arguments []string
 			conflicts = append(conflicts, namespaceConflict{namespace.ID, namespace.Name, conflict})
 		}
 	}
-	return printReport(map[string]any{"conflicts": conflicts}, func(output io.Writer) {
-		if len(conflicts) == 0 {
-			writeRow(output, "No conflicts.")
-			return
+	return printReport(map[string]any{"conflicts": conflicts}, func(output io.Writer) { writeConflicts(output, conflicts) })
+}
+
+func writeConflicts(output io.Writer, conflicts []namespaceConflict) {
+	var copies, marks []namespaceConflict
+	for _, conflict := range conflicts {
+		if isMark(conflict.Conflict) {
+			marks = append(marks, conflict)
+		} else {
+			copies = append(copies, conflict)
 		}
+	}
+	if len(conflicts) == 0 {
+		writeRow(output, "No conflicts.")
+	} else if len(copies) > 0 {
 		writeRow(output, "CONFLICT", "BY", "TIME", "OTHER VERSION", "BY")
-		for _, conflict := range conflicts {
-			other, otherUser := conflict.Original.Path, conflict.Original.User
-			if !hasTwoVersions(conflict.Conflict) {
-				other = "(a deletion)"
-			}
-			writeRow(output, conflict.NamespaceName+":"+conflict.Copy.Path, conflict.Copy.User, conflict.Copy.Time, other, otherUser)
+	}
+	for _, conflict := range copies {
+		other, otherUser := conflict.Original.Path, conflict.Original.User
+		if !hasTwoVersions(conflict.Conflict) {
+			other = "(a deletion)"
 		}
-	})
+		writeRow(output, conflict.NamespaceName+":"+conflict.Copy.Path, conflict.Copy.User, conflict.Copy.Time, other, otherUser)
+	}
+	if len(marks) > 0 {
+		writeMarks(output, marks)
+	}
 }
 
 // hasTwoVersions is false for a conflict between a change and a deletion.

@@ -16,18 +16,22 @@ import (
 
 // Values of --keep.
 const (
-	keepBoth     = "both"
-	keepOriginal = "original"
-	keepCopy     = "copy"
+	keepBoth       = "both"
+	keepOriginal   = "original"
+	keepCopy       = "copy"
+	keepCurrent    = string(api.KeepCurrent)
+	keepSuperseded = string(api.KeepSuperseded)
 )
 
 func init() {
 	var keptVersion string
+	var revision uint64
 	var confirmsDeletions, restoresDeletions bool
 	command := &cobra.Command{
 		Use:   "resolve PATH",
 		Short: "Resolve a conflict, or decide about held changes",
 		Long: "Resolve the conflict at PATH, which is a conflict copy or its original, as a local path or NAMESPACE:PATH.\n" +
+			"--keep current or superseded ends the marks of PATH instead: a file whose save may lack a colleague's change, or a directory of such files.\n" +
 			"A version that is not kept remains in the history.\n" +
 			"With --confirm-deletes or --restore-deletes, PATH is a synced directory whose client is running.",
 		GroupID: groupSync,
@@ -38,18 +42,22 @@ func init() {
 				return decideDeletions(arguments[0], ipc.ConfirmDeletions)
 			case restoresDeletions:
 				return decideDeletions(arguments[0], ipc.RestoreDeletions)
-			case !slices.Contains([]string{keepBoth, keepOriginal, keepCopy}, keptVersion):
-				return newUsageError("--keep is %q, expected %s, %s or %s", keptVersion, keepBoth, keepOriginal, keepCopy)
+			case !slices.Contains([]string{keepBoth, keepOriginal, keepCopy, keepCurrent, keepSuperseded}, keptVersion):
+				return newUsageError("--keep is %q, expected %s, %s, %s, %s or %s", keptVersion, keepBoth, keepOriginal, keepCopy, keepCurrent, keepSuperseded)
+			case revision != 0 && (keptVersion == keepOriginal || keptVersion == keepCopy):
+				return newUsageError("--revision selects a superseded revision, so --keep cannot be %s", keptVersion)
 			}
 			return withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
-				return resolveConflict(command, sdk, arguments[0], keptVersion)
+				return runResolve(command, sdk, arguments[0], keptVersion, api.Seq(revision))
 			})(command, arguments)
 		},
 	}
-	command.Flags().StringVar(&keptVersion, "keep", keepBoth, "the `version` to keep: both, original, or copy (which takes the original's name)")
+	command.Flags().StringVar(&keptVersion, "keep", keepBoth, "the `version` to keep: both; original, or copy (which takes the original's name); current or superseded")
+	command.Flags().Uint64Var(&revision, "revision", 0, "end only the mark of this superseded `revision`")
 	command.Flags().BoolVar(&confirmsDeletions, "confirm-deletes", false, "commit the held deletions, rewrites and renames")
 	command.Flags().BoolVar(&restoresDeletions, "restore-deletes", false, "undo the held deletions, rewrites and renames")
 	command.MarkFlagsMutuallyExclusive("keep", "confirm-deletes", "restore-deletes")
+	command.MarkFlagsMutuallyExclusive("revision", "confirm-deletes", "restore-deletes")
 	rootCommand.AddCommand(command)
 }
 
@@ -67,15 +75,35 @@ func decideDeletions(directory string, decision ipc.Request) error {
 	return printSyncStatus(report)
 }
 
-func resolveConflict(command *cobra.Command, sdk *client.Client, argument, keptVersion string) error {
+// runResolve decides whether argument names a conflict copy or supersession marks. Keeping both versions prefers a conflict copy.
+func runResolve(command *cobra.Command, sdk *client.Client, argument, keptVersion string, revision api.Seq) error {
 	target, err := resolveLocalOrRemote(command.Context(), sdk, argument)
 	if err != nil {
 		return err
 	}
-	conflicts, err := sdk.ListConflicts(command.Context(), target.namespace.ID)
+	conflicts, err := sdk.ListConflictsAndMarks(command.Context(), target.namespace.ID)
 	if err != nil {
 		return err
 	}
+	marks := selectMarks(conflicts, target.path, revision)
+	copies := slices.DeleteFunc(conflicts, isMark)
+	hasCopy := slices.ContainsFunc(copies, func(conflict api.Conflict) bool {
+		return slices.Contains([]string{api.FoldName(conflict.Copy.Path), api.FoldName(conflict.Original.Path)}, api.FoldName(target.path))
+	})
+	switch needsMark := keptVersion == keepCurrent || keptVersion == keepSuperseded || revision != 0; {
+	case needsMark && len(marks) == 0:
+		return fmt.Errorf("%q has no such superseded revision; name one that \"tessera conflicts\" lists", target.path)
+	case target.path == "" && keptVersion == keepSuperseded && revision == 0:
+		return newUsageError("--keep %s needs a file or directory, and %q is a whole namespace", keepSuperseded, argument)
+	case !needsMark && (hasCopy || len(marks) == 0):
+		return resolveConflictCopy(command, sdk, target, copies, keptVersion)
+	case keptVersion == keepOriginal || keptVersion == keepCopy:
+		return fmt.Errorf("%q has a superseded revision and no conflict copy; use --keep %s, %s or %s", target.path, keepCurrent, keepSuperseded, keepBoth)
+	}
+	return resolveMarks(command.Context(), sdk, target.namespace, marks, api.KeptVersion(keptVersion))
+}
+
+func resolveConflictCopy(command *cobra.Command, sdk *client.Client, target remote, conflicts []api.Conflict, keptVersion string) error {
 	conflict, err := selectConflict(conflicts, target.path)
 	if err != nil {
 		return err

@@ -44,6 +44,7 @@ var allowedImports = map[string][]string{
 	"internal/gateway": {
 		"internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/metadata/shard",
 		"internal/storage/chain", "internal/storage/gc", "internal/storage/fsck",
+		"internal/device/names", // A resolution recognizes packages and names copies as sync does.
 	},
 	"internal/device":       {"client"},
 	"internal/localcluster": {"client", "internal/transport", "internal/cluster", "internal/accounts", "internal/gateway", "internal/metadata/server", "internal/storage/server"},

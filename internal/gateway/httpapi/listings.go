@@ -22,7 +22,6 @@ func init() {
 	registerRead("/deleted", listingEndpoints.listDeleted, "page_token", "limit")
 	registerRead("/undeletion", listingEndpoints.planUndeletion, "path", "file_id", "seq", "page_token", "limit")
 	registerRead("/history", listingEndpoints.listHistory, "path", "file_id", "page_token", "limit")
-	registerRead("/conflicts", listingEndpoints.listConflicts, "include", "page_token", "limit")
 	registerRead("/block-list", listingEndpoints.readBlockList, "path", "file_id", "revision", "offset")
 	registerRead("/seq", listingEndpoints.findSeq, "time")
 	registerRead("/journal", listingEndpoints.readJournal, "after", "limit", "history_id")
@@ -116,21 +115,6 @@ func (h listingEndpoints) planUndeletion(ctx context.Context, call readCall) (an
 
 func (h listingEndpoints) listHistory(ctx context.Context, call readCall) (any, error) {
 	return h.shards.ListHistory(ctx, call.scope, call.selector, call.pagination)
-}
-
-func (h listingEndpoints) listConflicts(ctx context.Context, call readCall) (any, error) {
-	if !call.query.Has("limit") {
-		call.pagination.Limit = api.MaxListLimit // For programs that read only one page.
-	}
-	// Marks are listed only on request: a program that takes one for a conflict copy would delete the file itself.
-	switch include := api.ConflictKind(call.query.Get("include")); include {
-	case "":
-		return h.shards.ListConflicts(ctx, call.scope, call.pagination)
-	case api.ConflictSuperseded:
-		return h.shards.ListConflictsAndMarks(ctx, call.scope, call.pagination)
-	default:
-		return nil, api.NewProblem(api.CodeInvalidRequest, "parameter include is %.50q, expected %q", include, api.ConflictSuperseded)
-	}
 }
 
 func (h listingEndpoints) readBlockList(ctx context.Context, call readCall) (any, error) {
