@@ -556,6 +556,10 @@ paths:
       tags: [Listings]
       summary: "List deleted entries, newest first"
       parameters:
+        - name: restorable
+          in: query
+          description: Gives each entry the path to which it would return, and omits a directory whose entries have all returned to another directory.
+          schema: {type: boolean}
         - $ref: "#/components/parameters/page_token"
         - $ref: "#/components/parameters/limit"
       responses:

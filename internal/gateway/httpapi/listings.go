@@ -19,7 +19,7 @@ func init() {
 	registerRead("/stat", listingEndpoints.statFile, "path", "file_id", "revision")
 	registerRead("/children", listingEndpoints.listChildren, "path", "file_id", "seq", "page_token", "limit")
 	registerRead("/tree", listingEndpoints.listTree, "path", "file_id", "seq", "page_token", "limit")
-	registerRead("/deleted", listingEndpoints.listDeleted, "page_token", "limit")
+	registerRead("/deleted", listingEndpoints.listDeleted, "restorable", "page_token", "limit")
 	registerRead("/undeletion", listingEndpoints.planUndeletion, "path", "file_id", "seq", "page_token", "limit")
 	registerRead("/history", listingEndpoints.listHistory, "path", "file_id", "page_token", "limit")
 	registerRead("/block-list", listingEndpoints.readBlockList, "path", "file_id", "revision", "offset")
@@ -106,6 +106,11 @@ func (h listingEndpoints) listTree(ctx context.Context, call readCall) (any, err
 }
 
 func (h listingEndpoints) listDeleted(ctx context.Context, call readCall) (any, error) {
+	if listsRestorable, err := call.getBoolParameter("restorable"); err != nil {
+		return nil, err
+	} else if listsRestorable {
+		return h.shards.ListRestorable(ctx, call.scope, call.pagination)
+	}
 	return h.shards.ListDeleted(ctx, call.scope, call.pagination)
 }
 

@@ -41,7 +41,13 @@ func (v *view) listDeleted(query *journalpb.Query, answer *journalpb.Answer) *re
 	if reason != nil {
 		return reason
 	}
+	filter := restorableFilter{current: v, remainingEntryCount: maxExaminedEntries}
 	for deletion, position := range v.scanDeletions(token) {
+		if query.ListsRestorable {
+			if deletion = filter.findRestorable(deletion); deletion == nil {
+				continue
+			}
+		}
 		if len(answer.Entries) == getLimit(query, api.MaxListLimit) {
 			answer.NextPageToken = token.String()
 			break

@@ -31,3 +31,8 @@ func (c *Client) PlanUndeletion(ctx context.Context, scope Scope, root Selector,
 	}
 	return page, nil
 }
+
+// ListRestorable is ListDeleted with the path to which each entry would return, and without the directories whose entries have all returned.
+func (c *Client) ListRestorable(ctx context.Context, scope Scope, pagination Pagination) (api.Listing, error) {
+	return c.queryListing(ctx, scope, &journalpb.Query{Type: journalpb.Query_LIST_DELETED, ListsRestorable: true}, pagination)
+}

@@ -159,14 +159,15 @@ type Query struct {
 	Command      *Command               `protobuf:"bytes,14,opt,name=command,proto3" json:"command,omitempty"`
 	HistoryId    string                 `protobuf:"bytes,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"` // As in Command.
 	// Lets any replica answer a LIST_NAMESPACES, and the leader a PREVIEW_COMMIT, from its own state without a quorum.
-	AllowsStale   bool        `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
-	Offset        uint64      `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
-	IncludesMarks bool        `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"` // For LIST_CONFLICTS.
-	IncludesForks bool        `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"` // For GET_NAMESPACE.
-	Member        string      `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                     // For GET_NAMESPACE: the user whose role_versions the answer has.
-	Revocation    *Revocation `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                             // For PLAN_REPLAY.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowsStale     bool        `protobuf:"varint,16,opt,name=allows_stale,json=allowsStale,proto3" json:"allows_stale,omitempty"`
+	Offset          uint64      `protobuf:"varint,30,opt,name=offset,proto3" json:"offset,omitempty"`
+	IncludesMarks   bool        `protobuf:"varint,40,opt,name=includes_marks,json=includesMarks,proto3" json:"includes_marks,omitempty"`       // For LIST_CONFLICTS.
+	IncludesForks   bool        `protobuf:"varint,50,opt,name=includes_forks,json=includesForks,proto3" json:"includes_forks,omitempty"`       // For GET_NAMESPACE.
+	Member          string      `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                           // For GET_NAMESPACE: the user whose role_versions the answer has.
+	Revocation      *Revocation `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                                   // For PLAN_REPLAY.
+	ListsRestorable bool        `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"` // For LIST_DELETED.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -344,6 +345,13 @@ func (x *Query) GetRevocation() *Revocation {
 		return x.Revocation
 	}
 	return nil
+}
+
+func (x *Query) GetListsRestorable() bool {
+	if x != nil {
+		return x.ListsRestorable
+	}
+	return false
 }
 
 // Answer is the result of a Query.
@@ -1011,7 +1019,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xaa\t\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xd5\t\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1038,7 +1046,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x06member\x18< \x01(\tR\x06member\x12>\n" +
 	"\n" +
 	"revocation\x18= \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
-	"revocation\"\xff\x03\n" +
+	"revocation\x12)\n" +
+	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\"\xff\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
