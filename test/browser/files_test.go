@@ -203,7 +203,7 @@ func (f fixture) testUploadAfterHistoryChange(t *testing.T) {
 	evaluateScript[bool](p.page, fmt.Sprintf(`import(new URL('uploads.js', document.querySelector('script[type=module]').src)).then((uploads) =>
 		uploads.enqueueUploads({id: %q, history_id: 'outdated'}, async () => 1, [{label: 'script.txt', openFile: async () => new File(['old history'], 'script.txt')}], {})), true`, p.namespace))
 	p.activateControl("Replace")
-	p.waitForText(`history ID is "outdated"`)
+	p.waitForText("The server has been restored from a backup, so nothing was done")
 	require.Equal(t, "current history", p.readRemoteFile("script.txt"))
 }
 

@@ -19,7 +19,7 @@ func TestUndeletedDatabaseHasItsLog(t *testing.T) {
 		api.Operation{Op: api.OpDelete, Path: "job/cat.db-wal", BaseRevision: logRevision}, api.Operation{Op: api.OpDelete, Path: "job/cat.db", BaseRevision: revision})
 	p.moveRemoteFile(p.bob, "job", "renamed", 0)
 	p.openTab("deleted")
-	p.activateControl("Restore job/cat.db")
-	p.waitForText("Restored job/cat.db.")
+	p.activateControl("Restore renamed/cat.db")
+	p.waitForText("Restored renamed/cat.db.")
 	require.Equal(t, []string{"renamed/cat.db", "renamed/cat.db-wal"}, p.listRemotePaths("renamed"))
 }

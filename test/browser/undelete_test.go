@@ -109,7 +109,7 @@ func (f fixture) testConflictAfterSwap(t *testing.T) {
 	evaluateScript[string](p.page, fmt.Sprintf(`{
 		const send = fetch, released = new Promise((resolve) => { window.releaseRequests = () => (resolve(), true); });
 		window.heldCount = 0;
-		window.fetch = (url, options) => url.endsWith('/conflicts') ? (heldCount++, released.then(() => send(url, options))) : send(url, options);
+		window.fetch = (url, options) => url.includes('/conflicts?') ? (heldCount++, released.then(() => send(url, options))) : send(url, options);
 	} location.hash = '#/n/%s/conflicts'`, p.namespace))
 	p.waitUntil("heldCount >= 2")
 	p.moveRemoteFile(p.bob, "edit", "old", 0)

@@ -13,8 +13,10 @@ async function showInvitation(user) {
 }
 
 export function createDevicesView([user = session.identity.user]) {
-  const confirmRevocation = (device) => openConfirmation(`Revoke ${device.name}?`,
-    'The device loses access within 5 seconds. So do the share links that it created and the devices that it signed in, except for this browser.', 'Revoke',
+  const describeRevocation = (device) => device.id === session.identity.device
+    ? 'This signs you out of this browser. The share links that it created and the devices that it signed in keep working.'
+    : 'The device loses access within 5 seconds. So do the share links that it created and the devices that it signed in, except for this browser and what that has created.';
+  const confirmRevocation = (device) => openConfirmation(`Revoke ${device.name}?`, describeRevocation(device), 'Revoke',
     () => sendRequest('DELETE', formatUserURL(user, `/devices/${device.id}`)).then(table.refresh));
   const table = createTable({
     headings: ['Name', 'Signed in', 'Expires', ''],
@@ -61,8 +63,8 @@ export function createUsersView() {
           ? createUpdateButton(user, 'Demote', 'They become an ordinary user.', {is_administrator: false})
           : createUpdateButton(user, 'Promote', 'An administrator manages the cluster and can sign in as any user.', {is_administrator: true}),
         user.is_disabled
-          ? createUpdateButton(user, 'Enable', 'Their devices and share links work again.', {is_disabled: false})
-          : createUpdateButton(user, 'Disable', 'Their devices and share links stop working within 5 seconds.', {is_disabled: true})),
+          ? createUpdateButton(user, 'Enable', 'Their sync devices work again, and they can sign in. Their share links, invitations and browser sessions ended when they were disabled, and do not return.', {is_disabled: false})
+          : createUpdateButton(user, 'Disable', 'Their devices stop working within 5 seconds. Their share links, invitations and browser sessions end for good.', {is_disabled: true})),
     ],
   });
   const openCreationForm = () => openForm('New user', [createField('Name (with single sign-on, usually the email address)', 'name')], 'Create',

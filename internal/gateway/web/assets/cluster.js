@@ -1,6 +1,7 @@
-import {sendRequest, sleep} from './api.js';
+import {sendRequest} from './api.js';
 import {createBadge, createElement, createHeading, createHint, createToolbar} from './dom.js';
 import {formatSize, formatTime} from './format.js';
+import {pollWhileVisible} from './watch.js';
 
 const POLL_INTERVAL_MS = 2000;
 const MAX_REPORT_AGE_MS = 8000;
@@ -68,10 +69,6 @@ export function createClusterView(_, signal) {
         createElement('h2', {}, 'Nodes by failure domain'),
         createElement('div.grid', {}, createDomainCards(cluster.nodes)));
     },
-    async subscribe(refresh) {
-      for (await sleep(POLL_INTERVAL_MS); !signal.aborted; await sleep(POLL_INTERVAL_MS)) {
-        if (!document.hidden) await refresh().catch(() => {}); // refresh displays its error.
-      }
-    },
+    subscribe: (refresh) => pollWhileVisible(signal, POLL_INTERVAL_MS, refresh),
   };
 }

@@ -9,6 +9,8 @@ import {createDownloadLink, createFilePreview} from './details.js';
 import {confirmDirectoryDeletion} from './directory-deletion.js';
 import {createButton, createElement, createHint, createListRenderer, createToolbar, showNotification} from './dom.js';
 import {describeRevision, formatSize, formatTime, getBaseName, joinPath} from './format.js';
+import {listConflicts} from './listings.js';
+import {createMarkRenderer} from './marks.js';
 import {isPackageName} from './upload-groups.js';
 
 const CHANGED_MESSAGE = 'Something in this conflict has changed since it was shown, so nothing was done. Review it again.';
@@ -84,7 +86,7 @@ function createVersion(namespace, title, file, keepButton, revisions) {
   if (isFile) {
     revisions.then((byFileID) => {
       preview.replaceWith(createFilePreview(namespace, byFileID[file.file_id]));
-      actions.append(createDownloadLink(namespace, byFileID[file.file_id]));
+      actions.append(createDownloadLink(namespace, byFileID[file.file_id], true));
     }, (error) => preview.append(createHint(error.message)));
   }
   return createElement('div.stack', {},
@@ -148,10 +150,12 @@ function createConflictCard(namespace, original, copy) {
       createVersion(namespace, 'Conflict copy', copy, createButton('Keep copy', hasOriginal ? discardOriginal : takeOriginalName), revisions)));
 }
 
-/** @param {{namespace: Namespace}} context */
-export function createConflictsView({namespace}) {
+/** @param {{namespace: Namespace, canEdit: boolean}} context */
+export function createConflictsView({namespace, canEdit}) {
   let listedSeq = 0;
   const list = createElement('div.stack');
+  const markList = createElement('div.stack');
+  const renderMarks = createMarkRenderer({namespace, canEdit, getSeq: () => listedSeq}, markList);
   const placeholder = createElement('div.card.table', {hidden: true}, createElement('p', {}, 'No unresolved conflicts.'));
   const moreHint = createElement('p.card', {hidden: true}, 'More conflicts exist. They appear as you resolve these, and "tessera conflicts" lists all.');
   const addSeq = (/** @type {FileInfo} */ file) => ({...file, seq: Math.max(listedSeq, file.revision)});
@@ -160,12 +164,14 @@ export function createConflictsView({namespace}) {
   async function refresh() {
     // The seq is read first, so that it covers no change that the list lacks.
     const seq = await readSeq(namespace);
-    const {conflicts, next_page_token} = await readNamespace(namespace, 'conflicts');
-    moreHint.hidden = !next_page_token;
+    const {copies, marks, hasMore} = await listConflicts(namespace);
+    moreHint.hidden = !hasMore;
     listedSeq = seq;
-    renderCards(conflicts ?? []);
-    placeholder.hidden = conflicts?.length > 0;
-    list.hidden = !placeholder.hidden;
+    renderCards(copies);
+    renderMarks(marks);
+    list.hidden = copies.length === 0;
+    markList.hidden = marks.length === 0;
+    placeholder.hidden = copies.length + marks.length > 0;
   }
-  return {content: [moreHint, list, placeholder], refresh};
+  return {content: [moreHint, list, markList, placeholder], refresh};
 }

@@ -2,9 +2,10 @@
 // Reads and uploads one whole version of a local file, before anything is committed. A browser
 // does not notice a change to a file that it streams, and some notice none, so each byte is read twice.
 
-/** @import {BlockClaim, Content, Upload} from './types.js' */
+/** @import {BlockClaim, Content, FileInfo, Upload} from './types.js' */
 
-import {formatNamespaceURL, sendRequest, sendWithProgress, sendWithRetries} from './api.js';
+import {formatNamespaceURL, readNamespace, sendRequest} from './api.js';
+import {sendAcrossOutage, sendWithStallTimeout} from './transfers.js';
 
 const MAX_SINGLE_REQUEST_BYTES = 1 << 20;
 const BATCH_BYTES = 4 << 20;
@@ -125,7 +126,9 @@ async function uploadBlocks(upload) {
   const batchSize = blockSize * Math.min(PAGE_LENGTH, Math.ceil(BATCH_BYTES / blockSize));
   const url = formatNamespaceURL(upload.namespace, 'blocks');
   let totalSentBytes = 0;
-  const batches = await mapBatches(upload, batchSize, async (batch, _, signal) => {
+  const batches = upload.uploadedBatches ??= [];
+  await mapBatches(upload, batchSize, async (batch, batchIndex, signal) => {
+    if (batches[batchIndex]) return upload.onProgress(totalSentBytes += batch.size);
     const blocks = await readBlocks(batch, blockSize);
     const body = concatenateBytes(blocks.flatMap(encodeFrame));
     let sentBytes = 0;
@@ -133,14 +136,35 @@ async function uploadBlocks(upload) {
       upload.onProgress(totalSentBytes += byteCount - sentBytes);
       sentBytes = byteCount;
     };
-    const {tokens} = await sendWithRetries((/** @type {object} */ headers) =>
-      runInSlot(() => sendWithProgress('POST', url, body, {...headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal)));
-    return blocks.map(({data, hash}, index) => ({hash, size: data.length, token: tokens[index]}));
+    const {tokens} = await sendAcrossOutage((/** @type {object} */ headers) =>
+      runInSlot(() => sendWithStallTimeout('POST', url, body, {...headers, 'Content-Type': BLOCKS_MEDIA_TYPE}, onProgress, signal)));
+    batches[batchIndex] = blocks.map(({data, hash}, index) => ({hash, size: data.length, token: tokens[index]}));
   });
+  delete upload.uploadedBatches; // After a later failure, the blocks may be gone or the file changed.
   const claims = batches.flat();
   const list = claims.length > PAGE_LENGTH ? {pages: await stagePages(upload, claims)} : {blocks: claims};
   await mapBatches(upload, batchSize, (batch, index) => verifyBlocks(batch, blockSize, batches[index]));
   return list;
+}
+
+/**
+ * Reports whether upload has the bytes of file. It reads no further than the first block that differs.
+ * @param {Upload} upload
+ * @param {FileInfo | null} file
+ */
+export async function hasSameContent({namespace, content, signal, onProgress}, file) {
+  if (file?.kind !== 'file' || file.size !== content.size) return false;
+  if ((await sendRequest('GET', '/v1/losses')).version !== 0) return false; // The upload may be the only copy of a lost block.
+  for (let start = 0, offset = 0; start < content.size;) {
+    const {blocks} = await readNamespace(namespace, 'block-list', {file_id: file.file_id, revision: file.revision, offset});
+    for (const {hash, size} of blocks) {
+      signal.throwIfAborted();
+      if ((await readBlocks(content.slice(start, start += size), size))[0].hash !== hash) return false;
+      onProgress(start);
+    }
+    offset += blocks.length;
+  }
+  return true;
 }
 
 /**

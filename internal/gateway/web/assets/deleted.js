@@ -1,6 +1,7 @@
-import {readListing, readNamespace} from './api.js';
+import {readListing} from './api.js';
 import {createButton, createElement, createFileLabel, createRow, showNotification} from './dom.js';
 import {formatTime} from './format.js';
+import {readWithNewParameters} from './listings.js';
 import {createTable} from './table.js';
 import {undeleteEntry} from './undelete.js';
 
@@ -15,7 +16,7 @@ export function createDeletedView({namespace, canEdit}) {
   const table = createTable({
     headings: ['Path', 'Deleted', 'By', ''],
     emptyText: 'No deleted files.',
-    load: (count) => readListing(count, (paging) => readNamespace(namespace, 'deleted', paging)),
+    load: (count) => readListing(count, (paging) => readWithNewParameters(namespace, 'deleted', paging, {restorable: true})),
     getID: (file) => file.file_id,
     renderCells: (file) => [
       createElement('span.name', {}, createFileLabel(file.path, file.kind)),

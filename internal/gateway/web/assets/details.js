@@ -19,8 +19,9 @@ const formatContentURL = (namespace, file, preview) => formatNamespaceURL(namesp
 
 export const createFilePreview = (namespace, file) => createPreview(getBaseName(file.path), file.size, formatContentURL(namespace, file, true));
 
-export const createDownloadLink = (namespace, file) =>
-  createElement('a.button', {href: formatContentURL(namespace, file), download: getBaseName(file.path), onclick: () => recordBase(session.identity.user, namespace, file)}, 'Download');
+/** Only a current revision becomes the base of the next upload. An earlier one is downloaded for reference. */
+export const createDownloadLink = (namespace, file, isCurrent) => createElement('a.button',
+  {href: formatContentURL(namespace, file), download: getBaseName(file.path), onclick: () => { if (isCurrent) recordBase(session.identity.user, namespace, file); }}, 'Download');
 
 function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
   return createTable({
@@ -38,7 +39,7 @@ function createHistoryTable({namespace, canEdit}, file, commitAndClose) {
         await commitAndClose([createOperation('restore', file, {source_revision: past.revision}), ...companionOperations], `Restored revision ${past.revision}.`);
       }
       const actions = past.revision === file.revision ? createBadge('Current') : hasContent && [
-        createDownloadLink(namespace, {...past, seq: past.revision}),
+        createDownloadLink(namespace, {...past, seq: past.revision}, false),
         canEdit && createButton('Restore', restoreRevision, '', {'aria-label': `Restore revision ${past.revision}`}),
       ];
       return [`${past.revision} · ${LABEL_BY_OP[past.op] ?? past.op}`, hasContent && formatSize(past.size), formatTime(past.time), past.user, createRow(actions)];
@@ -53,7 +54,7 @@ function createEditorActions(namespace, file, closeDialog, commitAndClose) {
   return [
     createButton('Share link', () => openShareForm(namespace, file)),
     file.kind === 'file' && (file.lock ? createUnlockButton(namespace, {...file.lock, path: file.path}, closeDialog) : createButton('Lock', lockFile)),
-    createButton('Rename or move', () => openMoveForm(file, commitAndClose)),
+    createButton('Rename or move', () => openMoveForm(namespace, file, commitAndClose)),
     createButton('Delete', () => openConfirmation(`Delete ${name}?`, 'You can restore it from the Deleted tab.', 'Delete', deleteEntry), 'danger'),
   ];
 }
@@ -73,7 +74,7 @@ export async function openDetails(context, {file_id, lock}) {
   const dialog = openDialog(getBaseName(file.path), [
     file.kind === 'file' && createFilePreview(namespace, file),
     createHint(file.kind === 'symlink' ? `Symbolic link to ${file.target}` : describeRevision(file)),
-    createRow(file.kind === 'file' && createDownloadLink(namespace, file), canEdit && createEditorActions(namespace, file, closeDialog, commitAndClose)),
+    createRow(file.kind === 'file' && createDownloadLink(namespace, file, true), canEdit && createEditorActions(namespace, file, closeDialog, commitAndClose)),
     createElement('h3', {}, 'History'),
     history.element,
   ], 'wide');

@@ -1,6 +1,7 @@
 // DOM construction. Strings always become text nodes; nothing in the application parses HTML.
 
 import {isStrayClick, recordShift} from './clicks.js';
+import {describeError} from './errors.js';
 import {encodePath, getMediaKind} from './format.js';
 
 const NOTIFICATION_DURATION_MS = 8000;
@@ -38,7 +39,7 @@ export function showNotification(message, variant = '') {
   setTimeout((element) => element.remove(), NOTIFICATION_DURATION_MS, notification);
 }
 
-export const showError = (error) => showNotification(error.message.replace(/^./, (letter) => letter.toUpperCase()), 'error');
+export const showError = (error) => showNotification(describeError(error).replace(/^./, (letter) => letter.toUpperCase()), 'error');
 
 /** Returns a button that reports errors of action, and ignores clicks while action runs. */
 export function createButton(label, action, variant = '', attributes = {}) {

@@ -79,7 +79,7 @@ async function listEntries(directory) {
  * @param {Selection} selection
  * @param {Promise<TaskOutcome>[]} [packageOutcomes] Receives the outcome of each task if entry is in a package.
  */
-async function enqueueEntry(namespace, resolveParent, entry, selection, packageOutcomes) {
+export async function enqueueEntry(namespace, resolveParent, entry, selection, packageOutcomes) {
   const label = formatLabel(entry);
   if (!entry.name) {
     // Chromium gives no name to an entry whose name is not UTF-8. The entry then denotes its parent.
@@ -89,7 +89,6 @@ async function enqueueEntry(namespace, resolveParent, entry, selection, packageO
   }
   async function enqueueChildren() {
     const children = await listEntries(/** @type {FileSystemDirectoryEntry} */ (entry));
-    if (children.length === 0) return 'saved';
     const packageUpload = !packageOutcomes && isPackageName(entry.name) ? await preparePackage(namespace, resolveParent, entry.name, selection) : undefined;
     if (packageUpload === null) return 'skipped';
     const resolveDirectory = packageUpload?.resolveDirectory ?? createSubdirectoryResolver(namespace, resolveParent, entry.name);
@@ -97,6 +96,10 @@ async function enqueueEntry(namespace, resolveParent, entry, selection, packageO
     const isNamedFile = (/** @type {FileSystemEntry} */ child) => child.isFile && child.name;
     const files = children.filter(isNamedFile).map((child) => ({label: formatLabel(child), openFile: () => openEntry(child)}));
     for (const outcome of enqueueUploads(namespace, resolveDirectory, files, selection)) memberOutcomes?.push(outcome);
+    if (children.length === 0) {
+      const outcome = enqueueTask(`${label}/`, () => resolveDirectory().then(() => 'saved'));
+      memberOutcomes?.push(outcome);
+    }
     for (const child of children) if (!isNamedFile(child)) await enqueueEntry(namespace, resolveDirectory, child, selection, memberOutcomes);
     if (packageUpload && memberOutcomes) collectOutcomes(memberOutcomes).then((outcomes) => enqueueTask(label, () => packageUpload.publishPackage(outcomes)));
     return 'saved';

@@ -1,14 +1,16 @@
 // @ts-check
 // The listing of one directory. The route names it by path; from then on the view follows its file ID.
 
-/** @import {DirectoryResolver, FileInfo, Namespace} from './types.js' */
+/** @import {Conflict, DirectoryResolver, FileInfo, Namespace} from './types.js' */
 
-import {commitOperations, readListing, readNamespace} from './api.js';
+import {commitOperations, readNamespace} from './api.js';
 import {openDetails} from './details.js';
 import {openForm} from './dialogs.js';
+import {convertPickedFiles} from './directory-picker.js';
 import {createBadge, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createRow, createToolbar} from './dom.js';
-import {acceptDrops} from './drop.js';
+import {acceptDrops, enqueueEntry} from './drop.js';
 import {encodePath, formatSize, formatTime, getBaseName} from './format.js';
+import {readDirectory} from './listings.js';
 import {createTable} from './table.js';
 import {enqueueUploads} from './uploads.js';
 
@@ -23,16 +25,21 @@ function createEditorActions(namespace, resolveDirectory) {
     enqueueUploads(namespace, resolveDirectory, [...picker.files].map((file) => ({label: file.name, openFile: async () => file})), {});
     picker.value = '';
   }});
+  const directoryPicker = createElement('input', {type: 'file', webkitdirectory: true, hidden: true, onchange: () => {
+    for (const entry of convertPickedFiles([...directoryPicker.files])) enqueueEntry(namespace, resolveDirectory, entry, {});
+    directoryPicker.value = '';
+  }});
   const createDirectory = async (/** @type {{name: string}} */ {name}) =>
     commitOperations(namespace, [{op: 'mkdir', parent_id: await resolveDirectory(), path: name}]);
   return createRow(
     createButton('New folder', () => openForm('New folder', [createField('Name', 'name')], 'Create', createDirectory)),
+    createButton('Upload folder', () => directoryPicker.click()),
     createButton('Upload', () => picker.click(), 'primary'),
-    picker);
+    picker, directoryPicker);
 }
 
-/** @param {{namespace: Namespace, path: string, signal: AbortSignal, canEdit: boolean}} context */
-export function createFilesView({namespace, path, signal, canEdit}) {
+/** @param {{namespace: Namespace, path: string, signal: AbortSignal, canEdit: boolean, getConflicts: () => Promise<{marks: Conflict[]}>}} context */
+export function createFilesView({namespace, path, signal, canEdit, getConflicts}) {
   const rootRoute = `#/n/${namespace.id}/files`;
   const breadcrumbs = createBreadcrumbs(rootRoute, 'All files', path);
   /** @type {number | undefined} */
@@ -53,18 +60,20 @@ export function createFilesView({namespace, path, signal, canEdit}) {
     /** @param {number} count */
     async load(count) {
       const file_id = await resolveDirectory();
-      /** @type {[{items: FileInfo[]}, {locks?: Lock[]}, FileInfo]} */
-      const [listing, {locks}, directory] = await Promise.all([
-        readListing(count, (/** @type {object} */ paging) => readNamespace(namespace, 'children', {file_id, ...paging})),
+      /** @type {[{items: FileInfo[]}, {locks?: Lock[]}, FileInfo, {marks: Conflict[]}]} */
+      const [listing, {locks}, directory, {marks}] = await Promise.all([
+        readDirectory(count, (/** @type {object} */ paging) => readNamespace(namespace, 'children', {file_id, ...paging})),
         readNamespace(namespace, 'locks'),
         readNamespace(namespace, 'stat', {file_id}),
+        getConflicts(),
       ]).catch((error) => Promise.reject(error.code === 'not_found' ? new Error('This folder has been deleted.') : error));
       followRename(directory);
       const lockByFile = new Map(locks?.map((lock) => [lock.file_id, lock]));
-      return {...listing, items: listing.items.map((file) => ({...file, lock: lockByFile.get(file.file_id)}))};
+      const markedPaths = new Set(marks.filter(({copy}) => !copy.op).flatMap((mark) => [mark.copy.path, mark.document]));
+      return {...listing, items: listing.items.map((file) => ({...file, lock: lockByFile.get(file.file_id), isMarked: markedPaths.has(file.path)}))};
     },
     getID: (/** @type {FileInfo} */ file) => file.file_id,
-    /** @param {FileInfo & {lock: Lock | undefined}} file */
+    /** @param {FileInfo & {lock: Lock | undefined, isMarked: boolean}} file */
     renderCells(file) {
       const name = getBaseName(file.path);
       const label = createFileLabel(name, file.kind);
@@ -73,6 +82,7 @@ export function createFilesView({namespace, path, signal, canEdit}) {
         createRow(
           file.kind === 'directory' ? createElement('a.name', {href: `${rootRoute}/${encodePath(file.path)}`}, label) : createButton(label, showDetails, 'name'),
           file.conflict_of && createBadge('Conflict', 'warning'),
+          file.isMarked && createElement('a.badge.warning', {href: `#/n/${namespace.id}/conflicts`}, 'May lack a change'),
           file.lock && createBadge(`Locked by ${file.lock.user}`)),
         file.kind === 'file' && formatSize(file.size),
         formatTime(file.time),

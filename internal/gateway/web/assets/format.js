@@ -15,6 +15,9 @@ export function formatSize(byteCount) {
 
 export const describeRevision = (file) => `Revision ${file.revision} by ${file.user}, ${formatTime(file.time)}`;
 
+/** Orders numbers in names by value. */
+export const compareNames = new Intl.Collator(undefined, {numeric: true}).compare;
+
 export const encodePath = (path) => path.split('/').map(encodeURIComponent).join('/');
 
 export const getBaseName = (path) => path.slice(path.lastIndexOf('/') + 1);

@@ -1,9 +1,10 @@
 // Share links: their management, and the page that a recipient sees.
 
-import {formatNamespaceURL, formatURL, readListing, readNamespace, sendRequest, session} from './api.js';
+import {formatNamespaceURL, formatURL, readNamespace, sendRequest, session} from './api.js';
 import {openForm, showSecretLink} from './dialogs.js';
 import {createBadge, createBrand, createBreadcrumbs, createButton, createElement, createFileLabel, createHeading, createHint, createRow, createSelect} from './dom.js';
 import {encodePath, formatSize, formatTime, getBaseName, joinPath} from './format.js';
+import {readDirectory} from './listings.js';
 import {createPreview} from './preview.js';
 import {createTable} from './table.js';
 
@@ -82,7 +83,7 @@ export async function createSharedPage([token, ...names]) {
   const table = createTable({
     headings: ['Name', 'Size', 'Modified'],
     emptyText: 'No files.',
-    load: (count) => readListing(count, readPage),
+    load: (count) => readDirectory(count, readPage),
     renderCells: (child) => [
       createElement('a.name', {href: `${rootRoute}/${encodePath(joinPath(path, child.name))}`}, createFileLabel(child.name, child.kind)),
       child.kind === 'file' && formatSize(child.size),

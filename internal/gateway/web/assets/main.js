@@ -5,26 +5,40 @@
 
 import {createDevicesView, createUsersView} from './accounts.js';
 import {sendRequest, session} from './api.js';
+import {isStrayClick} from './clicks.js';
 import {createClusterView} from './cluster.js';
 import {openForm} from './dialogs.js';
-import {clearNotification, createBrand, createButton, createElement, createField, createHeading, createHint, createToolbar} from './dom.js';
+import {clearNotification, createBrand, createButton, createElement, createField, createHeading, createHint, createListRenderer, createToolbar} from './dom.js';
+import {describeError} from './errors.js';
+import {compareNames} from './format.js';
 import {createSharedPage} from './links.js';
 import {createNamespaceView} from './namespace.js';
 import {createAuthorizationPage, createInvitationPage, createSignInPage, createStandalonePage, restoreReturnRoute} from './sign-in.js';
+import {pollWhileVisible} from './watch.js';
 
 const PUBLIC_PAGES = new Map([['shared', createSharedPage], ['invitation', createInvitationPage], ['sign-in-failed', createSignInPage]]);
 const VIEWS = new Map([['devices', createDevicesView], ['users', createUsersView], ['cluster', createClusterView]]);
 
+// A list of namespaces reads every shard.
+const SIDEBAR_POLL_INTERVAL_MS = 30_000;
+
 let routeController = new AbortController();
 
-function createSidebar(namespaces, currentRoute) {
+const listNamespaces = () => sendRequest('GET', '/v1/namespaces?partial=true');
+
+function createSidebar(namespaces, currentRoute, signal) {
   const createLink = (route, label) => createElement('a', {href: `#/${route}`, 'aria-current': route === currentRoute && 'page'}, label);
+  const namespaceLinks = createElement('div.contents');
+  const renderLinks = createListRenderer(namespaceLinks, ({id, name}) => createLink(`n/${id}`, name));
+  const showNamespaces = (listed) => renderLinks(listed.map(({id, name}) => ({id, name})).sort((left, right) => compareNames(left.name, right.name)));
+  showNamespaces(namespaces);
+  pollWhileVisible(signal, SIDEBAR_POLL_INTERVAL_MS, () => listNamespaces().then((list) => list.incomplete || showNamespaces(list.namespaces)));
   const createNamespace = async (request) => { location.hash = `#/n/${(await sendRequest('POST', '/v1/namespaces', request)).id}`; };
   const toggleMenu = () => { menuButton.ariaExpanded = String(menuButton.ariaExpanded !== 'true'); };
   const menuButton = createButton('Menu', toggleMenu, 'menu', {'aria-expanded': 'false'});
   return createElement('header.sidebar', {}, createToolbar(createBrand(), menuButton), createElement('nav', {'aria-label': 'Main'},
     createElement('h2', {}, 'Namespaces'),
-    namespaces.toSorted((left, right) => left.name.localeCompare(right.name)).map((namespace) => createLink(`n/${namespace.id}`, namespace.name)),
+    namespaceLinks,
     createButton('+ New namespace', () => openForm('New namespace', [createField('Name', 'name')], 'Create', createNamespace)),
     session.identity.administrator && [createElement('h2', {}, 'Administration'), createLink('cluster', 'Cluster'), createLink('users', 'Users')],
     createElement('h2', {}, `Signed in as ${session.identity.user}`),
@@ -40,7 +54,7 @@ async function mountView(view) {
       await view.refresh?.();
       errorMessage.hidden = true;
     } catch (error) {
-      errorMessage.textContent = error.message;
+      errorMessage.textContent = describeError(error);
       errorMessage.hidden = false;
       throw error;
     }
@@ -55,15 +69,14 @@ async function createPage(signal) {
   if (PUBLIC_PAGES.has(section)) return PUBLIC_PAGES.get(section)(parameters);
   session.identity ??= await sendRequest('GET', '/v1/me');
   if (section === 'authorize') return createAuthorizationPage(parameters);
-  const {namespaces, stale} = await sendRequest('GET', '/v1/namespaces?partial=true')
-    .catch((error) => section === 'cluster' && error.status !== 401 ? {namespaces: []} : Promise.reject(error));
+  const {namespaces, stale} = await listNamespaces().catch((error) => section === 'cluster' && error.status !== 401 ? {namespaces: []} : Promise.reject(error));
   const [namespaceID = session.identity.home_namespace, ...namespaceRoute] = parameters;
   const namespace = namespaces.find(({id}) => id === namespaceID);
   let view = {content: [createHeading('Namespace not found'), createHint('It does not exist, or you are not a member of it.')]};
   if (VIEWS.has(section)) view = VIEWS.get(section)(parameters, signal);
   else if (namespace ? namespace.unavailable : stale) view = {content: [createHeading('Namespace unavailable'), createHint('Too few of its metadata nodes are running.'), createButton('Try again', renderRoute)]};
   else if (namespace) view = createNamespaceView(namespace, namespaceRoute, signal);
-  return createElement('div.shell', {}, createSidebar(namespaces, VIEWS.has(section) ? section : `n/${namespaceID}`), await mountView(view));
+  return createElement('div.shell', {}, createSidebar(namespaces, VIEWS.has(section) ? section : `n/${namespaceID}`, signal), await mountView(view));
 }
 
 const createErrorPage = (error) =>
@@ -88,6 +101,8 @@ function resetSession() {
   return renderRoute();
 }
 
+// The second click of a double click would follow the link that the first one has brought under the pointer.
+addEventListener('click', (event) => event.target.closest('a') && isStrayClick(event) && event.preventDefault());
 addEventListener('hashchange', renderRoute);
 addEventListener('route-invalidated', renderRoute);
 addEventListener('session-changed', resetSession);

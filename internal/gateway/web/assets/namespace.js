@@ -1,10 +1,10 @@
-import {readNamespace} from './api.js';
 import {createConflictsView} from './conflicts.js';
 import {createDeletedView} from './deleted.js';
 import {createElement, createHeading, createToolbar} from './dom.js';
 import {createFilesView} from './files.js';
 import {joinPath} from './format.js';
 import {createLinksView} from './links.js';
+import {listConflicts} from './listings.js';
 import {createLocksView} from './locks.js';
 import {createMembersView} from './members.js';
 import {watchNamespace} from './watch.js';
@@ -14,24 +14,26 @@ const TABS = [
   {name: 'conflicts', label: 'Conflicts', createView: createConflictsView},
   {name: 'deleted', label: 'Deleted', createView: createDeletedView},
   {name: 'locks', label: 'Locks', createView: createLocksView},
-  {name: 'links', label: 'Links', createView: createLinksView, requiresEditor: true},
-  {name: 'members', label: 'Members', createView: createMembersView},
+  {name: 'links', label: 'Links', createView: createLinksView, requiresEditor: true, isOutsideJournal: true},
+  {name: 'members', label: 'Members', createView: createMembersView, isOutsideJournal: true},
 ];
 
 export function createNamespaceView(namespace, [tabName, ...names], signal) {
   const canEdit = namespace.role !== 'viewer';
   const tabs = TABS.filter((tab) => canEdit || !tab.requiresEditor);
   const currentTab = tabs.find((tab) => tab.name === tabName) ?? tabs[0];
-  const view = currentTab.createView({namespace, path: joinPath(...names), signal, canEdit});
+  let conflicts; // A promise of the current refresh.
+  const view = currentTab.createView({namespace, path: joinPath(...names), signal, canEdit, getConflicts: () => conflicts});
   const conflictCount = createElement('span.badge.warning', {hidden: true});
   const connection = createElement('span.badge', {role: 'status'}, 'Connecting');
   const tabLinks = tabs.map((tab) =>
     createElement('a', {href: `#/n/${namespace.id}/${tab.name}`, 'aria-current': tab === currentTab && 'page'}, tab.label, tab.name === 'conflicts' && [' ', conflictCount]));
 
   async function countConflicts() {
-    const {conflicts, next_page_token} = await readNamespace(namespace, 'conflicts');
-    conflictCount.textContent = next_page_token ? `${conflicts.length}+` : conflicts?.length || '';
-    conflictCount.hidden = !conflicts?.length;
+    const {copies, marks, hasMore} = await (conflicts = listConflicts(namespace));
+    const count = copies.length + new Set(marks.map((mark) => `${mark.superseded_seq}/${mark.document}`)).size;
+    conflictCount.textContent = hasMore ? `${count}+` : count || '';
+    conflictCount.hidden = count === 0;
   }
   function setConnected(isConnected) {
     connection.textContent = isConnected ? 'Live' : 'Reconnecting';
@@ -39,7 +41,7 @@ export function createNamespaceView(namespace, [tabName, ...names], signal) {
   }
   return {
     content: [createToolbar(createHeading(namespace.name), connection), createElement('nav.tabs', {'aria-label': 'Sections'}, tabLinks), ...view.content],
-    refresh: () => Promise.all([view.refresh(), countConflicts()]),
-    subscribe: (refresh) => watchNamespace(namespace, signal, refresh, setConnected),
+    refresh: () => Promise.all([countConflicts(), view.refresh()]),
+    subscribe: (refresh) => watchNamespace(namespace, signal, refresh, setConnected, currentTab.isOutsideJournal),
   };
 }

@@ -20,7 +20,9 @@ export function createPreview(name, size, url) {
   } else if (kind === 'image') {
     container.append(createElement('img', {src: url, alt: name, onerror: showFallback}));
   } else if (kind !== 'file') {
-    container.append(createElement(kind, {src: url, controls: true, playsinline: true, preload: 'metadata', 'aria-label': name, onerror: showFallback}));
+    const pictureHint = createHint('This browser finds no picture that it can decode in this file, as with ProRes. Download the file to watch it.');
+    const checkPicture = ({target}) => target.videoWidth === 0 ? container.append(pictureHint) : pictureHint.remove();
+    container.append(createElement(kind, {src: url, controls: true, playsinline: true, preload: 'metadata', 'aria-label': name, onerror: showFallback, onloadedmetadata: checkPicture}));
   } else {
     readTextPrefix(url).then((text) => container.append(createElement('pre', {tabindex: 0}, text, size > MAX_TEXT_BYTES && '\n…')), showFallback);
   }

@@ -4,10 +4,12 @@
 
 /** @import {Choice, Content, FileInfo, Outcome, SaveRequest, Upload} from './types.js' */
 
-import {Problem, findEntry, formatNamespaceURL, readNamespace, readSeq, sendRequest, sendWithProgress, sendWithRetries} from './api.js';
+import {Problem, findEntry, formatNamespaceURL, readNamespace, readSeq, sendRequest, sendWithRetries} from './api.js';
 import {hasUnseenEdit, readBase, readEdits, recordBase} from './bases.js';
-import {prepareContent} from './content.js';
+import {hasSameContent, prepareContent} from './content.js';
+import {describeError} from './errors.js';
 import {joinPath} from './format.js';
+import {sendWithStallTimeout} from './transfers.js';
 import {isDatabaseLog, removeLogSuffix, renameCompanion} from './upload-groups.js';
 
 const MAX_NAME_BYTES = 255;
@@ -78,7 +80,7 @@ async function commitContents({namespace, identity, onProgress}, {puts, idempote
   const [{name, parameters, baseRevision}] = puts;
   const url = formatNamespaceURL(namespace, `files/${name}`, parameters);
   const conditions = {'Tessera-History-Id': history_id, ...baseRevision ? {'If-Match': `"${baseRevision}"`} : {'If-None-Match': '*'}};
-  return [await sendWithRetries(() => sendWithProgress('PUT', url, content, {...headers, ...conditions}, onProgress, undefined))];
+  return [await sendWithRetries(() => sendWithStallTimeout('PUT', url, content, {...headers, ...conditions}, onProgress))];
 }
 
 /**
@@ -102,11 +104,13 @@ async function putFiles(uploads, request, attempt = 1) {
     const originalID = request.puts[0].parameters.conflict_of;
     const base = originalID && readBase(user, namespace, originalID);
     if (base) recordBase(user, namespace, {file_id: originalID, revision: base.revision}, {file_id: files[0].file_id, revision: files[0].revision});
-    return request.puts[0].name === upload.content.name ? 'saved' : 'conflict';
+    if (request.puts[0].name === upload.content.name) return 'saved';
+    return upload.wasLocked ? 'locked' : 'conflict';
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
     if (['conflict', 'locked'].includes(error.code)) {
-      upload.lastRefusal = error.message;
+      upload.lastRefusal = describeError(error);
+      upload.wasLocked = error.code === 'locked';
       return null;
     }
     if (error.code === 'missing_blocks' && attempt < MAX_SAVE_ATTEMPTS) {
@@ -205,9 +209,13 @@ async function chooseForGroup(upload, originals, chooseReplacement) {
 async function attemptSave(uploads, chooseReplacement) {
   const [primary] = uploads;
   if (primary.unansweredRequest) return putFiles(uploads, primary.unansweredRequest);
-  await checkSeparateLog(primary);
   const originals = await Promise.all(uploads.map(({content: {name}}) => findSibling(primary, name)));
   const existing = originals.filter((original) => original !== null);
+  if ((await Promise.all(uploads.map((upload, index) => hasSameContent(upload, originals[index])))).every(Boolean)) {
+    for (const original of existing) recordBase(primary.identity.user, primary.namespace, original);
+    return 'identical';
+  }
+  await checkSeparateLog(primary);
   const choice = await chooseForGroup(primary, existing, (file, original) => chooseReplacement(file, uploads[originals.indexOf(original)]));
   if (choice === 'Skip') return 'skipped';
   const parent_id = await primary.resolveDirectory();

@@ -16,7 +16,7 @@ export function createTable({headings, emptyText, load, getID, renderCells}) {
     createElement('thead', {}, createElement('tr', {}, headings.map((heading) => createElement('th', {scope: 'col', 'aria-label': heading || 'Actions'}, heading)))),
     body);
   const placeholder = createElement('p', {}, 'Loading…');
-  const renderRows = createListRenderer(body, (item) => createElement('tr', {}, renderCells(item).map((cell) => createElement('td', {}, cell))), getID);
+  const renderRows = createListRenderer(body, (item) => createElement('tr', {}, renderCells(item).map((cell, index) => createElement('td', {'data-heading': index > 0 && headings[index] || false}, cell))), getID);
   const moreButton = createButton('Show more', () => {
     rowLimit += Math.max(PAGE_LENGTH, Math.floor(rowLimit / 2));
     return refresh();

@@ -26,6 +26,11 @@
 
 /** @typedef {FileInfo & {seq: number}} ListedFile An entry with the seq at which its path is valid. */
 
+/**
+ * A conflict copy with its original, or a supersession mark: the current entry with the revision that a save replaced.
+ * @typedef {{kind?: 'copy' | 'superseded', copy: FileInfo, original: FileInfo, document: string, superseded_seq?: number}} Conflict
+ */
+
 /** @typedef {Record<string, unknown>} Operation */
 
 /** @typedef {() => Promise<number>} DirectoryResolver Returns the file ID of a directory, which survives a rename. */
@@ -45,8 +50,10 @@
  * @property {AbortSignal} signal
  * @property {(byteCount: number) => void} onProgress
  * @property {Content} [preparedContent]
+ * @property {BlockClaim[][]} [uploadedBatches] A retry does not send them again.
  * @property {SaveRequest} [unansweredRequest] It may have been applied, so a retry repeats it under its key.
  * @property {string} [lastRefusal] The reason for the last conflict or lock.
+ * @property {boolean} [wasLocked] Whether that reason is a lock.
  */
 
 /**
@@ -60,6 +67,6 @@
 
 /** @typedef {'Keep both' | 'Replace' | 'Skip'} Choice */
 
-/** @typedef {'saved' | 'conflict' | 'skipped'} Outcome */
+/** @typedef {'saved' | 'identical' | 'conflict' | 'locked' | 'skipped'} Outcome */
 
 export {};

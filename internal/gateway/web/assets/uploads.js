@@ -3,16 +3,20 @@
 
 /** @import {Choice, DirectoryResolver, FileInfo, Namespace, Upload} from './types.js' */
 
-import {readSeq, session} from './api.js';
+import {readNamespace, readSeq, session} from './api.js';
 import {promptChoice} from './dialogs.js';
 import {createBadge, createButton, createElement, createHint, createRow, createToolbar} from './dom.js';
+import {describeError} from './errors.js';
 import {formatSize, formatTime} from './format.js';
 import {UnknownOutcomeError, saveFiles} from './save.js';
 import {groupFiles} from './upload-groups.js';
 import {displayRow} from './upload-panel.js';
 
 const MAX_CONCURRENT_UPLOADS = 3;
-const BADGE_LABELS = {saved: 'Saved', conflict: 'Saved as a conflict copy', skipped: 'Skipped', canceled: 'Canceled', unknown: 'Result unknown'};
+const BADGE_LABELS = {
+  saved: 'Saved', identical: 'Already on the server', conflict: 'Saved as a conflict copy', locked: 'Saved as a conflict copy',
+  skipped: 'Skipped', canceled: 'Canceled', unknown: 'Result unknown',
+};
 
 /** @typedef {keyof BADGE_LABELS} TaskOutcome */
 /** @typedef {{label: string, openFile: () => Promise<File>}} LocalFile label is the path of the file within its selection. */
@@ -34,15 +38,18 @@ let lastPrompt = Promise.resolve();
  * @param {Selection} selection
  * @returns {Promise<Choice>}
  */
-function chooseReplacement(existing, {namespace, content, signal}, selection) {
+function chooseReplacement(existing, {namespace, identity, content, signal}, selection) {
   const answer = lastPrompt.then(async () => {
     signal.throwIfAborted();
     if (selection.choice && (selection.choice !== 'Replace' || existing.revision <= (selection.choiceSeq ?? 0))) return selection.choice;
     const promptSeq = readSeq(namespace).catch(() => existing.revision);
+    const {locks} = await readNamespace(namespace, 'locks');
+    const lock = locks?.find((/** @type {FileInfo} */ {file_id, user}) => file_id === existing.file_id && user !== identity.user);
     const checkbox = createElement('input', {type: 'checkbox'});
     const choice = await promptChoice(`${existing.path} already exists`, [
       createElement('p', {}, `On the server: ${formatSize(existing.size)}. Revision ${existing.revision}, saved by ${existing.user}, ${formatTime(existing.time)}.`),
       createElement('p', {}, `Your file: ${formatSize(content.size)}, modified ${formatTime(content.lastModified)}.`),
+      lock && createElement('p.card.warning', {}, `${lock.user} has locked this file. While the lock lasts, Replace saves your file as a conflict copy.`),
       createHint('Replace it only if your file is a newer version of it. A replaced revision stays in the history.'),
       createElement('label.checkbox', {}, checkbox, 'Do the same for the other files of this upload'),
     ], ['Keep both', 'Replace', 'Skip']);
@@ -88,15 +95,16 @@ export function enqueueTask(label, task) {
   const finalOutcome = new Promise((resolve) => { resolveOutcome = resolve; });
   const controller = new AbortController();
   let isUnknown = false;
-  const row = createElement('div', {onretry: scheduleTask});
+  const row = createElement('div', {onretry: scheduleTask, oncancel: cancelTask});
   const progress = createElement('progress', {value: 0, 'aria-label': label});
   /** @type {(controls: Element[], detail?: Element) => void} */
   const renderRow = (controls, detail) => row.replaceChildren(createToolbar(createElement('p', {}, label), createRow(controls)), detail ?? '');
 
   /** @param {keyof BADGE_LABELS} outcome */
   function finishTask(outcome) {
-    renderRow([createBadge(BADGE_LABELS[outcome], outcome === 'saved' ? '' : 'warning')]);
-    displayRow(row, outcome);
+    const detail = outcome === 'locked' ? createHint('Another user has locked the file.') : undefined;
+    renderRow([createBadge(BADGE_LABELS[outcome], outcome === 'saved' || outcome === 'identical' ? '' : 'warning')], detail);
+    displayRow(row, outcome === 'locked' ? 'conflict' : outcome);
     resolveOutcome(outcome);
   }
   async function runTask() {
@@ -111,12 +119,16 @@ export function enqueueTask(label, task) {
         createButton('Retry', scheduleTask),
         createButton(isUnknown ? 'Dismiss' : 'Cancel', () => finishTask(isUnknown ? 'unknown' : 'canceled')),
       ];
-      renderRow(controls, createHint(/** @type {Error} */ (error).message));
+      renderRow(controls, createHint(describeError(/** @type {Error} */ (error))));
       displayRow(row, 'failed');
     }
   }
+  function cancelTask() {
+    if (queue.delete(runTask)) finishTask(isUnknown ? 'unknown' : 'canceled');
+    else controller.abort();
+  }
   function scheduleTask() {
-    renderRow([createButton('Cancel', () => queue.delete(runTask) ? finishTask(isUnknown ? 'unknown' : 'canceled') : controller.abort())], progress);
+    renderRow([createButton('Cancel', cancelTask)], progress);
     displayRow(row, 'waiting');
     queue.add(runTask);
     drainQueue();

@@ -2,6 +2,7 @@ import {formatURL, sendRequest, sleep} from './api.js';
 
 const MIN_REFRESH_INTERVAL_MS = 500;
 const RECONNECT_DELAY_MS = 1000;
+const POLL_INTERVAL_MS = 3000;
 const HEARTBEAT_TIMEOUT_MS = 5000;
 // Over HTTP/1.1, all tabs share six connections to a host, and each stream occupies one.
 const MAX_HTTP1_STREAMS = 2;
@@ -58,24 +59,40 @@ async function runWithStreamSlot(task) {
   return false;
 }
 
+/** Calls poll every intervalMs while the page is visible, and whenever the user returns to it, until signal aborts. */
+export async function pollWhileVisible(signal, intervalMs, poll) {
+  const pollOnce = () => poll().catch(() => {}); // The next call repeats it.
+  addEventListener('focus', pollOnce, {signal});
+  for (await sleep(intervalMs); !signal.aborted; await sleep(intervalMs)) {
+    if (!document.hidden) await pollOnce();
+  }
+}
+
+/** Resolves to the current state of namespace, or to null if that is unknown. It reloads the route if the role or history has changed. */
+async function verifyNamespace(namespace, signal) {
+  const current = await sendRequest('GET', `/v1/namespaces/${namespace.id}`).catch((error) => error.status === 404 ? {} : null);
+  if (!signal.aborted && current && (current.role !== namespace.role || current.history_id !== namespace.history_id)) dispatchEvent(new Event('route-invalidated'));
+  return current;
+}
+
 /**
  * Calls refresh after every commit to namespace, until signal aborts. Each stream starts at the end
  * of the journal and triggers a refresh when it opens, so no commit is missed. A tab without a stream polls.
+ * The journal has no roles, members or links, so the role is polled, and with isOutsideJournal so is refresh.
  */
-export async function watchNamespace(namespace, signal, refresh, setConnected) {
+export async function watchNamespace(namespace, signal, refresh, setConnected, isOutsideJournal) {
   const scheduleRefresh = throttleRefresh(refresh, signal);
+  pollWhileVisible(signal, POLL_INTERVAL_MS, async () => {
+    if (await verifyNamespace(namespace, signal) && isOutsideJournal) scheduleRefresh();
+  });
   const handleOpen = () => {
     setConnected(true);
     scheduleRefresh();
   };
   let polledSeq;
   while (!signal.aborted) {
-    const current = await sendRequest('GET', `/v1/namespaces/${namespace.id}`).catch((error) => error.status === 404 ? {} : null);
+    const current = await verifyNamespace(namespace, signal);
     if (signal.aborted) return;
-    if (current && (current.role !== namespace.role || current.history_id !== namespace.history_id)) {
-      dispatchEvent(new Event('route-invalidated'));
-      return;
-    }
     const isPolling = current && !await runWithStreamSlot(async () => signal.aborted || readStream(current, signal, handleOpen, scheduleRefresh));
     if (isPolling && current.seq !== polledSeq) {
       polledSeq = current.seq;

@@ -1,0 +1,40 @@
+// @ts-check
+// Listings as the pages display them.
+
+/** @import {Conflict, Namespace} from './types.js' */
+
+import {readListing, readNamespace} from './api.js';
+import {compareNames} from './format.js';
+
+const MAX_LISTED_CONFLICTS = 1000;
+// The server orders names by their bytes, so only a directory that is read whole can be sorted otherwise.
+const MAX_SORTED_ENTRIES = 1000;
+
+/**
+ * Omits newParameters if the gateway refuses them, as one of the previous release does during an upgrade.
+ * @type {(namespace: Namespace, suffix: string, parameters: object, newParameters: object) => Promise<any>}
+ */
+export const readWithNewParameters = (namespace, suffix, parameters, newParameters) => readNamespace(namespace, suffix, {...parameters, ...newParameters})
+  .catch((error) => error.code === 'invalid_request' ? readNamespace(namespace, suffix, parameters) : Promise.reject(error));
+
+/**
+ * Returns the first conflict copies and supersession marks.
+ * @param {Namespace} namespace
+ */
+export async function listConflicts(namespace) {
+  /** @type {{conflicts: Conflict[], next_page_token?: string}} */
+  const {conflicts, next_page_token} = await readWithNewParameters(namespace, 'conflicts', {limit: MAX_LISTED_CONFLICTS}, {include: 'superseded'});
+  const isMark = (/** @type {Conflict} */ {kind}) => kind === 'superseded';
+  return {copies: conflicts.filter((conflict) => !isMark(conflict)), marks: conflicts.filter(isMark), hasMore: Boolean(next_page_token)};
+}
+
+/**
+ * Is readListing for a directory, with numbers in names ordered by value.
+ * @param {number} count
+ * @param {(paging: object) => Promise<unknown>} readPage
+ */
+export async function readDirectory(count, readPage) {
+  const {items, hasMore} = await readListing(Math.max(count, MAX_SORTED_ENTRIES), readPage);
+  if (!hasMore && items.length <= MAX_SORTED_ENTRIES) items.sort((left, right) => compareNames(left.name ?? left.path, right.name ?? right.path));
+  return {items: items.slice(0, count), hasMore: hasMore || items.length > count};
+}
