@@ -43,8 +43,8 @@ func (c *Client) listConflictPages(ctx context.Context, namespace api.NamespaceI
 // ResolveMarks ends request.Marks in one commit, and returns the paths of the copies that api.KeepBoth has made. It gives
 // api.CodeConflict if a mark has ended or a document has changed since request.Seq, and api.CodeTooLarge if one commit cannot end them all.
 func (c *Client) ResolveMarks(ctx context.Context, namespace api.NamespaceID, request api.ResolutionRequest) (result api.CommitResult, copyPaths []string, err error) {
-	if err := request.Validate(); err != nil {
-		return result, nil, err
+	if len(request.Marks) > api.MaxOperationsPerCommit { // The gateway would refuse it after a long upload.
+		return result, nil, request.Validate()
 	}
 	plan, err := callJSON[api.ResolutionPlan](ctx, c, newNamespaceRequest(http.MethodPost, namespace, "/resolution-plans", nil), request)
 	if err != nil {
