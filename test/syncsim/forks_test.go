@@ -283,3 +283,28 @@ func TestStateWithoutACursorTimeResubmitsItsLostChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestEntryStaysExcludedWhileTheLostMoveOfItsDirectoryIsPending(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.devices[0], w.devices[1]
+	ben.options.ExcludedPaths = []string{"job/raw"}
+	ana.writeFiles(snapshot{"job/cut": "cut", "job/raw/clip": "clip"})
+	ana.startClient()
+	ben.startClient()
+	w.runUntilSynced()
+	commitCount := len(simulated.commits)
+	ana.moveEntry("job", "delivered")
+	w.runUntilSynced()
+	expectedServer, expectedDisk := w.readServer(), ben.takeSnapshot(".")
+	ana.stopClient()
+	w.devices = []*device{ben}
+	ben.intercept = func(operation, entryPath string) error {
+		require.NotEqual(t, "fetch", operation)
+		return nil
+	}
+	w.restoreServer(simulated, commitCount)
+	w.runUntilSynced()
+	require.Equal(t, expectedServer, w.readServer())
+	require.Equal(t, expectedDisk, ben.takeSnapshot("."))
+	require.Equal(t, []string{"delivered/raw"}, ben.options.ExcludedPaths)
+}

@@ -119,6 +119,13 @@ func (f *journalFollower) rewindTrees(ctx context.Context, historyID string, seq
 			break
 		}
 	}
+	f.applyRewind(rewind, seq, precision)
+	f.state.CursorTime = cursorTime
+	return nil
+}
+
+// applyRewind moves the state to seq, whose listing rewind has.
+func (f *journalFollower) applyRewind(rewind *fork.Rewind, seq api.Seq, precision fork.Precision) {
 	if commit := f.state.Commit; commit != nil {
 		f.state.Commit = nil
 		for _, effect := range commit.Effects {
@@ -127,7 +134,7 @@ func (f *journalFollower) rewindTrees(ctx context.Context, historyID string, seq
 			}
 		}
 	}
-	f.state.Cursor, f.state.CursorTime, f.state.CommittedSeq, f.state.Locks, f.state.MarksHistoryID = seq, cursorTime, 0, nil, ""
+	f.state.Cursor, f.state.CommittedSeq, f.state.Locks, f.state.MarksHistoryID = seq, 0, nil, ""
 	f.trackingStartTime, f.remote.isRootVerified, f.remote.needsJournalRead = f.config.Now(), false, true
 	markedNodes := map[statedb.Mark]*tree.Node{}
 	for _, mark := range f.state.Marks.All() {
@@ -135,9 +142,20 @@ func (f *journalFollower) rewindTrees(ctx context.Context, historyID string, seq
 			markedNodes[mark] = f.trees.FindByFileID(mark.FileID) // Apply may unbind it.
 		}
 	}
+	var excludedNodes []*tree.Node
+	for _, excludedPath := range f.config.ExcludedPaths {
+		if node := f.findByPath(tree.Remote, excludedPath); node != nil && node.Local == nil {
+			excludedNodes = append(excludedNodes, node)
+		}
+	}
 	for _, node := range rewind.Apply() {
 		f.restoration.excuseChange(node)
 		f.queue.cancelDelay(node)
+	}
+	for _, node := range excludedNodes { // followExclusions drops the second path when the lost move is repeated.
+		if node.Remote != nil && !f.isExcluded(node) {
+			f.selection.addExclusion(node.GetPath(tree.Remote))
+		}
 	}
 	for mark, marked := range markedNodes {
 		for _, node := range [...]*tree.Node{marked, f.trees.FindByFileID(mark.SupersededFileID)} {
@@ -147,7 +165,6 @@ func (f *journalFollower) rewindTrees(ctx context.Context, historyID string, seq
 		}
 	}
 	f.queue.requeueSkipped()
-	return nil
 }
 
 func (f *journalFollower) convertListedFile(file api.FileInfo) (listed fork.ListedEntry, isValid bool) {
