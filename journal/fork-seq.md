@@ -81,4 +81,5 @@ Each cell gives the runs whose tree equals the one before the restore, and then 
 - A backup in the middle of a staged upload has the package's file IDs under `.#upload-*`, where deletions are ignored. Such entries are no bases now, and the staging directory is deleted.
 - A device's own conflict copy took a resubmitted version as its next revision, which hid the earlier one (2 of 1,500 seeds). A rewind now ends the reuse of every copy.
 - The rules for saves through backups and recreated paths took resubmissions for saves, and restored deleted entries.
+- An exclusion follows the move of its directory. After the rewind, the entry was at a path that no rule excluded, and was downloaded. That path is now excluded too.
 - Listings omit a purged file at every seq, so it looks like a lost creation. The purge in the replayed journal removes it instead.

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
@@ -26,14 +26,6 @@ func runWithAndWithoutForkRecords(t *testing.T, files snapshot, test func(t *tes
 			test(t, w, simulated, ana, ben)
 		})
 	}
-}
-
-func (d *device) listBlockedPaths() (paths []string) {
-	for _, item := range d.engine.BuildReport().Blocked {
-		paths = append(paths, item.Path)
-	}
-	slices.Sort(paths)
-	return paths
 }
 
 func TestLostDeletionsWaitForOneConfirmation(t *testing.T) {
@@ -55,8 +47,7 @@ func TestLostDeletionsWaitForOneConfirmation(t *testing.T) {
 		require.Equal(t, snapshot{"deleted": "r1", "job": directoryMarker, "job/clip": "clip", "export": "old", "final": "draft"}, w.readServer())
 		for _, current := range w.devices {
 			require.Equal(t, expected, current.takeSnapshot("."))
-			require.Equal(t, status.Blocked, current.engine.BuildReport().State)
-			require.Equal(t, []string{"deleted", "export", "job"}, current.listBlockedPaths())
+			current.requireBlockedPaths("deleted", "export", "job")
 		}
 
 		ben.engine.ConfirmDeletions()
@@ -307,4 +298,32 @@ func TestEntryStaysExcludedWhileTheLostMoveOfItsDirectoryIsPending(t *testing.T)
 	require.Equal(t, expectedServer, w.readServer())
 	require.Equal(t, expectedDisk, ben.takeSnapshot("."))
 	require.Equal(t, []string{"delivered/raw"}, ben.options.ExcludedPaths)
+}
+
+func TestSyncedSubdirectoryResubmitsItsLostChanges(t *testing.T) {
+	runWithAndWithoutForkRecords(t, nil, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+		ben.stopClient()
+		ben.stateFS = vfs.NewCrashableMem()
+		ana.writeFiles(snapshot{"job/cut": "r1", "job/draft": "draft", "job/deleted": "deleted", "other": "other"})
+		w.runFor(10 * time.Second)
+		root, err := ana.server.Stat(t.Context(), w.namespace, client.Query{Path: "job"})
+		require.NoError(t, err)
+		commitCount := len(simulated.commits)
+		ana.moveEntry("job", "delivered")
+		w.runFor(10 * time.Second)
+		ana.stopClient()
+		w.devices, ben.rootID = []*device{ben}, root.FileID
+		ben.startClient()
+		w.runUntilSynced()
+		ben.editFile("cut", "r2")
+		ben.moveEntry("draft", "final")
+		ben.removeEntry("deleted")
+		w.runUntilSynced()
+
+		w.restoreServer(simulated, commitCount)
+		ben.requireBlockedPaths("deleted")
+		ben.engine.ConfirmDeletions()
+		w.runUntilSynced()
+		require.Equal(t, snapshot{"job": directoryMarker, "job/cut": "r2", "job/final": "draft", "other": "other"}, w.readServer())
+	})
 }

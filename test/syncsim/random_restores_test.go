@@ -114,6 +114,26 @@ func TestRandomNewHistoryReachesADeviceThatStoppedBeforeTheBackup(t *testing.T) 
 	})
 }
 
+func TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent(t *testing.T) {
+	runSeeds(t, func(r *randomRun) {
+		r.writers, r.server.hasNoForkRecords = r.devices, r.drawChance(0.3)
+		if r.drawChance(0.25) {
+			r.stagePackages()
+		}
+		r.runEvents()
+		r.excuseConflictCopyRevisions()
+		commitCount := r.random.IntN(len(r.server.commits) + 1)
+		r.traceEvent("RESTORE %d of %d commits", commitCount, len(r.server.commits))
+		r.restoreServer(r.server, commitCount)
+		r.runEvents()
+		for _, data := range r.decideLostDeletions(r.drawChance(0.5)) {
+			delete(r.retained, data)
+		}
+		r.excuseConflictCopyRevisions()
+		require.Empty(r.t, r.retained, "contents are lost")
+	})
+}
+
 // requireContents checks that actual has the data of each file and symlink of expected, at any path.
 func requireContents(t *testing.T, actual, expected snapshot) {
 	t.Helper()
