@@ -8,6 +8,7 @@ import (
 
 func TestEveryEditBesideASuspectedRevertIsHeld(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
+	w.disableMarks()
 	ana, ben := w.startWithFiles(snapshot{"cut": "r1", "notes": "r1", "scene": "r1"})
 	ana.writeFile("cut", "ana")
 	require.NoError(t, ana.disk.MakeSymlink("cut", "latest"))
@@ -53,6 +54,7 @@ func TestBackupOfARenamedDirectoryIsNoImport(t *testing.T) {
 
 func TestRecopiedEarlierRevisionOfADeletedFileIsHeld(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
+	w.disableMarks()
 	backup := snapshot{"cut": "r1", "notes": "r1", "draft": "r1"}
 	ana, ben := w.startWithFiles(backup)
 	ana.writeFiles(snapshot{"cut": "ana", "draft": "ana"})
@@ -65,6 +67,7 @@ func TestRecopiedEarlierRevisionOfADeletedFileIsHeld(t *testing.T) {
 
 func TestRejectionKeepsAnEditedPackageWhole(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
+	w.disableMarks()
 	backup := snapshot{"deck.key/index": "r1", "deck.key/slide": "r1"}
 	ana, ben := w.startWithFiles(backup)
 	ana.writeFile("deck.key/index", "ana")

@@ -65,6 +65,9 @@ func newPollingWorld(t *testing.T) (*world, *server) {
 	return w, simulated
 }
 
+// disableMarks stands for a cluster that is not finalized.
+func (w *world) disableMarks() { w.observer.(connection).clusterVersion = api.BaseClusterVersion }
+
 // runSaveVariants calls run for each kind of document, of observation and of save. ben has loaded the first version.
 func runSaveVariants(t *testing.T, run func(t *testing.T, w *world, filePath string, save func(data string))) {
 	observations := map[string]func(ben *device, save func()){
@@ -311,6 +314,37 @@ func TestRepositoriesGetNoConflictCopyFromACheckout(t *testing.T) {
 	require.Contains(t, w.readSupersededData(), formatDocument("1 2 3"))
 }
 
+func TestRewritesThatMayComeFromABackupAreMarkedAndItsOtherChangesHeld(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	backup := snapshot{"cut": "r1", "notes": "r1", "own": "r1", "deck.key/index": "r1"}
+	ana, ben := w.startWithFiles(backup)
+	ana.writeFiles(snapshot{"cut": "ana", "new": "ana", "deck.key/index": "ana", "deck.key/new": "ana"})
+	ben.writeFile("own", "ben")
+	w.requireConvergence()
+	ben.editWhileStopped(func() {
+		ben.writeFiles(backup)
+		ben.removeEntry("new")
+		ben.removeEntry("deck.key/new")
+	})
+	ben.requireBlockedPaths("deck.key/new", "new")
+	require.Subset(t, w.readServer(), snapshot{"cut": "r1", "own": "r1", "new": "ana", "deck.key/index": "ana", "deck.key/new": "ana"})
+	require.ElementsMatch(t, []string{"ana", "ben"}, w.readSupersededData())
+}
+
+func TestResubmittedSaveRepeatsItsMark(t *testing.T) {
+	w, simulated := newPollingWorld(t)
+	ana, ben := w.startWithFiles(snapshot{"cut": "r1"})
+	ana.writeFile("cut", "ana")
+	w.requireConvergence()
+	commitCount := len(simulated.commits)
+	ben.writeFile("cut", "ben")
+	w.requireAnnouncedSave("ana", "ben")
+	require.NoError(t, simulated.restoreBackup(w.getTime, commitCount))
+	ana.engine.ReportReconnection()
+	ben.engine.ReportReconnection()
+	w.requireAnnouncedSave("ana", "ben")
+}
+
 // TestRandomStaleSavesWithoutEventsAreNeverSilent keeps buffers across restarts. Each save inserts one line, so many are clean.
 func TestRandomStaleSavesWithoutEventsAreNeverSilent(t *testing.T) {
 	runSeeds(t, func(random *randomRun) {
@@ -340,4 +374,21 @@ func TestRandomStaleSavesWithoutEventsAreNeverSilent(t *testing.T) {
 		r.runEvents()
 		r.requireAllTokens(r.requireConvergence())
 	})
+}
+
+func TestEditorThatWasClosedWhileStoppedIsNoLongerStale(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"plan.odt": formatDocument("a b c d")})
+	ben.writeFile(".~lock.plan.odt#", "ben")
+	w.editOffline(func() {
+		ana.writeFile("plan.odt", formatDocument("a ana c d"))
+		ben.writeFile("plan.odt", formatDocument("a b c ben"))
+	}, ben)
+	w.requireConvergence()
+	ben.editWhileStopped(func() {
+		ben.writeFile("plan.odt", formatDocument("a ana c ben"))
+		ben.removeEntry(".~lock.plan.odt#")
+	})
+	require.Equal(t, formatDocument("a ana c ben"), w.requireConvergence()["plan.odt"])
+	require.Len(t, w.listConflictsAndMarks(), 1)
 }

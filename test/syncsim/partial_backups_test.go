@@ -115,26 +115,18 @@ func TestOldFileInARenamedDirectoryIsNoBackup(t *testing.T) {
 	require.Equal(t, snapshot{"job/clip": "ben"}, w.requireConvergence())
 }
 
-func TestBackupWithoutTimestampsRevertsNoColleague(t *testing.T) {
-	type variant struct {
-		files    snapshot
-		expected string
-	}
+func TestBackupWithoutTimestampsRevertsNoColleagueSilently(t *testing.T) {
 	backup := snapshot{"job/cut": "r1", "job/notes": "r1", "other/notes": "r1", ".git/index": "r1"}
-	runVariants(t, backup, map[string]variant{
-		"whole backup":  {backup, "ana"},
-		"one directory": {snapshot{"job/cut": "r1", "job/notes": "r1"}, "ana"},
-		"one file":      {snapshot{"job/cut": "r1", "other/notes": "r1"}, "r1"},
-		"two checkouts": {snapshot{"job/cut": "r1", "job/notes": "r1", ".git/index": "r2"}, "r1"},
-	}, func(t *testing.T, w *world, ana, ben *device, current variant) {
+	runVariants(t, backup, map[string]snapshot{
+		"whole backup":  backup,
+		"one directory": {"job/cut": "r1", "job/notes": "r1"},
+		"one file":      {"job/cut": "r1", "other/notes": "r1"},
+		"two checkouts": {"job/cut": "r1", "job/notes": "r1", ".git/index": "r2"},
+	}, func(t *testing.T, w *world, ana, ben *device, files snapshot) {
 		ana.writeFiles(snapshot{"job/cut": "ana", "job/new": "ana"})
 		w.requireConvergence()
-		ben.editWhileStopped(func() { ben.writeFiles(current.files) })
-		if current.expected == "ana" {
-			ben.requireBlockedPaths("job/cut")
-			require.NoError(t, ben.engine.RejectHeldChanges())
-		}
-		require.Equal(t, current.expected, w.requireConvergence()["job/cut"])
+		ben.editWhileStopped(func() { ben.writeFiles(files) })
+		w.requireAnnouncedSave("ana", "r1")
 		require.Empty(t, w.listConflicts())
 	})
 }

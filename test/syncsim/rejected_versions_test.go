@@ -2,6 +2,7 @@ package syncsim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -9,6 +10,7 @@ import (
 func TestSaveOfARejectedVersionIsAConflict(t *testing.T) {
 	backup := snapshot{"job/cut": "r1", "job/notes": "r1"}
 	runVariants(t, backup, map[string]int{"stale": 1, "reloaded": 0}, func(t *testing.T, w *world, ana, ben *device, expectedCount int) {
+		w.disableMarks()
 		ana.editFile("job/cut", "ana")
 		w.requireConvergence()
 		ben.editWhileStopped(func() { ben.writeFiles(backup) })
@@ -18,6 +20,8 @@ func TestSaveOfARejectedVersionIsAConflict(t *testing.T) {
 		if w.requireConvergence(); expectedCount == 0 {
 			ben.loadFile("job/cut")
 		}
+		w.observer.(connection).clusterVersion = 0
+		w.runFor(15 * time.Second)
 		ben.writeFile("job/cut", "ben")
 		requireContent(t, w.requireConvergence(), "ben")
 		require.Len(t, w.listConflicts(), expectedCount)

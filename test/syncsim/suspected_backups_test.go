@@ -23,6 +23,7 @@ func (d *device) requireBlockedPaths(expectedPaths ...string) {
 
 func TestRepeatedRenderAfterAnEditIsCommittedOnceConfirmed(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
+	w.disableMarks()
 	ana, ben := w.startWithFiles(snapshot{"scene": "r1", "frames/1": "black", "frames/2": "red"})
 	ben.writeFiles(snapshot{"scene": "r2", "frames/2": "green"})
 	w.requireConvergence()
@@ -77,6 +78,7 @@ func TestAmbiguousChangeKeepsBothVersionsUntilAUserDecides(t *testing.T) {
 	for decision, isConfirmed := range map[string]bool{"confirm": true, "reject": false} {
 		t.Run(decision, func(t *testing.T) {
 			runVariants(t, backup, variants, func(t *testing.T, w *world, ana, ben *device, current variant) {
+				w.disableMarks()
 				backupTime := w.now
 				ana.writeFiles(snapshot{"job/cut": "ana", "job/new": "ana", "Deck.key/index": "ana", "Deck.key/new": "ana"})
 				w.requireConvergence()
@@ -105,6 +107,7 @@ func TestAmbiguousChangeKeepsBothVersionsUntilAUserDecides(t *testing.T) {
 
 func TestSaveOverASuspectedRevertStaysHeld(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 2)
+	w.disableMarks()
 	backup := snapshot{"cut": "r1", "notes": "r1"}
 	ana, ben := w.startWithFiles(backup)
 	ana.writeFile("cut", "ana")

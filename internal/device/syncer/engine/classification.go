@@ -78,11 +78,13 @@ func (c *saveClassifier) forgetNode(node *tree.Node) {
 }
 
 // applyEffect runs when operation is acknowledged, before saved becomes the synced entry of node.
-func (c *saveClassifier) applyEffect(operation api.Operation, node *tree.Node, saved *tree.Entry) {
+// A resubmitted version is no save by an application here, and leaves the predecessors.
+func (c *saveClassifier) applyEffect(operation api.Operation, node *tree.Node, saved *tree.Entry, isResubmitted bool) {
 	switch {
 	case operation.Op == api.OpPut:
-		c.predecessors.recordSave(node, saved)
-		c.forgetNode(node)
+		if c.forgetNode(node); !isResubmitted {
+			c.predecessors.recordSave(node, saved)
+		}
 	case operation.Op == api.OpMove && len(c.saves) > 0:
 		for _, moved := range c.trees.ListSubtree(tree.Local, node) {
 			if c.saves[moved].Classification != nil && c.saves[moved].Revision.FileID != moved.FileID {
@@ -162,6 +164,12 @@ func (c *saveClassifier) classifyReplacement(ctx context.Context, node *tree.Nod
 		result = markedSave
 	}
 	return c.setMark(ctx, node, result)
+}
+
+// repeatMark marks superseded with the local content of node, without a comparison.
+func (c *saveClassifier) repeatMark(ctx context.Context, node *tree.Node, superseded statedb.Revision) (outcome, error) {
+	c.saves[node] = classifiedSave{Classification: &transfer.Classification{Revision: superseded}, contentID: node.Local.ID}
+	return c.setMark(ctx, node, markedSave)
 }
 
 // setMark returns copiedSave instead of markedSave if the cluster has no marks.

@@ -371,9 +371,7 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 	if node.Local == nil {
 		node.Fingerprint.Stamp = 0 // It vouched for the previous synced content.
 	}
-	if !c.lostChanges.IsResubmitted(node) { // Otherwise no application here has saved it.
-		c.classifier.applyEffect(operation, node, effect.Synced)
-	}
+	c.classifier.applyEffect(operation, node, effect.Synced, c.lostChanges.IsResubmitted(node))
 	node.SetFlag(tree.UnsentConflict|tree.OverwrittenByMove, false)
 	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
 	c.jobs.forgetNode(node)

@@ -112,7 +112,8 @@ func (u *usageMonitor) forgetClosedEditors() {
 func (u *usageMonitor) dropClosedEditors() {
 	maps.DeleteFunc(u.state.StaleEditors, func(documentPath string, editor statedb.StaleEditor) bool {
 		location, isFound := u.findLocalLocation(documentPath)
-		return editor.CopyPath == "" && isFound && u.verifyDirectory(location.Parent) == nil && !u.isRecordedLockHeld(location)
+		_, err := u.config.Filesystem.Stat(path.Dir(documentPath)) // The first scan follows a directory that has moved.
+		return editor.CopyPath == "" && isFound && err == nil && !u.isRecordedLockHeld(location)
 	})
 }
 

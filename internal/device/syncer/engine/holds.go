@@ -153,6 +153,11 @@ func (g *changeGuard) isRewriteHeld(node *tree.Node) bool {
 // confirmLocalChanges exempts every change that scans have found so far.
 func (g *changeGuard) confirmLocalChanges() {
 	g.transfers.Monitor.Reset(&g.state.Alarm)
+	for id := range g.state.SuspectedChanges { // The user has chosen them over the revisions that they replace.
+		if node := g.trees.FindByID(id); node != nil {
+			g.predecessors.forgetVersions(node)
+		}
+	}
 	g.state.ReturnedEntries, g.state.SuspectedChanges = nil, nil
 	g.lostChanges.ReleaseHolds()
 	g.deletions.Reset()

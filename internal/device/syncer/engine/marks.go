@@ -32,7 +32,10 @@ func (t markTable) listMarks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.state.Marks.DeleteRecords(func(statedb.Mark) bool { return true })
+	for key, mark := range t.state.Marks.All() {
+		mark.IsLost = true
+		t.state.Marks.SetRecord(key, mark)
+	}
 	for _, listed := range conflicts {
 		if listed.Kind == api.ConflictSuperseded {
 			t.addMark(listed.Copy.FileState, listed.Copy.User, listed.Original.FileID, listed.SupersededRevision)
@@ -44,7 +47,7 @@ func (t markTable) listMarks(ctx context.Context) error {
 
 func (t markTable) addMark(save api.FileState, user string, supersededFileID api.FileID, supersededRevision api.Seq) {
 	key := formatMarkKey(supersededFileID, supersededRevision)
-	if _, isOpen := t.state.Marks.FindRecord(key); !isOpen {
+	if known, isFound := t.state.Marks.FindRecord(key); !isFound || known.IsLost {
 		t.state.Marks.SetRecord(key, statedb.Mark{FileID: save.FileID, Path: save.Path, User: user, SupersededFileID: supersededFileID, SupersededRevision: supersededRevision})
 	}
 }
@@ -60,15 +63,26 @@ func (t markTable) applyChange(entry api.JournalEntry, change api.Change) {
 	}
 }
 
+// findLostMark returns the revision of the remote file node if a former history had a mark on it, or the zero value.
+func (t markTable) findLostMark(node *tree.Node) statedb.Revision {
+	if mark, _ := t.state.Marks.FindRecord(formatMarkKey(node.FileID, node.Revision)); !mark.IsLost {
+		return statedb.Revision{}
+	}
+	return statedb.Revision{HistoryID: t.state.HistoryID, FileID: node.FileID, Seq: node.Revision}
+}
+
 // reportMarks omits the entries that are not in a synced subdirectory.
 func (t markTable) reportMarks(report *status.Report) {
 	for _, mark := range slices.SortedFunc(maps.Values(maps.Collect(t.state.Marks.All())), func(left, right statedb.Mark) int {
 		return cmp.Or(cmp.Compare(left.SupersededRevision, right.SupersededRevision), cmp.Compare(left.SupersededFileID, right.SupersededFileID))
 	}) {
-		if node := t.state.Trees.FindByFileID(mark.FileID); node != nil && node.Remote != nil {
-			mark.Path = node.GetPath(tree.Remote)
-		} else if t.config.RootID != 0 {
+		node := t.state.Trees.FindByFileID(mark.FileID)
+		isInTree := node != nil && node.Remote != nil
+		if mark.IsLost || !isInTree && t.config.RootID != 0 {
 			continue
+		}
+		if isInTree {
+			mark.Path = node.GetPath(tree.Remote)
 		}
 		if report.ConflictCount++; len(report.Conflicts) < status.MaxItemCount {
 			reason := fmt.Sprintf("the save by %s may lack the change of revision %d; compare them, and run \"tessera resolve\"", mark.User, mark.SupersededRevision)

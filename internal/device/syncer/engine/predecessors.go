@@ -83,6 +83,11 @@ func (l *predecessorLog) recordUnknownPast(node *tree.Node) {
 	l.addVersion(statedb.Predecessor{FileID: node.FileID}, statedb.NewFileKey(node.FileID))
 }
 
+// recordUnrelatedVersion makes the next save of node get a mark, unless it is an append.
+func (l *predecessorLog) recordUnrelatedVersion(node *tree.Node) {
+	l.addVersion(statedb.Predecessor{}, statedb.NewFileKey(node.FileID))
+}
+
 // trackChange precedes a change from the journal. This device's own changes are already in the synced tree.
 func (l *predecessorLog) trackChange(change api.Change) {
 	trees := l.state.Trees
@@ -121,7 +126,7 @@ func (l *predecessorLog) recordAddedMembers(directory, counterpart *tree.Node) {
 			localChild = l.state.Trees.FindChild(tree.Local, tree.Location{Parent: counterpart, Name: child.Remote.Name})
 		}
 		if child.Kind == localfs.KindFile && localChild == nil {
-			l.addVersion(statedb.Predecessor{}, statedb.NewFileKey(child.FileID))
+			l.recordUnrelatedVersion(child)
 		}
 		l.recordAddedMembers(child, localChild)
 	}
@@ -270,8 +275,12 @@ func (l *predecessorLog) recordKeptCopy(node *tree.Node) {
 func (l *predecessorLog) recordSave(node *tree.Node, saved *tree.Entry) {
 	record, _ := l.database.FindPredecessors(statedb.NewFileKey(node.FileID))
 	if hasNewData := node.Synced == nil || !node.Synced.HasSameData(saved.Content); hasNewData && record.AppendedID != saved.ID {
-		for _, key := range l.listKeys(node) {
-			l.database.DeletePredecessors(key)
-		}
+		l.forgetVersions(node)
+	}
+}
+
+func (l *predecessorLog) forgetVersions(node *tree.Node) {
+	for _, key := range l.listKeys(node) {
+		l.database.DeletePredecessors(key)
 	}
 }

@@ -57,8 +57,8 @@ func (c *saveChecker) checkFileSave(ctx context.Context, node *tree.Node) error 
 // checkSave returns errStaleSave if the changes of members must become a conflict copy of document, and
 // errPostponed until jobs have the evidence. Otherwise the classifier has their marks, and they are the base.
 func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
-	if c.lostChanges.AreResubmitted(members) {
-		return nil
+	if err := c.checkFiles(members, func(member *tree.Node) error { return c.checkLostMark(ctx, member) }); err != nil || c.lostChanges.AreResubmitted(members) {
+		return err
 	}
 	if err := c.checkLogs(document, members); err != nil {
 		return err
@@ -94,6 +94,19 @@ func (c *saveChecker) checkFiles(nodes []*tree.Node, check func(*tree.Node) erro
 	return postponement
 }
 
+// checkLostMark gives a resubmitted save the mark that it had in the former history.
+func (c *saveChecker) checkLostMark(ctx context.Context, node *tree.Node) error {
+	superseded := c.marks.findLostMark(node)
+	if superseded.Seq == 0 || !isRewritten(node) || !c.lostChanges.IsResubmitted(node) {
+		return nil
+	}
+	result, err := c.classifier.repeatMark(ctx, node, superseded)
+	if result == copiedSave {
+		return c.discardBase(node)
+	}
+	return err
+}
+
 func (c *saveChecker) checkMember(ctx context.Context, document, member *tree.Node) error {
 	if c.lostChanges.IsResubmitted(member) {
 		return nil
@@ -101,13 +114,13 @@ func (c *saveChecker) checkMember(ctx context.Context, document, member *tree.No
 	if member.Remote == nil || member.Synced == nil {
 		return c.checkReplacement(ctx, member)
 	}
-	if member.Local.Content == member.Synced.Content {
+	isDerived := c.isDerivedCompanion(member)
+	if isIndex := isDerived && !names.IsDatabaseLog(member.Local.Name); isIndex || member.Local.Content == member.Synced.Content {
 		return nil
 	}
 	if !document.IsDirectory() {
 		document = member
 	}
-	isDerived := c.isDerivedCompanion(member)
 	hasStaleEditor := c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)
 	if hasStaleEditor && !isDerived && isRewritten(member) && !member.Local.HasSameData(member.Remote.Content) {
 		return c.discardBase(member)

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-// Some backups leave the same state as deliberate work. Their deletions and rewrites are
-// neither committed nor undone: the disk and the server keep their versions until a user decides.
+// Some backups leave the same state as deliberate work. Their rewrites of files are committed with supersession marks.
+// Their other changes are neither committed nor undone: the disk and the server keep their versions until a user decides.
 
 var errSuspectedChange = errors.New(`its change here may come from a restored backup; run "tessera resolve" with --confirm-deletes to commit it, or --restore-deletes to undo it`)
 
@@ -25,7 +26,17 @@ func (r *restoreDetector) holdAmbiguousChanges(ctx context.Context) (isRecopied 
 		r.holdSuspectedChanges(deleted)
 		return false, err
 	}
-	r.holdSuspectedChanges(edited)
+	result, err := r.classifier.selectMarkOrCopy(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, node := range edited {
+		if result == markedSave && node.Kind == localfs.KindFile {
+			r.predecessors.recordUnrelatedVersion(node)
+		} else {
+			r.holdSuspectedChanges([]*tree.Node{node})
+		}
+	}
 	for _, deleted := range r.listUnwatchedDeletions() {
 		r.holdSuspectedChanges(deleted)
 	}

@@ -107,6 +107,8 @@ type Mark struct {
 
 	SupersededFileID   api.FileID `json:"superseded_file_id"`
 	SupersededRevision api.Seq    `json:"superseded_revision"`
+	// IsLost means that only a former history has the mark. A resubmitted save over the same revision repeats it.
+	IsLost bool `json:"lost,omitempty"`
 }
 
 // HasSupersededVersion reports whether a file is known to have had other content before its current revision.
