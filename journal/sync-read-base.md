@@ -1,5 +1,7 @@
 # The base of a save is what was read
 
+[Supersession marks](supersession-marks.md) replace most of this. Reads now only turn a mark into a conflict copy, and no atime is used.
+
 ## Problem
 
 A program on one device read `poster.psd` and closed it. A colleague's revision replaced the file, and the program saved its buffer.

@@ -20,3 +20,7 @@ The first version made a conflict of some local runs of `rsync`, which opens its
 
 **Why the rest stays open.** `open, close` and `open, mmap, close` cause the same events, and differ only in the atime. Without it, refusing the first makes a conflict copy of each turn in an application that maps its files.
 The two programs that are known to open a file just before they replace it are recognized by their temporary names: rsync, and [GIO](S190-stale-save-through-gio.md).
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+An open counts as a read on every volume. The stale save then fails the comparison of bytes, and is a conflict copy or a mark.

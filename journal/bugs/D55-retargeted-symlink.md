@@ -23,3 +23,7 @@ An absolute target is inside the directory if it starts with its real path, or w
 
 **Open.** No base passes if the symlink is deleted and created in separate commits, if a later link of the new chain arrives afterwards, or if the chain leaves the directory.
 Events name the file that was read, never the symlinks on the way. The first two would need a record, without an expiry, of each path by which a used file was reachable; that was not built.
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+Once another device has changed or removed a symlink here, a file that a symlink names, itself or by an ancestor, loses the exemption of a first version. Its first save gets a mark unless it is an append. No target is resolved. A chain whose last link lies outside the directory is still not seen.

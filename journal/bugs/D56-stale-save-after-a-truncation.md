@@ -26,3 +26,7 @@ The check now precedes the one that advances the base, so reading the save back 
 **Cost.** One history request for each append to an unread revision, and a few blocks after a truncation. An append that repeats such a line is a conflict.
 
 **Open, with no fix possible.** Let the base be `1 2`, and the revision `1`. A stale save of `1 x` and an append of `x` leave the same bytes, inode, timestamps and events. Refusing both was S170.
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+The two histories remain indistinguishable, so each gets a mark, which loses nothing and leaves the append in place.

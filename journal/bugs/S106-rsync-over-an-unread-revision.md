@@ -19,3 +19,7 @@ The fix for D15 had made it uniform by counting that open as a read.
 
 **Why a delta transfer stays open.** Its generator opens, reads and closes the file, and its receiver then replaces it. If no block matches, `cp f source/f`, an edit there and `rsync --whole-file` cause the same events in the same order.
 inotify names no process. That second history is an ordinary turn, and so is one that ends in a delta transfer, so ignoring the read would make conflict copies of turns by rsync.
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+The rule for rsync's temporary names is deleted. Either kind of transfer is judged by its bytes.

@@ -27,3 +27,7 @@ The state gains `unrecorded_saves`.
 |---|---|
 | Apply the rule for a crash after a clean stop too | `TestEditAroundACleanStopIsNoConflict` fails: each such turn becomes a conflict copy |
 | Keep the inode by a hard link while sync is stopped | Tried in a shell only: `gzip` and `xz` then refuse the user's file |
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+The earlier version is durable before the disk changes, so a stop or a crash no longer matters. The rules for atimes and for unrecorded saves are deleted.

@@ -15,3 +15,7 @@
 **Cost.** A real backup needs `--restore-deletes`. The state gains `suspected_changes`.
 
 **Open.** The render needs a confirmation, so its script still fails. Committing it after an edit of another file caused S161: a backup can leave exactly that state.
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+The rewritten files are committed with marks. Deletions and symlinks stay held, and so do the files in a cluster without marks. The cost is that a real `cp -r` (S104, S160, S161) now reverts the server until the marks are resolved.

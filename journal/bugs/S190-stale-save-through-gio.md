@@ -13,3 +13,7 @@
 **Rejected.** Marking every open file of the directory would ignore another program's mapping.
 
 **Cost.** One more pattern match for each created file.
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+The rule for GIO's temporary names is deleted. Its save is judged by its bytes.

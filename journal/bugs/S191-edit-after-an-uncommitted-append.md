@@ -1,4 +1,4 @@
-# S191: an edit after an uncommitted append is a conflict (open)
+# S191: an edit after an uncommitted append is a conflict
 
 **Found by.** An independent test of the fixes for S114 and S135.
 
@@ -11,3 +11,7 @@ In a package, this needs a restart of sync between the append to one file and th
 Hashing them at a clean stop would delay it by the size of the file. For a package, the order of reads and writes could be stored; that was not built.
 
 **Test.** `test/repro/sync/S191-*`.
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+Any read unpins the base, whatever was written before it. The edit is clean or has a mark.

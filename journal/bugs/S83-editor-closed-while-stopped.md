@@ -12,3 +12,7 @@ The atime does not help: a preview followed by a stale save sets it just as reop
 **Test.** `TestEverySaveOfAnOpenDocumentConflictsWithARevisionInstalledUnderIt` has the case that must conflict.
 
 **Cost.** One needless conflict copy; nothing is lost.
+
+## Closed by [supersession marks](../supersession-marks.md)
+
+An editor whose lock file is gone at the start is dropped, and its save is judged by its bytes.

@@ -1,7 +1,9 @@
 package syncsim
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
 func (w *world) listConflictsAndMarks() []api.Conflict {
@@ -384,11 +387,32 @@ func TestEditorThatWasClosedWhileStoppedIsNoLongerStale(t *testing.T) {
 		ana.writeFile("plan.odt", formatDocument("a ana c d"))
 		ben.writeFile("plan.odt", formatDocument("a b c ben"))
 	}, ben)
-	w.requireConvergence()
+	w.runUntilSynced()
 	ben.editWhileStopped(func() {
 		ben.writeFile("plan.odt", formatDocument("a ana c ben"))
 		ben.removeEntry(".~lock.plan.odt#")
 	})
 	require.Equal(t, formatDocument("a ana c ben"), w.requireConvergence()["plan.odt"])
 	require.Len(t, w.listConflictsAndMarks(), 1)
+}
+
+func TestStateOfAnOlderReleaseIsComparedWithTheHistory(t *testing.T) {
+	w, _ := newPollingWorld(t)
+	ana, ben := w.startWithFiles(snapshot{"cut": "r1", "first": "r1"})
+	ana.writeFile("cut", "ana")
+	w.requireConvergence()
+	ben.editWhileStopped(func() {
+		database, err := statedb.Open(ben.stateFS, "", slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		state, err := database.Load()
+		require.NoError(t, err)
+		state.HasPredecessors = false
+		database.DeletePredecessors(statedb.NewPathKey("cut"))
+		for node := range state.Trees.All() {
+			database.DeletePredecessors(statedb.NewFileKey(node.FileID))
+		}
+		require.NoError(t, errors.Join(database.Save(state, true), database.Close()))
+		ben.writeFiles(snapshot{"cut": "ben", "first": "edit of a first version"})
+	})
+	w.requireAnnouncedSave("ana", "ben")
 }

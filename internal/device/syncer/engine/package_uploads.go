@@ -47,6 +47,8 @@ type uploader struct {
 	suspendedBatch commitBatch
 	// overwritten holds the roots whose upload a save has interrupted. Their uploads read snapshots.
 	overwritten map[*tree.Node]struct{}
+	// isBatchingPackage is set while the operations of a save that was checked as a whole are collected.
+	isBatchingPackage bool
 	// mayHaveStagedPackages is set until deleteAbandonedPackages has run.
 	mayHaveStagedPackages bool
 	// cleanedHistoryID is the history in which it was last cleared. A restore may return a staging directory.
@@ -199,8 +201,10 @@ func (u *uploader) uploadNode(ctx context.Context, node *tree.Node) error {
 	case localfs.KindSymlink:
 		return u.commits.batchVersion(node, node.Local, api.Operation{Op: api.OpSymlink, Attributes: api.Attributes{Target: node.Local.Target}})
 	}
-	if err := u.saves.checkFileSave(ctx, node); err != nil {
-		return err
+	if !u.isBatchingPackage { // The planner may also take the members of a package one by one.
+		if err := u.saves.checkSave(ctx, findDocument(node), []*tree.Node{node}); err != nil {
+			return err
+		}
 	}
 	uploaded, isUploaded := u.jobs.findUpload(node)
 	if !isUploaded && u.planned != nil {
@@ -251,6 +255,8 @@ func (u *uploader) needsStaging(root *tree.Node, members []*tree.Node) bool {
 
 func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []*tree.Node) {
 	operationCount := len(u.commits.batch.commit.Operations)
+	u.isBatchingPackage = true
+	defer func() { u.isBatchingPackage = false }()
 	u.advanceMembers(ctx, members)
 	for _, member := range members {
 		if u.commits.batch.actions[member] == planner.MoveRemote && member.Local.Content != member.Synced.Content && member.Remote.Content == member.Synced.Content && isBeneath(member, root) {

@@ -46,14 +46,6 @@ type saveChecker struct {
 	stagedChanges map[*tree.Node]map[bool]stagedChange
 }
 
-// checkFileSave is checkSave for a single file. The save of a package is checked as a whole.
-func (c *saveChecker) checkFileSave(ctx context.Context, node *tree.Node) error {
-	if findDocument(node) != node {
-		return nil
-	}
-	return c.checkSave(ctx, node, []*tree.Node{node})
-}
-
 // checkSave returns errStaleSave if the changes of members must become a conflict copy of document, and
 // errPostponed until jobs have the evidence. Otherwise the classifier has their marks, and they are the base.
 func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
