@@ -122,6 +122,11 @@ func TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent(t *testing.T) 
 		}
 		r.runEvents()
 		r.excuseConflictCopyRevisions()
+		var onDisks []string // The restore itself loses what only the server has.
+		for _, current := range r.devices {
+			onDisks = slices.AppendSeq(onDisks, maps.Values(current.takeSnapshot(".")))
+		}
+		maps.DeleteFunc(r.retained, func(data string, _ bool) bool { return !slices.Contains(onDisks, data) })
 		commitCount := r.random.IntN(len(r.server.commits) + 1)
 		r.traceEvent("RESTORE %d of %d commits", commitCount, len(r.server.commits))
 		r.restoreServer(r.server, commitCount)
