@@ -47,7 +47,11 @@ func (w *fixtureWriter) connectToGroups() (*route.Router, *shard.Client) {
 	home, err := w.Admin.GetNamespace(w.t.Context(), homeNamespace)
 	require.NoError(w.t, err)
 	router := route.New(pool, func(uint32) []string { return listSeeds(w.Cluster) })
-	return router, shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: shardCount, HistoryID: home.HistoryID} })
+	version, err := w.Admin.GetClusterVersion(w.t.Context())
+	require.NoError(w.t, err)
+	return router, shard.NewClient(pool, router, func() shard.Cluster {
+		return shard.Cluster{ShardCount: shardCount, HistoryID: home.HistoryID, Version: version}
+	})
 }
 
 // drainNodeAndForceRecovery leaves tombstones on drainedNodeID, and a recovery epoch in every group.

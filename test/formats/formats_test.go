@@ -162,6 +162,7 @@ func extractFixture(t *testing.T, path string) (directory string) {
 func startCluster(t *testing.T, directory string, settings map[string]string) *testcluster.Cluster {
 	return testcluster.Start(t, localcluster.Options{
 		Directory: directory, MetadataNodeCount: 4, VoterCount: 3, StorageNodeCount: 5, ShardCount: shardCount, PartitionCount: 16, Settings: settings,
+		ClusterVersion: api.BaseClusterVersion,
 	})
 }
 

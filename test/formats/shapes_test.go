@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,17 +37,18 @@ import (
 
 // shapesByFixture lists what each archive must contain, as named by listShapes.
 var shapesByFixture = map[string][]string{
-	"version-1.zip": slices.Concat(shapesOfVersion1, []string{"ticket-keys keys"}),
-	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, []string{"ticket-keys keys"}),
-	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3),
-	"version-4.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3),
+	"version-1.zip": slices.Concat(shapesOfVersion1, []string{"ticket-keys keys", "client key f"}),
+	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, []string{"ticket-keys keys", "client key f"}),
+	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, []string{"client key f"}),
+	"version-4.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, []string{"client key f"}),
+	"version-5.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesOfVersion4),
 }
 
 var shapesOfVersion1 = slices.Concat(
 	prefixWords("table key ", keyKindsOfVersion1+" \x00i"), // The last is the progress of a restore.
 	prefixWords("backup key ", keyKindsOfVersion1+" V"),
 	prefixWords("ShardState.", "fence age written_audit_count deleted_audit_count"),
-	prefixWords("client key ", "b c f i l m n v"),
+	prefixWords("client key ", "b c i l m n v"),
 	prefixWords("Node.", "blocks attributes conflict_of incarnation parent_incarnation is_deleted is_purged"),
 	prefixWords("change of file: ", "create update delete move purge lock unlock break_lock"),
 	prefixWords("change of directory: ", "mkdir move delete"),
@@ -132,9 +134,9 @@ func visitDatabase(t *testing.T, directory string, visit func(key, value []byte)
 	require.NoError(t, errors.Join(iterator.Close(), database.Close()))
 }
 
-// getKeyKind returns the prefix of a group's key, which is one capital letter or two other bytes.
-func getKeyKind(key []byte) string {
-	if unicode.IsUpper(rune(key[0])) {
+// getKeyKind returns the prefix of a key, which is one letter in a shard and otherwise two bytes.
+func getKeyKind(group uint32, key []byte) string {
+	if group != control.GroupID && unicode.IsLetter(rune(key[0])) {
 		return string(key[:1])
 	}
 	return string(key[:2])
@@ -143,21 +145,32 @@ func getKeyKind(key []byte) string {
 // addTables returns the applied index of each group.
 func (s shapeSet) addTables(t *testing.T, directory string) map[uint32]uint64 {
 	appliedIndexes := map[uint32]uint64{}
+	groupsByKeyspace := map[uint32]uint32{}
+	var shardState journalpb.ShardState
 	visitDatabase(t, directory, func(key, value []byte) {
 		keyspace, key := binary.BigEndian.Uint32(key), key[4:]
 		if keyspace == 0 {
 			if applied := new(replicapb.AppliedState); key[0] == 'g' {
 				require.NoError(t, applied.UnmarshalVT(value))
-				appliedIndexes[binary.BigEndian.Uint32(key[1:])] = applied.Index
+				group := binary.BigEndian.Uint32(key[1:])
+				appliedIndexes[group], groupsByKeyspace[applied.Keyspace] = applied.Index, group
 				s.addIf(applied.Membership.GetEpoch() > 0, "membership of a forced recovery")
 				s.addIf(applied.ReplicaId == 0 && applied.Membership != nil, "tombstone of a removed replica")
 			}
 			return
 		}
-		s["table key "+getKeyKind(key)] = true
+		group := groupsByKeyspace[keyspace]
+		if s["table key "+getKeyKind(group, key)] = true; group == control.GroupID {
+			return
+		}
+		if key[0] > 'A' && key[0] != 'R' && shardState.IsMigrated {
+			value = value[:len(value)-crc32.Size]
+		}
 		switch key[0] {
 		case 'A':
-			s.addFields(t, "ShardState.", value, new(journalpb.ShardState))
+			s.addFields(t, "ShardState.", value, &shardState)
+		case 'B':
+			s.addFields(t, "Head.", value, new(journalpb.Head))
 		case 'D':
 			s.addFields(t, "Join.", value, new(journalpb.Join))
 		case 'T':
@@ -232,6 +245,7 @@ func (s shapeSet) addEntry(t *testing.T, group uint32, entry *replicapb.Entry) {
 			s.addIf(len(command.GetCommit().GetDatabases().GetContentIds()) > 0, "unapplied replacement of a database")
 			for _, operation := range command.GetCommit().GetOperations() {
 				s["unapplied operation: "+operation.Op] = true
+				s.addIf(operation.SupersededRevision != 0, "unapplied operation with a mark")
 			}
 		}
 	}
@@ -245,7 +259,7 @@ func (s shapeSet) addBackup(t *testing.T, path string) *clustermap.Map {
 	_, err = backup.ReadFile(bytes.NewReader(content), func(chunk *backup.Chunk) error {
 		s.addIf(chunk.IsContinuation, "backup value that spans chunks")
 		for _, key := range chunk.Keys {
-			s["backup key "+getKeyKind(key)] = true
+			s["backup key "+getKeyKind(chunk.Group, key)] = true
 		}
 		if chunk.Group == control.GroupID {
 			backup.StoreChunk(controlState, chunk)

@@ -17,7 +17,7 @@ func verifyStagedPagesAreGone(t *testing.T, cluster *testcluster.Cluster) {
 	require.NoError(t, cluster.Admin.DownloadBackup(t.Context(), func(file io.Reader) error {
 		_, err := backup.ReadFile(file, func(chunk *backup.Chunk) error {
 			for _, key := range chunk.Keys {
-				countsByKeyKind[getKeyKind(key)]++
+				countsByKeyKind[getKeyKind(chunk.Group, key)]++
 			}
 			return nil
 		})

@@ -51,7 +51,10 @@ func (s shapeSet) addNodeFiles(t *testing.T, directory string) {
 		require.NoError(t, err)
 		return len(paths) > 0
 	}
-	for _, pattern := range []string{"disk+*", "scrub.json", "segments/index.manifest", "segments/*.run", "state/log-archive/*.entries", "revocations", "segments/trash+*"} {
+	for _, pattern := range []string{
+		"disk+*", "scrub.json", "segments/index.manifest", "segments/*.run", "state/log-archive/*.entries", "revocations", "segments/trash+*",
+		"identity+4+*", "gateways.json", "map-floor.json",
+	} {
 		s.addIf(hasMatch("nodes/*/"+pattern), "file "+pattern)
 	}
 	s.addIf(hasMatch(authorityName+"/mount-*.json"), "mount record")

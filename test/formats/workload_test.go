@@ -74,6 +74,7 @@ func (w *fixtureWriter) writeWorkload(name string) *workload {
 	created.writeMoves()
 	created.writeCommandsOfVersion2()
 	created.writeCommandsOfVersion3()
+	created.writeCommandsOfVersion4()
 	created.writeLocksAndPurge()
 	return created
 }
@@ -232,5 +233,6 @@ func (w *workload) recordAnswers() {
 	shot, err = w.owner.Stat(ctx, w.namespace, client.Query{FileID: shot.FileID})
 	require.NoError(t, err)
 	require.NotEqual(t, fmt.Sprintf(`"%d"`, shot.Revision), w.Queries[len(w.Queries)-1].Response["etag"], "final/shot has no path revision")
+	w.recordAnswersOfVersion4()
 	w.recordNamespace(w.owner.Token, w.namespace)
 }

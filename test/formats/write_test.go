@@ -66,6 +66,7 @@ func TestWriteFixture(t *testing.T) {
 		"sharing.max_link_lifetime": lifetime.String(), "web.session_lifetime": lifetime.String(),
 	})
 	writer := &fixtureWriter{Cluster: cluster, t: t, httpClient: newHTTPClient(t, cluster)}
+	writer.finalizeUpgrade()
 	writer.writeBootstrapPlan()
 	writer.writeSyncedDirectory()
 

@@ -87,6 +87,12 @@ func (f *fixture) rollMetadataNodes(release string) {
 			f.sendUngatedCommands()
 			f.runJobs()
 		}
+		if index == 0 { // The node receives snapshots from the other release.
+			require.NoError(f.t, member.Wipe())
+			f.StartNodes(member)
+			f.WaitUntilHealthy()
+			f.requireEqualReplicas()
+		}
 	}
 }
 
