@@ -22,7 +22,7 @@ func init() {
 		{pattern: "PATCH /v1/cluster/settings", handle: bindHandler(clusterEndpoints.updateSettings), isUnlimited: true},
 		{pattern: "PATCH /v1/cluster/nodes/{node}", handle: bindHandler(clusterEndpoints.updateNode)},
 		{pattern: "DELETE /v1/cluster/nodes/{node}", parameters: []string{"force"}, handle: bindHandler(clusterEndpoints.removeNode)},
-		{pattern: "POST /v1/cluster/finalize", handle: bindHandler(clusterEndpoints.finalizeUpgrade), isLongRunning: true},
+		{pattern: "POST /v1/cluster/finalize", handle: bindHandler(clusterEndpoints.finalizeUpgrade), isLongRunning: true, hasNoBody: true},
 		{pattern: "POST /v1/cluster/force-recover", handle: bindHandler(clusterEndpoints.forceRecover), isLongRunning: true, isUnlimited: true},
 	} {
 		route.access = accessAdministrator
