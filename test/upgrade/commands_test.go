@@ -101,6 +101,9 @@ func (s commandSession) changeFiles() {
 		_, err = s.administrator.Purge(s.ctx, s.namespace, s.getPath(name))
 		require.NoError(s.t, err)
 	}
+	// The outcome of a repeated purge depends on the cluster version.
+	_, err = s.administrator.Purge(s.ctx, s.namespace, s.getPath("secret"))
+	require.Equal(s.t, s.isFinalized, err == nil, "%v", err)
 }
 
 func (s commandSession) saveConflicts() {

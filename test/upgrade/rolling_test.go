@@ -141,6 +141,14 @@ func (f *fixture) sendUngatedCommands() {
 	}
 }
 
+// startNewHistory runs a forced recovery that loses nothing. Gateways then repeat the revocations of earlier histories.
+func (f *fixture) startNewHistory() {
+	_, err := f.Admin.ForceRecover(f.t.Context(), api.ForceRecoverRequest{AcceptDataLoss: true, Force: true})
+	require.NoError(f.t, err)
+	f.WaitUntilHealthy()
+	require.NoError(f.t, f.Admin.ResumeGC(f.t.Context()))
+}
+
 // requireMarkers checks the format version of every data directory.
 func (f *fixture) requireMarkers(version int) {
 	for _, member := range f.Nodes {
@@ -190,6 +198,7 @@ func TestClusterRollsForwardBackAndForwardUnderLoad(t *testing.T) {
 	f := startPreviousCluster(t)
 	stopAndCheckSaves, exchangeFiles := f.startSaves(), f.startPreviousClients()
 	f.runCommands(f.Gateways[0])
+	f.startNewHistory()
 	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "finalize").Stderr, "upgrade every node")
 
 	f.rollCluster(f.currentRelease)
@@ -204,8 +213,10 @@ func TestClusterRollsForwardBackAndForwardUnderLoad(t *testing.T) {
 
 	// This time the gateways come first, so that they meet leaders of the previous release.
 	f.rollNodes(node.RoleGateway, f.currentRelease)
+	f.startNewHistory()
 	f.runCommands(f.Gateways[0])
 	f.rollMetadataNodes(f.currentRelease)
+	f.startNewHistory()
 	require.Contains(t, f.RunCLI(f.AdminToken, "cluster", "finalize").Stderr, "storage-0, storage-1, storage-2, storage-3")
 	f.rollNodes(node.RoleStorage, f.currentRelease)
 	f.requireMarkers(api.BaseClusterVersion)
