@@ -37,12 +37,15 @@ import (
 
 // shapesByFixture lists what each archive must contain, as named by listShapes.
 var shapesByFixture = map[string][]string{
-	"version-1.zip": slices.Concat(shapesOfVersion1, []string{"ticket-keys keys", "client key f"}),
-	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, []string{"ticket-keys keys", "client key f"}),
-	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, []string{"client key f"}),
-	"version-4.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, []string{"client key f"}),
+	"version-1.zip": slices.Concat(shapesOfVersion1, shapesBeforeVersion4, []string{"ticket-keys keys"}),
+	"version-2.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesBeforeVersion4, []string{"ticket-keys keys"}),
+	"version-3.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesBeforeVersion4),
+	"version-4.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesBeforeVersion4),
 	"version-5.zip": slices.Concat(shapesOfVersion1, shapesOfVersion2, shapesOfVersion3, shapesOfVersion4),
 }
+
+// From version 4 a leader finishes a pending purge at once, and a client keeps no versions by path.
+var shapesBeforeVersion4 = []string{"table key U", "backup key U", "client key f"}
 
 var shapesOfVersion1 = slices.Concat(
 	prefixWords("table key ", keyKindsOfVersion1+" \x00i"), // The last is the progress of a restore.
@@ -67,7 +70,7 @@ var shapesOfVersion1 = slices.Concat(
 )
 
 // keyKindsOfVersion1 are the key prefixes of packages journal and control.
-const keyKindsOfVersion1 = "A B C D E F G H I J K L M N O P Q R S T U mv mc mn mp av au ad ac an aa as ai sl lv le li rq"
+const keyKindsOfVersion1 = "A B C D E F G H I J K L M N O P Q R S T mv mc mn mp av au ad ac an aa as ai sl lv le li rq"
 
 func prefixWords(prefix, words string) (shapes []string) {
 	for word := range strings.FieldsSeq(words) {

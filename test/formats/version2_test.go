@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,10 @@ func (s shapeSet) addNodeFiles(t *testing.T, directory string) {
 		"identity+4+*", "gateways.json", "map-floor.json",
 	} {
 		s.addIf(hasMatch("nodes/*/"+pattern), "file "+pattern)
+	}
+	s.addIf(hasMatch("nodes/storage-*/revocations"), "revocations of a storage node")
+	for path, content := range readFiles(t, filepath.Join(directory, "nodes")) {
+		s.addIf(strings.HasPrefix(filepath.Base(path), "trash+") && len(content) > 0, "trash log")
 	}
 	s.addIf(hasMatch(authorityName+"/mount-*.json"), "mount record")
 }

@@ -11,15 +11,17 @@ import (
 )
 
 // keyKindsOfVersion4 are the key prefixes that cluster version 4 adds.
-const keyKindsOfVersion4 = "f h s v y"
+const keyKindsOfVersion4 = "f h r s v y"
 
 // shapesOfVersion4 belong to cluster version 4, and to version 5 of the sync state.
 var shapesOfVersion4 = slices.Concat(
 	prefixWords("table key ", keyKindsOfVersion4),
 	prefixWords("backup key ", keyKindsOfVersion4),
+	prefixWords("client key ", "x"),
 	prefixWords("ShardState.", "is_migrated history_count"),
 	prefixWords("file ", "identity+4+* gateways.json map-floor.json"),
 	[]string{"Head.history_number", "change of file: resolve", "unapplied operation with a mark", "unapplied shard command: raise_account_version"},
+	[]string{"unapplied control command: copied_grants", "revocations of a storage node", "trash log"},
 )
 
 // finalizeUpgrade first saves a name that the migration to version 4 indexes.
