@@ -29,7 +29,7 @@ func warnOfUndoneChanges(period string, includesControlGroup, includesShards boo
   purged files                         tessera log NAMESPACE:PATH
 `)
 	}
-	fmt.Fprintln(os.Stderr, "The cluster repeats all but the changes of nodes and settings itself, before it serves, from copies on gateways and storage nodes.\n"+
+	fmt.Fprintln(os.Stderr, "The cluster repeats the revocations, removals, lowered roles and purges itself, before it serves, from copies on gateways and storage nodes.\n"+
 		"Those made before `tessera cluster finalize` may have no copy.")
 }
 

@@ -1,11 +1,14 @@
 package segment
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/block"
@@ -111,4 +114,24 @@ func FuzzDecodeTrashLog(f *testing.F) {
 			require.EqualValues(t, len(content), logged.entryCount*trashEntrySize)
 		}
 	})
+}
+
+func TestPinWhoseRestorationCannotBeLoggedSurvivesACrash(t *testing.T) {
+	disk, blocks := vfs.NewCrashableMem(), makeBlocks(newRandom(1), 2, 100)
+	var isFull atomic.Bool
+	store := openLoggingStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	require.NoError(t, store.Put(blocks, 1))
+	store.Trash(listHashes(blocks), 2, time.Now())
+	require.NoError(t, store.SyncIndex())
+	isFull.Store(true)
+	require.True(t, store.Pin(blocks[0].Ref(), 2))
+	require.Zero(t, store.trashMark.loggedCount)
+	restarted := openLoggingStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	restarted.EmptyTrash(time.Now())
+	requireReadable(t, restarted, blocks[:1])
 }
