@@ -186,6 +186,14 @@ func TestStaleSaveByPathIsAnnouncedWithoutEvents(t *testing.T) {
 	variants := map[string]variant{
 		"revision is a new file": {func(w *world, ana *device) { ana.removeEntry("job"); w.requireConvergence(); edit(w, ana) }, write},
 		"directory is swapped":   {func(w *world, ana *device) { ana.moveEntry("job", "old"); w.requireConvergence(); edit(w, ana) }, write},
+		"new file is renamed first": {
+			func(w *world, ana *device) { ana.removeEntry("job"); w.requireConvergence(); edit(w, ana) },
+			func(w *world, ben *device, data string) {
+				ben.moveEntry("job", "final")
+				w.requireConvergence()
+				ben.writeFile("final/cut.key/index", data)
+			},
+		},
 		"touch first": {edit, func(w *world, ben *device, data string) {
 			ben.touchFile(filePath)
 			w.requireConvergence()
@@ -362,6 +370,8 @@ func TestRandomStaleSavesWithoutEventsAreNeverSilent(t *testing.T) {
 		r.userOperation = func(current *device) {
 			key := devicePath{current, pickElement(random, documentPaths)}
 			if buffers[key] == nil || r.drawChance(0.5) {
+				// No buffer survives a power loss that puts an uncommitted save back at its path.
+				require.NoError(r.t, current.disk.SyncDirectory("."))
 				if buffers[key] = slices.Collect(strings.Lines(r.loadDocument(current, key.path))); buffers[key] == nil || r.drawChance(0.5) {
 					return
 				}

@@ -116,6 +116,9 @@ func (w *diskWriter) setInstalledEntry(node *tree.Node, version *tree.Entry, fin
 	node.Fingerprint, node.Device = fingerprint, version.Parent.Device
 	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove|tree.PresumedUnwritten, false)
 	w.trees.SetEntries(node, version, version, node.Remote)
+	if !node.IsDirectory() {
+		w.predecessors.bindPathVersions(node)
+	}
 	if fingerprint.Stamp == 0 { // A directory, which needs a watch, or a file that has already changed.
 		w.RequestScan(node.GetPath(tree.Local), true)
 	}
@@ -196,6 +199,7 @@ func (w *diskWriter) moveLocal(node *tree.Node, destination tree.Location) error
 		synced = synced.WithLocation(destination)
 	}
 	w.trees.SetEntries(node, node.Local.WithLocation(destination), synced, node.Remote)
+	w.predecessors.bindPathVersions(node)
 	return nil
 }
 

@@ -81,11 +81,28 @@ func (l *predecessorLog) trackNode(node *tree.Node) {
 // recordUnknownPast takes a file that has its remote content, although no record says that the engine put it there.
 func (l *predecessorLog) recordUnknownPast(node *tree.Node) {
 	l.addVersion(statedb.Predecessor{FileID: node.FileID}, statedb.NewFileKey(node.FileID))
+	l.bindPathVersions(node)
 }
 
 // recordUnrelatedVersion makes the next save of node get a mark, unless it is an append.
 func (l *predecessorLog) recordUnrelatedVersion(node *tree.Node) {
 	l.addVersion(statedb.Predecessor{}, statedb.NewFileKey(node.FileID))
+}
+
+// bindPathVersions runs when the files of the local subtree root have arrived at their paths.
+// Each takes over the predecessors of its path, so that they apply to a save that is committed after a further move.
+func (l *predecessorLog) bindPathVersions(root *tree.Node) {
+	for _, node := range l.state.Trees.ListSubtree(tree.Local, root) {
+		if node.Kind != localfs.KindFile || node.FileID == 0 {
+			continue
+		}
+		byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
+		for _, version := range byPath.Versions {
+			if version.FileID != node.FileID && byPath.DepartureTime.IsZero() {
+				l.addVersion(version, statedb.NewFileKey(node.FileID))
+			}
+		}
+	}
 }
 
 // trackChange precedes a change from the journal. This device's own changes are already in the synced tree.
@@ -221,14 +238,15 @@ func (l *predecessorLog) describeSave(node *tree.Node) *transfer.Classification 
 	return classification
 }
 
-// addComparisons requires the whole change from the last of versions, and from the first if it was saved here.
+// addComparisons requires the whole change from the last of versions that each file had, and from the first if it was saved here.
 func (l *predecessorLog) addComparisons(classification *transfer.Classification, versions []statedb.Predecessor) {
 	versions = slices.DeleteFunc(slices.Clone(versions), func(version statedb.Predecessor) bool { return version.ContentID == classification.Revision.ContentID })
 	for index, version := range slices.Backward(versions) {
 		isEqual := func(other statedb.Predecessor) bool {
 			return other == version || !other.ContentID.IsZero() && other.ContentID == version.ContentID
 		}
-		switch isRequired := index == len(versions)-1 || index == 0 && l.database.FindCommitTime(version.FileID) != 0; {
+		isLastOfItsFile := index == len(versions)-1 || versions[index+1].FileID != version.FileID
+		switch isRequired := isLastOfItsFile || index == 0 && l.database.FindCommitTime(version.FileID) != 0; {
 		case slices.ContainsFunc(classification.Predecessors, isEqual):
 		case isRequired:
 			classification.Predecessors = append(classification.Predecessors, version)
