@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,6 +59,7 @@ Repeat an interrupted command to complete it.`,
 		if plan.EarlierDeletionCount > 0 {
 			fmt.Fprintf(os.Stderr, "Files or whole directories that were deleted from it earlier are left out: %d. \"tessera ls --deleted\" lists them, and --time returns to a state that had them.\n",
 				plan.EarlierDeletionCount)
+			printLatestDeletions(command.Context(), target)
 		}
 		err = printResult(restoreResult{result, plan.OmittedPaths, plan.EarlierDeletionCount}, "Restored %s:%s to its state at seq %d (%s).", target.namespace.Name, target.path, seq, summarizeRestorePlan(plan))
 		if err == nil && len(plan.OmittedPaths) > 0 && deviceID == "" { // --device requests only a part of the changes.
@@ -71,6 +73,21 @@ Repeat an interrupted command to complete it.`,
 	command.Flags().StringVar(&deviceID, "device", "", "undo only the changes of the device with this `ID`; entries that other devices changed stay")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
 	rootCommand.AddCommand(command)
+}
+
+// printLatestDeletions offers the entries that were last deleted from target. They may be the first part of one slow recursive deletion.
+func printLatestDeletions(ctx context.Context, target remote) {
+	const maxCount = 10
+	listing, _ := target.sdk.ListPage(ctx, target.namespace.ID, client.Deleted, client.Query{}) // The restore has succeeded, and its message names the full list.
+	deletions := slices.DeleteFunc(listing.Files, func(file api.FileInfo) bool {
+		return !strings.HasPrefix(api.FoldName(file.Path), api.FoldName(target.path)+"/")
+	})
+	if len(deletions) > 0 {
+		fmt.Fprintln(os.Stderr, "These are the latest. Run \"tessera restore\" on each one that you need:")
+	}
+	for _, file := range deletions[:min(len(deletions), maxCount)] {
+		writeRow(os.Stderr, file.Time, target.namespace.Name+":"+file.Path)
+	}
 }
 
 func planRestore(command *cobra.Command, target remote, seq api.Seq, timeText string) (plan *client.RestorePlan, err error) {

@@ -20,6 +20,17 @@ func TestUndeletionReversesOneCommitAndReportsTheRest(t *testing.T) {
 			f.requirePaths("job", "job/cut")
 			require.Regexp(f.t, `"earlier_deletion_count": ?1\b`, output)
 		},
+		"the earlier deletions are offered": func(f historyFixture) {
+			for _, filePath := range []string{"job/first", "job/second", "jobs/other"} {
+				f.writeText(filePath, filePath)
+			}
+			for _, entryPath := range []string{"job/first", "jobs/other", "job"} {
+				f.deleteEntries(f.Admin, entryPath)
+			}
+			output := f.runAsAdmin(0, "restore", f.formatRemote("job"))
+			require.Contains(f.t, output, ":job/first\n")
+			require.NotContains(f.t, output, "jobs/other")
+		},
 		"a directory with a dot is no package": func(f historyFixture) {
 			f.writeText("acme.com/contract", "contract")
 			f.deleteEntries(f.Admin, "acme.com")
