@@ -176,6 +176,11 @@ func (a *AliasedFilesystem) DescribeVolume(directoryPath string) Volume {
 	return a.inner.DescribeVolume(a.resolvePath(directoryPath))
 }
 
+// ProbeCapabilities implements Filesystem.
+func (a *AliasedFilesystem) ProbeCapabilities(directoryPath string) (Capabilities, error) {
+	return a.inner.ProbeCapabilities(a.resolvePath(directoryPath))
+}
+
 // HidesMappedWrites implements Filesystem.
 func (a *AliasedFilesystem) HidesMappedWrites(directoryPath string) bool {
 	return a.inner.HidesMappedWrites(a.resolvePath(directoryPath))

@@ -189,6 +189,8 @@ type Filesystem interface {
 	// SeemsClosed reports whether the processes that are likely to use a file can be inspected, and none has it open. It may be slow.
 	SeemsClosed(path string) bool
 	DescribeVolume(path string) Volume
+	// ProbeCapabilities may create and remove files in the directory at path, which is a state directory.
+	ProbeCapabilities(path string) (Capabilities, error)
 	// WatchWrites watches each file of paths, and the files in each directory of paths. The caller closes the result.
 	WatchWrites(paths []string) WriteWatch
 	// GetFreeBytes returns the space available on the volume of a directory, or math.MaxInt64 if unknown.

@@ -51,6 +51,8 @@ type portableRoot struct {
 	traits Traits
 	// isOpen, if set, is the IsOpen of the platform.
 	isOpen func(path string, usage Usage) bool
+	// renameExclusively, if set, is a rename of the platform that fails if newPath exists. A volume may not support it.
+	renameExclusively func(oldPath, newPath string) error
 }
 
 func openPortableRoot(directory string) (*portableRoot, error) {
@@ -297,7 +299,7 @@ func (p *portableRoot) renameCase(oldPath, newPath string, source Info) error {
 	return nil
 }
 
-// renameByLink relies on link(2), which fails atomically if newPath exists. Without hard links, it can only check first.
+// renameByLink relies on link(2), which fails atomically if newPath exists. Without hard links and renameExclusively, it can only check first.
 func (p *portableRoot) renameByLink(oldPath, newPath string) error {
 	if p.MakeHardLink(oldPath, newPath) == nil {
 		// libfuse gives each name its own kernel inode, so a lease on newPath would miss the descriptors of oldPath.
@@ -310,6 +312,9 @@ func (p *portableRoot) renameByLink(oldPath, newPath string) error {
 	}
 	if _, err := p.Stat(newPath); !IsAbsent(err) {
 		return &fs.PathError{Op: "rename", Path: newPath, Err: cmp.Or(err, fs.ErrExist)}
+	}
+	if err := p.tryExclusiveRename(oldPath, newPath); !errors.Is(err, errors.ErrUnsupported) {
+		return err
 	}
 	return p.runChecked(func() error { return p.root.Rename(oldPath, newPath) }, newPath)
 }

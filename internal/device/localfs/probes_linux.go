@@ -72,3 +72,18 @@ func (l *linuxRoot) DescribeVolume(directoryPath string) Volume {
 	}
 	return volume
 }
+
+// ProbeCapabilities writes nothing to the volumes that it knows, which may be full. FAT and exFAT keep a ctime only while the inode is cached.
+func (l *linuxRoot) ProbeCapabilities(directoryPath string) (Capabilities, error) {
+	volume, err := l.statVolume(directoryPath)
+	if err != nil {
+		return Capabilities{}, err
+	}
+	switch uint32(volume.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return Capabilities{HasExclusiveRename: true, HasChangeTimes: true}, nil
+	case unix.EXFAT_SUPER_MAGIC, unix.MSDOS_SUPER_MAGIC:
+		return Capabilities{HasExclusiveRename: true}, nil
+	}
+	return l.portableRoot.ProbeCapabilities(directoryPath)
+}

@@ -52,3 +52,23 @@ func TestLsofShowsAFileClosedOnlyIfItSucceedsAndOmitsIt(t *testing.T) {
 		require.Equal(t, expected, index.seemsClosed(filePath), script)
 	}
 }
+
+func TestCapabilitiesOfFuseVolumes(t *testing.T) {
+	for programName, variant := range map[string]struct {
+		script   string
+		expected Capabilities
+	}{
+		"bindfs":           {"mkdir backing; bindfs backing mount", Capabilities{HasExclusiveRename: true, HasChangeTimes: true}},
+		"mount.exfat-fuse": {"truncate --size 16M image; mkfs.exfat image; mount -t exfat-fuse -o loop image mount", Capabilities{}},
+	} {
+		t.Run(programName, func(t *testing.T) {
+			root := openFuseRoot(t, programName, variant.script)
+			capabilities, err := root.ProbeCapabilities("job")
+			require.NoError(t, err)
+			require.Equal(t, variant.expected, capabilities)
+			entries, err := root.ReadDirectory("job")
+			require.NoError(t, err)
+			require.Len(t, entries, 1)
+		})
+	}
+}

@@ -14,7 +14,11 @@ import (
 // darwinRoot adds the flags of renameatx_np.
 type darwinRoot struct{ *portableRoot }
 
-func wrapPortableRoot(portable *portableRoot) (Root, error) { return darwinRoot{portable}, nil }
+func wrapPortableRoot(portable *portableRoot) (Root, error) {
+	root := darwinRoot{portable}
+	portable.renameExclusively = func(oldPath, newPath string) error { return root.renameWithFlags(oldPath, newPath, unix.RENAME_EXCL) }
+	return root, nil
+}
 
 func (d darwinRoot) renameWithFlags(oldPath, newPath string, flags uint32) error {
 	return d.renameInParents(oldPath, newPath, func(oldParent int, oldName string, newParent int, newName string) error {

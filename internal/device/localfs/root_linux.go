@@ -28,6 +28,9 @@ func wrapPortableRoot(portable *portableRoot) (Root, error) {
 	}
 	root := &linuxRoot{portableRoot: portable, directory: directory, descriptor: int(directory.Fd())}
 	portable.isOpen = root.IsOpen
+	portable.renameExclusively = func(oldPath, newPath string) error {
+		return root.renameWithFlags(oldPath, newPath, unix.RENAME_NOREPLACE)
+	}
 	return root, nil
 }
 

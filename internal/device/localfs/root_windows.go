@@ -13,7 +13,25 @@ import (
 
 type windowsRoot struct{ *portableRoot }
 
-func wrapPortableRoot(portable *portableRoot) (Root, error) { return windowsRoot{portable}, nil }
+func wrapPortableRoot(portable *portableRoot) (Root, error) {
+	root := windowsRoot{portable}
+	portable.renameExclusively = root.moveFile
+	return root, nil
+}
+
+// moveFile omits MOVEFILE_REPLACE_EXISTING, so it fails on every kind of volume if newPath exists.
+func (w windowsRoot) moveFile(oldPath, newPath string) error {
+	oldName, oldErr := windows.UTF16PtrFromString(filepath.Join(w.root.Name(), oldPath))
+	newName, newErr := windows.UTF16PtrFromString(filepath.Join(w.root.Name(), newPath))
+	err := errors.Join(oldErr, newErr)
+	if err == nil {
+		err = windows.MoveFileEx(oldName, newName, 0)
+	}
+	if err != nil {
+		return &fs.PathError{Op: "rename", Path: newPath, Err: err}
+	}
+	return nil
+}
 
 // openBriefly fails with ERROR_SHARING_VIOLATION while another handle or a mapping has an access that shareMode lacks.
 func (w windowsRoot) openBriefly(filePath string, shareMode uint32) error {

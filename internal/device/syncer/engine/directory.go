@@ -45,7 +45,8 @@ type syncedDirectory struct {
 	isBatched      func(node *tree.Node) bool
 	advanceMembers func(ctx context.Context, members []*tree.Node)
 
-	mountPoints map[*tree.Node]struct{}
+	mountPoints  map[*tree.Node]struct{}
+	capabilities capabilityCache
 	// trackingStartTime is when the engine started, or last rewound the synced tree.
 	trackingStartTime time.Time
 	durableCursor     api.Seq
@@ -164,15 +165,20 @@ func (d *syncedDirectory) isOccupied(side tree.Side, location tree.Location) boo
 	return false
 }
 
-// getStagingArea returns the area on the volume of the local directory parent, or of its nearest local ancestor.
-func (d *syncedDirectory) getStagingArea(parent *tree.Node) staging.Area {
+// findVolume returns the root of the volume of the local directory parent, or of its nearest local ancestor.
+func (d *syncedDirectory) findVolume(parent *tree.Node) *tree.Node {
 	for parent.Local == nil {
 		parent = parent.Remote.Parent
 	}
 	for parent.ID != tree.RootID && !parent.HasFlag(tree.MountPoint) {
 		parent = parent.Local.Parent
 	}
-	return staging.Area{Filesystem: d.config.Filesystem, VolumePath: parent.GetPath(tree.Local), Retention: d.retained, WatchDirectory: d.accesses.watchDirectory}
+	return parent
+}
+
+// getStagingArea returns the area on the volume of parent.
+func (d *syncedDirectory) getStagingArea(parent *tree.Node) staging.Area {
+	return staging.Area{Filesystem: d.config.Filesystem, VolumePath: d.findVolume(parent).GetPath(tree.Local), Retention: d.retained, WatchDirectory: d.accesses.watchDirectory}
 }
 
 func (d *syncedDirectory) listStagingAreas() (areas []staging.Area) {

@@ -131,6 +131,7 @@ type Engine struct {
 	executor     *executor
 	local        *localObserver
 	reporter     *reporter
+	scrubber     *scrubber
 
 	// formerListTime is when deleteFormerLists last ran.
 	formerListTime time.Time
@@ -164,7 +165,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 		queue: newWorkQueue(), accesses: newAccessLog(config, state.Trees), remote: remoteState{needsJournalRead: true},
 		mountPoints: map[*tree.Node]struct{}{}, unsyncedDirectories: map[*tree.Node]struct{}{}, editedDirectories: map[*tree.Node]struct{}{},
 	}}
-	e.retained = newRetentionStore(config, inbox, state)
+	e.retained, e.capabilities, e.scrubber = newRetentionStore(config, inbox, state), capabilityCache{}, newScrubber(e.syncedDirectory)
 	e.addComponents(aliases)
 	state.IsRestoreCheckPending = state.HasRemoteTree && !config.IsConfirmed
 	config.Siblings.startEngine(config.Namespace)
@@ -257,6 +258,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	e.permissions.applyPendingModes()
 	e.jobs.launchBatchedJobs(ctx)
 	e.destinations.launchSearch(ctx)
+	e.scrubber.runStep(ctx)
 	idleTime = e.examineRetainedFiles(ctx, maxIdleTime)
 	if e.state.Commit = e.commits.batch.takeCommit(); e.state.Commit != nil {
 		return 0, e.saveState() // The next step sends it.

@@ -103,11 +103,16 @@ func (s *jobScheduler) completeVerification(node *tree.Node, file *transfer.File
 	if file.Err == nil {
 		node.Verification = tree.Verified
 	} else if errors.Is(file.Err, transfer.ErrNeedsHash) {
-		s.presumeUnwritten(node)
-		content := node.Local.Content
-		content.ID = block.Hash{}
-		s.trees.SetLocal(node, node.Local.WithContent(content))
+		s.discardContentID(node)
 	}
+}
+
+// discardContentID has the local file of node hashed again, although no write is known.
+func (d *syncedDirectory) discardContentID(node *tree.Node) {
+	d.presumeUnwritten(node)
+	content := node.Local.Content
+	content.ID = block.Hash{}
+	d.trees.SetLocal(node, node.Local.WithContent(content))
 }
 
 // hasSyncedData reports whether the local file node had the synced bytes at its last hash, and no known writer since.

@@ -27,6 +27,8 @@ type Volume struct {
 	HasWholeSeconds bool
 	// LacksExactProbe and LacksInexactProbe make IsKnownClosed and SeemsClosed false for every file.
 	LacksExactProbe, LacksInexactProbe bool
+	// LacksExclusiveRename and LacksChangeTimes only change the result of ProbeCapabilities.
+	LacksExclusiveRename, LacksChangeTimes bool
 	// BootKey is that of localfs.Volume.
 	BootKey uint64
 	// OnChange, if set, is called like a change notification.
@@ -168,6 +170,11 @@ func (v *Volume) CutPower(lostChangeCount int) {
 
 // Traits implements localfs.Filesystem.
 func (v *Volume) Traits() localfs.Traits { return v.VolumeTraits }
+
+// ProbeCapabilities implements localfs.Filesystem.
+func (v *Volume) ProbeCapabilities(string) (localfs.Capabilities, error) {
+	return localfs.Capabilities{HasExclusiveRename: !v.LacksExclusiveRename, HasChangeTimes: !v.LacksChangeTimes}, nil
+}
 
 // GetFreeBytes always reports an unknown amount, so that writes meet CapacityBytes.
 func (v *Volume) GetFreeBytes(string) int64 { return math.MaxInt64 }
