@@ -47,6 +47,7 @@ func init() {
 	set.DurationVar(&config.RemovalDelay, "delete-delay", config.RemovalDelay, "how long a deletion or rename waits in case it is part of a save; 0 with --once")
 	set.DurationVar(&config.OpenFileTimeout, "open-file-timeout", config.OpenFileTimeout, "upload a file that is open for writing once it is unchanged for this long")
 	set.BoolVar(&config.IsPolling, "poll", false, "scan periodically instead of watching, as network volumes require")
+	set.BoolVar(&config.AllowsUnsafeRenames, "allow-unsafe-renames", false, "download to a volume such as exFAT through FUSE, where that can destroy a file that is saved at the same moment")
 	set.BoolVar(&config.HasWindowsNames, "windows-names", false, "block the names that Windows forbids, as on an exFAT or SMB volume")
 	rootCommand.AddCommand(command)
 }

@@ -19,6 +19,9 @@ type Capabilities struct {
 var probeTime = time.Unix(1e9, 0)
 
 func (p *portableRoot) ProbeCapabilities(directoryPath string) (capabilities Capabilities, err error) {
+	if err := MakeDirectories(p, directoryPath); err != nil {
+		return Capabilities{}, err
+	}
 	firstPath, secondPath := JoinPath(directoryPath, "capability-probe-0"), JoinPath(directoryPath, "capability-probe-1")
 	removeProbes := func() { _, _ = p.RemoveFile(firstPath), p.RemoveFile(secondPath) } // One of them is usually absent.
 	removeProbes()

@@ -189,7 +189,7 @@ type Filesystem interface {
 	// SeemsClosed reports whether the processes that are likely to use a file can be inspected, and none has it open. It may be slow.
 	SeemsClosed(path string) bool
 	DescribeVolume(path string) Volume
-	// ProbeCapabilities may create and remove files in the directory at path, which is a state directory.
+	// ProbeCapabilities may create the state directory at path, and temporary files in it.
 	ProbeCapabilities(path string) (Capabilities, error)
 	// WatchWrites watches each file of paths, and the files in each directory of paths. The caller closes the result.
 	WatchWrites(paths []string) WriteWatch

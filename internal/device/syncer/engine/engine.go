@@ -57,6 +57,9 @@ type Options struct {
 	IsConfirmed bool
 	// KeepsLocalNames gives an entry whose name collides with another local one a new name on the server only.
 	KeepsLocalNames bool
+	// AllowsUnsafeRenames lets remote changes reach a volume without an exclusive rename, such as exFAT through FUSE. It is off because
+	// a file that is saved during such a rename is destroyed. It suits a volume on which nobody saves; see journal/bugs/S76-*.
+	AllowsUnsafeRenames bool
 	// ExcludedPaths are neither uploaded nor downloaded.
 	ExcludedPaths []string
 	// OnlyPaths, if there are any, exclude everything but themselves, their descendants and their ancestors.

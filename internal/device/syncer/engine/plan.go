@@ -169,6 +169,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	if err := x.jobs.compareVersions(ctx, action); err != nil {
 		return err
 	}
+	if err := x.checkRenamesAreSafe(action); err != nil {
+		return err
+	}
 	switch node := action.Node; action.Kind {
 	case planner.SetBase:
 		x.saves.setSyncedEntry(node, action.Base)

@@ -137,6 +137,9 @@ func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 	case pending != nil && pending.class == delayBlocked:
 		addItem(&report.Blocked, &report.BlockedCount, node, pending.reason)
 		return
+	case r.isBlocked(findDocument(node)):
+		addItem(&report.Blocked, &report.BlockedCount, node, r.queue.delays[findDocument(node)].reason)
+		return
 	case r.isReturnedEntry(node):
 		addItem(&report.Blocked, &report.BlockedCount, node, errReturnedEntry.Error())
 		return

@@ -1,10 +1,16 @@
 package engine
 
 import (
+	"errors"
+
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
+
+var errUnsafeRenames = errors.New("this volume has neither hard links nor a rename that refuses to overwrite, so a download could destroy a file that is saved at the same moment; " +
+	`sync to another volume, upload this one with "tessera import DIRECTORY REMOTE", or accept the risk with --allow-unsafe-renames`)
 
 // mountKey identifies one mount of a volume.
 type mountKey struct {
@@ -19,11 +25,7 @@ func (c capabilityCache) getCapabilities(filesystem localfs.Filesystem, key moun
 	if capabilities, isKnown := c[key]; isKnown {
 		return capabilities, nil
 	}
-	directoryPath := localfs.JoinPath(key.volumePath, names.StateDirectory)
-	if err := localfs.MakeDirectories(filesystem, directoryPath); err != nil {
-		return localfs.Capabilities{}, err
-	}
-	capabilities, err := filesystem.ProbeCapabilities(directoryPath)
+	capabilities, err := filesystem.ProbeCapabilities(localfs.JoinPath(key.volumePath, names.StateDirectory))
 	if err == nil {
 		c[key] = capabilities
 	}
@@ -34,4 +36,25 @@ func (c capabilityCache) getCapabilities(filesystem localfs.Filesystem, key moun
 func (d *syncedDirectory) getCapabilities(parent *tree.Node) (localfs.Capabilities, error) {
 	volume := d.findVolume(parent)
 	return d.capabilities.getCapabilities(d.config.Filesystem, mountKey{volume.GetPath(tree.Local), d.scanner.GetMountID(volume)})
+}
+
+// checkRenamesAreSafe returns errUnsafeRenames if action changes a volume without an exclusive rename. Uploads from it continue.
+func (d *syncedDirectory) checkRenamesAreSafe(action planner.Action) error {
+	switch action.Kind {
+	case planner.Download, planner.MoveLocal, planner.VacateLocal, planner.DeleteLocal, planner.CopyConflict, planner.RenameCollision,
+		planner.DownloadPackage, planner.DeletePackage, planner.DownloadGroup, planner.CopyGroup:
+	default:
+		return nil
+	}
+	for _, entry := range [...]*tree.Entry{action.Node.Local, action.Node.Remote} {
+		if entry == nil || d.config.AllowsUnsafeRenames {
+			continue
+		}
+		if capabilities, err := d.getCapabilities(entry.Parent); err != nil {
+			return err
+		} else if !capabilities.HasExclusiveRename {
+			return errUnsafeRenames
+		}
+	}
+	return nil
 }
