@@ -279,14 +279,20 @@ func TestPackageWithIgnoredFilesIsReplacedWholeWithoutHardLinks(t *testing.T) {
 	ana, ben := w.startWithFiles(files)
 	ben.writeFile("deck.key/.DS_Store", "view")
 	require.NoError(t, ben.disk.MakeSymlink("index", "deck.key/media/.DS_Store"))
+	ben.writeFile("deck.key/Thumbs.db", "old")
 	ignored, unchanged := ben.openHidden("deck.key/.DS_Store"), ben.openHidden("deck.key/media/7")
-	ben.intercept = func(operation, _ string) error {
+	ben.intercept = func(operation, entryPath string) error {
 		require.Equal(t, ben.readFile("deck.key/index"), ben.readFile("deck.key/slides"))
+		if operation == "rename" && entryPath == "deck.key/Thumbs.db" {
+			ben.writeFile(entryPath, "new")
+		}
 		return map[string]error{"link": fs.ErrPermission}[operation]
 	}
 	ana.writeFiles(snapshot{"deck.key/index": "r2", "deck.key/slides": "r2"})
 	w.runUntilSynced()
 	require.Equal(t, "r2", ben.readFile("deck.key/index"))
+	require.Equal(t, "new", ben.readFile("deck.key/Thumbs.db"))
+	require.Equal(t, ana.takeSnapshot("."), w.readServer())
 	require.Equal(t, []string{"deck.key/.DS_Store"}, ignored.ListPaths())
 	info, err := ben.disk.Stat("deck.key/media/.DS_Store")
 	require.NoError(t, err)
@@ -294,4 +300,27 @@ func TestPackageWithIgnoredFilesIsReplacedWholeWithoutHardLinks(t *testing.T) {
 	unchanged.Rewrite([]byte("late"), false)
 	w.runFor(10 * time.Second)
 	requireContent(t, w.readServer(), "late")
+}
+
+func TestPackageIsReplacedWholeWhenADirectoryWithIgnoredFilesIsDeleted(t *testing.T) {
+	for ignoredName, isKept := range map[string]bool{".DS_Store": false, "._clip": true} {
+		w, _ := newSimulatedWorld(t, 2)
+		ana, ben := w.startWithFiles(snapshot{"deck.key/index": "r1", "deck.key/slides": "r1", "deck.key/media/day/clip": "r1"})
+		ben.writeFile("deck.key/media/day/"+ignoredName, "ignored")
+		w.runFor(time.Second)
+		ben.intercept = func(string, string) error {
+			files := ben.takeSnapshot("deck.key")
+			require.Equal(t, files["deck.key/index"], files["deck.key/slides"])
+			require.Equal(t, files["deck.key/index"] == "r1", files["deck.key/media/day/clip"] == "r1")
+			return nil
+		}
+		ana.removeEntry("deck.key/media")
+		ana.writeFiles(snapshot{"deck.key/index": "r2", "deck.key/slides": "r2"})
+		expectedSeq := w.getSeq() + 1
+		w.runFor(time.Minute)
+		require.Equal(t, "r2", ben.readFile("deck.key/index"))
+		require.Equal(t, isKept, ben.readFile("deck.key/media/day/"+ignoredName) == "ignored")
+		require.Equal(t, isKept, ben.readFile("deck.key/media") == directoryMarker)
+		require.Equal(t, expectedSeq, w.getSeq())
+	}
 }

@@ -200,6 +200,10 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 			delete(untracked, getRelativePath(tree.Local, root, member))
 		}
 	}
+	kept := d.listKeptDirectories(root, installed)
+	for _, directory := range kept {
+		entries = append(entries, staging.PackageEntry{Path: directory.relativePath, Kind: localfs.KindDirectory})
+	}
 	if entries, err = d.appendUnsyncedEntries(entries, targetPath, untracked, !version.isWinner()); err != nil {
 		return err
 	}
@@ -208,7 +212,40 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 		return d.disk.convertCreationError(targetPath, err)
 	}
 	d.recordInstalledPackage(root, version, installed, fingerprints)
+	for _, directory := range kept {
+		directory.node.Fingerprint = fingerprints[directory.relativePath]
+		d.trees.SetEntries(directory.node, directory.entry, directory.entry, nil)
+	}
 	return nil
+}
+
+// keptDirectory was deleted on the server and has ignored entries here. It is assembled with them, and then deleted like any other directory.
+type keptDirectory struct {
+	node         *tree.Node
+	entry        *tree.Entry
+	relativePath string
+}
+
+// listKeptDirectories returns those of the package root whose path is still free among installed, parents first.
+func (d *packageDownloader) listKeptDirectories(root *tree.Node, installed []*tree.Node) (kept []keptDirectory) {
+	if root.Local == nil {
+		return nil
+	}
+	members, isNeeded, keepsPath := d.trees.ListSubtree(tree.Local, root), map[*tree.Node]bool{}, map[*tree.Node]bool{}
+	for _, member := range slices.Backward(members) {
+		if member.IsDirectory() && (isNeeded[member] || d.scanner.HasOmittedEntries(member)) {
+			isNeeded[member], isNeeded[member.Local.Parent] = true, true
+		}
+	}
+	for _, member := range installed {
+		keepsPath[member] = member == root || member.Local != nil && member.Local.Location == member.Remote.Location && keepsPath[member.Local.Parent]
+	}
+	for _, member := range members {
+		if isNeeded[member] && member.Remote == nil && member.Local == member.Synced && keepsPath[member.Local.Parent] && !d.isOccupied(tree.Remote, member.Local.Location) {
+			keepsPath[member], kept = true, append(kept, keptDirectory{member, member.Local, getRelativePath(tree.Local, root, member)})
+		}
+	}
+	return kept
 }
 
 // listPackageEntries returns the members of version that belong on this device, and an entry for each.

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
@@ -58,7 +59,9 @@ func (s *scrubber) runStep(ctx context.Context) {
 		return
 	}
 	if len(s.backlog) == 0 {
-		s.backlog, s.passTime = s.listNodes(), now
+		nodes := s.listNodes()
+		startIndex := uint64(now.Unix()) % uint64(max(1, len(nodes))) // A client that restarts often would otherwise never reach the end.
+		s.backlog, s.passTime = slices.Concat(nodes[startIndex:], nodes[:startIndex]), now
 	}
 	ranges, byteCount := s.takeRanges()
 	if s.dueTime = now.Add(time.Duration(byteCount) * time.Second / scrubBytesPerSecond); len(s.backlog) == 0 {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 )
 
@@ -46,7 +47,6 @@ func (s Snapshot) listParentsFirst() []string {
 
 // discardPackage can be repeated after a crash.
 func (a Area) discardPackage(rootPath, originalPath string) (isKept bool, err error) {
-	a.moveCarriedEntries(rootPath)
 	snapshot, err := a.takeExaminedSnapshot(rootPath)
 	if err != nil {
 		return false, err
@@ -113,8 +113,10 @@ func (a Area) moveCarriedEntries(rootPath string) {
 	for _, relativePath := range snapshot.listParentsFirst() {
 		if destinationPath := path.Join(a.manifest.TargetPath, relativePath); a.manifest.CarriedPaths[hashPath(relativePath)] {
 			a.allowRemovals(path.Join(rootPath, path.Dir(relativePath)), snapshot[path.Dir(relativePath)])
-			if a.Filesystem.Rename(path.Join(rootPath, relativePath), destinationPath) == nil {
+			if err := a.Filesystem.Rename(path.Join(rootPath, relativePath), destinationPath); err == nil {
 				_ = a.Filesystem.SyncDirectory(path.Dir(destinationPath)) // A power loss only undoes the rename.
+			} else if errors.Is(err, fs.ErrExist) && names.IsSystemMetadata(path.Base(relativePath)) {
+				_ = a.Filesystem.RemoveFile(path.Join(rootPath, relativePath)) // A file manager has written a new one since the exchange.
 			}
 		}
 	}

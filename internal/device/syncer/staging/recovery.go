@@ -162,7 +162,11 @@ func (a Area) recoverEntry(displacedPath, originalPath string) (isKept bool, err
 	fields := splitDisplacedName(path.Base(displacedPath))
 	if a.manifest, err = a.readManifest(displacedPath); err != nil {
 		return false, err
-	} else if fields[0]+"-" == discardPrefix {
+	}
+	if !strings.HasSuffix(displacedPath, localfs.ExchangeSuffix) { // An assembly has no carried entry, so this does nothing before the exchange.
+		a.moveCarriedEntries(displacedPath)
+	}
+	if fields[0]+"-" == discardPrefix {
 		return a.discardPackage(displacedPath, originalPath)
 	}
 	snapshot, err := a.takeExaminedSnapshot(displacedPath)
@@ -182,8 +186,6 @@ func (a Area) recoverEntry(displacedPath, originalPath string) (isKept bool, err
 		}
 	} else if isDisposable {
 		return a.discardEntry(displacedPath, originalPath, snapshot["."].Kind)
-	} else {
-		a.moveCarriedEntries(displacedPath)
 	}
 	return true, a.keepEntry(displacedPath, originalPath)
 }

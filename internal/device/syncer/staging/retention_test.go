@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/memfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -85,5 +87,45 @@ func TestCarriedEntriesReachTheSuccessorAtEveryCrashPoint(t *testing.T) {
 		})
 		require.Contains(t, installed, "ignored", "crashIndex %d", crashIndex)
 		require.Contains(t, installed, "cache/render", "crashIndex %d", crashIndex)
+	}
+}
+
+// twoRenames exchanges as localfs does on a volume without an atomic exchange.
+type twoRenames struct{ memfs.FS }
+
+func (f twoRenames) Exchange(stagedPath, targetPath string) error {
+	displacedPath := stagedPath + localfs.ExchangeSuffix
+	if err := f.Rename(targetPath, displacedPath); err != nil {
+		return err
+	}
+	if err := f.Rename(stagedPath, targetPath); err != nil {
+		return errors.Join(err, f.Rename(displacedPath, targetPath))
+	}
+	return f.Rename(displacedPath, stagedPath)
+}
+
+func TestSaveBetweenTheTwoRenamesOfAnExchangeIsKept(t *testing.T) {
+	for writeIndex := range maxOperationCount {
+		for crashIndex := writeIndex; crashIndex <= maxOperationCount; crashIndex++ {
+			disk, area, entries, current := newPackageArea(t)
+			descriptor, err := disk.OpenHidden("p/f")
+			require.NoError(t, err)
+			operationCount := 0
+			intercept := func(string, string) error {
+				if operationCount == writeIndex {
+					require.NoError(t, disk.WriteFile("p/f", []byte("save")))
+				}
+				operationCount++
+				return map[bool]error{true: errCrashed}[operationCount > crashIndex]
+			}
+			_, _ = newArea(twoRenames{memfs.FS{Volume: disk.Volume, Intercept: intercept}}, false, "remote").InstallFile(entries[1].Source, "p/f", new(current["f"]))
+			_, err = area.RecoverDisplaced()
+			require.NoError(t, errors.Join(err, area.RemoveDownloads()))
+			if operationCount > writeIndex {
+				require.Contains(t, readAllFiles(t, area), "save", "writeIndex %d, crashIndex %d", writeIndex, crashIndex)
+			}
+			descriptor.Rewrite([]byte("late"), true)
+			require.Contains(t, readAllFiles(t, area), "late", "writeIndex %d, crashIndex %d", writeIndex, crashIndex)
+		}
 	}
 }

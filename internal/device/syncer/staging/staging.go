@@ -174,17 +174,18 @@ func (a Area) exchangeEntries(stagedPath, targetPath string, staged, current Sna
 		}
 		return a.keepEntry(swapPath, a.CopyPath)
 	} else if err == nil {
-		if a.matchesSnapshot(swapPath, current) {
+		if a.moveCarriedEntries(swapPath); a.matchesSnapshot(swapPath, current) {
 			_, _ = a.discardEntry(swapPath, targetPath, current["."].Kind) // The exchange stands; RecoverDisplaced handles what is left.
 			return nil
 		}
-		if a.KeepChangedEntry != nil && !a.hasChangedSharedFile(swapPath, staged, current) {
-			a.moveCarriedEntries(swapPath)
+		canUndo := len(a.manifest.CarriedPaths) == 0
+		if a.KeepChangedEntry != nil && (!canUndo || !a.hasChangedSharedFile(swapPath, staged, current)) {
 			if a.separateFromSuccessor(swapPath, targetPath); a.KeepChangedEntry(swapPath) == nil {
 				return nil
-			} else if len(a.manifest.CarriedPaths) > 0 { // The successor has them now.
-				return a.keepEntry(swapPath, targetPath)
 			}
+		}
+		if !canUndo {
+			return a.keepEntry(swapPath, targetPath)
 		}
 		err = errors.Join(localfs.ErrChanged, a.Filesystem.Exchange(swapPath, targetPath))
 	}
