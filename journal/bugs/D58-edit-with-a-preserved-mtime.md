@@ -28,5 +28,10 @@ A displaced file that had a writer is kept. An installed one gets no fingerprint
 
 **Cost.** One more inotify instance for each process, up to 2,048 watches during an installation, and one more listing of a package.
 
-**Open.** The evidence is in memory, so a crash between the exchange and its examination loses it: variant `instant-crash`. Keeping every displaced file after a crash would leave needless copies after most crashes during a download.
-There is no evidence outside Linux, for a mapping ([S220](S220-open-without-a-write-made-a-copy.md)), beyond 1,024 directories and linked files of a package, or for a write through a working directory in a package that is already being discarded.
+## Closed by retention
+
+The evidence of the watches was in memory, so a crash after the exchange lost it (variant `instant-crash`), and there was none outside Linux or for a mapping.
+Every displaced file is now hashed before it is unlinked; see [retention](../displaced-file-retention.md). The watches remain only for installed files, where they keep such an edit from counting as synced.
+Without them it stays on the disk, and becomes a conflict copy at the next replacement.
+
+**Test.** `TestDisplacedFileSurvivesACrashAtEveryOperation`, and all five variants of the script.

@@ -6,13 +6,13 @@
 
 **Cause.** The volume reports the mtime as the ctime, so the fingerprint did not change. The file was read before its replacement only after a restart.
 
-**Fix.** A file with a weak identity whose ctime is not after its mtime is read by a job once its download is staged and it is unused. If it is found in use afterwards, the read is repeated.
-New bytes become a conflict copy.
+**Fix.** [Retention](../displaced-file-retention.md) hashes every displaced file, and new bytes become a conflict copy. That replaced a read before each replacement, which delayed the colleague's change.
+An idle file is found by `engine/scrubber.go`. It reads the volumes whose ctime follows a reset mtime at 4 MiB/s, a second's worth in each job, and then rests for four times the pass, between 2 s and a day.
 
-**Test.** `TestFileWithoutACtimeIsReadBeforeItIsDestroyed`, for files, packages and groups.
+**Proof for the rest.** After such an edit, every field of `statx` equals that of the untouched file, and polling has no events. Only the bytes differ, so no client can know it without reading them.
+`synced` would need a read of the whole volume for each status request, which takes hours for an external disk. Status therefore says `synced` until the scrub arrives, which takes three days for 1 TB.
+The same bytes and metadata result from damage on the medium, so the outcome is a conflict copy, which keeps both. The variant `idle` checks that.
 
-**Rejected or failed.** A read when the revision arrives misses an edit during the download, or by the application that delays it. A read in the engine's own goroutine would stop all deliveries for a large file.
+**Test.** `TestFileWithoutACtimeIsReadBeforeItIsDestroyed`, `TestScrubFindsAnEditThatLeavesTheFingerprint`, `TestScrubIsThrottledAndSparesVolumesWithChangeTimes`.
 
-**Cost.** Each replacement or removal on such a volume reads the file once more.
-
-**Open.** Until then the edit is not uploaded, and status says `synced`: variant `idle`. Only the bytes show it, and reading a whole external disk for each status takes hours.
+**Cost.** Those reads keep a spinning disk awake during a pass. The position is not stored, so each pass begins at a file that the clock selects.

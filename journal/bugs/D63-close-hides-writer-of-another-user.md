@@ -13,7 +13,7 @@ A count that had a close or rename before that watch existed may be too high. It
 
 **Rejected.** Counting alone: a process that exits with two descriptors would block the file until a restart. A watch for each file of another user would use up the watches of the directories.
 
-**Cost.** One watch for each such open file. Merged closes delay its replacement by 10 minutes, or until a restart if two cores close it at the same instant.
+**Cost.** One watch for each such open file.
 
-**Open.** Two opens that merge, or an expired count, still hide a descriptor. So does an open in a new directory before that has a watch. As in J3, it leaves no trace that an unprivileged client can read.
-Presuming such files open would block each directory that another user has just filled.
+**Closed by [retention](../displaced-file-retention.md).** Two opens that merge, an expired count, or an open in a directory that has no watch yet still hide a descriptor. Its writes now reach the retained inode, which becomes a conflict copy.
+See `TestWriteAfterADisplacementBecomesAConflictCopy` and the variant `mkdir`.

@@ -6,10 +6,10 @@
 
 **Cause.** The planner verifies a file only if the server has other bytes for it. The assembly drops the inode in more cases.
 
-**Fix.** Before the assembly, every member that it does not link is verified, unless its fingerprint vouches for it. That includes the unchanged files of a package that is copied.
+**Fix.** Each member that the assembly does not link goes to [retention](../displaced-file-retention.md), which hashes it. That replaced a verification before the assembly.
 
 **Test.** `TestMemberWithTheRemoteBytesIsReadBeforeItIsDiscarded`, and the script.
 
 **Wrong guess.** The companions of a shapefile seemed to have the same gap, but that variant passed without a change.
 
-**Cost.** One read of each such member after a restart, or for each replacement on a volume without ctimes.
+**Cost.** One read of each such member.

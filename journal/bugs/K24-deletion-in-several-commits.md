@@ -14,4 +14,5 @@
   `TestRestoreLeavesUnrelatedEntries` and `TestUndeletionAndConflicts` asserted the guess for separate deletions, and now assert the exact state.
 - **Cost:** While deletions continue, each waits for up to 100 times `--delete-delay`. A recursive deletion is still split by a longer run, a pause above `--delete-delay`,
   a creation in the tree that is being deleted, or an earlier client. The undeletion then reports the other parts, and `--time` returns them all.
-- **Why the pause stays open:** A recursive deletion that pauses makes the same system calls as a deletion of one file and a later one of its directory. An undeletion must return that file in the first case, and must not in the second.
+- **Proof for the pause:** A recursive deletion that pauses makes the same system calls, at the same times, as a deletion of one file and a later one of its directory. An undeletion must return that file in the first case, and must not in the second.
+  No rule can do both. Leaving it deleted loses nothing, so `restore` does that, counts such entries, and names the latest ten. `K24-pause-splits-recursive-deletion` checks that each can then be restored.

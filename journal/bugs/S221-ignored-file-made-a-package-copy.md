@@ -6,7 +6,7 @@
 
 **Cause.** The displaced package differed from its snapshot, which includes ignored files.
 
-**Fix.** b836eaf is reverted, so such a package is again updated file by file on those volumes.
+**Fix.** b836eaf is reverted. On those volumes ignored files are left out of the comparison, and renamed into the new package after the exchange.
 
 **Test.** The variant `copied` of the script.
 
@@ -14,3 +14,5 @@
 That comparison now takes the current metadata of each file whose inode is also in the user's package. See `TestWriteToALinkedMemberKeepsNoAssembly` and the variant `linked`.
 
 **Cost.** The assembly is still kept if such a file is open for writing during that comparison.
+
+**After the exchange** a file manager can create a new `.DS_Store` before the old one is renamed there. The first version of that rename then kept a recovered package, which the variant `copied` showed. Such system metadata is now dropped; any other ignored file is kept.

@@ -22,8 +22,8 @@
 **Test.** `TestChangeOfAttributesCommitsNoDamage`; `TestWriteBesideAChangeOfAttributesIsAnEdit` and `TestOpenWithoutAReadOrMappingLeavesTheBase` for the other side.
 The reproductions now damage a mounted volume, because a remount finds the damage at once (S68).
 
-**Still open.** Without events (stopped, `--poll`, several hard links), a touch leaves exactly the metadata of an edit in place, and any other change that of an edit that restores the mtime, as VeraCrypt and tag editors do.
+**Limit.** Without events (stopped, `--poll`, several hard links), a touch leaves exactly the metadata of an edit in place, and any other change that of an edit that restores the mtime, as VeraCrypt and tag editors do.
 `touch -m` has the events of a write, and `touch` of a cached file those of a write through a mapping. Doubting these would make a conflict of every such save.
 
 **Proof.** While sync is stopped, let a program zero one block in place, or let the disk zero it and `touch` follow. Inode, size, bytes, mtime and ctime are equal. `touch` also sets the atime, but so does a read in the same clock tick as the write, and `touch -m` does not.
-The first is an ordinary edit of a database or an image. The intact revision stays in the history.
+The first is an ordinary edit of a database or an image. So the client commits the bytes, which loses nothing: the intact revision stays in the history. `S67-hidden-touch-commits-bit-rot` checks both.

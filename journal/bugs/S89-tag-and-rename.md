@@ -6,8 +6,9 @@
 
 **Cause.** The fix of S67 lets a move explain a new ctime.
 
-**Fix.** None. The metadata equals that of a renamed file with bit rot, which must not be committed.
+**Proof that no fix exists.** The metadata equals that of a renamed file with bit rot, which must not be committed.
 Both have the same inode, size and mtime, and the ctime of the rename. Only the bytes differ, and judging them by their pattern would commit some damage.
+The client keeps both versions as a listed conflict, which the script checks.
 
 **Test.** `TestBytesThatChangedWithoutAWriteAreNeitherDestroyedNorAnEdit` has that case.
 
