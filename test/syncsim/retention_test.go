@@ -324,3 +324,18 @@ func TestPackageIsReplacedWholeWhenADirectoryWithIgnoredFilesIsDeleted(t *testin
 		require.Equal(t, expectedSeq, w.getSeq())
 	}
 }
+
+func TestRetainedFileIsRecoveredWhileItsOriginalMovesIntoANewPackage(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"take": "r1"})
+	descriptor := ben.openHidden("take")
+	ana.editFile("take", "r2")
+	w.requireConvergence()
+	ben.unreadableData = "index" // The package cannot arrive.
+	ana.writeFile("Song.logicx/index", "index")
+	ana.moveEntry("take", "Song.logicx/take")
+	w.runFor(10 * time.Second)
+	descriptor.Rewrite([]byte("late"), false)
+	w.runFor(10 * time.Second)
+	requireContent(t, w.readServer(), "late")
+}

@@ -75,7 +75,7 @@ func (l *linuxRoot) DescribeVolume(directoryPath string) Volume {
 
 // ProbeCapabilities writes nothing to the volumes that it knows, which may be full. FAT and exFAT keep a ctime only while the inode is cached.
 func (l *linuxRoot) ProbeCapabilities(directoryPath string) (Capabilities, error) {
-	volume, err := l.statVolume(directoryPath)
+	volume, err := l.statVolume(path.Dir(directoryPath))
 	if err != nil {
 		return Capabilities{}, err
 	}

@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -39,8 +41,8 @@ func (d *syncedDirectory) describeOrigins(root *tree.Node, successors map[string
 	origins := map[string]retention.Origin{}
 	describeNode := func(node *tree.Node) retention.Origin {
 		origin := retention.Origin{NodeID: node.ID, FileID: node.FileID, HistoryKey: retention.GetHistoryKey(d.state.HistoryID)}
-		if document := findDocument(node); document.Local != nil {
-			origin.ParentID = document.Local.Parent.FileID
+		if node.Local != nil {
+			origin.ParentID = findDocumentParent(node).FileID
 		}
 		return origin
 	}
@@ -62,6 +64,11 @@ func (d *syncedDirectory) describeOrigins(root *tree.Node, successors map[string
 		}
 	}
 	return origins
+}
+
+// findDocumentParent returns the local directory that holds the local entry of node, or its package.
+func findDocumentParent(node *tree.Node) *tree.Node {
+	return cmp.Or(planner.FindPackage(tree.Local, node), node).Local.Parent
 }
 
 // versionedNode is a node with the remote entry that is about to be installed.
@@ -115,8 +122,8 @@ func (d *syncedDirectory) locateRetainedFile(file retention.File) (original *tre
 		return nil, location
 	}
 	isOnVolume := func(directory *tree.Node) bool { return d.getStagingArea(directory).VolumePath == file.VolumePath }
-	if original = d.trees.FindByFileID(file.FileID); original != nil && original.Local != nil && isOnVolume(findDocument(original).Local.Parent) {
-		return original, tree.Location{Parent: findDocument(original).Local.Parent, Name: original.Local.Name}
+	if original = d.trees.FindByFileID(file.FileID); original != nil && original.Local != nil && isOnVolume(findDocumentParent(original)) {
+		return original, tree.Location{Parent: findDocumentParent(original), Name: original.Local.Name}
 	}
 	if parent := d.trees.FindByFileID(file.ParentID); parent != nil && parent.IsDirectory() && parent.Local != nil && isOnVolume(parent) {
 		location.Parent = parent
