@@ -26,4 +26,4 @@ See `TestPackageWithIgnoredFilesIsReplacedWholeWithoutHardLinks` and `TestCarrie
 **Not built.** Renaming the package away, moving its unchanged files into the assembly, and renaming that back needs no copy. The package would be absent for one rename per file, and an application could create it again meanwhile.
 
 **Open.** A receiver still renames the files one by one, once all are downloaded and none is open, if the package holds a mount point, if an entry that moves across its boundary has ignored files or a concurrent edit,
-or if a directory with ignored files was renamed or replaced. One that was only deleted is assembled too, and removed afterwards like any other. Nothing is lost, but an application that opens the package during those renames sees a mixture.
+or if a directory with ignored files was renamed or replaced. One that was only deleted is assembled too, and removed afterwards like any other. Nothing is lost, but an application that opens the package during those renames sees a mixture. The variant `renamed` of the script shows it.
