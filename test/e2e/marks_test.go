@@ -38,6 +38,8 @@ func TestSupersessionMarks(t *testing.T) {
 		"a sibling with the name of a log is separate": markFixture.testUnrelatedSibling,
 		"the mark of a deleted file is resolved":       markFixture.testDeletedFile,
 		"an unseen change or a lock changes nothing":   markFixture.testUnseenChange,
+		"a later save by a third user is kept":         markFixture.testLaterSave,
+		"a file never replaces a directory":            markFixture.testMarkedDirectory,
 		"a directory exceeds one commit":               markFixture.testLargeDirectory,
 	} {
 		namespace := cluster.CreateNamespace(cluster.Admin, "marks", "ben")
@@ -254,4 +256,28 @@ func (f markFixture) testLargeDirectory() {
 		require.NoError(f.t, err)
 		require.False(f.t, file.IsExecutable, file.Path)
 	}
+}
+
+func (f markFixture) testLaterSave() {
+	f.writeText("cut", "first")
+	f.saveOver(map[string]string{"cut": "second"})
+	f.writeText("cut", "third")
+	result := f.RunCLI(f.ben.Token, "resolve", f.formatRemote("cut"), "--keep", "superseded")
+	require.Contains(f.t, result.Stderr, "since the marked save")
+	require.Equal(f.t, map[string]string{"cut": "third"}, f.readFiles())
+	f.resolvePath(0, "cut", "both")
+	require.Equal(f.t, map[string]string{"cut": "third", "cut (copy)": "first"}, f.readFiles())
+}
+
+func (f markFixture) testMarkedDirectory() {
+	for path, text := range map[string]string{"job/cut": "first", "job.new/cut": "second", "job.new/mix": "mix"} {
+		f.writeText(path, text)
+	}
+	superseded, replacement := f.findFile("job/cut"), f.findFile("job.new")
+	f.applyOperations(api.NewDeleteOperation(f.findFile("job"), superseded.Revision), api.Operation{
+		Op: api.OpMove, FileID: replacement.FileID, BaseRevision: replacement.Revision, Destination: "job",
+		SupersededFileID: superseded.FileID, SupersededRevision: superseded.Revision,
+	})
+	f.resolvePath(0, "job", "superseded")
+	require.Equal(f.t, map[string]string{"job/cut": "first", "job/mix": "mix"}, f.readFiles())
 }

@@ -122,13 +122,50 @@ func (p *planner) addVersion(ctx context.Context, mark *api.Conflict, past versi
 	if err != nil {
 		return err
 	}
-	p.addReplacement(parent.FileID, append(sources, sourceCompanions...), past.seq, append(targets, targetCompanions...))
+	targets = append(targets, targetCompanions...)
+	for _, target := range targets {
+		if err := p.checkLaterSaves(ctx, mark, past.seq, target); err != nil {
+			return err
+		}
+	}
+	p.addReplacement(parent.FileID, append(sources, sourceCompanions...), past.seq, targets)
+	return nil
+}
+
+// checkLaterSaves refuses to replace target if a third user has saved it after supersededSeq.
+// A mark presents a choice between the work of two saves, and the caller need not have seen any other.
+func (p *planner) checkLaterSaves(ctx context.Context, mark *api.Conflict, supersededSeq api.Seq, target api.FileInfo) error {
+	for pagination := (shard.Pagination{}); target.Kind != api.KindDirectory && target.Revision > supersededSeq; {
+		page, err := p.Shards.ListHistory(ctx, p.Scope, shard.Selector{FileID: target.FileID}, pagination)
+		if err != nil {
+			return err
+		}
+		for _, revision := range page.Files {
+			if revision.Revision <= supersededSeq {
+				return nil
+			}
+			isSave := revision.Op == api.ChangeCreate || revision.Op == api.ChangeUpdate
+			// The commit's own check refuses a revision after request.Seq.
+			if isSave && revision.Revision <= p.request.Seq && revision.User != mark.Copy.User && revision.User != p.Scope.User {
+				return api.NewProblem(api.CodeInvalidState, "%s has saved %q since the marked save, as revision %d; keep both versions, or the current one", revision.User, target.Path, revision.Revision)
+			}
+		}
+		if pagination.Token = page.NextPageToken; pagination.Token == "" {
+			break
+		}
+	}
 	return nil
 }
 
 // findCurrentRoot returns the entry that has taken the role of pastRoot. Its FileID is 0 if the document is deleted.
 func (p *planner) findCurrentRoot(ctx context.Context, mark *api.Conflict, pastRoot api.FileInfo) (api.FileInfo, error) {
 	marked, err := p.findEntry(ctx, shard.Selector{FileID: mark.Copy.FileID, Seq: p.request.Seq})
+	if marked.Kind == api.KindDirectory && pastRoot.Kind != api.KindDirectory { // The save renamed a directory over that of pastRoot.
+		if successor, err := p.findEntry(ctx, shard.Selector{Path: pastRoot.Path, Seq: p.request.Seq}); err != nil || successor.Kind != api.KindDirectory {
+			return successor, err
+		}
+		return api.FileInfo{}, nil
+	}
 	if err != nil || marked.FileID != 0 && pastRoot.FileID == mark.Original.FileID {
 		return marked, err
 	}
