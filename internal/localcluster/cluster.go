@@ -50,7 +50,7 @@ type Options struct {
 	StorageNodeCount, MetadataNodeCount, GatewayCount, DomainCount int
 	// These counts apply to a new cluster only.
 	ShardCount, VoterCount, PartitionCount int
-	// ClusterVersion applies to a new cluster only, and defaults to api.LatestClusterVersion.
+	// ClusterVersion applies to a new cluster only, and defaults to the highest that Executable supports.
 	ClusterVersion uint32
 
 	Settings    map[string]string
@@ -167,6 +167,11 @@ func (c *Cluster) bootstrap(ctx context.Context) error {
 		return err
 	}
 	defer pool.Close()
+	if spec.ClusterVersion == 0 {
+		if spec.ClusterVersion, err = metadata.ReadSupportedVersion(ctx, pool, spec.Nodes); err != nil {
+			return fmt.Errorf("bootstrap: %w", err)
+		}
+	}
 	if err := metadata.Bootstrap(ctx, pool, spec); err != nil {
 		return fmt.Errorf("bootstrap: %w", err)
 	}

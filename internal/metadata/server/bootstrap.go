@@ -83,6 +83,16 @@ func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
 	return control.Initialize(ctx, router, first, spec.AdministratorToken)
 }
 
+// ReadSupportedVersion returns the highest cluster version that this release and all of nodes support. The nodes must be empty.
+func ReadSupportedVersion(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode) (uint32, error) {
+	hosts, err := readOpenHosts(ctx, pool, nodes)
+	version := uint32(api.LatestClusterVersion)
+	for _, host := range hosts {
+		version = min(version, max(host.SupportedVersion, api.BaseClusterVersion))
+	}
+	return version, err
+}
+
 // createEmptyGroups creates the groups of first on nodes, sets first.Lineage as chooseLineage decides, and returns a router to the groups.
 func createEmptyGroups(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, first *clustermap.Map,
 	fresh multiraft.Lineage, isResumable func(multiraft.Lineage) bool) (*route.Router, error) {
