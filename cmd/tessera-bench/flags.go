@@ -48,8 +48,8 @@ type workloadFlags struct {
 
 func addWorkloadFlags(command *cobra.Command) *workloadFlags {
 	w := &workloadFlags{flags: command.Flags()}
-	addBoundedFlag(w.flags, &w.scale, "scale", 1, 0, maxScale, "multiply saves_per_s and namespace_count")
-	addBoundedFlag(w.flags, &w.rateScale, "rate-scale", 1, 0, maxScale, "multiply saves_per_s only")
+	addBoundedFlag(w.flags, &w.scale, "scale", 1, 0, maxScale, "multiply saves_per_s, range_reads_per_s and namespace_count")
+	addBoundedFlag(w.flags, &w.rateScale, "rate-scale", 1, 0, maxScale, "multiply saves_per_s and range_reads_per_s only")
 	w.flags.Uint64("seed", 0, "replace the workload's seed")
 	w.flags.Duration("duration", 0, "replace the workload's duration_s")
 	return w
@@ -79,8 +79,8 @@ func addTemporaryClusterFlags(flags *pflag.FlagSet, options *runner.ClusterOptio
 	flags.StringVar(&options.Executable, "tessera", "", "server executable (default: the tessera beside this program)")
 	flags.StringVar(&options.Directory, "dir", "", "parent of the temporary cluster directory (default: $TMPDIR)")
 	flags.BoolVar(&options.KeepsDirectory, "keep", false, "keep the cluster's data and logs")
-	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "number of storage nodes (default 10)")
-	flags.IntVar(&options.MetadataNodeCount, "metadata-nodes", 0, "number of metadata nodes (default 5); 3 gives three voters")
+	flags.IntVar(&options.StorageNodeCount, "storage-nodes", 0, "number of storage nodes (default 10, or 4 per site)")
+	flags.IntVar(&options.MetadataNodeCount, "metadata-nodes", 0, "number of metadata nodes (default 5, or 2 per site); 3 gives three voters")
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of gateways (default: sized for the workload)")
 	flags.IntVar(&options.ShardCount, "shards", 0, "number of journal shards (default: the server's)")
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of block partitions (default: the server's)")

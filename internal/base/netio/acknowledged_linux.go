@@ -42,5 +42,8 @@ func (c *Conn) GetMinRoundTripTime() (roundTripTime time.Duration) {
 			roundTripTime = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond // Min_rtt is all ones without a sample.
 		}
 	})
+	if emulated, isEmulated := c.Conn.(interface{ GetAddedRoundTripTime() time.Duration }); isEmulated {
+		roundTripTime += emulated.GetAddedRoundTripTime() // The kernel does not see the delay of an emulated link.
+	}
 	return roundTripTime
 }

@@ -12,10 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 )
 
-// ErrMismatch is returned by a Verifier whose input differs from the expected content.
+// ErrMismatch means that received bytes differ from the expected content.
 var ErrMismatch = errors.New("content mismatch")
 
 // keyStreamCipher generates test data; its key is not a secret.
@@ -98,32 +99,16 @@ type scratchBuffer [64 << 10]byte
 
 var scratchPool = sync.Pool{New: func() any { return new(scratchBuffer) }}
 
-// Verifier is an io.Writer that compares its input with Expected.
-type Verifier struct {
-	Expected Content
-	offset   int64
-}
-
-// Write returns ErrMismatch if data is not the next part of the expected content.
-func (v *Verifier) Write(data []byte) (int, error) {
+// VerifyAt returns ErrMismatch unless c has data at offset.
+func (c Content) VerifyAt(data []byte, offset int64) error {
 	scratch := scratchPool.Get().(*scratchBuffer)
 	defer scratchPool.Put(scratch)
-	for written := 0; written < len(data); {
-		part := data[written:min(len(data), written+len(scratch))]
-		count, _ := v.Expected.ReadAt(scratch[:len(part)], v.offset) // A short read fails the comparison.
+	for part := range slices.Chunk(data, len(scratch)) {
+		count, _ := c.ReadAt(scratch[:len(part)], offset) // A short read fails the comparison.
 		if !bytes.Equal(part, scratch[:count]) {
-			return written, fmt.Errorf("%w in %d bytes at offset %d", ErrMismatch, len(part), v.offset)
+			return fmt.Errorf("%w in %d bytes at offset %d", ErrMismatch, len(part), offset)
 		}
-		written += count
-		v.offset += int64(count)
-	}
-	return len(data), nil
-}
-
-// Close returns ErrMismatch if the input was shorter than the expected content.
-func (v *Verifier) Close() error {
-	if v.offset != v.Expected.size {
-		return fmt.Errorf("%w: size is %d, expected %d", ErrMismatch, v.offset, v.Expected.size)
+		offset += int64(count)
 	}
 	return nil
 }

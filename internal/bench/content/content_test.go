@@ -30,17 +30,14 @@ func TestContentOfDifferentSeedsIsIncompressible(t *testing.T) {
 	require.GreaterOrEqual(t, compressed.Len(), 2*8192)
 }
 
-func TestVerifierAcceptsOnlyTheExactBytes(t *testing.T) {
+func TestVerifyAtAcceptsOnlyTheExactBytes(t *testing.T) {
 	expected := New(7, 200_003)
 	verifyBytes := func(data []byte) error {
-		verifier := Verifier{Expected: expected}
-		_, firstError := verifier.Write(data[:5])
-		_, secondError := verifier.Write(data[5:])
-		return errors.Join(firstError, secondError, verifier.Close())
+		return errors.Join(expected.VerifyAt(data[:5], 0), expected.VerifyAt(data[5:], 5))
 	}
 	data := expected.Bytes()
 	require.NoError(t, verifyBytes(data))
-	require.ErrorIs(t, verifyBytes(data[:len(data)-1]), ErrMismatch)
+	require.ErrorIs(t, expected.VerifyAt(data[1:], 0), ErrMismatch)
 	require.ErrorIs(t, verifyBytes(append(expected.Bytes(), 0)), ErrMismatch)
 	data[150_000] ^= 1
 	require.ErrorIs(t, verifyBytes(data), ErrMismatch)

@@ -2,18 +2,31 @@ package inject
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 	"github.com/tessera-drive/tessera/internal/localcluster"
 )
 
+// SetSiteRoundTrip delays what the nodes of each of sites send to all other nodes by half of roundTrip. It replaces the last call.
+func (i *Injector) SetSiteRoundTrip(sites [][]*localcluster.Node, roundTrip time.Duration) error {
+	i.mutex.Lock()
+	i.siteDelays = nil
+	for _, nodes := range sites {
+		i.siteDelays = append(i.siteDelays, &Fault{Action: workload.SlowLink, Nodes: nodes, Link: fault.LinkConditions{Delay: roundTrip / 2}})
+	}
+	i.mutex.Unlock()
+	return i.writeConditions()
+}
+
 // writeConditions gives every node the network and disk conditions that the active faults imply.
 func (i *Injector) writeConditions() error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	faults := slices.Concat(i.active, i.siteDelays)
 	return localcluster.ForEachNode(i.Cluster.Nodes, func(member *localcluster.Node) error {
-		return member.SetConditions(computeConditions(i.active, member, i.Cluster.Nodes))
+		return member.SetConditions(computeConditions(faults, member, i.Cluster.Nodes))
 	})
 }
 

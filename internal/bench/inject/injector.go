@@ -30,6 +30,8 @@ type Injector struct {
 	mutex  sync.Mutex
 	active []*Fault
 	events []report.FaultEvent
+	// siteDelays are conditions like those of active, which a slow link among those overrides. They are not events.
+	siteDelays []*Fault
 }
 
 // Fault is an action on a set of nodes.

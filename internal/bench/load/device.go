@@ -10,29 +10,30 @@ import (
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/bench/history"
-	"github.com/tessera-drive/tessera/internal/bench/report"
+	"github.com/tessera-drive/tessera/internal/bench/link"
+	"github.com/tessera-drive/tessera/internal/bench/workload"
 )
 
 // maxDeviceRequests bounds the connections that a device opens during a stall.
 // The time that a request waits for its turn counts as latency.
 const maxDeviceRequests = 32
 
-// device is a client with its own token and connections, subscribed to one namespace.
+// device is a client with its own token and connections, and one watch for all its namespaces.
 type device struct {
-	namespace *namespace
-	index     int // In Generator.devices.
-	id, user  string
-	client    *client.Client
-	cursor    atomic.Uint64
-	semaphore chan struct{}
-	// isDownloader makes the device download every new content, as sync does. The others download none.
+	generator       *Generator
+	members         []*member
+	index           int // In Generator.devices.
+	id, user, token string
+	// link is nil for a direct connection.
+	link *link.Link
+	// client crosses link once the device has connected. Setup and verification use directClient, which never does.
+	client, directClient *client.Client
+	// Large transfers have a semaphore of their own, so that the generator never queues a small request behind them.
+	smallSemaphore, largeSemaphore chan struct{}
+	// isDownloader makes the device download every new content of other devices, as sync does. The others download none.
 	isDownloader bool
 	// hasWatchFailed is set when the watch has ended with a violation.
 	hasWatchFailed atomic.Bool
-
-	// editedFiles maps each file that this device changed to the seq that it must
-	// receive before it changes the file again. namespace.mutex guards it.
-	editedFiles map[api.FileID]api.Seq
 
 	// onlineMutex is write-locked while the device is offline.
 	onlineMutex sync.RWMutex
@@ -44,36 +45,70 @@ type device struct {
 	lastConnectionError error
 }
 
-func newDevice(space *namespace, index int) *device {
-	return &device{namespace: space, index: index, semaphore: make(chan struct{}, space.computeRequestLimit()), editedFiles: map[api.FileID]api.Seq{}}
+// deviceSet is the devices, writers first, that are members of the same namespaces.
+type deviceSet struct {
+	devices    []*device
+	namespaces []*namespace
+}
+
+// addDeviceSet creates the namespaces of assignments, which have the same DeviceSet, and their devices.
+func (g *Generator) addDeviceSet(assignments ...workload.Namespace) *deviceSet {
+	set := &deviceSet{}
+	for _, assignment := range assignments {
+		set.namespaces = append(set.namespaces, newNamespace(g, assignment))
+	}
+	first, requestLimit := set.namespaces[0], set.computeRequestLimit()
+	for index := range first.DeviceCount {
+		added := &device{
+			generator: g, index: len(g.devices) + index, link: g.openLink(first.group.GetLinkName(first.DeviceSet, index)),
+			smallSemaphore: make(chan struct{}, requestLimit), largeSemaphore: make(chan struct{}, requestLimit),
+		}
+		for _, space := range set.namespaces {
+			joined := &member{device: added, namespace: space, editedFiles: map[api.FileID]api.Seq{}}
+			added.members, space.members = append(added.members, joined), append(space.members, joined)
+		}
+		set.devices = append(set.devices, added)
+	}
+	g.deviceSets, g.namespaces, g.devices = append(g.deviceSets, set), append(g.namespaces, set.namespaces...), append(g.devices, set.devices...)
+	return set
+}
+
+// sumShares returns the fraction of its group's saves that s makes.
+func (s *deviceSet) sumShares() (share float64) {
+	for _, space := range s.namespaces {
+		share += space.Share
+	}
+	return share
 }
 
 // computeRequestLimit exceeds maxDeviceRequests where that would throttle a writer whose saves meet the SLO.
-func (n *namespace) computeRequestLimit() int {
+func (s *deviceSet) computeRequestLimit() int {
 	const sloSeconds = 0.25
-	savesPerWriter := n.group.SavesPerSecond * n.Share / float64(max(n.group.WritersPerNamespace, 1))
-	return max(maxDeviceRequests, int(savesPerWriter*sloSeconds))
+	first := s.namespaces[0]
+	savesPerWriter := first.group.SavesPerSecond * s.sumShares() / float64(max(first.group.WritersPerNamespace, 1))
+	return max(maxDeviceRequests, int(savesPerWriter*(sloSeconds+first.generator.findLongestRoundTrip(first.group.WriterLinks).Seconds())))
 }
 
-func (d *device) getCursor() api.Seq { return api.Seq(d.cursor.Load()) }
-
 // runRequest calls request within the device's concurrency limit and the timeout for byteCount bytes.
-func (d *device) runRequest(ctx context.Context, byteCount int64, request func(context.Context) error) error {
+func (d *device) runRequest(ctx context.Context, byteCount int64, isLarge bool, request func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, computeTimeout(byteCount))
 	defer cancel()
+	semaphore := d.smallSemaphore
+	if isLarge {
+		semaphore = d.largeSemaphore
+	}
 	select {
-	case d.semaphore <- struct{}{}:
-		defer func() { <-d.semaphore }()
+	case semaphore <- struct{}{}:
+		defer func() { <-semaphore }()
 		return request(ctx)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// startWatch subscribes from the device's cursor. The channel closes when the first stream starts or the watch ends.
+// startWatch subscribes from the device's cursors. The channel closes when the first streams have started or the watch ends.
 func (d *device) startWatch() <-chan struct{} {
-	generator := d.namespace.generator
-	ctx, cancel := context.WithCancel(generator.watchContext)
+	ctx, cancel := context.WithCancel(d.generator.watchContext)
 	connected, stopped := make(chan struct{}), make(chan struct{})
 	closeConnected := sync.OnceFunc(func() { close(connected) })
 	d.onlineSince = readClock()
@@ -81,12 +116,11 @@ func (d *device) startWatch() <-chan struct{} {
 		cancel()
 		<-stopped
 	}
-	generator.watches.Go(func() {
+	d.generator.watches.Go(func() {
 		defer close(stopped)
 		defer closeConnected()
-		cursor := api.Cursor{Namespace: d.namespace.id, Seq: d.getCursor(), HistoryID: d.namespace.historyID}
-		err := d.client.Watch(ctx, []api.Cursor{cursor}, client.WatchHandler{
-			OnFrames:     d.receiveFrames,
+		err := d.client.Watch(ctx, d.listCursors(), client.WatchHandler{
+			OnFrames:     d.newFrameHandler(),
 			WillDownload: d.isDownloader,
 			OnConnectionChange: func(err error) {
 				if err == nil {
@@ -94,7 +128,7 @@ func (d *device) startWatch() <-chan struct{} {
 					return
 				}
 				d.lastConnectionError = err
-				generator.recorder.recordError("watch reconnection", err)
+				d.generator.recorder.recordError("watch reconnection", err)
 			},
 		})
 		if ctx.Err() == nil {
@@ -102,59 +136,31 @@ func (d *device) startWatch() <-chan struct{} {
 			if api.GetCode(err) == api.CodeFutureCursor { // The journal has lost an entry that this device received.
 				promise = history.DurableCommit
 			}
-			d.namespace.recordViolation(promise, "the watch of device %s ended at cursor %d: %v", d.id, d.getCursor(), err)
+			d.members[0].namespace.recordViolation(promise, "the watch of device %s ended at cursors %v: %v", d.id, d.listCursors(), err)
 			d.hasWatchFailed.Store(true)
 		}
 	})
 	return connected
 }
 
-// receiveFrames runs for every delivery, so it does not decode or allocate.
-func (d *device) receiveFrames(frames []wire.EntryFrame) error {
-	if d.getCursor()+api.Seq(len(frames)) != frames[len(frames)-1].Seq || frames[0].Seq != d.getCursor()+1 {
-		return client.ErrOutOfOrder
+func (d *device) listCursors() []api.Cursor {
+	cursors := make([]api.Cursor, len(d.members))
+	for index, joined := range d.members {
+		cursors[index] = api.Cursor{Namespace: joined.namespace.id, Seq: joined.getCursor(), HistoryID: joined.namespace.historyID}
 	}
-	entries, err := d.namespace.resolveFrames(frames)
-	if err != nil {
-		return err
-	}
-	d.cursor.Add(uint64(len(frames)))
-	now, recorder := readClock(), d.namespace.generator.recorder
-	recorder.updateCounts(d.namespace.group.Name, recorder.clampToEnd(now), func(counts *report.Counts) {
-		for _, received := range entries {
-			counts.Visible.Record(now - d.getDeliveryStart(received, now))
-		}
-	})
-	for _, received := range entries {
-		start := d.getDeliveryStart(received, now)
-		// A delivery to another device proves the commit, also if its acknowledgement is late or lost.
-		if dueSince := min(start, max(received.firstDeliveryAt, d.onlineSince)); now-dueSince > min(d.maxDeliveryDelay, history.MaxDeliveryDelay) {
-			d.checkDeliveryDelay(received, dueSince, now)
-		}
-	}
-	if d.isDownloader {
-		d.startDownloads(entries, now)
-	}
-	return nil
+	return cursors
 }
 
-// getDeliveryStart returns the instant from which the delivery of received is
-// timed. An entry that arrives before its acknowledgement has no delay.
-func (d *device) getDeliveryStart(received *entry, now time.Duration) time.Duration {
-	if acknowledgedAt := time.Duration(received.acknowledgedAt.Load()); acknowledgedAt != 0 {
-		return max(acknowledgedAt, d.onlineSince)
+func (d *device) newFrameHandler() func([]wire.EntryFrame) error {
+	if len(d.members) == 1 {
+		return d.members[0].receiveFrames
 	}
-	return now
-}
-
-func (d *device) checkDeliveryDelay(received *entry, start, now time.Duration) {
-	uptime := d.namespace.generator.Outages.MeasureLongestUptime(clockOrigin.Add(start), clockOrigin.Add(now))
-	d.maxDeliveryDelay = max(d.maxDeliveryDelay, uptime)
-	d.namespace.generator.recorder.updateResult(func(result *report.Result) { result.MaxDeliveryDelay = max(result.MaxDeliveryDelay, uptime) })
-	if uptime > history.MaxDeliveryDelay {
-		d.namespace.recordViolation(history.TimelyDelivery,
-			"device %s received seq %d after %v, %v of it without an outage; last stream error: %v",
-			d.id, received.decoded.Seq, now-start, uptime, d.lastConnectionError)
+	membersByNamespace := make(map[api.NamespaceID]*member, len(d.members))
+	for _, joined := range d.members {
+		membersByNamespace[joined.namespace.id] = joined
+	}
+	return func(frames []wire.EntryFrame) error {
+		return membersByNamespace[frames[0].Namespace].receiveFrames(frames)
 	}
 }
 

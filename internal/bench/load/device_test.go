@@ -21,9 +21,9 @@ func TestUnacknowledgedEntryIsTimedFromItsFirstDelivery(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			options := Options{Workload: workload.Workload{Groups: []workload.Group{{WritersPerNamespace: 1}}}}
 			generator := &Generator{options: options, recorder: newRecorder(options, 0)}
-			space := newNamespace(generator, workload.Namespace{DeviceCount: 1})
+			space := generator.addDeviceSet(workload.Namespace{DeviceCount: 1}).namespaces[0]
 			space.journal.Store(&[]*entry{{firstDeliveryAt: readClock() - time.Hour}})
-			receiver := space.devices[0]
+			receiver := space.members[0]
 			receiver.onlineSince = readClock() - testCase.onlineDuration
 
 			require.NoError(t, receiver.receiveFrames([]wire.EntryFrame{{Seq: 1}}))
@@ -35,7 +35,7 @@ func TestUnacknowledgedEntryIsTimedFromItsFirstDelivery(t *testing.T) {
 func TestRemoteWatcherIsTimedFromTheEntryTimeLessTheClockOffset(t *testing.T) {
 	options := Options{Workload: workload.Workload{Groups: []workload.Group{{}}}, Split: &Split{MaxClockOffset: 3 * time.Second}}
 	generator := &Generator{options: options, recorder: newRecorder(options, 0)}
-	receiver := newNamespace(generator, workload.Namespace{DeviceCount: 1, IsRemote: true}).devices[0]
+	receiver := generator.addDeviceSet(workload.Namespace{DeviceCount: 1, IsRemote: true}).namespaces[0].members[0]
 	receiver.onlineSince = readClock() - time.Hour
 	encoded, err := wire.EncodeEntry(&api.JournalEntry{Seq: 1, Time: time.Now().Add(-3 * time.Second)})
 	require.NoError(t, err)
@@ -58,14 +58,13 @@ func TestDownloadersReceiveTheirShareOfDeliveries(t *testing.T) {
 	peak, err := workload.Load("../../../workloads/peak.json")
 	require.NoError(t, err)
 	generator := &Generator{options: Options{Workload: peak}}
-	var namespaces []*namespace
 	for _, assignment := range peak.AssignNamespaces(1)[0] {
-		namespaces = append(namespaces, newNamespace(generator, assignment))
+		generator.addDeviceSet(assignment)
 	}
-	selectDownloaders(namespaces)
+	selectDownloaders(generator.deviceSets)
 	downloadsPerRevision := make([]float64, len(peak.Groups))
-	for _, space := range namespaces {
-		for index, member := range space.devices {
+	for _, space := range generator.namespaces {
+		for index, member := range space.members {
 			if member.isDownloader {
 				require.GreaterOrEqual(t, index, space.group.WritersPerNamespace)
 				downloadsPerRevision[space.GroupIndex] += space.Share

@@ -9,27 +9,27 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/bench/content"
 	"github.com/tessera-drive/tessera/internal/bench/history"
 	"github.com/tessera-drive/tessera/internal/bench/report"
 )
 
-const fetchBatchBytes = 8 << 20
+var errNeverDelivered = errors.New("the device never received the entry")
 
 // selectDownloaders makes a share of download_fraction of the devices download, watchers first. It rounds the count
-// of each namespace so that the group's rate of downloads is that share of its deliveries.
-func selectDownloaders(namespaces []*namespace) {
+// of each set so that the group's rate of downloads is that share of its deliveries.
+func selectDownloaders(sets []*deviceSet) {
 	deficitByGroup := map[int]float64{}
-	for _, space := range namespaces {
-		exactCount := space.group.DownloadFraction * float64(len(space.devices))
+	for _, set := range sets {
+		first, share := set.namespaces[0], set.sumShares()
+		exactCount := first.group.DownloadFraction * float64(len(set.devices))
 		count := math.Floor(exactCount)
-		if deficitByGroup[space.GroupIndex]+(exactCount-count)*space.Share > 0 {
+		if deficitByGroup[first.GroupIndex]+(exactCount-count)*share > 0 {
 			count = math.Ceil(exactCount)
 		}
-		deficitByGroup[space.GroupIndex] += (exactCount - count) * space.Share
-		for _, member := range space.devices[len(space.devices)-int(count):] {
-			member.isDownloader = true
+		deficitByGroup[first.GroupIndex] += (exactCount - count) * share
+		for _, selected := range set.devices[len(set.devices)-int(count):] {
+			selected.isDownloader = true
 		}
 	}
 }
@@ -38,112 +38,108 @@ func selectDownloaders(namespaces []*namespace) {
 type download struct {
 	info  api.FileInfo
 	start time.Duration
+	// handover is nil unless a large save uploaded the revision.
+	handover *handover
 }
 
-// startDownloads fetches and verifies the new content of entries in the background. As in sync, one delivery shares its requests.
-func (d *device) startDownloads(entries []*entry, now time.Duration) {
-	var downloads []download
+// listDownloads returns the new content of entries, except what the device saved itself.
+func (m *member) listDownloads(entries []*entry, now time.Duration) (downloads []download) {
 	for _, received := range entries {
+		if received.decoded.Device == m.id {
+			continue
+		}
+		start, transfer := m.getDeliveryStart(received, now), m.newHandover(received)
 		for index := range received.decoded.Changes {
 			if change := &received.decoded.Changes[index]; hasContent(change) && change.Op != api.ChangeMove {
-				downloads = append(downloads, download{api.FileInfo{FileState: change.FileState, Revision: received.decoded.Seq}, d.getDeliveryStart(received, now)})
+				next := download{info: api.FileInfo{FileState: change.FileState, Revision: received.decoded.Seq}, start: start}
+				if isUpload(change) {
+					next.handover = transfer
+				}
+				downloads = append(downloads, next)
 			}
 		}
 	}
-	if len(downloads) == 0 {
-		return
+	return downloads
+}
+
+// startDownloads fetches and verifies the new content of entries in the background. As in
+// sync, the small files of one delivery share their requests, and do not wait for a large one.
+func (m *member) startDownloads(entries []*entry, now time.Duration) {
+	downloads := m.listDownloads(entries, now)
+	smallDownloads := downloads[:0]
+	for _, next := range downloads {
+		if isLarge(next.info.Size) {
+			m.startBatch([]download{next})
+		} else {
+			smallDownloads = append(smallDownloads, next)
+		}
 	}
-	if err := d.namespace.generator.tasks.startTask(func() { d.runDownloads(downloads) }); err != nil {
-		d.recordDownloads(downloads, err)
+	if len(smallDownloads) > 0 {
+		m.startBatch(smallDownloads)
 	}
 }
 
-func (d *device) runDownloads(downloads []download) {
+func (m *member) startBatch(downloads []download) {
+	if err := m.generator.tasks.startTask(func() { m.runDownloads(downloads) }); err != nil {
+		m.recordDownloads(downloads, err)
+	}
+}
+
+func (m *member) runDownloads(downloads []download) {
 	files, byteCount := make([]api.FileInfo, len(downloads)), int64(0)
 	for index, next := range downloads {
 		files[index], byteCount = next.info, byteCount+next.info.Size
 	}
-	err := d.runRequest(context.Background(), byteCount, func(ctx context.Context) error {
-		if !d.namespace.IsRemote {
-			return d.verifyFiles(ctx, files)
-		}
-		for _, info := range files {
-			if err := d.verifyRemoteFile(ctx, info); err != nil {
-				return err
-			}
-		}
-		return nil
+	err := m.runRequest(context.Background(), byteCount, isLarge(files[0].Size), func(ctx context.Context) error {
+		return m.namespace.fetchFiles(ctx, m.client, files, parallelFetchCount)
 	})
-	isPurged := func(failed download) bool { return d.namespace.isPurged(failed.info.FileID) }
+	isPurged := func(failed download) bool { return m.namespace.isPurged(failed.info.FileID) }
 	if err == nil || !slices.ContainsFunc(downloads, isPurged) {
-		d.recordDownloads(downloads, err)
+		m.recordDownloads(downloads, err)
 	} else if remaining := slices.DeleteFunc(downloads, isPurged); len(remaining) > 0 {
-		d.runDownloads(remaining)
+		m.runDownloads(remaining)
 	}
 }
 
-func (d *device) recordDownloads(downloads []download, err error) {
-	if first := downloads[0].info; err != nil {
+func (m *member) recordDownloads(downloads []download, err error) {
+	if err != nil && len(downloads) > 0 {
+		first := downloads[0].info
 		err = fmt.Errorf("download revision %d of file %d and %d more: %w", first.Revision, first.FileID, len(downloads)-1, err)
 	}
-	for _, finished := range downloads {
-		d.namespace.recordDownload(finished.start, err)
+	for index := range downloads {
+		m.namespace.recordDownload(&downloads[index], err)
 	}
 }
 
-func (n *namespace) recordDownload(start time.Duration, err error) {
+// recordDownload times a failure as at least requestTimeout, like that of a save.
+func (n *namespace) recordDownload(finished *download, err error) {
+	now, recorder := readClock(), n.generator.recorder
+	end := now
+	if err != nil {
+		n.recordReadError("download", finished.start, err)
+		end = max(now, finished.start+requestTimeout)
+	}
+	recorder.updateCounts(n.group.Name, recorder.selectInstant(finished.start, now), func(counts *report.Counts) {
+		if err != nil {
+			counts.FailedReads++
+		}
+		if counts.Downloaded.Record(end - finished.start); !isLarge(finished.info.Size) {
+			counts.SmallDownload.Record(end - finished.start)
+		}
+	})
+	if finished.handover != nil {
+		n.finishHandoverFile(finished.handover, end)
+	}
+}
+
+// recordReadError records a violation if err is a wrong answer for a committed revision.
+func (n *namespace) recordReadError(activity string, start time.Duration, err error) {
 	wrongAnswers := []api.Code{
 		api.CodeNotFound, api.CodeNamespaceNotFound, api.CodeMissingBlocks, api.CodePurged, api.CodeFutureCursor, api.CodeInternal,
 	}
 	if errors.Is(err, content.ErrMismatch) || slices.Contains(wrongAnswers, api.GetCode(err)) {
 		n.recordViolation(history.ExactRead, "%v", err)
-	} else if err != nil {
-		n.generator.recordRequestError("download", start, err)
+	} else {
+		n.generator.recordRequestError(activity, start, err)
 	}
-	now, recorder := readClock(), n.generator.recorder
-	recorder.updateCounts(n.group.Name, recorder.clampToEnd(now), func(counts *report.Counts) {
-		if err != nil {
-			counts.FailedReads++
-		}
-		counts.Downloaded.Record(now - start)
-	})
-}
-
-func (g *Generator) getFetchBatchLength() int {
-	return min(max(fetchBatchBytes/g.identity.Chunking.BlockSize, 1), api.MaxBlocksPerRequest)
-}
-
-// verifyFiles downloads files in shared requests and compares every byte with what their authors wrote.
-func (d *device) verifyFiles(ctx context.Context, files []api.FileInfo) error {
-	var refs block.List
-	var fileIndexes []int
-	verifiers := make([]content.Verifier, len(files))
-	for fileIndex, info := range files {
-		expected := d.namespace.findBody(info.ContentID)
-		if expected == nil {
-			return fmt.Errorf("%w: no device wrote content ID %s", content.ErrMismatch, info.ContentID)
-		}
-		list, err := d.client.GetBlockList(ctx, d.namespace.id, info)
-		if err != nil {
-			return err
-		}
-		verifiers[fileIndex].Expected = expected.content
-		refs, fileIndexes = append(refs, list...), append(fileIndexes, slices.Repeat([]int{fileIndex}, len(list))...)
-	}
-	for batch := range slices.Chunk(refs, d.namespace.generator.getFetchBatchLength()) {
-		err := d.client.FetchBlocks(ctx, d.namespace.id, batch, func(index int, data []byte) error {
-			_, err := verifiers[fileIndexes[index]].Write(data)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		fileIndexes = fileIndexes[len(batch):]
-	}
-	for index := range verifiers {
-		if err := verifiers[index].Close(); err != nil {
-			return err
-		}
-	}
-	return nil
 }

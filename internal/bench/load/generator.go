@@ -15,6 +15,8 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/bench/history"
+	"github.com/tessera-drive/tessera/internal/bench/link"
+	"github.com/tessera-drive/tessera/internal/bench/report"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 )
 
@@ -65,6 +67,10 @@ type Generator struct {
 	identity      api.Identity // Of administrator.
 	namespaces    []*namespace
 	devices       []*device
+	deviceSets    []*deviceSet
+	links         map[string]*link.Link
+	// warmupTraffic is what links had carried at the end of the warm-up.
+	warmupTraffic map[string]report.LinkTraffic
 	recorder      *recorder
 	tasks         *taskPool
 	recent        recentActivity
@@ -79,12 +85,12 @@ func New(options Options) (*Generator, error) {
 	if len(options.Gateways) == 0 {
 		return nil, errors.New("the cluster has no gateway URL")
 	}
-	g := &Generator{options: options, tasks: newTaskPool()}
+	g := &Generator{options: options, tasks: newTaskPool(), links: map[string]*link.Link{}}
 	var err error
 	if g.tlsConfig, err = client.LoadTLSConfig(options.CAFile); err != nil {
 		return nil, err
 	}
-	if g.administrator, err = g.newClient(options.AdministratorToken, 0); err != nil {
+	if g.administrator, err = g.newClient(options.AdministratorToken, 0, nil); err != nil {
 		return nil, err
 	}
 	deliveryRate := 0.0
@@ -92,15 +98,26 @@ func New(options Options) (*Generator, error) {
 	if options.Split != nil {
 		assignNamespaces = options.Workload.SplitNamespaces
 	}
-	for _, assignment := range assignNamespaces(options.WorkerCount)[options.WorkerIndex] {
-		space := newNamespace(g, assignment)
-		g.namespaces, g.devices = append(g.namespaces, space), append(g.devices, space.devices...)
-		deliveryRate += space.group.SavesPerSecond * assignment.Share * float64(len(space.devices))
+	for _, assignments := range groupByDeviceSet(assignNamespaces(options.WorkerCount)[options.WorkerIndex]) {
+		set := g.addDeviceSet(assignments...)
+		deliveryRate += set.namespaces[0].group.SavesPerSecond * set.sumShares() * float64(len(set.devices))
 	}
-	selectDownloaders(g.namespaces)
+	selectDownloaders(g.deviceSets)
 	g.recorder = newRecorder(options, deliveryRate)
 	g.watchContext, g.stopWatches = context.WithCancel(context.Background())
 	return g, nil
+}
+
+func groupByDeviceSet(assignments []workload.Namespace) (sets [][]workload.Namespace) {
+	setIndexes := map[[2]int]int{}
+	for _, assignment := range assignments {
+		key := [2]int{assignment.GroupIndex, assignment.DeviceSet}
+		if _, isKnown := setIndexes[key]; !isKnown {
+			setIndexes[key], sets = len(sets), append(sets, nil)
+		}
+		sets[setIndexes[key]] = append(sets[setIndexes[key]], assignment)
+	}
+	return sets
 }
 
 // Close ends all watch streams and closes all connections.
@@ -110,10 +127,14 @@ func (g *Generator) Close() {
 	g.tasks.waitUntilIdle()
 	g.tasks.stopGoroutines()
 	g.administrator.Close()
-	for _, member := range g.devices {
-		if member.client != nil {
-			member.client.Close()
+	for _, closed := range g.devices {
+		if closed.client != nil {
+			closed.client.Close()
+			closed.directClient.Close()
 		}
+	}
+	for _, shared := range g.links {
+		shared.Close()
 	}
 }
 

@@ -23,9 +23,11 @@ type namespace struct {
 	workload.Namespace
 	generator *Generator
 	group     *workload.Group
-	devices   []*device // Writers first.
+	members   []*member // Writers first.
 	id        api.NamespaceID
 	historyID string
+	// storedEntryCount is the length of the stored journal after the load, which every member must reach.
+	storedEntryCount int
 
 	// journal is append-only. Writers hold mutex; readers need no lock.
 	journal atomic.Pointer[[]*entry]
@@ -84,9 +86,6 @@ func newNamespace(generator *Generator, assignment workload.Namespace) *namespac
 		earlyAcknowledgements: map[api.Seq]time.Duration{},
 	}
 	n.journal.Store(new([]*entry))
-	for index := range n.DeviceCount {
-		n.devices = append(n.devices, newDevice(n, len(generator.devices)+index))
-	}
 	return n
 }
 

@@ -16,8 +16,10 @@ import (
 const (
 	// maxFileDraws is the number of draws after which no file counts as eligible.
 	maxFileDraws = 8
-	// inFlightSeq is the value in device.editedFiles until a save has its outcome.
+	// inFlightSeq is the value in member.editedFiles until a save has its outcome.
 	inFlightSeq = math.MaxUint64
+	// copyPrefix starts the path of a copy, which a journal entry does not otherwise distinguish from an upload.
+	copyPrefix = "copy-"
 )
 
 // step is the planned change of one file.
@@ -37,53 +39,57 @@ func (s *step) changesBase() bool {
 	return s.operation != workload.Create && s.operation != workload.Copy
 }
 
-// planSave draws the steps of a save from the state that d has received.
-func (d *device) planSave(random *rand.Rand, fileCount int, sampleOperation func(*rand.Rand) workload.Operation) []step {
-	d.namespace.mutex.Lock()
-	defer d.namespace.mutex.Unlock()
+// planSave draws the steps of a save from the state that m has received.
+func (m *member) planSave(random *rand.Rand, fileCount int, sampleOperation func(*rand.Rand) workload.Operation) []step {
+	m.namespace.mutex.Lock()
+	defer m.namespace.mutex.Unlock()
 	steps := make([]step, 0, fileCount)
 	for range fileCount {
 		next := step{operation: sampleOperation(random)}
 		if next.operation != workload.Create {
-			if next.base = d.chooseFileLocked(random, steps); next.base.body == nil {
+			if next.base = m.chooseFileLocked(random, steps); next.base.body == nil {
 				next.operation = workload.Create
 			}
 		}
 		if next.changesBase() {
-			d.editedFiles[next.base.fileID] = inFlightSeq
+			m.editedFiles[next.base.fileID] = inFlightSeq
 		}
 		if !next.changesBase() || next.operation == workload.Rename {
-			d.namespace.nameCount++
-			next.path = "file-" + strconv.Itoa(d.namespace.nameCount) + ".bin"
+			m.namespace.nameCount++
+			prefix := "file-"
+			if next.operation == workload.Copy {
+				prefix = copyPrefix
+			}
+			next.path = prefix + strconv.Itoa(m.namespace.nameCount) + ".bin"
 		}
 		if next.body = next.base.body; next.isPut() {
-			next.body = &body{content: d.namespace.planContent(random, &next)}
+			next.body = &body{content: m.namespace.planContent(random, &next)}
 		}
 		steps = append(steps, next)
 	}
 	return steps
 }
 
-// chooseFileLocked returns a file that d knows, has no outstanding change to, and does not use in steps.
-func (d *device) chooseFileLocked(random *rand.Rand, steps []step) version {
-	files, cursor := d.namespace.liveFiles, d.getCursor()
+// chooseFileLocked returns a file that m knows, has no outstanding change to, and does not use in steps.
+func (m *member) chooseFileLocked(random *rand.Rand, steps []step) version {
+	files, cursor := m.namespace.liveFiles, m.getCursor()
 	for draw := 0; draw < maxFileDraws && len(files) > 0; draw++ {
-		candidate := files[workload.SampleZipf(random, len(files), d.namespace.group.FileZipf)]
+		candidate := files[workload.SampleZipf(random, len(files), m.namespace.group.FileZipf)]
 		isUsed := slices.ContainsFunc(steps, func(other step) bool { return other.base.fileID == candidate.id })
-		if known := candidate.findVersion(cursor); known.body != nil && d.editedFiles[candidate.id] <= cursor && !isUsed {
+		if known := candidate.findVersion(cursor); known.body != nil && m.editedFiles[candidate.id] <= cursor && !isUsed {
 			return known
 		}
 	}
 	return version{}
 }
 
-// releaseFiles makes the files of steps eligible again once d has received seq, which is 0 after a refusal.
-func (d *device) releaseFiles(steps []step, seq api.Seq) {
-	d.namespace.mutex.Lock()
-	defer d.namespace.mutex.Unlock()
+// releaseFiles makes the files of steps eligible again once m has received seq, which is 0 after a refusal.
+func (m *member) releaseFiles(steps []step, seq api.Seq) {
+	m.namespace.mutex.Lock()
+	defer m.namespace.mutex.Unlock()
 	for index := range steps {
 		if steps[index].changesBase() {
-			d.editedFiles[steps[index].base.fileID] = seq
+			m.editedFiles[steps[index].base.fileID] = seq
 		}
 	}
 }

@@ -75,9 +75,9 @@ func (g *Generator) readCurrentRevision(ctx context.Context) {
 		return
 	}
 	space := target.namespace
-	reader := space.devices[rand.IntN(len(space.devices))]
+	reader := space.members[rand.IntN(len(space.members))]
 	read := history.Read{FileID: target.fileID, Start: readClock()}
-	err := reader.runRequest(ctx, 0, func(ctx context.Context) error {
+	err := reader.runRequest(ctx, 0, false, func(ctx context.Context) error {
 		info, err := reader.client.Stat(ctx, space.id, client.Query{FileID: target.fileID})
 		read.Revision = info.Revision
 		return err
@@ -103,7 +103,7 @@ func (n *namespace) takePurgeCandidate() version {
 	}
 	candidate := n.deletedFiles[0]
 	deletion := candidate.versions[len(candidate.versions)-1].seq
-	if slices.ContainsFunc(n.devices, func(member *device) bool { return member.getCursor() < deletion }) {
+	if slices.ContainsFunc(n.members, func(joined *member) bool { return joined.getCursor() < deletion }) {
 		return version{}
 	}
 	candidate.isPurged, n.deletedFiles = true, n.deletedFiles[1:]

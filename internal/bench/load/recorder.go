@@ -28,8 +28,9 @@ func readClock() time.Duration { return time.Since(clockOrigin) }
 
 // recorder accumulates measurements in shards, which bounds lock contention.
 type recorder struct {
-	shards   []recorderShard
-	duration time.Duration
+	shards                []recorderShard
+	duration              time.Duration
+	hasInjectedRoundTrips bool
 	// measurementStart is the readClock value at the end of warm-up.
 	measurementStart   atomic.Int64
 	hasSafetyViolation atomic.Bool
@@ -43,8 +44,9 @@ type recorderShard struct {
 
 func newRecorder(options Options, deliveryRate float64) *recorder {
 	r := &recorder{
-		shards:   make([]recorderShard, min(1+int(deliveryRate/deliveriesPerSecondPerShard), maxShardCount)),
-		duration: options.Workload.Duration.Duration(),
+		shards:                make([]recorderShard, min(1+int(deliveryRate/deliveriesPerSecondPerShard), maxShardCount)),
+		duration:              options.Workload.Duration.Duration(),
+		hasInjectedRoundTrips: options.Workload.InjectsRoundTrips(),
 	}
 	r.measurementStart.Store(math.MaxInt64)
 	for index := range r.shards {
@@ -84,6 +86,12 @@ func (r *recorder) updateCounts(group string, instant time.Duration, update func
 func (r *recorder) clampToEnd(instant time.Duration) time.Duration {
 	start := time.Duration(r.measurementStart.Load())
 	return start + min(instant-start, r.duration-1)
+}
+
+// selectInstant returns the instant under which an activity from start to end counts: its start, so that a
+// stall shows in every second that it affects. It is inside the measured interval unless end precedes that.
+func (r *recorder) selectInstant(start, end time.Duration) time.Duration {
+	return r.clampToEnd(max(start, min(end, time.Duration(r.measurementStart.Load()))))
 }
 
 func (r *recorder) recordError(activity string, err error) {

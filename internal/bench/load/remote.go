@@ -3,13 +3,10 @@ package load
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/wait"
-	"github.com/tessera-drive/tessera/internal/bench/content"
 )
 
 const (
@@ -51,7 +48,7 @@ func (g *Generator) joinIfRemote(ctx context.Context, space *namespace) error {
 	if err != nil {
 		return err
 	}
-	owner, err := g.newClient(ownerDevice.Token, 0)
+	owner, err := g.newClient(ownerDevice.Token, 0, nil)
 	if err != nil {
 		return err
 	}
@@ -61,8 +58,8 @@ func (g *Generator) joinIfRemote(ctx context.Context, space *namespace) error {
 		return err
 	}
 	space.id, space.historyID = created.ID, created.HistoryID
-	return runInParallel(ctx, space.devices, func(ctx context.Context, member *device) error {
-		return owner.SetMember(ctx, space.id, member.user, api.RoleEditor)
+	return runInParallel(ctx, space.members, func(ctx context.Context, added *member) error {
+		return owner.SetMember(ctx, space.id, added.user, api.RoleEditor)
 	})
 }
 
@@ -112,26 +109,4 @@ func (n *namespace) waitForLastEntry(ctx context.Context, idleTime time.Duration
 			return
 		}
 	}
-}
-
-// verifyRemoteFile downloads a file and checks that its bytes hash to the content ID of its entry.
-func (d *device) verifyRemoteFile(ctx context.Context, info api.FileInfo) error {
-	refs, err := d.client.GetBlockList(ctx, d.namespace.id, info)
-	if err != nil {
-		return err
-	}
-	var downloaded block.List
-	for batch := range slices.Chunk(refs, d.namespace.generator.getFetchBatchLength()) {
-		err := d.client.FetchBlocks(ctx, d.namespace.id, batch, func(_ int, data []byte) error {
-			downloaded = append(downloaded, block.New(data).Ref)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if contentID := downloaded.ContentID(); contentID != info.ContentID {
-		return fmt.Errorf("%w: the bytes have content ID %s, expected %s", content.ErrMismatch, contentID, info.ContentID)
-	}
-	return nil
 }

@@ -12,24 +12,29 @@ import (
 )
 
 // runSave performs and measures the save that was due at the readClock value intendedStart.
-func (d *device) runSave(ctx context.Context, seed uint64, intendedStart time.Duration) {
-	group, random := d.namespace.group, rand.New(rand.NewPCG(seed, 0))
-	sample := saveSample{intendedStart: intendedStart, wasOffline: d.waitUntilOnline()}
-	steps := d.planSave(random, group.SampleFileCount(random), group.SampleOperation)
+func (m *member) runSave(ctx context.Context, seed uint64, intendedStart time.Duration) {
+	group, random := m.namespace.group, rand.New(rand.NewPCG(seed, 0))
+	sample := saveSample{intendedStart: intendedStart, wasOffline: m.waitUntilOnline()}
+	start := intendedStart
+	if sample.wasOffline {
+		start = readClock()
+	}
+	steps := m.planSave(random, group.SampleFileCount(random), group.SampleOperation)
 	sample.byteCount = sumPutBytes(steps)
 	if sample.byteCount > 0 && random.Float64() < group.AbandonFraction {
-		d.abandonSteps(ctx, steps, intendedStart)
+		m.abandonSteps(ctx, steps, intendedStart)
 		return
 	}
-	sample.err = d.commitSteps(ctx, steps)
-	d.namespace.recordSave(sample)
+	sample.err = m.commitSteps(ctx, steps, start)
+	m.recordSave(sample)
 }
 
-func (d *device) abandonSteps(ctx context.Context, steps []step, intendedStart time.Duration) {
-	generator := d.namespace.generator
-	defer d.releaseFiles(steps, 0)
-	err := d.runRequest(ctx, sumPutBytes(steps), func(ctx context.Context) error {
-		prepared, err := d.prepareUpload(ctx, steps)
+func (m *member) abandonSteps(ctx context.Context, steps []step, intendedStart time.Duration) {
+	generator := m.namespace.generator
+	defer m.releaseFiles(steps, 0)
+	byteCount := sumPutBytes(steps)
+	err := m.runRequest(ctx, byteCount, isLarge(byteCount), func(ctx context.Context) error {
+		prepared, err := m.prepareUpload(ctx, steps, intendedStart)
 		if err != nil {
 			return err
 		}
@@ -39,18 +44,19 @@ func (d *device) abandonSteps(ctx context.Context, steps []step, intendedStart t
 		generator.recorder.recordError("abandoned upload", err)
 	}
 	generator.recent.contents.addItem(steps[0].body.content)
-	generator.recorder.updateCounts(d.namespace.group.Name, intendedStart, func(counts *report.Counts) {
+	generator.recorder.updateCounts(m.namespace.group.Name, intendedStart, func(counts *report.Counts) {
 		counts.Offered++
 		counts.Abandoned++
 	})
 }
 
-// commitSteps sends steps as one commit and adds it to the history.
-func (d *device) commitSteps(ctx context.Context, steps []step) error {
-	commit := &history.Commit{Device: d.id, Operations: make([]history.Operation, len(steps))}
-	defer func() { d.releaseFiles(steps, commit.Seq) }()
-	return d.runRequest(ctx, sumPutBytes(steps), func(ctx context.Context) error {
-		prepared, err := d.prepareUpload(ctx, steps)
+// commitSteps sends steps as one commit that was due at the readClock value start, and adds it to the history.
+func (m *member) commitSteps(ctx context.Context, steps []step, start time.Duration) error {
+	commit := &history.Commit{Device: m.id, Operations: make([]history.Operation, len(steps))}
+	defer func() { m.releaseFiles(steps, commit.Seq) }()
+	byteCount := sumPutBytes(steps)
+	return m.runRequest(ctx, byteCount, isLarge(byteCount), func(ctx context.Context) error {
+		prepared, err := m.prepareUpload(ctx, steps, start)
 		if err != nil {
 			return err
 		}
@@ -66,16 +72,18 @@ func (d *device) commitSteps(ctx context.Context, steps []step) error {
 			if index := problem.OperationIndex; index != nil && *index >= 0 && *index < len(steps) {
 				commit.Outcome, commit.ConflictIndex = history.Conflict, *index
 			} else {
-				d.namespace.recordViolation(history.BaseCheck, "a conflict has no valid operation_index: %v", err)
+				m.namespace.recordViolation(history.BaseCheck, "a conflict has no valid operation_index: %v", err)
 			}
 		}
-		d.namespace.recordCommit(commit)
+		m.namespace.recordCommit(commit)
 		if err == nil {
-			d.namespace.generator.observeAcknowledgement(d.namespace, steps, result)
+			m.namespace.generator.observeAcknowledgement(m.namespace, steps, result)
 		}
 		return err
 	})
 }
+
+func isLarge(byteCount int64) bool { return byteCount > report.MaxSmallSaveBytes }
 
 type saveSample struct {
 	intendedStart time.Duration
@@ -87,8 +95,8 @@ type saveSample struct {
 // recordSave attributes the latency to the second of the intended start, and
 // the acknowledgement to the second in which it arrived. A conflict is timed
 // like an acknowledgement, and a failure takes at least requestTimeout.
-func (n *namespace) recordSave(sample saveSample) {
-	now, recorder := readClock(), n.generator.recorder
+func (m *member) recordSave(sample saveSample) {
+	now, n, recorder := readClock(), m.namespace, m.generator.recorder
 	latency, isConflict := now-sample.intendedStart, api.GetCode(sample.err) == api.CodeConflict
 	if sample.err == nil {
 		recorder.updateCounts(n.group.Name, now, func(counts *report.Counts) {
@@ -109,10 +117,13 @@ func (n *namespace) recordSave(sample saveSample) {
 		switch {
 		case sample.wasOffline:
 			counts.OfflineSave.Record(latency)
-		case sample.byteCount > report.MaxSmallSaveBytes:
+		case isLarge(sample.byteCount):
 			counts.LargeSave.Record(latency)
 		default:
 			counts.Save.Record(latency)
+			if recorder.hasInjectedRoundTrips {
+				counts.AdjustedSave.Record(latency - m.sumInjectedRoundTrips())
+			}
 		}
 	})
 }

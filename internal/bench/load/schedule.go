@@ -47,36 +47,49 @@ func (g *Generator) Generate(ctx context.Context, warmupStart time.Time) {
 			random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
 			schedulers.Go(func() { g.runReconnect(ctx, random, namespaces, reconnect, origin) })
 		}
+		if namespaces[0].group.RangeReadsPerSecond > 0 {
+			random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+			schedulers.Go(func() { g.scheduleRangeReads(ctx, random, namespaces) })
+		}
 	}
 	end := origin + g.recorder.duration
 	schedulers.Go(func() { g.scheduleProbes(ctx, g.options.ReadsPerSecond, end, g.readCurrentRevision) })
 	schedulers.Go(func() { g.scheduleProbes(ctx, g.options.PurgesPerSecond, end, g.purgeDeletedFile) })
+	sleepUntil(ctx, origin)
+	g.warmupTraffic = g.countLinkTraffic(nil)
 	schedulers.Wait()
 	sleepUntil(ctx, end)
 	g.tasks.waitUntilIdle()
 }
 
-// scheduleSaves is the open loop of one group: arrivals never wait for responses.
-func (g *Generator) scheduleSaves(ctx context.Context, random *rand.Rand, namespaces []*namespace, origin time.Duration) {
-	group, totalShare := namespaces[0].group, 0.0
+// scheduleArrivals is an open loop: it calls start at each arrival of process, with one of namespaces drawn by its share.
+// Only the rate and the bursts of process are used. start must not wait for a response.
+func (g *Generator) scheduleArrivals(ctx context.Context, random *rand.Rand, namespaces []*namespace, process *workload.Group,
+	start func(space *namespace, seed uint64, intendedStart time.Duration)) {
 	if namespaces = slices.DeleteFunc(slices.Clone(namespaces), func(space *namespace) bool { return space.IsRemote }); len(namespaces) == 0 {
 		return
 	}
-	cumulativeShares := make([]float64, len(namespaces))
+	origin, totalShare, cumulativeShares := time.Duration(g.recorder.measurementStart.Load()), 0.0, make([]float64, len(namespaces))
 	for index, space := range namespaces {
 		totalShare += space.Share
 		cumulativeShares[index] = totalShare
 	}
-	// A worker that starts late omits the missed part of the warm-up, but no measured save.
+	// A worker that starts late omits the missed part of the warm-up, but no measured arrival.
 	arrival := min(max(-g.options.Workload.Warmup, workload.Seconds((readClock()-origin).Seconds())), 0)
 	for {
-		arrival = group.SampleArrival(random, totalShare, arrival)
+		arrival = process.SampleArrival(random, totalShare, arrival)
 		if arrival >= g.options.Workload.Duration || !sleepUntil(ctx, origin+arrival.Duration()) {
 			return
 		}
-		intendedStart, seed := origin+arrival.Duration(), random.Uint64()
-		space := namespaces[sort.SearchFloat64s(cumulativeShares, random.Float64()*totalShare)]
-		writer := space.devices[random.IntN(group.WritersPerNamespace)]
+		seed := random.Uint64()
+		start(namespaces[sort.SearchFloat64s(cumulativeShares, random.Float64()*totalShare)], seed, origin+arrival.Duration())
+	}
+}
+
+func (g *Generator) scheduleSaves(ctx context.Context, random *rand.Rand, namespaces []*namespace, origin time.Duration) {
+	group := namespaces[0].group
+	g.scheduleArrivals(ctx, random, namespaces, group, func(space *namespace, seed uint64, intendedStart time.Duration) {
+		writer := space.members[random.IntN(group.WritersPerNamespace)]
 		err := g.tasks.startTask(func() {
 			if delay := readClock() - intendedStart; intendedStart >= origin {
 				g.recorder.updateResult(func(result *report.Result) { result.SchedulingDelay.Record(delay) })
@@ -84,9 +97,19 @@ func (g *Generator) scheduleSaves(ctx context.Context, random *rand.Rand, namesp
 			writer.runSave(context.WithoutCancel(ctx), seed, intendedStart)
 		})
 		if err != nil {
-			space.recordSave(saveSample{intendedStart: intendedStart, err: err})
+			writer.recordSave(saveSample{intendedStart: intendedStart, err: err})
 		}
-	}
+	})
+}
+
+func (g *Generator) scheduleRangeReads(ctx context.Context, random *rand.Rand, namespaces []*namespace) {
+	process := &workload.Group{SavesPerSecond: namespaces[0].group.RangeReadsPerSecond}
+	g.scheduleArrivals(ctx, random, namespaces, process, func(space *namespace, seed uint64, intendedStart time.Duration) {
+		reader := space.members[random.IntN(len(space.members))]
+		if err := g.tasks.startTask(func() { reader.runRangeRead(context.WithoutCancel(ctx), seed, intendedStart) }); err != nil {
+			space.recordRangeRead(intendedStart, err)
+		}
+	})
 }
 
 func (g *Generator) runReconnect(ctx context.Context, random *rand.Rand, namespaces []*namespace, reconnect workload.Reconnect, origin time.Duration) {
@@ -96,9 +119,10 @@ func (g *Generator) runReconnect(ctx context.Context, random *rand.Rand, namespa
 	}
 	var offline sync.WaitGroup
 	for _, space := range namespaces {
-		for _, member := range space.devices {
-			if random.Float64() < reconnect.DeviceFraction {
-				offline.Go(func() { member.disconnectUntil(ctx, origin+min(reconnect.At+reconnect.Offline, duration).Duration()) })
+		for _, joined := range space.members {
+			// A device is drawn once, in its first namespace.
+			if joined == joined.members[0] && random.Float64() < reconnect.DeviceFraction {
+				offline.Go(func() { joined.disconnectUntil(ctx, origin+min(reconnect.At+reconnect.Offline, duration).Duration()) })
 			}
 		}
 	}

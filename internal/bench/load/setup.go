@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/bench/history"
+	"github.com/tessera-drive/tessera/internal/bench/link"
 	"github.com/tessera-drive/tessera/internal/bench/workload"
 )
 
@@ -20,10 +21,14 @@ const (
 	catchUpTimeout = 30 * time.Second
 )
 
-func (g *Generator) newClient(token string, deviceIndex int) (*client.Client, error) {
+func (g *Generator) newClient(token string, deviceIndex int, shared *link.Link) (*client.Client, error) {
+	dial := newDialFunction(g.options.WorkerIndex, deviceIndex)
+	if shared != nil {
+		dial = shared.WrapDialFunction(dial)
+	}
 	return client.New(client.Config{
 		Gateways: g.options.Gateways, Token: token, TLS: g.tlsConfig, Chunking: g.identity.Chunking,
-		RetryTimeout: requestTimeout, DialContext: newDialFunction(g.options.WorkerIndex, deviceIndex),
+		RetryTimeout: requestTimeout, DialContext: dial,
 		OnCorruptBlock: func(err error) {
 			g.recorder.recordViolation(g.options.Workload.Groups[0].Name, history.NewViolation(history.ExactRead, "a gateway sent wrong bytes: %v", err))
 		},
@@ -47,7 +52,7 @@ func (g *Generator) SetUp(ctx context.Context) error {
 		{"add members", func() error { return runInParallel(ctx, g.listMemberBatches(), addMembers) }},
 		{"create initial files", func() error { return runInParallel(ctx, g.listInitialCommits(), createInitialFiles) }},
 		{"join remote namespaces", func() error { return runInParallel(ctx, g.namespaces, g.joinIfRemote) }},
-		{"connect owners", func() error { return runInParallel(ctx, g.namespaces, connectOwner) }},
+		{"connect owners", func() error { return runInParallel(ctx, g.deviceSets, connectOwner) }},
 		{"connect devices", func() error { return runInParallel(ctx, g.devices, connectDevice) }},
 	} {
 		start := time.Now()
@@ -64,19 +69,19 @@ func (g *Generator) SetUp(ctx context.Context) error {
 func (g *Generator) assignUsers() []string {
 	userCount := (2*len(g.devices) + 2) / 3
 	for _, space := range g.namespaces {
-		userCount = max(userCount, len(space.devices))
+		userCount = max(userCount, len(space.members))
 	}
 	users, runID := make([]string, userCount), rand.Uint32()
 	for index := range users {
 		users[index] = fmt.Sprintf("bench-%08x-%d", runID, index)
 	}
-	for index, member := range g.devices {
-		member.user = users[index%userCount]
+	for index, next := range g.devices {
+		next.user = users[index%userCount]
 	}
 	for _, space := range g.namespaces {
 		if space.hasRemoteWatchers() {
-			space.devices[0].user = g.options.Split.formatOwnerName(space)
-			users = append(users, space.devices[0].user)
+			space.members[0].user = g.options.Split.formatOwnerName(space)
+			users = append(users, space.members[0].user)
 		}
 	}
 	return users
@@ -87,13 +92,14 @@ func (g *Generator) createUser(ctx context.Context, name string) error {
 	return err
 }
 
-func (g *Generator) createDevice(ctx context.Context, member *device) error {
-	created, err := g.administrator.CreateDevice(ctx, member.user, fmt.Sprintf("device-%d", member.index))
+func (g *Generator) createDevice(ctx context.Context, planned *device) error {
+	created, err := g.administrator.CreateDevice(ctx, planned.user, fmt.Sprintf("device-%d", planned.index))
 	if err != nil {
 		return err
 	}
-	member.id = created.ID
-	member.client, err = g.newClient(created.Token, member.index)
+	planned.id, planned.token = created.ID, created.Token
+	planned.directClient, err = g.newClient(planned.token, planned.index, nil)
+	planned.client = planned.directClient
 	return err
 }
 
@@ -103,7 +109,7 @@ func (g *Generator) createNamespace(ctx context.Context, space *namespace) error
 	if space.IsRemote {
 		return nil
 	}
-	owner := space.devices[0].client
+	owner := space.members[0].client
 	created, err := owner.CreateNamespace(ctx, space.formatName())
 	space.id, space.historyID = created.ID, created.HistoryID
 	if err != nil || g.options.PurgesPerSecond == 0 {
@@ -113,20 +119,20 @@ func (g *Generator) createNamespace(ctx context.Context, space *namespace) error
 }
 
 // listMemberBatches groups the members so that an owner opens few connections.
-func (g *Generator) listMemberBatches() [][]*device {
-	var batches [][]*device
+func (g *Generator) listMemberBatches() [][]*member {
+	var batches [][]*member
 	for _, space := range g.namespaces {
 		if !space.IsRemote {
-			batches = slices.AppendSeq(batches, slices.Chunk(space.devices[1:], maxDeviceRequests))
+			batches = slices.AppendSeq(batches, slices.Chunk(space.members[1:], maxDeviceRequests))
 		}
 	}
 	return batches
 }
 
-func addMembers(ctx context.Context, members []*device) error {
+func addMembers(ctx context.Context, members []*member) error {
 	space := members[0].namespace
-	for _, member := range members {
-		if err := space.devices[0].client.SetMember(ctx, space.id, member.user, api.RoleEditor); err != nil {
+	for _, added := range members {
+		if err := space.members[0].client.SetMember(ctx, space.id, added.user, api.RoleEditor); err != nil {
 			return err
 		}
 	}
@@ -134,7 +140,7 @@ func addMembers(ctx context.Context, members []*device) error {
 }
 
 type initialCommit struct {
-	author    *device
+	author    *member
 	fileCount int
 	seed      uint64
 }
@@ -144,7 +150,7 @@ func (g *Generator) listInitialCommits() []initialCommit {
 	random := rand.New(rand.NewPCG(^g.options.Workload.Seed, uint64(g.options.WorkerIndex)))
 	for _, space := range g.namespaces {
 		for remaining := space.group.InitialFilesPerNamespace; remaining > 0 && !space.IsRemote; remaining -= initialFilesPerCommit {
-			commits = append(commits, initialCommit{space.devices[0], min(remaining, initialFilesPerCommit), random.Uint64()})
+			commits = append(commits, initialCommit{space.members[0], min(remaining, initialFilesPerCommit), random.Uint64()})
 		}
 	}
 	shuffleItems(commits)
@@ -159,36 +165,48 @@ func shuffleItems[T any](items []T) {
 func createInitialFiles(ctx context.Context, commit initialCommit) error {
 	steps := commit.author.planSave(rand.New(rand.NewPCG(commit.seed, 0)), commit.fileCount,
 		func(*rand.Rand) workload.Operation { return workload.Create })
-	return commit.author.commitSteps(ctx, steps)
+	return commit.author.commitSteps(ctx, steps, readClock())
 }
 
-// connectOwner fills the shared model through the owner's watch. The other devices start at its end.
-func connectOwner(ctx context.Context, space *namespace) error {
-	end := api.Seq(len(space.history.Commits))
-	if err := space.devices[0].connectWatch(ctx); err != nil {
+// connectOwner fills the shared models through the owner's watch. The other devices start at their ends.
+func connectOwner(ctx context.Context, set *deviceSet) error {
+	if err := set.devices[0].connectWatch(ctx); err != nil {
 		return err
 	}
-	if !space.devices[0].waitForCursor(ctx, end, readClock()+catchUpTimeout) {
-		return fmt.Errorf("namespace %s: the owner did not receive seq %d within %v", space.id, end, catchUpTimeout)
-	}
-	for _, member := range space.devices[1:] {
-		member.cursor.Store(uint64(space.devices[0].getCursor()))
+	for _, space := range set.namespaces {
+		owner, end := space.members[0], api.Seq(len(space.history.Commits))
+		if !owner.waitForCursor(ctx, end, readClock()+catchUpTimeout) {
+			return fmt.Errorf("namespace %s: the owner did not receive seq %d within %v", space.id, end, catchUpTimeout)
+		}
+		for _, other := range space.members[1:] {
+			other.cursor.Store(uint64(owner.getCursor()))
+		}
 	}
 	return nil
 }
 
-// connectDevice opens the watch stream and a request connection, so that no TLS handshake is measured.
-func connectDevice(ctx context.Context, member *device) error {
-	if member != member.namespace.devices[0] {
-		if err := member.connectWatch(ctx); err != nil {
+// connectDevice opens the watch streams and a request connection, so that no TLS handshake is measured.
+func connectDevice(ctx context.Context, connecting *device) error {
+	space := connecting.members[0].namespace
+	if connecting != space.members[0].device {
+		if err := connecting.connectWatch(ctx); err != nil {
 			return err
 		}
 	}
-	_, err := member.client.GetNamespace(ctx, member.namespace.id)
+	_, err := connecting.client.GetNamespace(ctx, space.id)
 	return err
 }
 
+// connectWatch moves d behind its link, and waits until its watch has started.
 func (d *device) connectWatch(ctx context.Context) error {
+	if d.link != nil {
+		linked, err := d.generator.newClient(d.token, d.index, d.link)
+		if err != nil {
+			return err
+		}
+		d.directClient.Close()
+		d.client = linked
+	}
 	select {
 	case <-d.startWatch():
 		return nil
@@ -199,9 +217,9 @@ func (d *device) connectWatch(ctx context.Context) error {
 	}
 }
 
-// waitForCursor returns false if d is still waiting for seq at the readClock value deadline.
-func (d *device) waitForCursor(ctx context.Context, seq api.Seq, deadline time.Duration) bool {
-	for d.getCursor() < seq && !d.hasWatchFailed.Load() {
+// waitForCursor returns false if m is still waiting for seq at the readClock value deadline.
+func (m *member) waitForCursor(ctx context.Context, seq api.Seq, deadline time.Duration) bool {
+	for m.getCursor() < seq && !m.hasWatchFailed.Load() {
 		if readClock() > deadline || !sleepUntil(ctx, readClock()+time.Millisecond) {
 			return false
 		}

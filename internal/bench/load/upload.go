@@ -12,12 +12,12 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
-// maxBatchBytes is the block data at which sync starts another request for small files.
+// maxBatchBytes is the block data at which sync starts another request.
 const maxBatchBytes = 4 << 20
 
 // upload turns planned steps into the requests that sync makes for them.
 type upload struct {
-	device       *device
+	author       *member
 	steps        []step
 	modifiedTime time.Time
 	commit       client.Commit
@@ -28,16 +28,17 @@ type upload struct {
 	smallIndexes, largeIndexes []int
 }
 
-// prepareUpload generates and hashes the content of steps.
-func (d *device) prepareUpload(ctx context.Context, steps []step) (*upload, error) {
-	u := &upload{device: d, steps: steps, modifiedTime: time.Now()}
+// prepareUpload generates and hashes the content of steps. The readClock value start becomes
+// the modification time of the files, from which every worker's devices can time a handover.
+func (m *member) prepareUpload(ctx context.Context, steps []step, start time.Duration) (*upload, error) {
+	u := &upload{author: m, steps: steps, modifiedTime: clockOrigin.Add(start)}
 	u.commit = client.Commit{
-		Operations: make([]api.Operation, len(steps)), HistoryID: d.namespace.historyID, IdempotencyKey: client.NewIdempotencyKey(), KeepLogs: true,
+		Operations: make([]api.Operation, len(steps)), HistoryID: m.namespace.historyID, IdempotencyKey: client.NewIdempotencyKey(), KeepLogs: true,
 	}
 	if byteCount := sumPutBytes(steps); byteCount > 0 {
 		u.buffer = bufferpool.Get(int(min(byteCount, maxBatchBytes)))
 	}
-	chunking, unused := d.namespace.generator.identity.Chunking, u.buffer
+	chunking, unused := m.namespace.generator.identity.Chunking, u.buffer
 	for index := range steps {
 		current := &steps[index]
 		u.commit.Operations[index] = current.buildOperation(u.modifiedTime)
@@ -55,7 +56,7 @@ func (d *device) prepareUpload(ctx context.Context, steps []step) (*upload, erro
 			return nil, err
 		}
 		current.body.id = current.body.blocks.ContentID()
-		d.namespace.addBody(current.body)
+		m.namespace.addBody(current.body)
 	}
 	return u, nil
 }
@@ -78,7 +79,7 @@ func (u *upload) addSmallFile(index int, data []byte, chunking block.Chunking) (
 
 // sendContent makes the requests that precede the commit.
 func (u *upload) sendContent(ctx context.Context, options transfer.SmallFileOptions) error {
-	if _, err := transfer.SendSmallFiles(ctx, u.device.client, u.device.namespace.id, u.smallFiles, options); err != nil {
+	if _, err := transfer.SendSmallFiles(ctx, u.author.client, u.author.namespace.id, u.smallFiles, options); err != nil {
 		return err
 	}
 	u.commit.Blocks = nil
@@ -88,7 +89,7 @@ func (u *upload) sendContent(ctx context.Context, options transfer.SmallFileOpti
 	}
 	for _, index := range u.largeIndexes {
 		source := u.steps[index].body
-		uploaded, err := u.device.client.UploadContent(ctx, u.device.namespace.id, source.blocks, source.content, nil)
+		uploaded, err := u.author.client.UploadContent(ctx, u.author.namespace.id, source.blocks, source.content, nil)
 		if err != nil {
 			return err
 		}
@@ -103,7 +104,7 @@ func (u *upload) sendCommit(ctx context.Context) (api.CommitResult, error) {
 		var result api.CommitResult
 		err := u.sendContent(ctx, transfer.SmallFileOptions{MayAttachBlocks: true})
 		if err == nil {
-			result, err = u.device.client.Commit(ctx, u.device.namespace.id, u.commit)
+			result, err = u.author.client.Commit(ctx, u.author.namespace.id, u.commit)
 		}
 		if err == nil && u.buffer != nil {
 			bufferpool.Put(u.buffer)

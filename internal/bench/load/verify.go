@@ -45,6 +45,10 @@ func (g *Generator) Verify(ctx context.Context) (*report.Result, error) {
 	g.stopWatches()
 	g.watches.Wait()
 	g.tasks.waitUntilIdle()
+	traffic := g.countLinkTraffic(g.warmupTraffic)
+	for _, space := range g.namespaces {
+		space.recordMissedEntries()
+	}
 
 	slog.Debug("reading revisions back", "worker", g.options.WorkerIndex)
 	batches := g.listReadBackBatches()
@@ -52,7 +56,7 @@ func (g *Generator) Verify(ctx context.Context) (*report.Result, error) {
 		return nil, err
 	}
 	result := g.recorder.sumShards()
-	result.WorkerIndexes, result.DeviceCount = []int{g.options.WorkerIndex}, len(g.devices)
+	result.WorkerIndexes, result.DeviceCount, result.Links = []int{g.options.WorkerIndex}, len(g.devices), traffic
 	result.SampledBlocks = sampleBlocks(batches, g.options.SampledBlockLimit).Pack()
 	return result, nil
 }
@@ -67,10 +71,11 @@ func (n *namespace) verifyJournal(ctx context.Context) bool {
 		n.recordViolation(history.DurableCommit, "the journal is unreadable: %v", err)
 		return false
 	}
+	n.storedEntryCount = len(stored)
 	deadline := readClock() + catchUpTimeout
-	for _, member := range n.devices {
-		if !member.waitForCursor(ctx, api.Seq(len(stored)), deadline) {
-			n.recordViolation(history.Recovery, "device %s stopped at seq %d of %d", member.id, member.getCursor(), len(stored))
+	for _, joined := range n.members {
+		if !joined.waitForCursor(ctx, api.Seq(len(stored)), deadline) {
+			n.recordViolation(history.Recovery, "device %s stopped at seq %d of %d", joined.id, joined.getCursor(), len(stored))
 		}
 	}
 	journal := *n.journal.Load()
@@ -101,11 +106,26 @@ func (n *namespace) verifyJournal(ctx context.Context) bool {
 	return readClock() < deadline
 }
 
+// recordMissedEntries measures the stored entries that some member never received. It requires that the watches have ended.
+func (n *namespace) recordMissedEntries() {
+	entries := slices.Clip(*n.journal.Load())
+	for index := len(entries); index < min(n.storedEntryCount, len(n.history.Journal)); index++ {
+		missed := &entry{decoded: *n.history.Journal[index]}
+		missed.acknowledgedAt.Store(int64(n.earlyAcknowledgements[missed.decoded.Seq]))
+		entries = append(entries, missed)
+	}
+	for _, joined := range n.members {
+		if cursor, end := int(joined.getCursor()), min(n.storedEntryCount, len(entries)); cursor < end {
+			joined.recordMissedEntries(entries[cursor:end])
+		}
+	}
+}
+
 func (n *namespace) readStoredJournal(ctx context.Context) ([]api.JournalEntry, error) {
 	var entries []api.JournalEntry
 	for {
 		cursor := api.Cursor{Namespace: n.id, Seq: api.Seq(len(entries)), HistoryID: n.historyID}
-		page, err := n.devices[0].client.ReadJournal(ctx, cursor, api.MaxListLimit)
+		page, err := n.members[0].directClient.ReadJournal(ctx, cursor, api.MaxListLimit)
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +141,7 @@ func (n *namespace) readStoredJournal(ctx context.Context) ([]api.JournalEntry, 
 }
 
 type readBackBatch struct {
-	reader   *device
+	reader   *member
 	versions []version
 }
 
@@ -138,7 +158,7 @@ func (g *Generator) listReadBackBatches() []readBackBatch {
 			}
 		}
 		for chunk := range slices.Chunk(versions, revisionsPerReadBack) {
-			batches = append(batches, readBackBatch{space.devices[len(batches)%len(space.devices)], chunk})
+			batches = append(batches, readBackBatch{space.members[len(batches)%len(space.members)], chunk})
 		}
 	}
 	shuffleItems(batches)
@@ -149,7 +169,7 @@ func (g *Generator) listReadBackBatches() []readBackBatch {
 func (b readBackBatch) readRevisions(ctx context.Context) bool {
 	space, files := b.reader.namespace, make([]api.FileInfo, len(b.versions))
 	for index, expected := range b.versions {
-		info, err := b.reader.client.Stat(ctx, space.id, client.Query{Path: expected.path, Seq: expected.seq})
+		info, err := b.reader.directClient.Stat(ctx, space.id, client.Query{Path: expected.path, Seq: expected.seq})
 		if err != nil || info.FileID != expected.fileID || info.Revision != expected.seq || info.ContentID != expected.body.id {
 			space.recordViolation(history.RevisionRetention,
 				"%s at seq %d is revision %d of file %d with content %s (error: %v), expected file %d with content %s",
@@ -158,7 +178,7 @@ func (b readBackBatch) readRevisions(ctx context.Context) bool {
 		}
 		files[index] = info
 	}
-	if err := b.reader.verifyFiles(ctx, files); err != nil {
+	if err := space.fetchFiles(ctx, b.reader.directClient, files, 1); err != nil {
 		space.recordViolation(history.ExactRead, "read back %d revisions: %v", len(files), err)
 		return false
 	}

@@ -16,20 +16,25 @@ import (
 	"github.com/tessera-drive/tessera/internal/testing/fakegateway"
 )
 
+func startGateway(t *testing.T, handler http.HandlerFunc) (url string) {
+	server := httptest.NewServer(fakegateway.Wrap(handler))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
 // connectGenerator returns a generator whose gateway passes each POST to handler.
 func connectGenerator(t *testing.T, handler http.HandlerFunc) *Generator {
-	server := httptest.NewServer(fakegateway.Wrap(func(response http.ResponseWriter, request *http.Request) {
+	url := startGateway(t, func(response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
 			handler(response, request)
 		} else {
 			fakegateway.WriteProblem(response, api.NewProblem(api.CodeNotFound, "no journal"))
 		}
-	}))
-	t.Cleanup(server.Close)
-	options := Options{Workload: workload.Workload{Groups: []workload.Group{{WritersPerNamespace: 2}}}, Gateways: []string{server.URL}, Split: &Split{}}
+	})
+	options := Options{Workload: workload.Workload{Groups: []workload.Group{{WritersPerNamespace: 2}}}, Gateways: []string{url}, Split: &Split{}}
 	generator := &Generator{options: options, recorder: newRecorder(options, 0)}
 	var err error
-	generator.administrator, err = generator.newClient("token", 0)
+	generator.administrator, err = generator.newClient("token", 0, nil)
 	require.NoError(t, err)
 	t.Cleanup(generator.administrator.Close)
 	return generator
@@ -64,8 +69,7 @@ func TestRemoteWatchersWaitUntilTheWritersHaveFinished(t *testing.T) {
 	}
 	startVerification := func(isRemote bool) (*Generator, <-chan error) {
 		generator, results := connectGenerator(t, handler), make(chan error, 1)
-		generator.namespaces = []*namespace{newNamespace(generator, workload.Namespace{DeviceCount: 1, IsRemote: isRemote})}
-		generator.namespaces[0].devices[0].client = generator.administrator
+		generator.addDeviceSet(workload.Namespace{DeviceCount: 1, IsRemote: isRemote}).devices[0].directClient = generator.administrator
 		generator.tasks, generator.stopWatches = newTaskPool(), func() {}
 		go func() {
 			_, err := generator.Verify(t.Context())

@@ -21,12 +21,6 @@ type FaultEvent struct {
 	WorstSaveP99      float64 `json:"worst_save_p99_ms"`
 }
 
-// isOutsideSLO omits the acknowledged fraction, which is noise within one second.
-func (s *Second) isOutsideSLO() bool {
-	return s.ErrorCount > 0 || s.Save.P99 > maxSaveP99Milliseconds ||
-		s.Visible.P99 > maxVisibleP99Milliseconds || s.Visible.Max > maxVisibleMilliseconds
-}
-
 // SetFaults stores events, which are in order of time, with their effects on the timeline.
 func (r *Report) SetFaults(events []FaultEvent) {
 	r.Faults = events

@@ -1,21 +1,6 @@
 package report
 
-import (
-	"fmt"
-
-	"github.com/tessera-drive/tessera/internal/bench/history"
-)
-
-// The service level objective.
-const (
-	// MaxSmallSaveBytes is the size of the largest save that save_ms covers.
-	MaxSmallSaveBytes = 1 << 20
-
-	maxSaveP99Milliseconds    = 250
-	maxVisibleP99Milliseconds = 1000
-	maxVisibleMilliseconds    = 5000
-	minAcknowledgedFraction   = 0.9
-)
+import "github.com/tessera-drive/tessera/internal/bench/history"
 
 // Summary is the part of a Report that exists for the whole run and for each group.
 type Summary struct {
@@ -24,7 +9,7 @@ type Summary struct {
 	SavedMiBPerSecond     float64 `json:"saved_mib_per_s"`
 	ConflictCount         int64   `json:"conflict_count"`
 	AbandonedCount        int64   `json:"abandoned_count"`
-	// ErrorCount counts failed saves and failed downloads.
+	// ErrorCount counts failed saves, downloads and range reads.
 	ErrorCount      int64 `json:"error_count"`
 	FailedSaveCount int64 `json:"failed_save_count"`
 	ViolationCount  int64 `json:"violation_count"`
@@ -34,6 +19,14 @@ type Summary struct {
 	OfflineSave Percentiles `json:"offline_save_ms,omitzero"`
 	Visible     Percentiles `json:"visible_ms"`
 	Downloaded  Percentiles `json:"downloaded_ms"`
+
+	AdjustedSave  Percentiles `json:"adjusted_save_ms,omitzero"`
+	SmallDownload Percentiles `json:"small_download_ms"`
+	Handover      Percentiles `json:"handover_ms,omitzero"`
+	RangeRead     Percentiles `json:"range_read_ms,omitzero"`
+
+	// SLOFailures has one sentence for each missed limit of the service level objective.
+	SLOFailures []string `json:"slo_failures"`
 }
 
 // Second is one element of the timeline.
@@ -60,8 +53,9 @@ type Report struct {
 	Summary
 	Groups      map[string]Summary `json:"groups"`
 	DeviceCount int                `json:"device_count"`
-	// SLOFailures is empty if the run met the service level objective.
-	SLOFailures []string `json:"slo_failures"`
+	// SecondsOutsideSLO counts the elements of Timeline that miss a limit.
+	SecondsOutsideSLO int                    `json:"seconds_outside_slo"`
+	Links             map[string]LinkTraffic `json:"links,omitempty"`
 	// ServerCPUMillisecondsPerSave is nil if the servers are not local processes.
 	ServerCPUMillisecondsPerSave *float64             `json:"server_cpu_ms_per_save"`
 	Roles                        map[string]RoleUsage `json:"roles,omitempty"`
@@ -86,7 +80,7 @@ type Report struct {
 }
 
 func (c *Counts) summarize(seconds float64) Summary {
-	return Summary{
+	summary := Summary{
 		OfferedSavesPerSecond: float64(c.Offered) / seconds,
 		AckedSavesPerSecond:   float64(c.Acknowledged) / seconds,
 		SavedMiBPerSecond:     float64(c.SavedBytes) / (1 << 20) / seconds,
@@ -100,7 +94,20 @@ func (c *Counts) summarize(seconds float64) Summary {
 		OfflineSave:           c.OfflineSave.ComputePercentiles(),
 		Visible:               c.Visible.ComputePercentiles(),
 		Downloaded:            c.Downloaded.ComputePercentiles(),
+		AdjustedSave:          c.AdjustedSave.ComputePercentiles(),
+		SmallDownload:         c.SmallDownload.ComputePercentiles(),
+		Handover:              c.Handover.ComputePercentiles(),
+		RangeRead:             c.RangeRead.ComputePercentiles(),
 	}
+	summary.SLOFailures = summary.listMissedLimits()
+	return summary
+}
+
+// summarizeRun is summarize with the limit that applies only to the whole measured interval.
+func (c *Counts) summarizeRun(seconds float64) Summary {
+	summary := c.summarize(seconds)
+	summary.SLOFailures = append(summary.SLOFailures, summary.checkAcknowledgedFraction()...)
+	return summary
 }
 
 // New builds the report of a merged result.
@@ -116,20 +123,23 @@ func New(result *Result) *Report {
 		PurgeCount:                   result.PurgeCount,
 		Violations:                   result.Violations,
 		Errors:                       result.Errors,
+		Links:                        result.Links,
 	}
 	var total Counts
 	for name, counts := range result.Groups {
-		report.Groups[name] = counts.summarize(result.DurationSeconds)
+		report.Groups[name] = counts.summarizeRun(result.DurationSeconds)
 		total.merge(counts)
 	}
 	total.Violations = 0 // result.Violations also holds those that belong to no group.
 	for _, tally := range result.Violations {
 		total.Violations += tally.Count
 	}
-	report.Summary = total.summarize(result.DurationSeconds)
-	report.SLOFailures = report.listSLOFailures()
+	report.Summary = total.summarizeRun(result.DurationSeconds)
 	for second, counts := range result.Seconds {
 		report.Timeline = append(report.Timeline, Second{Second: second, Summary: counts.summarize(1)})
+		if report.Timeline[second].isOutsideSLO() {
+			report.SecondsOutsideSLO++
+		}
 	}
 	return report
 }
@@ -149,23 +159,6 @@ func (r *Report) SetUsage(roles map[string]RoleUsage, unrelatedCores float64) {
 			r.ServerCPUMillisecondsPerSave = &serverMilliseconds
 		}
 	}
-}
-
-func (s *Summary) listSLOFailures() []string {
-	failures := []string{}
-	requireAtMost := func(name string, value, limit float64) {
-		if value > limit {
-			failures = append(failures, fmt.Sprintf("%s is %.0f, the limit is %.0f", name, value, limit))
-		}
-	}
-	requireAtMost("save_ms.p99", s.Save.P99, maxSaveP99Milliseconds)
-	requireAtMost("visible_ms.p99", s.Visible.P99, maxVisibleP99Milliseconds)
-	requireAtMost("visible_ms.max", s.Visible.Max, maxVisibleMilliseconds)
-	requireAtMost("violation_count", float64(s.ViolationCount), 0)
-	if minimum := minAcknowledgedFraction * s.OfferedSavesPerSecond; s.AckedSavesPerSecond < minimum {
-		failures = append(failures, fmt.Sprintf("acked_saves_per_s is %.0f, the minimum is %.0f", s.AckedSavesPerSecond, minimum))
-	}
-	return failures
 }
 
 // HasSafetyViolation reports whether any promise other than P7, which overload alone can break, was violated.

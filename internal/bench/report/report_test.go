@@ -77,3 +77,30 @@ func TestReportHasTheDocumentedKeys(t *testing.T) {
 		require.Contains(t, decoded, key)
 	}
 }
+
+func TestEachLimitAloneFailsTheRunItsGroupAndItsSecond(t *testing.T) {
+	for expected, missLimit := range map[string]func(*Counts){
+		"save_ms.p99":           func(counts *Counts) { counts.Save.Record(260 * time.Millisecond) },
+		"adjusted_save_ms.p99":  func(counts *Counts) { counts.AdjustedSave.Record(260 * time.Millisecond) },
+		"visible_ms.p99":        func(counts *Counts) { counts.Visible.Record(1100 * time.Millisecond) },
+		"small_download_ms.p99": func(counts *Counts) { counts.SmallDownload.Record(2100 * time.Millisecond) },
+		"error_count is 1":      func(counts *Counts) { counts.FailedSaves++ },
+		"error_count is 2":      func(counts *Counts) { counts.FailedReads += 2 },
+	} {
+		result := newWorkerResult(0, 1, 0)
+		within := result.GetGroup("within")
+		within.SmallDownload.Record(1900 * time.Millisecond)
+		within.Downloaded.Record(time.Minute)
+		within.LargeSave.Record(time.Minute)
+		missLimit(result.GetGroup("group"))
+		missLimit(result.GetSecond(3))
+		report := New(result)
+		report.SetFaults([]FaultEvent{{AtSeconds: 1}})
+		require.Len(t, report.SLOFailures, 1, expected)
+		require.Contains(t, report.FormatSLO(), "SLO missed: "+expected)
+		require.Equal(t, report.SLOFailures, report.Groups["group"].SLOFailures)
+		require.Equal(t, report.SLOFailures, report.Timeline[3].SLOFailures)
+		require.Empty(t, report.Groups["within"].SLOFailures)
+		require.Equal(t, []int{1, 1}, []int{report.SecondsOutsideSLO, report.Faults[0].SecondsOutsideSLO})
+	}
+}

@@ -5,6 +5,7 @@ package report
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"time"
 
@@ -53,6 +54,12 @@ type Counts struct {
 	OfflineSave Histogram `json:"offline_save,omitzero"`
 	Visible     Histogram `json:"visible,omitzero"`
 	Downloaded  Histogram `json:"downloaded,omitzero"`
+
+	// AdjustedSave has the samples of Save less their injected round trips. It is empty if the workload injects none.
+	AdjustedSave  Histogram `json:"adjusted_save,omitzero"`
+	SmallDownload Histogram `json:"small_download,omitzero"`
+	Handover      Histogram `json:"handover,omitzero"`
+	RangeRead     Histogram `json:"range_read,omitzero"`
 }
 
 func (c *Counts) merge(other *Counts) {
@@ -69,6 +76,16 @@ func (c *Counts) merge(other *Counts) {
 	c.OfflineSave.Merge(other.OfflineSave)
 	c.Visible.Merge(other.Visible)
 	c.Downloaded.Merge(other.Downloaded)
+	c.AdjustedSave.Merge(other.AdjustedSave)
+	c.SmallDownload.Merge(other.SmallDownload)
+	c.Handover.Merge(other.Handover)
+	c.RangeRead.Merge(other.RangeRead)
+}
+
+// LinkTraffic is what crossed a link from the end of the warm-up until the last download, with TLS and without packet headers.
+type LinkTraffic struct {
+	UplinkBytes   int64 `json:"uplink_bytes"`
+	DownlinkBytes int64 `json:"downlink_bytes"`
 }
 
 // Parameters identifies a run. Only results with equal Parameters can be merged.
@@ -103,13 +120,15 @@ type Result struct {
 	PurgeCount      int64     `json:"purge_count"`
 	Violations      Tallies   `json:"violations"`
 	Errors          Tallies   `json:"errors"`
+	// Links has the links of the worker's devices by name. Each link belongs to one worker.
+	Links map[string]LinkTraffic `json:"links,omitempty"`
 	// SampledBlocks is a packed block.List: a sample of acknowledged blocks for the check of copies.
 	SampledBlocks []byte `json:"sampled_blocks"`
 }
 
 // NewResult returns an empty Result.
 func NewResult(parameters Parameters) *Result {
-	return &Result{Parameters: parameters, Groups: map[string]*Counts{}, Violations: Tallies{}, Errors: Tallies{}}
+	return &Result{Parameters: parameters, Groups: map[string]*Counts{}, Violations: Tallies{}, Errors: Tallies{}, Links: map[string]LinkTraffic{}}
 }
 
 // GetGroup returns the counts of the named group, adding them if necessary.
@@ -176,6 +195,7 @@ func (r *Result) Add(other *Result) {
 	r.PurgeCount += other.PurgeCount
 	r.Violations.merge(other.Violations)
 	r.Errors.merge(other.Errors)
+	maps.Copy(r.Links, other.Links)
 	r.SampledBlocks = append(r.SampledBlocks, other.SampledBlocks...)
 }
 

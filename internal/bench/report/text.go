@@ -29,6 +29,7 @@ func (r *Report) FormatText() string {
 	if r.LargeSave.Count+r.OfflineSave.Count > 0 {
 		fmt.Fprintf(text, "saves above 1 MiB: %v; saves queued offline: %v\n", r.LargeSave, r.OfflineSave)
 	}
+	r.writeTransfers(text)
 	var worst Second
 	for _, second := range r.Timeline {
 		if second.Save.P99 > worst.Save.P99 {
@@ -41,7 +42,7 @@ func (r *Report) FormatText() string {
 	if outage := r.DeclaredOutageSeconds; outage[0] < outage[1] {
 		fmt.Fprintf(text, "P7 was not checked from %g s to %g s\n", outage[0], outage[1])
 	}
-	fmt.Fprintf(text, "slowest delivery outside outages: %.0f ms\n", r.MaxDeliveryDelayMilliseconds)
+	fmt.Fprintf(text, "slowest delivery outside outages: %.0f ms; %d s outside the SLO\n", r.MaxDeliveryDelayMilliseconds, r.SecondsOutsideSLO)
 	if r.RepairSeconds != nil {
 		fmt.Fprintf(text, "repair: %.1f s\n", *r.RepairSeconds)
 	}
@@ -66,6 +67,22 @@ func (r *Report) FormatSLO() string {
 func writeSummaryRow(text *strings.Builder, name string, s Summary) {
 	fmt.Fprintf(text, "%-10s %9.1f %9.1f %9d %7d  %-30v %-30v %v\n",
 		name, s.OfferedSavesPerSecond, s.AckedSavesPerSecond, s.ConflictCount, s.ErrorCount, s.Save, s.Visible, s.Downloaded)
+}
+
+func (r *Report) writeTransfers(text *strings.Builder) {
+	writeLatency := func(label string, latency Percentiles) {
+		if latency.Count > 0 {
+			fmt.Fprintf(text, "%s: %v (%d samples)\n", label, latency, latency.Count)
+		}
+	}
+	writeLatency("saves less the injected round trips", r.AdjustedSave)
+	writeLatency("downloads of up to 1 MiB", r.SmallDownload)
+	writeLatency("start of a large save until a collaborator has it", r.Handover)
+	writeLatency("range reads", r.RangeRead)
+	for _, name := range slices.Sorted(maps.Keys(r.Links)) {
+		traffic := r.Links[name]
+		fmt.Fprintf(text, "link %s: %.1f MiB up, %.1f MiB down\n", name, float64(traffic.UplinkBytes)/(1<<20), float64(traffic.DownlinkBytes)/(1<<20))
+	}
 }
 
 func (r *Report) writeUsage(text *strings.Builder) {

@@ -17,7 +17,11 @@ import (
 var errRemoteFaults = errors.New("the workload has faults, but the cluster's nodes are not processes on this machine")
 
 func isStorageFault(fault workload.Fault, actions ...workload.Action) bool {
-	return fault.Role == string(node.RoleStorage) && fault.Count > 0 && slices.Contains(actions, fault.Action)
+	return matchesRole(fault, node.RoleStorage) && (fault.Count > 0 || fault.Site != nil) && slices.Contains(actions, fault.Action)
+}
+
+func matchesRole(fault workload.Fault, role node.Role) bool {
+	return fault.Role == "" || fault.Role == string(role)
 }
 
 // captureImages makes the state after setup the target of each rollback.
@@ -65,11 +69,10 @@ func (r *run) injectFaults(ctx context.Context) error {
 		isDue := SleepUntil(ctx, r.injector.Origin.Add(step.at.Duration()))
 		runStep, increment := r.injector.UndoFault, -1
 		if step.isStart && isDue {
-			scores, err := r.scoreNodes(context.WithoutCancel(ctx), node.Role(step.spec.Role), activeCounts)
-			if err != nil {
+			var err error
+			if step.fault.Nodes, err = r.selectTargets(context.WithoutCancel(ctx), step.spec, activeCounts); err != nil {
 				return fmt.Errorf("choose the nodes of the fault at %v s: %w", step.at, err)
 			}
-			step.fault.Nodes = chooseNodes(r.cluster.ListNodes(node.Role(step.spec.Role)), step.spec.Count, activeCounts, scores)
 			step.fault.RunListings = func(ctx context.Context) error { return r.runListings(ctx, step.spec.DeviceCount) }
 			runStep, increment = r.injector.ApplyFault, 1
 		}
@@ -84,6 +87,14 @@ func (r *run) injectFaults(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (r *run) selectTargets(ctx context.Context, spec workload.Fault, activeCounts map[string]int) ([]*localcluster.Node, error) {
+	if spec.Site != nil {
+		return slices.DeleteFunc(slices.Clone(r.sites[*spec.Site]), func(member *localcluster.Node) bool { return !matchesRole(spec, member.Role) }), nil
+	}
+	scores, err := r.scoreNodes(ctx, node.Role(spec.Role), activeCounts)
+	return chooseNodes(r.cluster.ListNodes(node.Role(spec.Role)), spec.Count, activeCounts, scores), err
 }
 
 // chooseNodes returns up to count candidates: those with the fewest active faults, and then the highest scores.

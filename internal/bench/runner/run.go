@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,9 +47,13 @@ func (o Options) applyDefaults() Options {
 	lastDevice := o.Workload.CountDevices() - 1
 	o.RepairTimeout = cmp.Or(o.RepairTimeout, DefaultRepairTimeout)
 	o.WorkerCount = cmp.Or(o.WorkerCount, 1+max(lastDevice/devicesPerWorker, int(o.Workload.SumSaveRates())/savesPerSecondPerWorker))
-	o.Cluster.NeedsFaultBuild = slices.ContainsFunc(o.Workload.Faults, func(fault workload.Fault) bool { return fault.Action.NeedsFaultBuild() })
+	o.Cluster.NeedsFaultBuild = o.Workload.NeedsFaultBuild()
 	if o.Cluster.ManifestPath == "" {
-		o.Cluster.GatewayCount = cmp.Or(o.Cluster.GatewayCount, max(localcluster.DefaultGatewayCount, 1+lastDevice/devicesPerGateway))
+		gatewayCount := max(localcluster.DefaultGatewayCount, 1+lastDevice/devicesPerGateway)
+		if o.Workload.SiteCount > 0 {
+			applySiteDefaults(&o.Cluster.Options, o.Workload.SiteCount, gatewayCount)
+		}
+		o.Cluster.GatewayCount = cmp.Or(o.Cluster.GatewayCount, gatewayCount)
 		settings := map[string]string{"repair.out_delay": "5s"}
 		maps.Copy(settings, o.Cluster.Settings)
 		o.Cluster.Settings = settings
@@ -65,6 +68,8 @@ type run struct {
 	workers         *workerProcesses
 	injector        *inject.Injector
 	listedNamespace api.NamespaceID
+	// sites has the nodes of each site of the workload.
+	sites [][]*localcluster.Node
 
 	roles          map[string]report.RoleUsage
 	unrelatedCores float64
@@ -83,6 +88,9 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
 	if len(r.Workload.Faults) > 0 && !r.cluster.IsLocal() {
 		return nil, errRemoteFaults
+	}
+	if r.sites, err = listSites(r.cluster.Manifest, r.Workload.SiteCount); err != nil {
+		return nil, err
 	}
 	directory, err := os.MkdirTemp(r.Cluster.Directory, "tessera-bench-results-")
 	if err != nil {
@@ -113,6 +121,12 @@ func (r *run) measureLoad(ctx context.Context) (result *report.Result, err error
 	start, duration := time.Now().Add(startDelay), r.Workload.Duration.Duration()
 	origin := start.Add(r.Workload.Warmup.Duration())
 	r.injector = &inject.Injector{Cluster: r.cluster.Manifest, Origin: origin, WaitUntilHealthy: r.cluster.waitUntilHealthy}
+	if roundTrip := r.Workload.SiteRoundTrip.Duration(); roundTrip > 0 {
+		defer func() { err = errors.Join(err, r.injector.SetSiteRoundTrip(nil, 0)) }()
+		if err := r.injector.SetSiteRoundTrip(r.sites, roundTrip); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.workers.sendStartTime(start); err != nil {
 		return nil, err
 	}

@@ -119,3 +119,9 @@ func (g *Group) SampleArrival(random *rand.Rand, share float64, previous Seconds
 	}
 	return previous
 }
+
+// SampleRange draws the offset and length of a range read in a file of fileSize bytes.
+func (g *Group) SampleRange(random *rand.Rand, fileSize int64) (offset, length int64) {
+	length = min(sampleLogUniform(random, g.RangeBytes.Min, g.RangeBytes.Max), fileSize)
+	return random.Int64N(fileSize - length + 1), length
+}

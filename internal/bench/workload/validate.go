@@ -13,9 +13,17 @@ const (
 	maxFileBytes = 1 << 40
 	maxWeight    = 1e12
 	maxExponent  = 100
+	// A range read holds its bytes in memory, and a link those of one round trip.
+	maxRangeBytes       = 64 << 20
+	maxRoundTripSeconds = 10
+	minSiteCount        = 3
+	maxSiteCount        = 100
 )
 
 var roles = []string{"storage", "metadata", "gateway"}
+
+// siteActions can apply to the nodes of all roles at once.
+var siteActions = []Action{Kill, Pause, PowerLoss, Partition, PartitionInbound, PartitionOutbound, SlowLink, DutyCycle, CrashLoop}
 
 // validator collects errors, each prefixed with the path of the enclosing object.
 type validator struct {
@@ -39,6 +47,11 @@ func (w Workload) Validate() error {
 	requireRange(v, "warmup_s", w.Warmup, 0, maxSeconds)
 	requireRange(v, "duration_s", w.Duration, 0.001, maxSeconds)
 	v.require(len(w.Groups) > 0, "groups is empty")
+	v.require(w.SiteCount == 0 || w.SiteCount >= minSiteCount && w.SiteCount <= maxSiteCount,
+		"site_count is %d, expected 0 or %d to %d", w.SiteCount, minSiteCount, maxSiteCount)
+	requireRange(v, "site_round_trip_s", w.SiteRoundTrip, 0, maxRoundTripSeconds)
+	v.require(w.SiteRoundTrip == 0 || w.SiteCount > 0, "site_round_trip_s is %v, but site_count is 0", w.SiteRoundTrip)
+	w.validateLinks(v)
 	names := map[string]bool{}
 	for index, group := range w.Groups {
 		v.prefix = fmt.Sprintf("groups[%d].", index)
@@ -54,7 +67,12 @@ func (w Workload) Validate() error {
 		requireRange(v, "sync_delay_s", fault.SyncDelay, 0, maxSeconds)
 		requireRange(v, "write_bytes_per_s", fault.WriteBytesPerSecond, 0, maxFileBytes)
 		v.require(slices.Contains(Actions, fault.Action), "action is %q, expected one of %v", fault.Action, Actions)
-		v.require(slices.Contains(roles, fault.Role), "role is %q, expected one of %v", fault.Role, roles)
+		if fault.Site != nil {
+			v.require(*fault.Site >= 0 && *fault.Site < w.SiteCount, "site is %d, expected at least 0 and less than site_count %d", *fault.Site, w.SiteCount)
+			v.require(fault.Count == 0, "count is %d, but site selects all nodes of the site", fault.Count)
+			v.require(fault.Role != "" || slices.Contains(siteActions, fault.Action), "action is %q, expected a role or one of %v", fault.Action, siteActions)
+		}
+		v.require(slices.Contains(roles, fault.Role) || fault.Role == "" && fault.Site != nil, "role is %q, expected one of %v", fault.Role, roles)
 		v.require(fault.PeerRole == "" || slices.Contains(roles, fault.PeerRole), "peer_role is %q, expected one of %v", fault.PeerRole, roles)
 		requireRange(v, "read_delay_s", fault.ReadDelay, 0, maxSeconds)
 		requireRange(v, "delay_s", fault.Delay, 0, maxSeconds)
@@ -76,7 +94,26 @@ func (w Workload) Validate() error {
 	return errors.Join(v.errors...)
 }
 
+func (w Workload) validateLinks(v *validator) {
+	isDefined := map[string]bool{}
+	for index, link := range w.Links {
+		v.prefix = fmt.Sprintf("links[%d].", index)
+		v.require(link.Name != "" && !isDefined[link.Name], "name %q is empty or not unique", link.Name)
+		isDefined[link.Name] = true
+		requireRange(v, "round_trip_s", link.RoundTrip, 0, maxRoundTripSeconds)
+		requireRange(v, "bytes_per_s", link.BytesPerSecond, 0, maxFileBytes)
+	}
+	for index, group := range w.Groups {
+		v.prefix = fmt.Sprintf("groups[%d].", index)
+		for _, name := range group.listLinkNames() {
+			v.require(isDefined[name], "writer_links or watcher_links has %q, which is not in links", name)
+		}
+	}
+}
+
 func (g *Group) validateCounts(v *validator) {
+	requireRange(v, "namespaces_per_device", g.NamespacesPerDevice, 0, maxCount)
+	requireRange(v, "range_reads_per_s", g.RangeReadsPerSecond, 0, maxCount)
 	requireRange(v, "namespace_count", g.NamespaceCount, 0, maxCount)
 	requireRange(v, "writers_per_namespace", g.WritersPerNamespace, 0, maxCount)
 	requireRange(v, "watchers_per_namespace", g.WatchersPerNamespace, 0, maxCount)
@@ -104,6 +141,11 @@ func (g *Group) validateDistributions(v *validator) {
 	requireRange(v, "abandon_fraction", g.AbandonFraction, 0, 1)
 	requireRange(v, "edit_bytes.min", g.EditBytes.Min, 0, maxFileBytes)
 	requireRange(v, "edit_bytes.max", g.EditBytes.Max, g.EditBytes.Min, maxFileBytes)
+	if g.RangeReadsPerSecond > 0 {
+		requireRange(v, "range_bytes.min", g.RangeBytes.Min, 1, maxRangeBytes)
+		requireRange(v, "range_bytes.max", g.RangeBytes.Max, g.RangeBytes.Min, maxRangeBytes)
+		v.require(g.InitialFilesPerNamespace > 0, "initial_files_per_namespace is 0 but range_reads_per_s is %v", g.RangeReadsPerSecond)
+	}
 	for _, weight := range g.Operations.listWeights() {
 		requireRange(v, "operations weight", weight, 0, maxWeight)
 	}

@@ -30,6 +30,19 @@ type Workload struct {
 	Duration Seconds `json:"duration_s"`
 	Groups   []Group `json:"groups"`
 	Faults   []Fault `json:"faults"`
+	Links    []Link  `json:"links,omitempty"`
+	// SiteCount is 0 for a cluster without sites.
+	SiteCount int `json:"site_count,omitempty"`
+	// SiteRoundTrip is added between the nodes of different sites.
+	SiteRoundTrip Seconds `json:"site_round_trip_s,omitempty"`
+}
+
+// Link is the connection of an office to the gateways, which all its devices share.
+type Link struct {
+	Name      string  `json:"name"`
+	RoundTrip Seconds `json:"round_trip_s"`
+	// BytesPerSecond applies to each direction. 0 is unlimited.
+	BytesPerSecond int64 `json:"bytes_per_s"`
 }
 
 // Group is a set of namespaces with the same shape and one arrival process.
@@ -50,6 +63,14 @@ type Group struct {
 	DownloadFraction         float64      `json:"download_fraction"`
 	AbandonFraction          float64      `json:"abandon_fraction"`
 	Reconnects               []Reconnect  `json:"reconnects"`
+
+	// NamespacesPerDevice namespaces share one set of devices. 0 means 1.
+	NamespacesPerDevice int `json:"namespaces_per_device,omitempty"`
+	// WriterLinks and WatcherLinks name the links among which the devices are divided. Without any, they connect directly.
+	WriterLinks         []string  `json:"writer_links,omitempty"`
+	WatcherLinks        []string  `json:"watcher_links,omitempty"`
+	RangeReadsPerSecond float64   `json:"range_reads_per_s,omitempty"`
+	RangeBytes          ByteRange `json:"range_bytes,omitzero"`
 }
 
 // Burst multiplies a group's arrival rate during an interval.
@@ -104,6 +125,8 @@ type Fault struct {
 	Role         string   `json:"role"`
 	Count        int      `json:"count"`
 	RecoverAfter *Seconds `json:"recover_after_s"`
+	// Site, if set, selects all nodes of the site with that index instead of Count nodes. Role may then be empty.
+	Site *int `json:"site,omitempty"`
 	// PeerRole, if set, restricts a partition or SlowLink to the traffic between the nodes and this role.
 	PeerRole string `json:"peer_role,omitempty"`
 	// Delay, LossFraction and BytesPerSecond are the parameters of SlowLink.
@@ -158,6 +181,16 @@ func (a Action) NeedsFaultBuild() bool {
 	return !slices.Contains([]Action{Kill, Pause, Wipe, Corrupt, Rollback, DutyCycle, CrashLoop, RollingRestart, Listing}, a)
 }
 
+// NeedsFaultBuild reports whether w works only on servers built with the faults tag.
+func (w Workload) NeedsFaultBuild() bool {
+	return w.SiteRoundTrip > 0 || slices.ContainsFunc(w.Faults, func(fault Fault) bool { return fault.Action.NeedsFaultBuild() })
+}
+
+// InjectsRoundTrips reports whether a link or the distance between sites delays some saves.
+func (w Workload) InjectsRoundTrips() bool {
+	return w.SiteRoundTrip > 0 || slices.ContainsFunc(w.Links, func(link Link) bool { return link.RoundTrip > 0 })
+}
+
 // Load reads and validates the workload file at path.
 func Load(path string) (Workload, error) {
 	data, err := os.ReadFile(path)
@@ -185,13 +218,14 @@ func Parse(data []byte) (Workload, error) {
 	return parsed, parsed.Validate()
 }
 
-// Scale returns a copy of w in which scale multiplies saves_per_s and
-// namespace_count (at least 1), and rateScale multiplies only saves_per_s.
+// Scale returns a copy of w in which scale multiplies the rates of saves and range
+// reads and namespace_count (at least 1), and rateScale multiplies only the rates.
 func (w Workload) Scale(scale, rateScale float64) Workload {
 	w.Groups = slices.Clone(w.Groups)
 	for index := range w.Groups {
 		group := &w.Groups[index]
 		group.SavesPerSecond *= scale * rateScale
+		group.RangeReadsPerSecond *= scale * rateScale
 		group.NamespaceCount = max(1, int(math.Round(float64(group.NamespaceCount)*scale)))
 	}
 	return w
@@ -201,7 +235,7 @@ func (w Workload) Scale(scale, rateScale float64) Workload {
 func (w Workload) CountDevices() int {
 	deviceCount := 0
 	for _, group := range w.Groups {
-		deviceCount += group.NamespaceCount * group.CountNamespaceDevices()
+		deviceCount += group.countDeviceSets() * group.CountNamespaceDevices()
 	}
 	return deviceCount
 }
@@ -218,4 +252,23 @@ func (w Workload) SumSaveRates() float64 {
 // CountNamespaceDevices returns the number of devices in each namespace of g.
 func (g *Group) CountNamespaceDevices() int {
 	return g.WritersPerNamespace + g.WatchersPerNamespace
+}
+
+func (g *Group) countDeviceSets() int {
+	namespacesPerSet := max(g.NamespacesPerDevice, 1)
+	return (g.NamespaceCount + namespacesPerSet - 1) / namespacesPerSet
+}
+
+func (g *Group) listLinkNames() []string { return slices.Concat(g.WriterLinks, g.WatcherLinks) }
+
+// GetLinkName returns the link of the device with deviceIndex in a device set, writers first, or "" if it connects directly.
+func (g *Group) GetLinkName(deviceSet, deviceIndex int) string {
+	names := g.WriterLinks
+	if deviceIndex >= g.WritersPerNamespace {
+		names = g.WatcherLinks
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return names[(deviceSet+deviceIndex)%len(names)]
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -40,6 +41,13 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{`"writers_per`, `"watchers_per`, "writers_per_namespace is 0"},
 		{`"saves_per_s": 10`, `"download_fraction": 1.5`, "download_fraction is 1.5"},
 		{`"groups"`, `"faults": [{"action": "melt", "role": "storage"}], "groups"`, `faults[0].action is "melt"`},
+		{`"saves_per_s": 10`, `"watcher_links": ["paris"]`, `has "paris", which is not in links`},
+		{`"saves_per_s": 10`, `"range_reads_per_s": 1`, "range_bytes.min is 0"},
+		{`"groups"`, `"links": [{"name": "a"}, {"name": "a"}], "groups"`, `links[1].name "a" is empty or not unique`},
+		{`"groups"`, `"site_round_trip_s": 0.01, "groups"`, "site_count is 0"},
+		{`"groups"`, `"faults": [{"action": "kill"}], "groups"`, `faults[0].role is ""`},
+		{`"groups"`, `"site_count": 3, "faults": [{"action": "kill", "site": 3}], "groups"`, "faults[0].site is 3"},
+		{`"groups"`, `"site_count": 3, "faults": [{"action": "wipe", "site": 0}], "groups"`, "expected a role"},
 		{`]}]}`, `]}]} {}`, "after the top-level object"},
 	} {
 		_, err := Parse([]byte(strings.Replace(minimalWorkload, testCase.original, testCase.replacement, 1)))
@@ -142,5 +150,37 @@ func TestGroupThatNeverReconnectsHasItsOwnWorker(t *testing.T) {
 		for _, namespace := range namespaces {
 			require.Equal(t, worker == workerCount-1, reconnect.Groups[namespace.GroupIndex].Name == "control")
 		}
+	}
+}
+
+func TestNamespacesThatShareDevicesOrALinkHaveOneWorker(t *testing.T) {
+	const workerCount = 6
+	for seed := range uint64(50) {
+		random, generated := rand.New(rand.NewPCG(seed, 0)), Workload{}
+		sampleLinks := func() []string { return []string{fmt.Sprint(random.IntN(8))}[:random.IntN(2)] }
+		for range 8 {
+			generated.Groups = append(generated.Groups, Group{
+				NamespaceCount: 1 + random.IntN(20), NamespacesPerDevice: random.IntN(4), WritersPerNamespace: 1, WatchersPerNamespace: minSplitWatcherCount,
+				WriterLinks: sampleLinks(), WatcherLinks: sampleLinks(), Reconnects: make([]Reconnect, random.IntN(2)),
+			})
+		}
+		workersByLink, deviceCount := map[string]int{}, 0
+		for worker, namespaces := range generated.SplitNamespaces(workerCount) {
+			namespaceCounts := map[string]int{}
+			for _, namespace := range namespaces {
+				group, deviceSet := &generated.Groups[namespace.GroupIndex], fmt.Sprint(namespace.GroupIndex, namespace.DeviceSet, namespace.IsRemote)
+				if namespaceCounts[deviceSet]++; namespaceCounts[deviceSet] == 1 {
+					deviceCount += namespace.DeviceCount
+				}
+				require.LessOrEqual(t, namespaceCounts[deviceSet], max(group.NamespacesPerDevice, 1), "seed %d", seed)
+				for _, name := range group.listLinkNames() {
+					if earlier, isKnown := workersByLink[name]; isKnown {
+						require.Equal(t, earlier, worker, "seed %d, link %s", seed, name)
+					}
+					workersByLink[name] = worker
+				}
+			}
+		}
+		require.Equal(t, generated.CountDevices(), deviceCount, "seed %d", seed)
 	}
 }
