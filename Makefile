@@ -7,7 +7,7 @@ PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 11) / 12 )))
 # On two cores, these tests take over an hour with the race detector.
 CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
 # These start first, so that none of them runs alone at the end.
-SLOW_PACKAGES := $(addprefix ./test/,chaos repair storage syncsim e2e access)
+SLOW_PACKAGES := $(addprefix ./test/,chaos repair storage syncsim upgrade e2e access)
 # These write large files to one disk, so they run one at a time.
 DISK_BOUND_PACKAGES := $(addprefix ./test/,independent httpapi sync)
 # Each seed runs on one thread, so the race detector would only add time and memory.

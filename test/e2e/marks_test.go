@@ -40,6 +40,7 @@ func TestSupersessionMarks(t *testing.T) {
 		"an unseen change or a lock changes nothing":   markFixture.testUnseenChange,
 		"a later save by a third user is kept":         markFixture.testLaterSave,
 		"a file never replaces a directory":            markFixture.testMarkedDirectory,
+		"a package under a backup name is kept":        markFixture.testRenamedPackage,
 		"a directory exceeds one commit":               markFixture.testLargeDirectory,
 	} {
 		namespace := cluster.CreateNamespace(cluster.Admin, "marks", "ben")
@@ -280,4 +281,19 @@ func (f markFixture) testMarkedDirectory() {
 	})
 	f.resolvePath(0, "job", "superseded")
 	require.Equal(f.t, map[string]string{"job/cut": "first", "job/mix": "mix"}, f.readFiles())
+}
+
+func (f markFixture) testRenamedPackage() {
+	f.writeText("talk.key/slides", "first")
+	f.writeText("talk.key/notes", "notes")
+	superseded, backup := f.findFile("talk.key/slides"), f.findFile("talk.key")
+	seq := f.applyOperations(api.Operation{Op: api.OpMove, FileID: backup.FileID, BaseRevision: backup.Revision, Destination: "talk.key.old"})
+	f.writeText("talk.new/slides", "second")
+	replacement := f.findFile("talk.new")
+	f.applyOperations(api.NewDeleteOperation(f.findFile("talk.key.old"), seq), api.Operation{
+		Op: api.OpMove, FileID: replacement.FileID, BaseRevision: replacement.Revision, Destination: "talk.key",
+		SupersededFileID: superseded.FileID, SupersededRevision: superseded.Revision,
+	})
+	f.resolvePath(0, "talk.key", "superseded")
+	require.Equal(f.t, map[string]string{"talk.key/slides": "first", "talk.key/notes": "notes"}, f.readFiles())
 }

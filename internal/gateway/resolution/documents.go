@@ -72,6 +72,9 @@ func (n Namespace) findSupersededRoot(ctx context.Context, mark *api.Conflict) (
 	if packagePath := getPackageOrOwnPath(file); packagePath != file.Path {
 		return n.Shards.StatFile(ctx, n.Scope, shard.Selector{Path: packagePath, Seq: mark.SupersededSeq})
 	}
+	if backup, err := n.findRenamedPackage(ctx, mark, file); err != nil || backup.FileID != 0 {
+		return backup, err
+	}
 	primary, err := n.findEntry(ctx, shard.Selector{Path: getPrimaryPath(file.Path), Seq: mark.SupersededSeq})
 	if err != nil || primary.Kind != api.KindFile || primary.FileID == file.FileID {
 		return file, err
@@ -80,6 +83,23 @@ func (n Namespace) findSupersededRoot(ctx context.Context, mark *api.Conflict) (
 		return file, err
 	}
 	return primary, nil
+}
+
+// findRenamedPackage returns the ancestor of file that was a package when the superseded revision was saved, or a zero FileID.
+// An application may rename a package to a backup name, without its extension, before it replaces it.
+func (n Namespace) findRenamedPackage(ctx context.Context, mark *api.Conflict, file api.FileInfo) (api.FileInfo, error) {
+	saved, err := n.findEntry(ctx, shard.Selector{FileID: file.FileID, Seq: mark.SupersededRevision})
+	if err != nil || getPackageOrOwnPath(saved) == saved.Path || mark.Copy.FileID == file.FileID {
+		return api.FileInfo{}, err
+	}
+	root, err := n.findEntry(ctx, shard.Selector{Path: getPackageOrOwnPath(saved), Seq: mark.SupersededRevision})
+	if err == nil && root.FileID != 0 {
+		root, err = n.findEntry(ctx, shard.Selector{FileID: root.FileID, Seq: mark.SupersededSeq})
+	}
+	if !strings.HasPrefix(file.Path, root.Path+"/") {
+		return api.FileInfo{}, err
+	}
+	return root, err
 }
 
 func (n Namespace) confirmCompanion(ctx context.Context, name string, primaryVersions []api.FileInfo, siblingVersions ...api.FileInfo) (bool, error) {
