@@ -64,8 +64,11 @@ func (x *executor) deleteRemote(ctx context.Context, node *tree.Node) error {
 	if successor == nil || successor.ConflictOf != 0 || superseded.Seq == 0 {
 		return x.commits.batchDeletion(node)
 	}
-	if x.isBusy(successor) || successor.Remote == nil || successor.IsMoved(tree.Local) || !x.commits.batch.hasRoom(guardOperationCount, 0) {
+	if x.isBatched(successor) || x.uploads.isReserved(successor) || x.jobs.running[successor] != "" || !x.commits.batch.hasRoom(guardOperationCount, 0) {
 		return errPostponed
+	}
+	if successor.Remote == nil || successor.IsMoved(tree.Local) { // It may wait for this deletion, and its own commit then has the mark.
+		return x.commits.batchDeletion(node)
 	}
 	result, err := x.classifier.selectMarkOrCopy(ctx)
 	if err == nil {
