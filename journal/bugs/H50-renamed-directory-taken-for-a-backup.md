@@ -17,3 +17,8 @@ The second fix of [S131](S131-import-undid-a-deletion.md) removed an exception f
 - The first guess was that a crash during the restore check forgets which deletions the previous run had seen. It does, but a seen deletion has set the mtime of its directory, so it cannot cause this hold.
 - Ignoring every directory with another identity would commit the deletions of a backup that is copied or moved into place.
 - Ignoring a ctime after the start of the client fails after a crash, and for a restore that is still running.
+
+## A rename between the scan and the check
+
+Seed 2003329 of `TestRandomOperationsOnStagedPackagesAreReproducedExactly` swapped two directories after the scan. The check then read the times of the other directory.
+It now verifies the identity of each directory, and runs again after a scan if one has changed. **Test.** `TestDirectorySwapBeforeTheRestoreCheckIsNotTakenForABackup`.

@@ -31,3 +31,22 @@ func TestDirectorySwapDuringTheFirstScanIsNotTakenForABackup(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectorySwapBeforeTheRestoreCheckIsNotTakenForABackup(t *testing.T) {
+	w, _ := newSimulatedWorld(t, 2)
+	ana, ben := w.startWithFiles(snapshot{"old/y": "y"})
+	w.runFor(time.Second)
+	ana.writeFiles(snapshot{"new/x": "x", "new/z": "z"})
+	w.requireConvergence()
+	w.runFor(time.Second)
+	ben.stopClient()
+	ben.removeEntry("new/x")
+	ben.startClient()
+	require.NoError(t, ben.engine.UpdateLocalTree())
+	notifyChange := ben.disk.OnChange
+	ben.disk.OnChange = nil // The notification is late.
+	require.NoError(t, ben.disk.Exchange("old", "new"))
+	w.runFor(time.Second)
+	notifyChange(".", true)
+	require.Equal(t, snapshot{"new/y": "y", "old/z": "z"}, w.requireConvergence())
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
@@ -53,6 +54,10 @@ func (r *restoreDetector) checkForRestore(ctx context.Context) {
 	isRecopied := false
 	if err == nil && !isRestored {
 		isRecopied, err = r.holdAmbiguousChanges(ctx)
+	}
+	if errors.Is(err, localfs.ErrChanged) {
+		r.RequestScan(".", true) // The next step repeats the check.
+		return
 	}
 	if err != nil {
 		r.setOfflineError(err)

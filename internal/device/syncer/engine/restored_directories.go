@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
@@ -47,6 +48,9 @@ func (r *restoreDetector) findSuspectedDeletions(ctx context.Context) (suspected
 	missing := r.listUnwatchedDeletions()
 	for _, directory := range listSortedNodes(missing) {
 		backupTime, isFound := r.findBackupTime(directory)
+		if err := r.verifyDirectory(directory); errors.Is(err, localfs.ErrChanged) && r.restoreCheckAttemptCount <= maxRestoreCheckAttempts {
+			return nil, err // It was renamed since the scan, so backupTime may be that of another directory.
+		}
 		if !isFound || backupTime >= r.watchEndTime { // A deletion that no run saw may precede the commit of its entry.
 			continue
 		}
