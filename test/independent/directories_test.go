@@ -240,12 +240,13 @@ func (d *directoryWorkload) recordFinalState(t *testing.T) {
 			NextPageToken string `json:"next_page_token"`
 			Conflicts     []struct {
 				SupersededRevision int64 `json:"superseded_revision"`
+				Original           change
 			}
 		}
 		reply := d.owner.requireStatus(t, 200, "GET", d.prefix+"/conflicts?include=superseded&page_token="+url.QueryEscape(token), nil)
 		require.NoError(t, json.Unmarshal(reply.body, &page))
 		for _, listed := range page.Conflicts {
-			r.SupersededSeqs = append(r.SupersededSeqs, listed.SupersededRevision)
+			r.Superseded = append(r.Superseded, revisionID{listed.Original.FileID, listed.SupersededRevision})
 		}
 		token = page.NextPageToken
 	}

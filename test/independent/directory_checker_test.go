@@ -9,15 +9,15 @@ import (
 
 // directoryRecord holds what applications did in synced directories, and what the server kept of it.
 type directoryRecord struct {
-	Owner          string // The device that created the documents and writes the counter.
-	Saves          []localSave
-	FailedReads    []failedRead
-	Confirmations  []confirmation
-	Observations   []counterObservation
-	Stops          map[string][]interval // By device, the times without a running client.
-	Revisions      []serverRevision      // In the order of the journal.
-	SupersededSeqs []int64               // The revisions that the list of conflicts offers at the end.
-	FinalTrees     map[string]map[string]string
+	Owner         string // The device that created the documents and writes the counter.
+	Saves         []localSave
+	FailedReads   []failedRead
+	Confirmations []confirmation
+	Observations  []counterObservation
+	Stops         map[string][]interval // By device, the times without a running client.
+	Revisions     []serverRevision      // In the order of the journal.
+	Superseded    []revisionID          // The revisions that the list of conflicts offers at the end.
+	FinalTrees    map[string]map[string]string
 }
 
 // localSave lasts from the read of ParentHash until Hash is durable.
@@ -42,6 +42,12 @@ type counterObservation struct {
 	Device string
 	Time   time.Duration
 	Size   int
+}
+
+// revisionID includes the file, because one commit gives the same seq to several files.
+type revisionID struct {
+	FileID string
+	Seq    int64
 }
 
 type serverRevision struct {
@@ -136,7 +142,7 @@ func (d directoryChecker) checkBases() {
 		}
 		previousByPath[revision.Path] = revision
 		d.countCheck("P3", revision.Device)
-		for hash := revision.Hash; hash != previous.Hash && !slices.Contains(d.SupersededSeqs, previous.Seq); {
+		for hash := revision.Hash; hash != previous.Hash && !slices.Contains(d.Superseded, revisionID{previous.FileID, previous.Seq}); {
 			save, isSave := d.savesByHash[hash]
 			if (!isSave && !d.isCommitted(hash, previous.Seq)) || (isSave && save.Device == revision.Device && save.Device == previous.Device && save.overlapsAny(d.Stops[save.Device])) {
 				break // The ancestor is an interrupted save, or has an unknown base.

@@ -125,7 +125,12 @@ func TestCheckerDetectsDoctoredRecords(t *testing.T) {
 		{"revision that nobody saved", "P2", func(r *record) { r.Directories.Revisions[3].Hash = "torn" }},
 		{"local content that nobody saved", "P2", func(r *record) { r.Directories.Saves[2].ParentHash = "torn" }},
 		{"unread revision replaced", "P3", func(r *record) { r.Directories.Revisions[3].Path = "f" }},
-		{"mark of another revision", "P3", func(r *record) { r.Directories.Revisions[3].Path, r.Directories.SupersededSeqs = "f", []int64{2} }},
+		{"mark of another revision", "P3", func(r *record) {
+			r.Directories.Revisions[3].Path, r.Directories.Superseded = "f", []revisionID{{Seq: 2}}
+		}},
+		{"mark of another file", "P3", func(r *record) {
+			r.Directories.Revisions[3].Path, r.Directories.Superseded = "f", []revisionID{{"other", 3}}
+		}},
 		{"lost local save", "P4", func(r *record) { r.Directories.Revisions = r.Directories.Revisions[:3] }},
 		{"early confirmation", "I10", func(r *record) { r.Directories.Confirmations[0].Head = 2 }},
 		{"deleted document", "I10", func(r *record) { r.Directories.Revisions[2].Op = "delete" }},
