@@ -9,7 +9,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -39,7 +40,7 @@ garbage collection is suspended until gc.suspended is set to false.`,
 					return sdk.ForceRecover(ctx, options)
 				},
 				func(pool *rpc.Pool) (api.ForceRecoverResult, error) {
-					return control.ForceRecover(command.Context(), pool, access.seeds, options)
+					return admin.ForceRecover(command.Context(), pool, access.seeds, options)
 				})
 			if err != nil {
 				return err
@@ -63,7 +64,7 @@ func readFormerStatus(ctx context.Context, access *directAccess) api.Cluster {
 	ctx, cancel := context.WithTimeout(ctx, formerStatusTimeout)
 	defer cancel()
 	cluster, _ := callCluster(ctx, access, (*client.Client).GetCluster, func(pool *rpc.Pool) (api.Cluster, error) {
-		return control.RunSurvey(ctx, pool, access.seeds).DescribeCluster(), nil
+		return clusterstatus.RunSurvey(ctx, pool, access.seeds).DescribeCluster(), nil
 	})
 	return cluster
 }

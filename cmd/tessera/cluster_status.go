@@ -14,6 +14,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -23,7 +24,7 @@ func init() {
 		Use: "status", Short: "Show health, alarms, repair progress, groups and nodes", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := callCluster(command.Context(), &access, (*client.Client).GetCluster, func(pool *rpc.Pool) (api.Cluster, error) {
-				survey := control.RunSurvey(command.Context(), pool, access.seeds)
+				survey := clusterstatus.RunSurvey(command.Context(), pool, access.seeds)
 				if survey.CountGroups() == 0 {
 					return api.Cluster{}, fmt.Errorf("%d of the nodes at %v answered, and none has a replica", len(survey.Hosts), access.seeds)
 				}

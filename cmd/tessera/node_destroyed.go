@@ -9,7 +9,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/accounts"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -42,7 +42,7 @@ metadata node resume without it, and the history ID stays.`
 			},
 			func(pool *rpc.Pool) (struct{}, error) {
 				event := &accounts.AuditEvent{Action: "node.remove", Target: nodeID, Detail: fmt.Sprintf("force=%t destroyed=true", *force)}
-				return struct{}{}, control.RemoveDestroyedNode(command.Context(), pool, access.seeds, nodeID, *force, event)
+				return struct{}{}, admin.RemoveDestroyedNode(command.Context(), pool, access.seeds, nodeID, *force, event)
 			})
 		if err != nil {
 			return err

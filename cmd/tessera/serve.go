@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/gateway"
 	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
@@ -28,7 +28,7 @@ func init() {
 }
 
 func newServeCommand(role node.Role, defaultPort int, runRole func(context.Context, *node.Runtime) error) *cobra.Command {
-	config := node.Config{Role: role, ReportUnusable: control.ReportUnusable}
+	config := node.Config{Role: role, ReportUnusable: agent.ReportUnusable}
 	var configFile string
 	var logLevel slog.Level
 	command := &cobra.Command{

@@ -1,6 +1,6 @@
 package accounts
 
-// Keys of this package in the control group's state; package control declares the others.
+// Keys of this package in the control group's state; package statemachine declares the others.
 // Numbers in keys and counters are big-endian uint64.
 const (
 	keyAccountVersion  = "av" // counter

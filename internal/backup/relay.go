@@ -22,7 +22,7 @@ const (
 	downloadsPerNode = 3
 )
 
-// Control is the part of *control.Client that a Relay uses.
+// Control is the part of *agent.Client that a Relay uses.
 type Control interface {
 	Refresh(ctx context.Context) (*clustermap.Map, error)
 }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
@@ -37,7 +37,7 @@ var (
 // Gateway holds the parts of the process.
 type Gateway struct {
 	runtime  *node.Runtime
-	control  *control.Client
+	control  *agent.Client
 	shards   *shard.Client
 	files    *files.Service
 	hub      *fanout.Hub
@@ -100,7 +100,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	g := &Gateway{
 		runtime:  runtime,
-		control:  control.NewClient(runtime),
+		control:  agent.NewClient(runtime),
 		listener: httpstream.NewListener(runtime.HTTPListener, runtime.HTTPTLS, httpstream.GetDefaultConnectionLimit()),
 		buffers:  admission.NewBudget(func() int64 { return BufferSize.Get(runtime.Settings) }),
 	}

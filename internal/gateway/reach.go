@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/transport/latency"
 	"github.com/tessera-drive/tessera/internal/transport/latency/latencypb"
@@ -45,7 +46,7 @@ type reachMonitor struct {
 }
 
 // newReachMonitor takes the pool that carries the requests to shards.
-func newReachMonitor(runtime *node.Runtime, controlClient *control.Client, shardPool *rpc.Pool) *reachMonitor {
+func newReachMonitor(runtime *node.Runtime, controlClient *agent.Client, shardPool *rpc.Pool) *reachMonitor {
 	m, pool := new(reachMonitor), runtime.NewPool()
 	m.metadata.Pool, m.storage.Pool, m.peers.Pool = shardPool, pool, pool
 	m.metadata.ListAddresses = cacheByMap(controlClient, func(current *clustermap.Map) []string { return current.ListAddresses(clustermap.RoleMetadata) })
@@ -65,7 +66,7 @@ func newReachMonitor(runtime *node.Runtime, controlClient *control.Client, shard
 }
 
 // cacheByMap returns a function, for one goroutine, that calls list once for each cluster map.
-func cacheByMap(controlClient *control.Client, list func(*clustermap.Map) []string) func() []string {
+func cacheByMap(controlClient *agent.Client, list func(*clustermap.Map) []string) func() []string {
 	var cachedMap *clustermap.Map
 	var addresses []string
 	return func() []string {

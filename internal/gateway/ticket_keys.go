@@ -32,7 +32,7 @@ const (
 	ticketKeySendTimeout    = time.Second
 )
 
-// mapSource is the part of control.Client that ticketKeyDistributor uses.
+// mapSource is the part of agent.Client that ticketKeyDistributor uses.
 type mapSource interface {
 	// WaitForChange returns the latest map even if ctx ends.
 	WaitForChange(ctx context.Context, afterVersion uint64) (*clustermap.Map, error)

@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/statemachine"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
 
@@ -29,7 +30,7 @@ func TestBackupSignsNoUploadTokenBeforeOrAfterItsRestore(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, err)
-	backedUp, err := control.ReadStoredMap(controlState)
+	backedUp, err := statemachine.ReadStoredMap(controlState)
 	require.NoError(t, err)
 	claim := api.BlockClaim{Ref: private.Ref, Token: backedUp.Secret.NewUploadTokenSigner("alice").SignRef(private.Ref)}
 	requireRefusal := func() {

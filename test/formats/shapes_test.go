@@ -25,6 +25,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/statemachine"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
@@ -270,7 +271,7 @@ func (s shapeSet) addBackup(t *testing.T, path string) *clustermap.Map {
 		return nil
 	})
 	require.NoError(t, err)
-	clusterMap, err := control.ReadStoredMap(controlState)
+	clusterMap, err := statemachine.ReadStoredMap(controlState)
 	require.NoError(t, err)
 	for _, member := range clusterMap.Nodes {
 		s.addIf(member.IsDraining, "draining node")

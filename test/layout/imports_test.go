@@ -30,7 +30,7 @@ var allowedImports = map[string][]string{
 	"internal/base":      {},
 	"internal/transport": {},
 	"internal/raft":      {"internal/transport", "internal/cluster/node", "internal/cluster/settings"},
-	"internal/cluster":   {"internal/transport", "internal/raft/group", "internal/raft/kv", "internal/accounts"},
+	"internal/cluster":   {"internal/transport", "internal/raft/group", "internal/raft/kv", "internal/accounts", "internal/testing/simnet"},
 	"internal/accounts": {
 		"internal/transport", "internal/cluster/clustermap", "internal/cluster/control/controlpb", "internal/cluster/control/records",
 		"internal/cluster/node", "internal/cluster/placement", "internal/cluster/settings", "internal/raft/kv", "internal/metadata/shard", "internal/metadata/journal/journalpb",
@@ -57,10 +57,28 @@ var allowedImports = map[string][]string{
 	"cmd/tessera-bench": {"client", "internal/bench", "internal/localcluster"},
 }
 
+const controlDirectory = "internal/cluster/control"
+
 // allowedImporters maps a package to the only directories that may import it. Others declare the interface that they need.
 var allowedImporters = map[string][]string{
-	"internal/cluster/control": {"cmd/tessera", "internal/gateway", "internal/gateway/httpapi", "internal/metadata/server", "internal/storage/server"},
-	"internal/storage/repair":  {"internal/storage/server"},
+	controlDirectory + "/statemachine": {controlDirectory + "/leader", controlDirectory + "/controltest", "internal/metadata/server"},
+	controlDirectory + "/mapedit":      {controlDirectory + "/leader", controlDirectory + "/clusterstatus", controlDirectory + "/admin"},
+	controlDirectory + "/leader":       {controlDirectory + "/controltest", "internal/metadata/server"},
+	controlDirectory + "/clusterstatus": {
+		controlDirectory + "/agent", controlDirectory + "/admin", controlDirectory + "/controltest", "cmd/tessera", "internal/metadata/server",
+	},
+	controlDirectory + "/agent": {
+		controlDirectory + "/admin", controlDirectory + "/controltest",
+		"cmd/tessera", "internal/gateway", "internal/gateway/httpapi", "internal/metadata/server", "internal/storage/server",
+	},
+	controlDirectory + "/admin":       {controlDirectory + "/controltest", "cmd/tessera", "internal/gateway/httpapi", "internal/metadata/server"},
+	controlDirectory + "/controltest": {},
+	controlDirectory: {
+		controlDirectory + "/statemachine", controlDirectory + "/mapedit", controlDirectory + "/leader", controlDirectory + "/clusterstatus",
+		controlDirectory + "/agent", controlDirectory + "/admin", controlDirectory + "/controltest",
+		"cmd/tessera", "internal/gateway", "internal/gateway/httpapi", "internal/metadata/server", "internal/storage/server",
+	},
+	"internal/storage/repair": {"internal/storage/server"},
 }
 
 func isWithin(name, directory string) bool { return strings.HasPrefix(name+"/", directory+"/") }
@@ -91,12 +109,12 @@ func TestDirectoriesImportOnlyWhatIsAllowed(t *testing.T) {
 
 func TestProductContainsNoTestCode(t *testing.T) {
 	for _, dependency := range listPackages(t, "cmd/tessera", "Deps") {
-		assert.NotRegexp(t, `^testing$|^internal/base/fault/`, dependency)
+		assert.NotRegexp(t, `^testing$|^internal/base/fault/|^internal/testing/`, dependency)
 	}
 }
 
 func TestDeterministicPackagesImportNoIO(t *testing.T) {
-	for _, name := range []string{"internal/metadata/journal", "internal/cluster/placement", "internal/raft/core", "internal/device/syncer/planner", "internal/device/syncer/fork", "internal/device/readbase", "internal/device/descent", "internal/device/conflict", "internal/device/saves", "internal/device/names"} {
+	for _, name := range []string{"internal/metadata/journal", "internal/cluster/placement", controlDirectory + "/statemachine", controlDirectory + "/mapedit", "internal/raft/core", "internal/device/syncer/planner", "internal/device/syncer/fork", "internal/device/readbase", "internal/device/descent", "internal/device/conflict", "internal/device/saves", "internal/device/names"} {
 		for _, imported := range listPackages(t, name, "Imports") {
 			assert.NotRegexp(t, `^(os|net|syscall|crypto/rand)(/|$)`, imported, "import of %s", name)
 		}

@@ -22,7 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// Control is the part of *control.Client that a Log uses.
+// Control is the part of *agent.Client that a Log uses.
 type Control interface {
 	Map() *clustermap.Map
 	Refresh(ctx context.Context) (*clustermap.Map, error)

@@ -148,7 +148,7 @@ func (m *Map) CountCopies(partition *placement.Partition) int {
 	return partition.CountCopies(m.GetLiveness)
 }
 
-// NeedsVerification reports whether partition awaits control.Client.ReportVerified, and its members can be checked.
+// NeedsVerification reports whether partition awaits agent.Client.ReportVerified, and its members can be checked.
 func (m *Map) NeedsVerification(partition *placement.Partition) bool {
 	return partition.NeedsVerification() && m.CountUp(partition.Members) == placement.MemberCount
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 )
 
-// minDownDelay leaves room for one held heartbeat and one retry.
-const minDownDelay = 2 * heartbeatHoldTime
+// MinDownDelay leaves room for one held heartbeat and one retry.
+const MinDownDelay = 2 * HeartbeatHoldTime
 
 // Settings of the control group.
 var (
@@ -22,8 +22,8 @@ var (
 
 func parseDownDelay(text string) (time.Duration, error) {
 	delay, err := time.ParseDuration(text)
-	if err == nil && delay < minDownDelay {
-		err = fmt.Errorf("expected at least %s", minDownDelay)
+	if err == nil && delay < MinDownDelay {
+		err = fmt.Errorf("expected at least %s", MinDownDelay)
 	}
 	return delay, err
 }

@@ -42,7 +42,7 @@ const (
 var FailureTimeout = settings.Duration("storage.disk_failure_timeout", time.Minute,
 	"Duration of continuous disk errors, or of one read, write or fsync, after which a node counts as down until its disk works again; 0 disables this.")
 
-// Heartbeats is the part of *control.Client that a Watchdog uses.
+// Heartbeats is the part of *agent.Client that a Watchdog uses.
 type Heartbeats interface {
 	SetHeartbeatsSuspended(isSuspended bool)
 	AddStatsSource(source func(*controlpb.NodeStats))

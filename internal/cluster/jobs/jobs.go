@@ -15,7 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 )
 
-// Control is the part of *control.Client that stores the jobs.
+// Control is the part of *agent.Client that stores the jobs.
 type Control interface {
 	Map() *clustermap.Map
 	Refresh(ctx context.Context) (*clustermap.Map, error)

@@ -56,7 +56,7 @@ func (r *Request) newCommit(operations ...api.Operation) shard.Commit {
 	return shard.Commit{IdempotencyKey: r.Scope.IdempotencyKey, Operations: operations, OtherBaseRevisions: r.OtherBaseRevisions}
 }
 
-// Control is the part of *control.Client that a Service uses.
+// Control is the part of *agent.Client that a Service uses.
 type Control interface {
 	chain.Cluster
 	ReportSuspects(ctx context.Context, partitions []placement.PartitionID) error

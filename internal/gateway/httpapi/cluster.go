@@ -73,12 +73,12 @@ func (h clusterEndpoints) updateSettings(ctx context.Context, call *call) error 
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		events = append(events, call.identity.NewEvent("setting.update", key, cmp.Or(values[key], "default")))
 	}
-	if err := h.control.UpdateSettings(ctx, values, events...); err != nil {
+	if err := h.admin.UpdateSettings(ctx, values, events...); err != nil {
 		return err
 	}
 	updated, err := h.control.Refresh(ctx)
 	if err == nil {
-		err = h.control.WaitForGateways(ctx, updated)
+		err = h.admin.WaitForGateways(ctx, updated)
 	}
 	if err != nil {
 		return api.NewProblem(api.CodeUnavailable, "the settings are stored, but not every gateway has confirmed them: %v", err)
@@ -93,7 +93,7 @@ func (h clusterEndpoints) updateNode(ctx context.Context, call *call) error {
 	}
 	nodeID := call.request.PathValue("node")
 	event := call.identity.NewEvent("node.drain", nodeID, fmt.Sprintf("draining=%t", request.IsDraining))
-	if err := h.control.SetDraining(ctx, nodeID, request.IsDraining, event); err != nil {
+	if err := h.admin.SetDraining(ctx, nodeID, request.IsDraining, event); err != nil {
 		return err
 	}
 	return call.writeNoContent()
@@ -106,7 +106,7 @@ func (h clusterEndpoints) removeNode(ctx context.Context, call *call) error {
 	}
 	nodeID := call.request.PathValue("node")
 	event := call.identity.NewEvent("node.remove", nodeID, fmt.Sprintf("force=%t", force))
-	if err := h.control.RemoveNode(ctx, nodeID, force, event); err != nil {
+	if err := h.admin.RemoveNode(ctx, nodeID, force, event); err != nil {
 		return err
 	}
 	return call.writeNoContent()
@@ -114,7 +114,7 @@ func (h clusterEndpoints) removeNode(ctx context.Context, call *call) error {
 
 func (h clusterEndpoints) finalizeUpgrade(ctx context.Context, call *call) error {
 	event := call.identity.NewEvent("cluster.finalize", "cluster", fmt.Sprintf("version %d", api.LatestClusterVersion))
-	return call.writeResult(h.control.FinalizeUpgrade(ctx, event))
+	return call.writeResult(h.admin.FinalizeUpgrade(ctx, event))
 }
 
 func (h clusterEndpoints) forceRecover(ctx context.Context, call *call) error {
@@ -125,7 +125,7 @@ func (h clusterEndpoints) forceRecover(ctx context.Context, call *call) error {
 	if !request.AcceptDataLoss {
 		return api.NewProblem(api.CodeInvalidRequest, "accept_data_loss is false; commits that only the absent nodes hold would be lost")
 	}
-	result, err := h.control.ForceRecover(ctx, call.getIdempotencyKey(), request)
+	result, err := h.admin.ForceRecover(ctx, call.getIdempotencyKey(), request)
 	if err == nil {
 		err = h.recordAudit(ctx, call, "cluster.force_recover", result.HistoryID, fmt.Sprintf("groups %v", result.Groups))
 	}

@@ -21,7 +21,7 @@ func (h clusterEndpoints) removeDestroyedNode(ctx context.Context, call *call) e
 	}
 	nodeID := call.request.PathValue("node")
 	event := call.identity.NewEvent("node.remove", nodeID, fmt.Sprintf("force=%t destroyed=true", request.Force))
-	if err := h.control.RemoveDestroyedNode(ctx, nodeID, request.Force, event); err != nil {
+	if err := h.admin.RemoveDestroyedNode(ctx, nodeID, request.Force, event); err != nil {
 		return err
 	}
 	return call.writeNoContent()

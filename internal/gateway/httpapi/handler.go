@@ -10,7 +10,8 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
@@ -23,7 +24,7 @@ import (
 type Config struct {
 	Runtime *node.Runtime
 	Metrics prometheus.Registerer
-	Control *control.Client
+	Control *agent.Client
 	Shards  *shard.Client
 	Files   *files.Service
 	Hub     *fanout.Hub
@@ -42,7 +43,8 @@ type Config struct {
 // Handler holds what the endpoints share.
 type Handler struct {
 	runtime  *node.Runtime
-	control  *control.Client
+	control  *agent.Client
+	admin    *admin.Client
 	accounts *accounts.Client
 	shards   *shard.Client
 	files    *files.Service
@@ -66,7 +68,7 @@ type Handler struct {
 // NewHandler returns the handler of all endpoints. The caller must run the server that Channels returns.
 func NewHandler(config Config) *Handler {
 	h := &Handler{
-		runtime: config.Runtime, control: config.Control, accounts: config.Control.Accounts,
+		runtime: config.Runtime, control: config.Control, admin: admin.NewClient(config.Runtime, config.Control), accounts: config.Control.Accounts,
 		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics),
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},

@@ -94,7 +94,7 @@ func (h clusterEndpoints) runGC(ctx context.Context, call *call) (err error) {
 
 func (h clusterEndpoints) resumeGC(ctx context.Context, call *call) error {
 	event := call.identity.NewEvent("gc.resume", "cluster", "")
-	if err := h.control.UpdateSettings(ctx, map[string]string{clustermap.GCSuspended.Key: "false"}, event); err != nil {
+	if err := h.admin.UpdateSettings(ctx, map[string]string{clustermap.GCSuspended.Key: "false"}, event); err != nil {
 		return err
 	}
 	return call.writeNoContent()

@@ -10,7 +10,7 @@ func init() {
 
 func (h clusterEndpoints) importNode(ctx context.Context, call *call) error {
 	nodeID := call.request.PathValue("node")
-	if err := h.control.ImportNode(ctx, nodeID, call.identity.NewEvent("node.import", nodeID, "")); err != nil {
+	if err := h.admin.ImportNode(ctx, nodeID, call.identity.NewEvent("node.import", nodeID, "")); err != nil {
 		return err
 	}
 	return call.writeNoContent()

@@ -16,6 +16,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
@@ -64,7 +65,7 @@ type BootstrapSpec struct {
 	Settings             map[string]string
 	// ClusterVersion defaults to api.LatestClusterVersion.
 	ClusterVersion uint32
-	// AdministratorToken becomes the token of the first device of control.AdministratorName.
+	// AdministratorToken becomes the token of the first device of accounts.AdministratorName.
 	AdministratorToken string
 }
 
@@ -80,7 +81,7 @@ func Bootstrap(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec) error {
 	if err != nil {
 		return err
 	}
-	return control.Initialize(ctx, router, first, spec.AdministratorToken)
+	return admin.Initialize(ctx, router, first, spec.AdministratorToken)
 }
 
 // ReadSupportedVersion returns the highest cluster version that this release and all of nodes support. The nodes must be empty.

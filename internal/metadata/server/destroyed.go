@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -27,7 +28,7 @@ func (s *server) removeDestroyedNode(ctx context.Context, update *controlpb.MapU
 	if err := s.declareDestroyed(ctx, update.GetRemove().NodeId); err != nil {
 		return nil, err
 	}
-	return &controlpb.Empty{}, s.controlClient.CommitRemoval(ctx, update)
+	return &controlpb.Empty{}, s.adminClient.CommitRemoval(ctx, update)
 }
 
 // declareDestroyed ends the restart recoveries that wait only for a node. It returns once
@@ -35,7 +36,7 @@ func (s *server) removeDestroyedNode(ctx context.Context, update *controlpb.MapU
 func (s *server) declareDestroyed(ctx context.Context, nodeID string) error {
 	declarationTime, progressTime := time.Now(), time.Now()
 	for {
-		survey := s.controlClient.RunDirectSurvey(ctx)
+		survey := s.adminClient.RunDirectSurvey(ctx)
 		if hasAnswered(survey, nodeID) {
 			return rpc.Errorf(rpc.FailedPrecondition, "node %q is running; stop it, or remove it without --destroyed", nodeID)
 		}
@@ -62,7 +63,7 @@ func (s *server) declareDestroyed(ctx context.Context, nodeID string) error {
 }
 
 // sendDeclarations reports whether any node has accepted one. The caller repeats those that fail.
-func (s *server) sendDeclarations(ctx context.Context, survey *control.Survey, nodeID string) (isAccepted bool) {
+func (s *server) sendDeclarations(ctx context.Context, survey *clusterstatus.Survey, nodeID string) (isAccepted bool) {
 	for _, host := range survey.Hosts {
 		if slices.ContainsFunc(host.Replicas, func(replica *controlpb.ReplicaStatus) bool { return replica.DestroyableNode == nodeID }) {
 			isAccepted = s.host.DeclareDestroyed(ctx, host.Address, nodeID) == nil || isAccepted
@@ -73,7 +74,7 @@ func (s *server) sendDeclarations(ctx context.Context, survey *control.Survey, n
 
 // listBlockedGroups returns the leaderless groups that the removal of nodeID needs or concerns.
 // awaitedIDs are the nodes that those groups wait for, unless a replica is copying a log or a snapshot.
-func listBlockedGroups(survey *control.Survey, nodeID string) (groupIDs []uint32, awaitedIDs []string) {
+func listBlockedGroups(survey *clusterstatus.Survey, nodeID string) (groupIDs []uint32, awaitedIDs []string) {
 	for _, groupID := range listGroupIDs(survey) {
 		if _, leader := survey.FindLeader(groupID); leader != nil {
 			continue
@@ -81,7 +82,7 @@ func listBlockedGroups(survey *control.Survey, nodeID string) (groupIDs []uint32
 		var waitingFor []string
 		isConcerned, isCopying := groupID == control.GroupID, false
 		for _, host := range survey.Hosts {
-			replica := control.FindReplica(host, groupID)
+			replica := clusterstatus.FindReplica(host, groupID)
 			waitingFor = append(waitingFor, replica.GetWaitingFor()...)
 			isConcerned = isConcerned || slices.Contains(replica.GetMembers(), nodeID)
 			isCopying = isCopying || replica.GetRole() == string(multiraft.RoleRecovering) && len(replica.WaitingFor) == 0

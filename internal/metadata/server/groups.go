@@ -12,7 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/route/routepb"
 )
 
-// controlReplica implements control.Replica by giving the errors of a group their RPC codes.
+// controlReplica implements leader.Replica by giving the errors of a group their RPC codes.
 type controlReplica struct{ *multiraft.Group }
 
 func (r controlReplica) Propose(ctx context.Context, command []byte) (any, error) {

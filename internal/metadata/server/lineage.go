@@ -8,7 +8,9 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/statemachine"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
@@ -43,7 +45,7 @@ func readOpenHosts(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode) (
 func chooseLineage(hosts []*controlpb.HostStatus, fresh multiraft.Lineage, isResumable func(multiraft.Lineage) bool) (multiraft.Lineage, error) {
 	lineage := fresh
 	if index := slices.IndexFunc(hosts, func(host *controlpb.HostStatus) bool {
-		return host.Lineage != nil && isResumable(multiraft.Lineage(*host.Lineage)) && control.FindReplica(host, control.GroupID) != nil
+		return host.Lineage != nil && isResumable(multiraft.Lineage(*host.Lineage)) && clusterstatus.FindReplica(host, control.GroupID) != nil
 	}); index >= 0 {
 		lineage = multiraft.Lineage(*hosts[index].Lineage)
 	}
@@ -65,7 +67,7 @@ func deriveLineage(replicas []multiraft.StoredReplica) (lineage multiraft.Lineag
 	for _, replica := range replicas {
 		findHistory := journal.FindNewestHistory
 		if replica.Group == control.GroupID {
-			findHistory = control.FindNewestHistory
+			findHistory = statemachine.FindNewestHistory
 		}
 		historyID, mapVersion, err := findHistory(replica.State, replica.Commands)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -50,8 +51,8 @@ func (s *forcedRecovery) addRunningNodes(addressesByNode map[string]string) {
 	}
 }
 
-func (s *forcedRecovery) runSurvey(ctx context.Context) *control.Survey {
-	survey := s.controlClient.RunRecoverySurvey(ctx, slices.AppendSeq(slices.Clone(s.addresses), maps.Values(s.runningAddressesByNode)))
+func (s *forcedRecovery) runSurvey(ctx context.Context) *clusterstatus.Survey {
+	survey := s.adminClient.RunRecoverySurvey(ctx, slices.AppendSeq(slices.Clone(s.addresses), maps.Values(s.runningAddressesByNode)))
 	for _, host := range survey.Hosts {
 		s.runningAddressesByNode[host.NodeId] = host.Address
 	}
@@ -83,7 +84,7 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	if err != nil {
 		return nil, err
 	}
-	witnesses := s.controlClient.ReadWitnessReports(ctx, survey)
+	witnesses := s.adminClient.ReadWitnessReports(ctx, survey)
 	s.addRunningNodes(witnesses.ReachedAddressesByNode)
 	if len(groupIDs) > 0 && !request.AssumeStopped {
 		if err := checkAbsentNodes(ctx, survey, witnesses); err != nil {
@@ -120,7 +121,7 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	// The time orders recoveries that have no survivor or witness in common.
 	minimumEpoch := max(witnesses.Counters.RecoveryEpoch+1, uint64(max(time.Now().Unix(), 0)))
 	if slices.Contains(groupIDs, control.GroupID) {
-		commands, err := s.controlClient.BuildRecoveryCommands(ctx, survey)
+		commands, err := s.adminClient.BuildRecoveryCommands(ctx, survey)
 		if err != nil {
 			return nil, err
 		}
@@ -131,7 +132,7 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	if err := s.waitUntilServing(ctx, control.GroupID); err != nil {
 		return nil, err
 	}
-	if result.HistoryId, err = s.controlClient.StartNewHistory(ctx, witnesses.Counters, groupIDs...); err != nil {
+	if result.HistoryId, err = s.adminClient.StartNewHistory(ctx, witnesses.Counters, groupIDs...); err != nil {
 		return nil, fmt.Errorf("change the history ID: %w", err)
 	}
 	var recoveries errgroup.Group
@@ -146,26 +147,26 @@ func (s *forcedRecovery) recoverGroups(ctx context.Context, request *controlpb.F
 	return result, s.waitUntilServing(ctx, listGroupIDs(survey)...)
 }
 
-func listGroupIDs(survey *control.Survey) (groupIDs []uint32) {
+func listGroupIDs(survey *clusterstatus.Survey) (groupIDs []uint32) {
 	for groupID := range survey.CountGroups() {
 		groupIDs = append(groupIDs, groupID)
 	}
 	return groupIDs
 }
 
-func hasAnswered(survey *control.Survey, nodeID string) bool {
+func hasAnswered(survey *clusterstatus.Survey, nodeID string) bool {
 	return slices.ContainsFunc(survey.Hosts, func(host *controlpb.HostStatus) bool { return host.NodeId == nodeID })
 }
 
 // hasRevertedHistory reports that the control leader is in an earlier history than observed, so the other nodes ignore its map.
 // The replicas that a forced recovery left out elect such a leader if all its survivors lose their disks.
-func hasRevertedHistory(survey *control.Survey, observed *controlpb.HistoryCounters) bool {
+func hasRevertedHistory(survey *clusterstatus.Survey, observed *controlpb.HistoryCounters) bool {
 	host, _ := survey.FindLeader(control.GroupID)
 	return host.GetMapVersion() > 0 && host.MapVersion>>clustermap.HistoryNumberShift < observed.MapVersion>>clustermap.HistoryNumberShift
 }
 
 // isStopped reports that a group has no leader, or one that an earlier forced recovery left out, or one that waits for an absent survivor of it.
-func isStopped(survey *control.Survey, groupID uint32) bool {
+func isStopped(survey *clusterstatus.Survey, groupID uint32) bool {
 	_, leader := survey.FindLeader(groupID)
 	return leader == nil || leader.RecoveryEpoch < survey.Map.GetGroupEpoch(groupID) ||
 		slices.ContainsFunc(leader.WaitingFor, func(nodeID string) bool { return !hasAnswered(survey, nodeID) })
@@ -195,7 +196,7 @@ func (s *forcedRecovery) waitUntilServing(ctx context.Context, groupIDs ...uint3
 }
 
 // hasReachableQuorum reports that a majority of the group's members answered the survey, its leader included.
-func hasReachableQuorum(survey *control.Survey, groupID uint32) bool {
+func hasReachableQuorum(survey *clusterstatus.Survey, groupID uint32) bool {
 	_, leader := survey.FindLeader(groupID)
 	answerCount := 0
 	for _, nodeID := range leader.GetMembers() {
@@ -208,7 +209,7 @@ func hasReachableQuorum(survey *control.Survey, groupID uint32) bool {
 
 // findStoppedGroups returns the groups that are stopped at the end of electionGracePeriod and had no quorum during it.
 // A leader keeps its role for a moment after it loses its quorum, so the role alone counts only in the second half.
-func (s *forcedRecovery) findStoppedGroups(ctx context.Context) (*control.Survey, []uint32, error) {
+func (s *forcedRecovery) findStoppedGroups(ctx context.Context) (*clusterstatus.Survey, []uint32, error) {
 	deadline, hadQuorum := time.Now().Add(electionGracePeriod), make(map[uint32]bool)
 	for {
 		survey := s.runSurvey(ctx)
@@ -234,7 +235,7 @@ func (s *forcedRecovery) findStoppedGroups(ctx context.Context) (*control.Survey
 	}
 }
 
-func (s *forcedRecovery) checkGroupHasSurvivor(ctx context.Context, survey *control.Survey, groupID uint32) error {
+func (s *forcedRecovery) checkGroupHasSurvivor(ctx context.Context, survey *clusterstatus.Survey, groupID uint32) error {
 	for _, host := range survey.Hosts {
 		report, err := s.host.ReadReport(ctx, multiraft.GroupID(groupID), multiraft.Peer{NodeID: host.NodeId, Address: host.Address})
 		if err != nil || report.LastIndex > 0 {
@@ -245,7 +246,7 @@ func (s *forcedRecovery) checkGroupHasSurvivor(ctx context.Context, survey *cont
 }
 
 // recoverGroup inspects every host again, so it fails if the storage of one has closed since the survey.
-func (s *forcedRecovery) recoverGroup(ctx context.Context, survey *control.Survey, groupID uint32, minimumEpoch uint64, commands ...[]byte) error {
+func (s *forcedRecovery) recoverGroup(ctx context.Context, survey *clusterstatus.Survey, groupID uint32, minimumEpoch uint64, commands ...[]byte) error {
 	var peers []multiraft.Peer
 	for _, host := range survey.Hosts {
 		peers = append(peers, multiraft.Peer{NodeID: host.NodeId, Address: host.Address})

@@ -12,7 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
@@ -67,7 +68,7 @@ func probeAddresses(ctx context.Context, addresses []string) map[addressState][]
 
 // checkSurvivors fails unless survey shows the replicas of every metadata node in runningAddressesByNode, in one lineage.
 // A replica that a recovery overlooks loses the commits that its source lacks.
-func checkSurvivors(survey *control.Survey, coordinatorID string, runningAddressesByNode map[string]string) error {
+func checkSurvivors(survey *clusterstatus.Survey, coordinatorID string, runningAddressesByNode map[string]string) error {
 	missingIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(runningAddressesByNode)), func(nodeID string) bool { return hasAnswered(survey, nodeID) })
 	if len(missingIDs) > 0 {
 		return rpc.Errorf(rpc.FailedPrecondition, "nodes %v were running during this command, but do not answer %s; "+
@@ -106,7 +107,7 @@ func describeClosedStorage(host *controlpb.HostStatus) string {
 // checkAbsentNodes fails if the metadata nodes that no witness reaches may be running, and so may still acknowledge commits.
 // They need a gateway for that, so machines that are off need no confirmation while every gateway answers.
 // A refused connection does not show that a gateway is stopped, because a firewall can send the refusal.
-func checkAbsentNodes(ctx context.Context, survey *control.Survey, witnesses control.WitnessReports) error {
+func checkAbsentNodes(ctx context.Context, survey *clusterstatus.Survey, witnesses admin.WitnessReports) error {
 	const advice = "nothing was changed. Run the command again once they answer, or with --assume-stopped if they will never run again with their data"
 	absent := probeAddresses(ctx, survey.AbsentAddresses)
 	if len(absent[addressHung]) > 0 {

@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 )
 
 func TestAbsentNodesMustBeUnableToAcknowledgeCommits(t *testing.T) {
@@ -32,11 +33,11 @@ func TestAbsentNodesMustBeUnableToAcknowledgeCommits(t *testing.T) {
 		"unreachable node, unknown gateways":    {absentNode: unreachable, hasNoMap: true, expectedError: "network partition"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			witnesses := control.WitnessReports{KnowsGateways: !testCase.hasNoMap}
+			witnesses := admin.WitnessReports{KnowsGateways: !testCase.hasNoMap}
 			if testCase.absentGateway != "" {
 				witnesses.AbsentGateways = []*clustermap.Node{{Address: testCase.absentGateway}}
 			}
-			err := checkAbsentNodes(t.Context(), &control.Survey{AbsentAddresses: []string{testCase.absentNode}}, witnesses)
+			err := checkAbsentNodes(t.Context(), &clusterstatus.Survey{AbsentAddresses: []string{testCase.absentNode}}, witnesses)
 			if testCase.expectedError == "" {
 				require.NoError(t, err)
 			} else {

@@ -13,6 +13,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
+	"github.com/tessera-drive/tessera/internal/cluster/control/statemachine"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
@@ -75,7 +77,7 @@ func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nod
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
 	defer cancel()
-	historyID, err := control.InitializeFromBackup(ctx, router, backedUp, &planned, summary.BackupID)
+	historyID, err := admin.InitializeFromBackup(ctx, router, backedUp, &planned, summary.BackupID)
 	return RestoreResult{Backup: summary, HistoryID: historyID}, err
 }
 
@@ -85,7 +87,7 @@ func isReplacedKey(group uint32, key []byte) bool {
 }
 
 func isMapKey(group uint32, key []byte) bool {
-	return group == control.GroupID && control.IsMapKey(key)
+	return group == control.GroupID && statemachine.IsMapKey(key)
 }
 
 // readBackupMap verifies file and returns the cluster map in it.
@@ -98,7 +100,7 @@ func readBackupMap(file io.Reader) (backup.Summary, *clustermap.Map, error) {
 	if err != nil {
 		return summary, nil, err
 	}
-	backedUp, err := control.ReadStoredMap(controlState)
+	backedUp, err := statemachine.ReadStoredMap(controlState)
 	return summary, backedUp, err
 }
 

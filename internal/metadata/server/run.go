@@ -13,6 +13,11 @@ import (
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
+	"github.com/tessera-drive/tessera/internal/cluster/control/leader"
+	"github.com/tessera-drive/tessera/internal/cluster/control/statemachine"
 	"github.com/tessera-drive/tessera/internal/cluster/diskhealth"
 	"github.com/tessera-drive/tessera/internal/cluster/jobs"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -31,8 +36,9 @@ import (
 type server struct {
 	runtime        *node.Runtime
 	host           *multiraft.Host
-	controlService *control.Service
-	controlClient  *control.Client
+	controlService *leader.Service
+	controlClient  *agent.Client
+	adminClient    *admin.Client
 	shardService   *shard.Service
 	// recoveryMutex serializes forced recoveries, and guards lastRecovery.
 	recoveryMutex   sync.Mutex
@@ -42,7 +48,8 @@ type server struct {
 
 // Run serves the groups assigned to this node until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
-	s := &server{runtime: runtime, controlService: control.NewService(runtime), controlClient: control.NewClient(runtime)}
+	s := &server{runtime: runtime, controlService: leader.NewService(runtime), controlClient: agent.NewClient(runtime)}
+	s.adminClient = admin.NewClient(runtime, s.controlClient)
 	runtime.Peers.SetRegistry(s.controlClient.NewReplicaRegistry(s.controlService.LocalMap))
 	s.shardService = shard.NewService(runtime, historySource{s})
 	s.shardService.Clock, s.controlService.Clock, s.controlClient.ListRaftPeers = &s.controlClient.Clock, &s.controlClient.Clock, s.listRaftPeers
@@ -53,7 +60,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	}
 	s.host.GetOldestReadAge, s.host.ProbeDisk = watchdog.GetOldestReadAge, watchdog.ProbeDisk
 	s.host.DeriveLineage, s.host.VerifyCopy = deriveLineage, verifyCopy
-	if err := runtime.Metrics.Register(control.NewCollector(s.controlClient, s.isControlLeader)); err != nil {
+	if err := runtime.Metrics.Register(clusterstatus.NewCollector(s.controlClient.RunSurvey, s.isControlLeader)); err != nil {
 		return err
 	}
 	s.controlClient.OnChange(s.updatePlacements)
@@ -62,7 +69,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.controlClient.AddStatsSource(s.reportSlowNodes)
 	s.controlClient.HandleRelayRequests()
 	s.controlClient.HandleCachedMapRequests(s.controlService.LocalMap)
-	backup.HandleRequests(runtime, s.host, control.OmitSecret)
+	backup.HandleRequests(runtime, s.host, statemachine.OmitSecret)
 	route.HandleForwardRequests(runtime.Server, runtime.NewPool(), s.host.ListPeerAddresses, slices.Concat(shard.ForwardedMethods, control.ForwardedMethods))
 	route.HandleProbes(runtime.Server, s.listLeaders)
 	rpc.HandleUnary(runtime.Server, methodCreateGroups, s.createGroups)

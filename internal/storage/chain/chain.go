@@ -84,7 +84,7 @@ type Block = segment.Block
 // NewBlock computes the CRC32C and then the hash of data. The block aliases data.
 func NewBlock(data []byte) Block { return segment.NewBlock(data) }
 
-// Cluster provides the cluster map. *control.Client implements it.
+// Cluster provides the cluster map. *agent.Client implements it.
 type Cluster interface {
 	// Map returns the cached map, which is never nil.
 	Map() *clustermap.Map

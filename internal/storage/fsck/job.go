@@ -23,7 +23,7 @@ const MethodCheckSlice rpc.Method = 622
 
 const rememberedJobCount = 16
 
-// Control is the part of *control.Client that checks use.
+// Control is the part of *agent.Client that checks use.
 type Control interface {
 	Map() *clustermap.Map
 	Refresh(ctx context.Context) (*clustermap.Map, error)

@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
 type fixedMapControl struct {
-	*control.Client
+	*agent.Client
 	clusterMap *clustermap.Map
 }
 

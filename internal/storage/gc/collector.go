@@ -50,7 +50,7 @@ type JobArguments struct {
 	Caller accounts.Identity
 }
 
-// Control is the part of *control.Client that a Collector uses.
+// Control is the part of *agent.Client that a Collector uses.
 type Control interface {
 	Map() *clustermap.Map
 	Refresh(ctx context.Context) (*clustermap.Map, error)

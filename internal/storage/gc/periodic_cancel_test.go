@@ -12,7 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -21,7 +21,7 @@ import (
 
 // cancellingControl cancels each job as soon as it starts.
 type cancellingControl struct {
-	*control.Client
+	*agent.Client
 	list       controlpb.JobList
 	startCount atomic.Int32
 }

@@ -31,7 +31,7 @@ import (
 // ErrStaleVersion is returned when a partition's version changed during a task or request.
 var ErrStaleVersion = errors.New("partition version changed")
 
-// Cluster is the node's view of the control group. *control.Client implements it.
+// Cluster is the node's view of the control group. *agent.Client implements it.
 type Cluster interface {
 	Map() *clustermap.Map
 	ReportReconciled(partition placement.PartitionID, version uint64)

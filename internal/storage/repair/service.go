@@ -33,7 +33,7 @@ type taskResult struct {
 	err error
 }
 
-// Control is the part of *control.Client that a Service uses.
+// Control is the part of *agent.Client that a Service uses.
 type Control interface {
 	Cluster
 	WaitForChange(ctx context.Context, afterVersion uint64) (*clustermap.Map, error)

@@ -7,13 +7,14 @@ import (
 	"strings"
 
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
 
 // reportExistingSegments tells the control group whether the disk held blocks when the process
 // started. The store opens only after the registration, which depends on the answer.
-func reportExistingSegments(runtime *node.Runtime, controlClient *control.Client) {
+func reportExistingSegments(runtime *node.Runtime, controlClient *agent.Client) {
 	names, err := runtime.FS.List(runtime.FS.PathJoin(runtime.DataDirectory, segment.DirectoryName))
 	hadSegments := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".seg") })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

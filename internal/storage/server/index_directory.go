@@ -7,13 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
 
 // selectIndexDirectory returns segment.Options.IndexDirectory. The index is derived data, so a
 // failure of its disk only moves it to the data directory.
-func selectIndexDirectory(runtime *node.Runtime, controlClient *control.Client) string {
+func selectIndexDirectory(runtime *node.Runtime, controlClient *agent.Client) string {
 	if runtime.IndexDirectory == "" {
 		return ""
 	}
@@ -42,7 +43,7 @@ func probeDirectory(filesystem vfs.FS, directory string) error {
 }
 
 // reportIndexFailures covers a separate index disk, which the watchdog does not probe.
-func reportIndexFailures(controlClient *control.Client, store *segment.Store) {
+func reportIndexFailures(controlClient *agent.Client, store *segment.Store) {
 	controlClient.AddStatsSource(func(stats *control.NodeStats) {
 		if err := store.GetFlushError(); err != nil {
 			stats.Alarms = append(stats.Alarms, fmt.Sprintf("writing the block index failed; check the disk of --index-directory: %v", err))

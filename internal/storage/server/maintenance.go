@@ -13,7 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/pacing"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
@@ -28,13 +28,13 @@ import (
 // created before the store, whose callbacks it receives.
 type maintenance struct {
 	runtime   *node.Runtime
-	control   *control.Client
+	control   *agent.Client
 	scheduler *throttle.Scheduler
 	suspects  suspectReporter
 	onDamage  atomic.Pointer[func(block.Hash)]
 }
 
-func newMaintenance(runtime *node.Runtime, controlClient *control.Client) *maintenance {
+func newMaintenance(runtime *node.Runtime, controlClient *agent.Client) *maintenance {
 	scheduler := repair.NewScheduler(runtime.Settings)
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tessera_repair_rate_limit_bytes_per_second", Help: "Current limit of background disk I/O.",

@@ -12,7 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/base/retry"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/diskhealth"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
@@ -34,7 +34,7 @@ const writeCacheSize = 1 << 30
 
 // Run serves blocks until ctx ends.
 func Run(ctx context.Context, runtime *node.Runtime) error {
-	controlClient := control.NewClient(runtime)
+	controlClient := agent.NewClient(runtime)
 	watchdog := diskhealth.NewWatchdog(runtime, controlClient)
 	status := newMonitor(runtime.Metrics)
 	controlClient.AddStatsSource(status.fillNodeStats)
@@ -56,7 +56,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	return nil
 }
 
-func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *control.Client, status *monitor, watchdog *diskhealth.Watchdog) error {
+func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *agent.Client, status *monitor, watchdog *diskhealth.Watchdog) error {
 	if err := controlClient.WaitForPartitionTable(ctx); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/wait"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
@@ -41,7 +41,7 @@ func (s damageSet) listUnrepaired(store *segment.Store) (partitions []placement.
 
 // suspectReporter tells the control group of the partitions in which this node has lost copies.
 type suspectReporter struct {
-	control *control.Client
+	control *agent.Client
 
 	mutex sync.Mutex
 	// A set moves to the next field after each repairGracePeriod. reported serves a status that read the map before the report.

@@ -1,83 +1,76 @@
-package control
+// Package admin is the control group's administration client: bootstrap, restore, forced recovery, finalization
+// of an upgrade, settings, and the drain, removal and import of nodes.
+//
+// It keeps no state, and changes the cluster only through RPC methods. A change of the map and its audit events are
+// committed in one Raft entry. The functions need no running node, and the methods of Client use a node's agent.
+package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
-// updateMap commits update and events in one Raft entry.
-func (c *Client) updateMap(ctx context.Context, update *controlpb.MapUpdate, events ...*accounts.AuditEvent) error {
-	for _, event := range events {
-		event.Id, event.UnixMs = []byte(rand.Text()), c.Clock.Now().UnixMilli()
-	}
-	update.AuditEvents = events
-	return c.router.Call(ctx, GroupID, methodUpdateMap, update, nil)
+// Client sends administrative requests from a node, through that node's agent.
+type Client struct {
+	runtime *node.Runtime
+	agent   *agent.Client
 }
 
-// AdvanceGCEpoch increments the GC epoch if it is still baseEpoch, so that concurrent and repeated
-// calls begin one epoch, and returns the current one. It fails with code FailedPrecondition
-// while GC is suspended.
-func (c *Client) AdvanceGCEpoch(ctx context.Context, baseEpoch uint64) (uint64, error) {
-	update := &controlpb.MapUpdate_AdvanceGcEpoch{AdvanceGcEpoch: &controlpb.Empty{}}
-	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update, BaseGcEpoch: baseEpoch}); err != nil {
-		return 0, err
-	}
-	current, err := c.Refresh(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return current.GCEpoch, nil
+// NewClient returns the client of the node that runs nodeAgent.
+func NewClient(runtime *node.Runtime, nodeAgent *agent.Client) *Client {
+	return &Client{runtime: runtime, agent: nodeAgent}
 }
 
 // UpdateSettings sets the given settings and keeps the others. An empty value restores the default.
 // The audit log receives events if and only if the change is committed, as in SetDraining and RemoveNode.
 func (c *Client) UpdateSettings(ctx context.Context, values map[string]string, events ...*accounts.AuditEvent) error {
 	update := &controlpb.MapUpdate_Settings{Settings: &controlpb.SettingsUpdate{Values: values}}
-	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // SetDraining starts or cancels the move of a node's partitions and groups to other nodes.
 func (c *Client) SetDraining(ctx context.Context, nodeID string, isDraining bool, events ...*accounts.AuditEvent) error {
 	update := &controlpb.MapUpdate_Drain{Drain: &controlpb.DrainUpdate{NodeId: nodeID, IsDraining: isDraining}}
-	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // RemoveNode declares a node destroyed. A node that is up must be drained first. Without force, a
 // node that may hold the last copy of a block, or that a group may need for its quorum, is refused.
 func (c *Client) RemoveNode(ctx context.Context, nodeID string, force bool, events ...*accounts.AuditEvent) error {
 	// The map holds only the desired voters; the survey also counts the actual ones.
-	survey := c.RunSurvey(ctx)
-	for _, node := range survey.describeNodes() {
+	survey := c.agent.RunSurvey(ctx)
+	for _, node := range survey.DescribeNodes() {
 		if node.ID == nodeID && node.State == placement.Up.String() && node.AssignmentCount > 0 {
-			return newNotDrainedError(nodeID, node.AssignmentCount)
+			return control.NewNotDrainedError(nodeID, node.AssignmentCount)
 		}
 	}
-	if err := survey.checkGroupsCanReplace(nodeID); err != nil && !force {
+	if err := survey.CheckGroupsCanReplace(nodeID); err != nil && !force {
 		return err
 	}
 	update := &controlpb.MapUpdate_Remove{Remove: &controlpb.RemoveUpdate{NodeId: nodeID, Force: force}}
-	return c.updateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
+	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update}, events...)
 }
 
 // StartNewHistory changes the history ID, suspends GC and returns the new ID. It returns once every
 // gateway that is up has the new ID, so that none serves a truncated journal under the old one.
 // The history starts above observed, which may be nil. Its audit event names groupIDs as recovered.
 func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.HistoryCounters, groupIDs ...uint32) (string, error) {
-	update := &controlpb.MapUpdate_NewHistoryId{NewHistoryId: generateID()}
+	update := &controlpb.MapUpdate_NewHistoryId{NewHistoryId: control.GenerateHistoryID()}
 	event := &accounts.AuditEvent{Action: "cluster.new_history", Target: update.NewHistoryId, Detail: fmt.Sprintf("recovered groups %v", groupIDs)}
-	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: update, ObservedCounters: observed}, event); err != nil {
+	if err := c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: update, ObservedCounters: observed}, event); err != nil {
 		return "", err
 	}
-	first, err := c.Refresh(ctx)
+	first, err := c.agent.Refresh(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -88,9 +81,9 @@ func (c *Client) StartNewHistory(ctx context.Context, observed *controlpb.Histor
 func (c *Client) WaitForGateways(ctx context.Context, expected *clustermap.Map) error {
 	var reports controlpb.NodeReports
 	for _, gateway := range expected.ListNodes(clustermap.RoleGateway) {
-		for gateway.ID != c.runtime.NodeID && c.Map().IsUp(gateway.ID) && reports.ByNode[gateway.ID].GetMapVersion() < expected.Version {
-			wait.SleepUntil(ctx, time.Now().Add(minHeartbeatInterval))
-			if err := c.router.Call(ctx, GroupID, methodListNodeReports, &controlpb.Empty{}, &reports); err != nil {
+		for gateway.ID != c.runtime.NodeID && c.agent.Map().IsUp(gateway.ID) && reports.ByNode[gateway.ID].GetMapVersion() < expected.Version {
+			wait.SleepUntil(ctx, time.Now().Add(control.MinHeartbeatInterval))
+			if err := c.agent.Router().Call(ctx, control.GroupID, control.MethodListNodeReports, &controlpb.Empty{}, &reports); err != nil {
 				return err
 			}
 		}
@@ -98,5 +91,8 @@ func (c *Client) WaitForGateways(ctx context.Context, expected *clustermap.Map) 
 	return nil
 }
 
-// generateID returns 80 random bits as 16 characters.
-func generateID() string { return strings.ToLower(rand.Text()[:16]) }
+// ImportNode lets a removed storage node register again as a draining node, so that the members
+// copy the blocks on its disk.
+func (c *Client) ImportNode(ctx context.Context, nodeID string, events ...*accounts.AuditEvent) error {
+	return c.agent.UpdateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_ImportNodeId{ImportNodeId: nodeID}}, events...)
+}

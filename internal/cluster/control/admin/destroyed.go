@@ -1,19 +1,13 @@
-package control
+package admin
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/tessera-drive/tessera/internal/accounts"
-	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
-
-// MethodRemoveDestroyed takes a MapUpdate with a RemoveUpdate. Package metadata serves it without a quorum.
-const MethodRemoveDestroyed rpc.Method = 604
 
 // RemoveDestroyedNode ends the restart recoveries that wait only for nodeID, and then removes
 // that node. The history ID stays. force and event are as in Client.RemoveNode.
@@ -27,57 +21,15 @@ func RemoveDestroyedNode(ctx context.Context, pool *rpc.Pool, addresses []string
 	if reachedAddressesByNode[nodeID] != "" { // The coordinator may be cut off from the node.
 		return rpc.Errorf(rpc.FailedPrecondition, "node %q is running; stop it, or remove it without --destroyed", nodeID)
 	}
-	return pool.Call(ctx, address, MethodRemoveDestroyed, update, nil)
+	return pool.Call(ctx, address, control.MethodRemoveDestroyed, update, nil)
 }
 
 // CommitRemoval commits the request of MethodRemoveDestroyed.
 func (c *Client) CommitRemoval(ctx context.Context, update *controlpb.MapUpdate) error {
-	return c.updateMap(ctx, update, update.AuditEvents...)
+	return c.agent.UpdateMap(ctx, update, update.AuditEvents...)
 }
 
 // RemoveDestroyedNode is the function RemoveDestroyedNode for the client's cluster.
 func (c *Client) RemoveDestroyedNode(ctx context.Context, nodeID string, force bool, event *accounts.AuditEvent) error {
-	return RemoveDestroyedNode(ctx, c.pool, c.ListGroupAddresses(GroupID), nodeID, force, event)
-}
-
-// checkGroupsCanReplace fails if nodeID may be a member of a group that has no leader to replace it. A removed metadata node can never start again.
-func (s *Survey) checkGroupsCanReplace(nodeID string) error {
-	if node := s.Map.Nodes[nodeID]; node == nil || node.Role != clustermap.RoleMetadata || s.isRemoved(nodeID) {
-		return nil
-	}
-	var groupIDs []int
-	for groupID, desired := range s.Map.Groups {
-		var members []string
-		for _, host := range s.Hosts {
-			replica := FindReplica(host, uint32(groupID))
-			members = slices.Concat(members, replica.GetMembers(), replica.GetWaitingFor())
-		}
-		if _, leader := s.FindLeader(uint32(groupID)); leader == nil && (len(members) == 0 || slices.Contains(members, nodeID) || slices.Contains(desired.Voters, nodeID)) {
-			groupIDs = append(groupIDs, groupID)
-		}
-	}
-	if len(groupIDs) > 0 {
-		return rpc.Errorf(rpc.FailedPrecondition, "groups %v have no leader and may need node %q; start it, or restore their quorum "+
-			"with --destroyed or `tessera cluster force-recover`, or force the removal", groupIDs, nodeID)
-	}
-	return nil
-}
-
-// HasHeartbeat reports whether the control leader has a heartbeat of nodeID from its term, and has seen no disconnection since.
-func (s *Survey) HasHeartbeat(nodeID string) bool {
-	return s.reports[nodeID].GetStats() != nil && !s.reports[nodeID].IsDisconnected
-}
-
-// describeDestroyableNodes returns the clause of the no_quorum alarm that names the commands which would end a wait.
-func (s *Survey) describeDestroyableNodes() string {
-	var clauses []string
-	for _, host := range s.Hosts {
-		for _, replica := range host.Replicas {
-			if nodeID := replica.DestroyableNode; nodeID != "" {
-				clauses = append(clauses, fmt.Sprintf("; if %s will not return, run `tessera node remove %[1]s --destroyed --yes`", nodeID))
-			}
-		}
-	}
-	slices.Sort(clauses)
-	return strings.Join(slices.Compact(clauses), "")
+	return RemoveDestroyedNode(ctx, c.agent.Pool(), c.agent.ListGroupAddresses(control.GroupID), nodeID, force, event)
 }

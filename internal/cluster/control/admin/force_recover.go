@@ -1,4 +1,4 @@
-package control
+package admin
 
 import (
 	"context"
@@ -7,7 +7,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
-	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -15,7 +16,7 @@ import (
 // findRecoveryCoordinator returns the address of the reachable metadata node with the lowest ID, and those of all reachable ones.
 // Concurrent requests thus pick the same node, which runs them one at a time.
 func findRecoveryCoordinator(ctx context.Context, pool *rpc.Pool, addresses []string) (address string, reachedAddressesByNode map[string]string, err error) {
-	hosts := discoverHosts(ctx, &hostReader{pool: pool}, nil, addresses)
+	hosts := clusterstatus.DiscoverHosts(ctx, pool, addresses)
 	if len(hosts) == 0 {
 		return "", nil, rpc.Errorf(rpc.FailedPrecondition, "none of the metadata nodes at %v answers", addresses)
 	}
@@ -41,7 +42,7 @@ func requestRecovery(ctx context.Context, pool *rpc.Pool, addresses []string, op
 		RequestId: requestID,
 	}
 	var result controlpb.ForceRecoverResult
-	err = pool.Call(ctx, address, MethodForceRecover, request, &result)
+	err = pool.Call(ctx, address, control.MethodForceRecover, request, &result)
 	return api.ForceRecoverResult{HistoryID: result.HistoryId, Groups: append([]uint32{}, result.Groups...)}, err
 }
 
@@ -52,16 +53,16 @@ func (c *Client) ForceRecover(ctx context.Context, idempotencyKey string, option
 	if idempotencyKey != "" {
 		requestID = fmt.Sprintf("%+q %+v", idempotencyKey, options)
 	}
-	return requestRecovery(ctx, c.pool, slices.Concat(c.ListGroupAddresses(GroupID), c.runtime.Seeds), options, requestID)
+	return requestRecovery(ctx, c.agent.Pool(), slices.Concat(c.agent.ListGroupAddresses(control.GroupID), c.runtime.Seeds), options, requestID)
 }
 
 // BuildRecoveryCommands returns the encoded commands that the control group applies atomically with its forced
 // recovery: its audit event, and the recent revocations that the survivors may lack.
-func (c *Client) BuildRecoveryCommands(ctx context.Context, survey *Survey) ([][]byte, error) {
+func (c *Client) BuildRecoveryCommands(ctx context.Context, survey *clusterstatus.Survey) ([][]byte, error) {
 	commands := []*controlpb.Command{{AuditEvent: &accounts.AuditEvent{Action: "cluster.recover_control_group", Target: "cluster"}}}
 	var encodedCommands [][]byte
-	for _, command := range append(commands, c.Accounts.ReadRecentRevocations(ctx, survey.Map)...) {
-		command.FormatVersion, command.UnixMs = survey.Map.GetClusterVersion(), c.Clock.Now().UnixMilli()
+	for _, command := range append(commands, c.agent.Accounts.ReadRecentRevocations(ctx, survey.Map)...) {
+		command.FormatVersion, command.UnixMs = survey.Map.GetClusterVersion(), c.agent.Clock.Now().UnixMilli()
 		encoded, err := command.MarshalVT()
 		if err != nil {
 			return nil, err
@@ -71,24 +72,12 @@ func (c *Client) BuildRecoveryCommands(ctx context.Context, survey *Survey) ([][
 	return encodedCommands, nil
 }
 
-// RunRecoverySurvey asks the nodes at addresses, and every metadata node that a seed, a map or an answer names.
-// It includes only the nodes that this one can call, which a recovery then does.
-func (c *Client) RunRecoverySurvey(ctx context.Context, addresses []string) *Survey {
-	s, reader := &Survey{Map: c.Map(), IsStale: true}, &hostReader{pool: c.pool}
-	addresses = slices.Concat(c.ListGroupAddresses(GroupID), c.runtime.Seeds, addresses)
-	s.Hosts = discoverHosts(ctx, reader, nil, addresses)
-	s.readMap(ctx, reader)
-	mapAddresses := s.Map.ListAddresses(clustermap.RoleMetadata)
-	if slices.ContainsFunc(mapAddresses, func(address string) bool { return !slices.Contains(addresses, address) }) {
-		s.Hosts = discoverHosts(ctx, reader, s.Hosts, mapAddresses)
-	}
-	addresses = append(addresses, mapAddresses...)
-	for _, host := range s.Hosts {
-		addresses = append(addresses, host.PeerAddresses...)
-	}
-	for host, path := range reader.paths {
-		addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == path.address || address == host.Address })
-	}
-	s.AbsentAddresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	return s
+// RunDirectSurvey includes only the nodes that this one can call, which a recovery then does.
+func (c *Client) RunDirectSurvey(ctx context.Context) *clusterstatus.Survey {
+	return clusterstatus.RunDirectSurvey(ctx, c.agent.Pool(), c.agent.Map(), c.runtime.Seeds)
+}
+
+// RunRecoverySurvey is clusterstatus.RunRecoverySurvey from this node.
+func (c *Client) RunRecoverySurvey(ctx context.Context, addresses []string) *clusterstatus.Survey {
+	return clusterstatus.RunRecoverySurvey(ctx, c.agent.Pool(), c.agent.Map(), c.runtime.Seeds, addresses)
 }

@@ -1,4 +1,4 @@
-package control
+package admin
 
 import (
 	"context"
@@ -7,23 +7,20 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/transport/route"
-	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
-
-// ErrAlreadyInitialized refuses a second bootstrap. Across RPC only its code is preserved.
-var ErrAlreadyInitialized = rpc.Errorf(rpc.AlreadyExists, "the cluster is already bootstrapped")
 
 // Initialize commits the first map and the administrator to an empty control group, atomically.
 // first must have Nodes, Groups, Settings, ExpectedStorageNodes and PartitionCount.
 func Initialize(ctx context.Context, router *route.Router, first clustermap.Map, administratorToken string) error {
 	now := time.Now()
-	first.Version, first.HistoryID, first.GCEpoch, first.GCEpochTime = 1, generateID(), 1, now
+	first.Version, first.HistoryID, first.GCEpoch, first.GCEpochTime = 1, control.GenerateHistoryID(), 1, now
 	first.PartitionsPerCopyset = placement.ChoosePartitionsPerCopyset(first.PartitionCount)
 	first.Secret = clustermap.NewSecret()
-	return router.Call(ctx, GroupID, methodExecute, &controlpb.Command{
+	return router.Call(ctx, control.GroupID, control.MethodExecute, &controlpb.Command{
 		RequestId:    rand.Text(),
 		UnixMs:       now.UnixMilli(),
 		MapDelta:     first.ComputeDelta(&clustermap.Map{}),

@@ -1,4 +1,4 @@
-package control
+package admin_test
 
 import (
 	"testing"
@@ -8,80 +8,85 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controltest"
+	"github.com/tessera-drive/tessera/internal/cluster/control/statemachine"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-func reportBaseVersion(stats *NodeStats) { stats.SupportedVersion, stats.DirectoryVersion = 0, 0 }
-
-// replaceStorageProcess restarts storage-0 with a new data directory.
-func (h *harness) replaceStorageProcess(statsSources ...func(*NodeStats)) *process {
-	h.storage[0].stop()
-	time.Sleep(time.Second)
-	h.storage[0] = h.startProcess(h.newRuntime(node.RoleStorage, "storage-0", "rack-0"), statsSources...)
-	time.Sleep(2 * time.Second)
-	return h.storage[0]
+func reportBaseVersion(stats *control.NodeStats) {
+	stats.SupportedVersion, stats.DirectoryVersion = 0, 0
 }
 
-func (h *harness) finalizeUpgrade() (api.ClusterVersionStatus, error) {
-	return h.gateway.FinalizeUpgrade(h.t.Context(), &accounts.AuditEvent{Action: "cluster.finalize"})
+// replaceStorageProcess restarts storage-0 with a new data directory.
+func replaceStorageProcess(h *controltest.Harness, statsSources ...func(*control.NodeStats)) *controltest.Process {
+	h.Storage[0].Stop()
+	time.Sleep(time.Second)
+	h.Storage[0] = h.StartProcess(h.NewRuntime(node.RoleStorage, "storage-0", "rack-0"), statsSources...)
+	time.Sleep(2 * time.Second)
+	return h.Storage[0]
+}
+
+func finalizeUpgrade(h *controltest.Harness) (api.ClusterVersionStatus, error) {
+	return h.Gateway.Admin.FinalizeUpgrade(h.T.Context(), &accounts.AuditEvent{Action: "cluster.finalize"})
 }
 
 func TestFinalizationNeedsEveryNodeUpAndUpgraded(t *testing.T) {
-	runClusterAtVersion(t, 0, 4, 4, func(t *testing.T, h *harness) {
+	controltest.RunClusterAtVersion(t, 0, 4, 4, func(t *testing.T, h *controltest.Harness) {
 		requireRefusal := func() {
-			_, err := h.finalizeUpgrade()
+			_, err := finalizeUpgrade(h)
 			require.ErrorContains(t, err, "or remove: storage-0")
-			err = h.replicas[0].service.leader.Load().submitEdit(t.Context(), h.replicas[0].service.leader.Load().edits,
-				func(next *draft) error { return next.startFinalization(formatVersion) })
-			requireCode(t, rpc.FailedPrecondition, err)
-			require.Zero(t, h.getMap().TargetVersion)
-			require.Zero(t, h.gateway.runtime.DirectoryVersion.Get())
+			err = h.Gateway.UpdateMap(t.Context(), &controlpb.MapUpdate{Update: &controlpb.MapUpdate_TargetVersion{TargetVersion: statemachine.FormatVersion}})
+			controltest.RequireCode(t, rpc.FailedPrecondition, err)
+			require.Zero(t, h.GetMap().TargetVersion)
+			require.Zero(t, h.Gateway.Runtime.DirectoryVersion.Get())
 		}
-		h.replaceStorageProcess(reportBaseVersion)
+		replaceStorageProcess(h, reportBaseVersion)
 		requireRefusal()
-		h.replaceStorageProcess().stop()
+		replaceStorageProcess(h).Stop()
 		time.Sleep(time.Second)
 		requireRefusal()
 
-		h.replaceStorageProcess()
-		h.electLeader(metadataIDs[1])
+		replaceStorageProcess(h)
+		h.ElectLeader(controltest.MetadataIDs[1])
 		for range 2 {
-			status, err := h.finalizeUpgrade()
+			status, err := finalizeUpgrade(h)
 			require.NoError(t, err)
-			require.Equal(t, api.ClusterVersionStatus{Current: formatVersion, Target: formatVersion, Supported: formatVersion}, status)
+			require.Equal(t, api.ClusterVersionStatus{Current: statemachine.FormatVersion, Target: statemachine.FormatVersion, Supported: statemachine.FormatVersion}, status)
 		}
-		require.EqualValues(t, formatVersion, h.storage[0].runtime.DirectoryVersion.Get())
-		require.ErrorContains(t, <-h.replaceStorageProcess(reportBaseVersion).exit, "supports up to version 3")
+		require.EqualValues(t, statemachine.FormatVersion, h.Storage[0].Runtime.DirectoryVersion.Get())
+		require.ErrorContains(t, <-replaceStorageProcess(h, reportBaseVersion).Exit, "supports up to version 3")
 	})
 }
 
 func TestFinalizationWaitsForEveryDataDirectory(t *testing.T) {
-	runClusterAtVersion(t, 0, 4, 4, func(t *testing.T, h *harness) {
-		h.replaceStorageProcess(func(stats *NodeStats) { stats.DirectoryVersion = api.BaseClusterVersion })
-		status, err := h.finalizeUpgrade()
+	controltest.RunClusterAtVersion(t, 0, 4, 4, func(t *testing.T, h *controltest.Harness) {
+		replaceStorageProcess(h, func(stats *control.NodeStats) { stats.DirectoryVersion = api.BaseClusterVersion })
+		status, err := finalizeUpgrade(h)
 		require.NoError(t, err)
-		expected := api.ClusterVersionStatus{Current: api.BaseClusterVersion, Target: formatVersion, Supported: formatVersion, WaitingFor: []string{"storage-0"}}
+		expected := api.ClusterVersionStatus{Current: api.BaseClusterVersion, Target: statemachine.FormatVersion, Supported: statemachine.FormatVersion, WaitingFor: []string{"storage-0"}}
 		require.Equal(t, expected, status)
-		require.ErrorContains(t, <-h.replaceStorageProcess(reportBaseVersion).exit, "supports up to version 3")
-		require.Zero(t, h.getMap().FinalizedVersion)
+		require.ErrorContains(t, <-replaceStorageProcess(h, reportBaseVersion).Exit, "supports up to version 3")
+		require.Zero(t, h.GetMap().FinalizedVersion)
 
-		h.electLeader(metadataIDs[1])
-		h.replaceStorageProcess()
+		h.ElectLeader(controltest.MetadataIDs[1])
+		replaceStorageProcess(h)
 		time.Sleep(5 * time.Second)
-		require.EqualValues(t, formatVersion, h.gateway.Map().GetClusterVersion())
+		require.EqualValues(t, statemachine.FormatVersion, h.Gateway.Map().GetClusterVersion())
 	})
 }
 
 func TestRaisedDataDirectoryRepeatsALostFinalization(t *testing.T) {
-	runClusterAtVersion(t, 0, 4, 4, func(t *testing.T, h *harness) {
-		oldProcess := h.replaceStorageProcess(reportBaseVersion)
-		require.NoError(t, h.storage[1].runtime.DirectoryVersion.Raise(formatVersion))
+	controltest.RunClusterAtVersion(t, 0, 4, 4, func(t *testing.T, h *controltest.Harness) {
+		oldProcess := replaceStorageProcess(h, reportBaseVersion)
+		require.NoError(t, h.Storage[1].Runtime.DirectoryVersion.Raise(statemachine.FormatVersion))
 		time.Sleep(5 * time.Second)
-		require.Empty(t, oldProcess.exit, "one node's report must not stop the others")
+		require.Empty(t, oldProcess.Exit, "one node's report must not stop the others")
 
-		h.replaceStorageProcess()
+		replaceStorageProcess(h)
 		time.Sleep(5 * time.Second)
-		require.EqualValues(t, formatVersion, h.gateway.Map().GetClusterVersion())
+		require.EqualValues(t, statemachine.FormatVersion, h.Gateway.Map().GetClusterVersion())
 	})
 }

@@ -1,4 +1,4 @@
-package control
+package admin
 
 import (
 	"context"
@@ -7,19 +7,15 @@ import (
 	"sync"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
-	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
-	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 // Before a forced recovery every running node is a witness. It may reach metadata nodes that
 // the coordinator does not, and may have cached a map that no surviving replica has.
-const (
-	methodReadWitnessReport rpc.Method = 275
-
-	witnessTimeout = 3 * surveyTimeout
-)
+const witnessTimeout = 3 * control.SurveyTimeout
 
 // WitnessReports is the union of the reports of all nodes that answered.
 type WitnessReports struct {
@@ -37,8 +33,8 @@ type WitnessReports struct {
 }
 
 // ReadWitnessReports asks every node in survey, and then every new gateway that an answer names.
-func (c *Client) ReadWitnessReports(ctx context.Context, survey *Survey) WitnessReports {
-	reports := WitnessReports{ReachedAddressesByNode: map[string]string{}, Counters: getHistoryCounters(survey.Map)}
+func (c *Client) ReadWitnessReports(ctx context.Context, survey *clusterstatus.Survey) WitnessReports {
+	reports := WitnessReports{ReachedAddressesByNode: map[string]string{}, Counters: control.GetHistoryCounters(survey.Map)}
 	reports.KnowsGateways = len(survey.Map.ListNodes(clustermap.RoleGateway)) > 0
 	witnesses, isKnown := slices.Collect(maps.Values(survey.Map.Nodes)), map[string]bool{}
 	for _, host := range survey.Hosts {
@@ -60,7 +56,7 @@ func (c *Client) ReadWitnessReports(ctx context.Context, survey *Survey) Witness
 }
 
 // askWitnesses adds the answers of witnesses to reports.
-func (c *Client) askWitnesses(ctx context.Context, survey *Survey, witnesses []*clustermap.Node, reports *WitnessReports) (newGateways []*controlpb.GatewayAnnouncement) {
+func (c *Client) askWitnesses(ctx context.Context, survey *clusterstatus.Survey, witnesses []*clustermap.Node, reports *WitnessReports) (newGateways []*controlpb.GatewayAnnouncement) {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -72,7 +68,7 @@ func (c *Client) askWitnesses(ctx context.Context, survey *Survey, witnesses []*
 		calls.Go(func() {
 			var report controlpb.WitnessReport
 			request := &controlpb.WitnessRequest{Addresses: survey.AbsentAddresses, MapVersion: survey.Map.Version}
-			err := c.pool.Call(ctx, witness.Address, methodReadWitnessReport, request, &report)
+			err := c.agent.Pool().Call(ctx, witness.Address, control.MethodReadWitnessReport, request, &report)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil && witness.Role == clustermap.RoleGateway {
@@ -97,36 +93,4 @@ func (r *WitnessReports) addCounters(observed *controlpb.HistoryCounters) {
 	r.Counters.MapVersion = max(r.Counters.MapVersion, observed.GetMapVersion())
 	r.Counters.GcEpoch = max(r.Counters.GcEpoch, observed.GetGcEpoch())
 	r.Counters.RecoveryEpoch = max(r.Counters.RecoveryEpoch, observed.GetRecoveryEpoch())
-}
-
-func getHistoryCounters(current *clustermap.Map) *controlpb.HistoryCounters {
-	recoveryEpoch := slices.Max(append([]uint64{current.RecoveryEpoch}, current.GroupEpochs...))
-	return &controlpb.HistoryCounters{MapVersion: current.Version, GcEpoch: current.GCEpoch, RecoveryEpoch: recoveryEpoch}
-}
-
-func (c *Client) buildWitnessReport(ctx context.Context, request *controlpb.WitnessRequest) (*controlpb.WitnessReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	current := c.Map()
-	report := &controlpb.WitnessReport{ReachedAddressesByNode: map[string]string{}, Counters: getHistoryCounters(current)}
-	newGateways, err := c.announcements.listAnnouncements(request.MapVersion)
-	if report.NewGateways, report.HasUnreadableGateways = newGateways, err != nil; err != nil {
-		c.runtime.Logger.Error("reading the announced gateways failed", "error", err)
-	}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	addresses := slices.Concat(request.Addresses, current.ListAddresses(clustermap.RoleMetadata), c.runtime.Seeds)
-	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
-		calls.Go(func() {
-			// The pool retains the address, which aliases the request's buffer.
-			description, err := node.RequestDescription(ctx, c.pool, clustermap.InternString(address))
-			if err == nil && description.Role == clustermap.RoleMetadata {
-				mutex.Lock()
-				defer mutex.Unlock()
-				report.ReachedAddressesByNode[description.NodeId] = description.Address
-			}
-		})
-	}
-	calls.Wait()
-	return report, nil
 }

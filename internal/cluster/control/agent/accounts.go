@@ -1,8 +1,9 @@
-package control
+package agent
 
 import (
 	"context"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 )
 
@@ -10,7 +11,7 @@ import (
 type accountsControl struct{ *Client }
 
 func (c accountsControl) RefreshFrom(ctx context.Context, address string) error {
-	return c.readChanges(ctx, address, methodReadChanges)
+	return c.readChanges(ctx, address, control.MethodReadChanges)
 }
 
 func (c accountsControl) Execute(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {

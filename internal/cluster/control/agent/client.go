@@ -1,10 +1,14 @@
-package control
+// Package agent is the client of the control group that every node runs. It registers the node, sends its heartbeats
+// and reports, and caches the cluster map, the accounts and the cluster's time.
+//
+// The version of the cached map only increases, and a reply from an earlier history confirms nothing. The caches stay
+// usable while the control group is unavailable. The data directory's version is raised before its map is published.
+package agent
 
 import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +20,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/observable"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/clusterstatus"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -59,7 +65,7 @@ type Client struct {
 
 	// reportMutex guards the content of the next heartbeat.
 	reportMutex    sync.Mutex
-	statsSources   []func(*NodeStats)
+	statsSources   []func(*control.NodeStats)
 	pendingReports map[placement.PartitionID]*controlpb.PartitionReport
 	reportAdded    chan struct{}
 
@@ -85,7 +91,7 @@ func NewClient(runtime *node.Runtime) *Client {
 		reportAdded:    make(chan struct{}, 1), refreshRequested: make(chan struct{}, 1),
 	}
 	c.router = route.New(c.pool, c.ListGroupAddresses)
-	c.router.ForwardedMethods = ForwardedMethods
+	c.router.ForwardedMethods = control.ForwardedMethods
 	c.router.AddAddressSource(func() []string { return runtime.Seeds }) // Every address in the cached map may be out of date.
 	c.current.Store(&clustermap.Map{})
 	c.announcements.directory = runtime.DataDirectory
@@ -102,9 +108,9 @@ func NewClient(runtime *node.Runtime) *Client {
 // Run sends heartbeats until ctx ends, and then returns nil. It returns an error if the control
 // group refuses the node permanently, as after `tessera node remove`.
 func (c *Client) Run(ctx context.Context) error {
-	rpc.HandleUnary(c.runtime.Server, methodRelayProbe, c.relayProbe)
-	rpc.HandleUnary(c.runtime.Server, methodReadWitnessReport, c.buildWitnessReport)
-	rpc.HandleUnary(c.runtime.Server, methodAnnounceGateway, c.acceptAnnouncement)
+	rpc.HandleUnary(c.runtime.Server, control.MethodRelayProbe, c.relayProbe)
+	rpc.HandleUnary(c.runtime.Server, control.MethodReadWitnessReport, c.buildWitnessReport)
+	rpc.HandleUnary(c.runtime.Server, control.MethodAnnounceGateway, c.acceptAnnouncement)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return c.sendHeartbeats(ctx) })
 	tasks.Go(func() error { return c.compareClocks(ctx) })
@@ -122,6 +128,9 @@ func (c *Client) GetCacheAge() time.Duration { return time.Since(*c.contactTime.
 
 // Router returns the router that the client uses.
 func (c *Client) Router() *route.Router { return c.router }
+
+// Pool returns the connection pool that the client uses.
+func (c *Client) Pool() *rpc.Pool { return c.pool }
 
 // WaitReady blocks until this process is registered, the partition table exists, and a gateway has
 // every account and has compared its clock.
@@ -142,6 +151,11 @@ func (c *Client) WaitReady(ctx context.Context) error {
 // WaitForChange blocks until the version of the cached map exceeds afterVersion.
 func (c *Client) WaitForChange(ctx context.Context, afterVersion uint64) (*clustermap.Map, error) {
 	return c.current.WaitUntil(ctx, func(current *clustermap.Map) bool { return current.Version > afterVersion })
+}
+
+// WaitForMap blocks until the cached map satisfies condition, and returns that map.
+func (c *Client) WaitForMap(ctx context.Context, condition func(*clustermap.Map) bool) (*clustermap.Map, error) {
+	return c.current.WaitUntil(ctx, condition)
 }
 
 // OnChange registers a callback for every later map. Calls are sequential and precede the moment
@@ -182,8 +196,10 @@ func (c *Client) runRefresh(ctx context.Context) {
 		}
 	})
 	defer hedge.Stop()
-	readFromLeader := func(ctx context.Context, address string) error { return c.readChanges(ctx, address, methodReadChanges) }
-	if err := c.router.Do(ctx, GroupID, readFromLeader); !hasFollowerAnswered.Load() {
+	readFromLeader := func(ctx context.Context, address string) error {
+		return c.readChanges(ctx, address, control.MethodReadChanges)
+	}
+	if err := c.router.Do(ctx, control.GroupID, readFromLeader); !hasFollowerAnswered.Load() {
 		round.err = err
 	}
 }
@@ -192,7 +208,7 @@ func (c *Client) runRefresh(ctx context.Context) {
 func (c *Client) readChanges(ctx context.Context, address string, method rpc.Method) error {
 	for {
 		var changes controlpb.Changes
-		if err := c.pool.Call(ctx, address, method, c.getPosition(), changesReply{&changes}); err != nil {
+		if err := c.pool.Call(ctx, address, method, c.getPosition(), control.ChangesReply{Changes: &changes}); err != nil {
 			return err
 		}
 		if err := c.applyChanges(&changes); err != nil || !changes.AccountDelta.GetHasMore() {
@@ -245,20 +261,19 @@ func (c *Client) applyChanges(changes *controlpb.Changes) error {
 // ListGroupAddresses returns the addresses that may host a replica of group, likeliest leader first.
 // It lists every metadata node, because the actual members lag the desired ones.
 func (c *Client) ListGroupAddresses(group uint32) []string {
-	return listGroupAddresses(c.Map(), group, c.runtime.Seeds)
+	return control.ListGroupAddresses(c.Map(), group, c.runtime.Seeds)
 }
 
-func listGroupAddresses(m *clustermap.Map, group uint32, seeds []string) []string {
-	if int(group) >= len(m.Groups) {
-		return seeds
+// raiseDirectoryVersionLocked precedes the publication of a map. After a failure the next heartbeat repeats it.
+func (c *Client) raiseDirectoryVersionLocked(version uint32) {
+	err := c.runtime.DirectoryVersion.Raise(version)
+	if err != nil && !c.hasDirectoryVersionError {
+		c.runtime.Logger.Error("cannot raise the format version of the data directory", "version", version, "error", err)
 	}
-	var addresses []string
-	for _, candidate := range m.ListNodes(clustermap.RoleMetadata) {
-		if candidate.ID == m.Groups[group].PreferredLeader {
-			addresses = slices.Insert(addresses, 0, candidate.Address)
-		} else {
-			addresses = append(addresses, candidate.Address)
-		}
-	}
-	return addresses
+	c.hasDirectoryVersionError = err != nil
+}
+
+// RunSurvey surveys the cluster. It includes the nodes that only another metadata node can reach.
+func (c *Client) RunSurvey(ctx context.Context) *clusterstatus.Survey {
+	return clusterstatus.RunNodeSurvey(ctx, c.pool, c.Map(), c.runtime.Seeds)
 }

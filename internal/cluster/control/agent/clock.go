@@ -1,4 +1,4 @@
-package control
+package agent
 
 import (
 	"context"
@@ -11,14 +11,12 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/base/clock"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
-	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const (
-	methodReadClock rpc.Method = 290
-
 	clockSampleInterval = time.Second
 	// A storage node stores no time, so it compares its clock only for the alarm.
 	storageClockSampleInterval = 30 * time.Second
@@ -27,13 +25,9 @@ const (
 	clockSampleTimeout = time.Second
 )
 
-func (s *Service) readClock(context.Context, *controlpb.Empty) (*controlpb.ClockReading, error) {
-	return &controlpb.ClockReading{NodeId: s.runtime.NodeID, UnixNano: time.Now().UnixNano()}, nil
-}
-
 // compareClocks samples the clocks of other metadata nodes until ctx ends.
 func (c *Client) compareClocks(ctx context.Context) error {
-	c.AddStatsSource(func(stats *NodeStats) {
+	c.AddStatsSource(func(stats *control.NodeStats) {
 		if skew := c.Clock.GetSkew(); skew.Abs() > clock.MaxSkew && c.Clock.CountPeers() >= clock.MinPeerCount {
 			stats.Alarms = append(stats.Alarms, fmt.Sprintf("its clock differs from the cluster's time by %+.0f s; check its time service", skew.Seconds()))
 		}
@@ -63,7 +57,7 @@ func (c *Client) sampleClocks(ctx context.Context) (haveAllAnswered bool) {
 		calls.Go(func() {
 			var reading controlpb.ClockReading
 			sendTime := time.Now()
-			if err := c.pool.Call(ctx, address, methodReadClock, nil, &reading); err != nil {
+			if err := c.pool.Call(ctx, address, control.MethodReadClock, nil, &reading); err != nil {
 				hasFailed.Store(true)
 				return
 			} else if reading.NodeId == c.runtime.NodeID {
@@ -85,9 +79,9 @@ func (c *Client) sampleClocks(ctx context.Context) (haveAllAnswered bool) {
 func (c *Client) listClockAddresses() []string {
 	var addresses []string
 	if current := c.Map(); len(current.Groups) == 0 || c.Clock.CountPeers() < clock.MinPeerCount {
-		addresses = slices.Concat(c.runtime.Seeds, c.ListGroupAddresses(GroupID))
+		addresses = slices.Concat(c.runtime.Seeds, c.ListGroupAddresses(control.GroupID))
 	} else {
-		for _, nodeID := range current.Groups[GroupID].Voters {
+		for _, nodeID := range current.Groups[control.GroupID].Voters {
 			addresses = append(addresses, current.Nodes[nodeID].Address)
 		}
 	}

@@ -1,4 +1,4 @@
-package control
+package agent
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -23,13 +24,10 @@ import (
 // its address, or an announced gateway has, which the recovery either reaches or finds absent.
 // See journal/bugs/J4-force-recover-beside-partitioned-majority.md.
 const (
-	methodAnnounceGateway rpc.Method = 230
-
-	announcementClusterVersion = 4
-	announcementFileName       = "gateways.json"
-	announcementTimeout        = 2 * time.Second
-	announcementRetryInterval  = 200 * time.Millisecond
-	announcementLogInterval    = 10 * time.Second
+	announcementFileName      = "gateways.json"
+	announcementTimeout       = 2 * time.Second
+	announcementRetryInterval = 200 * time.Millisecond
+	announcementLogInterval   = 10 * time.Second
 	// maxAnnouncementPeers is the number of gateways that one round asks.
 	maxAnnouncementPeers = 3
 )
@@ -155,7 +153,7 @@ func (c *Client) runAnnouncementRound(ctx context.Context, current *clustermap.M
 	for _, peer := range peers {
 		calls.Go(func() {
 			request := &controlpb.GatewayAnnouncement{NodeId: c.runtime.NodeID, Address: c.runtime.Address, MapVersion: current.Version, ReceiverId: peer.ID}
-			err := c.pool.Call(ctx, peer.Address, methodAnnounceGateway, request, &controlpb.Empty{})
+			err := c.pool.Call(ctx, peer.Address, control.MethodAnnounceGateway, request, &controlpb.Empty{})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if hasStored[peer.ID] = err == nil; err != nil {

@@ -1,4 +1,4 @@
-package control
+package agent
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -19,16 +20,16 @@ import (
 )
 
 const (
-	// heartbeatTimeout plus followerReadTimeout is below the 5 s within which a revocation must
+	// HeartbeatTimeout plus followerReadTimeout is below the 5 s within which a revocation must
 	// reach a gateway.
-	heartbeatTimeout    = 2500 * time.Millisecond
+	HeartbeatTimeout    = 2500 * time.Millisecond
 	followerReadTimeout = 500 * time.Millisecond
 	statsInterval       = 500 * time.Millisecond
 )
 
 // AddStatsSource registers a function that fills in its part of the node's statistics about once
 // per second. It must not block, because it runs on the heartbeat goroutine.
-func (c *Client) AddStatsSource(source func(*NodeStats)) {
+func (c *Client) AddStatsSource(source func(*control.NodeStats)) {
 	c.reportMutex.Lock()
 	defer c.reportMutex.Unlock()
 	c.statsSources = append(c.statsSources, source)
@@ -63,7 +64,7 @@ func (c *Client) addReport(report *controlpb.PartitionReport) {
 
 // sendReports sends the pending reports and forgets those that the leader has committed.
 func (c *Client) sendReports(ctx context.Context) {
-	defer wait.SleepUntil(ctx, time.Now().Add(minHeartbeatInterval))
+	defer wait.SleepUntil(ctx, time.Now().Add(control.MinHeartbeatInterval))
 	c.reportMutex.Lock()
 	sent := maps.Clone(c.pendingReports)
 	c.reportMutex.Unlock()
@@ -79,7 +80,7 @@ func (c *Client) sendReports(ctx context.Context) {
 		return true
 	})
 	batch := &controlpb.ReportBatch{NodeId: c.runtime.NodeID, Incarnation: c.incarnation, Reports: slices.Collect(maps.Values(sent))}
-	if err := c.updateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_Reports{Reports: batch}}); err != nil {
+	if err := c.UpdateMap(ctx, &controlpb.MapUpdate{Update: &controlpb.MapUpdate_Reports{Reports: batch}}); err != nil {
 		wait.SendSignal(c.reportAdded)
 		return
 	}
@@ -97,11 +98,11 @@ func (c *Client) getDiskState() *controlpb.DiskState {
 	return nil
 }
 
-func (c *Client) collectStats() *NodeStats {
+func (c *Client) collectStats() *control.NodeStats {
 	c.reportMutex.Lock()
 	sources := c.statsSources
 	c.reportMutex.Unlock()
-	stats := &NodeStats{SupportedVersion: api.LatestClusterVersion, DirectoryVersion: c.runtime.DirectoryVersion.Get()}
+	stats := &control.NodeStats{SupportedVersion: api.LatestClusterVersion, DirectoryVersion: c.runtime.DirectoryVersion.Get()}
 	stats.Disk = c.getDiskState()
 	for _, source := range sources {
 		source(stats)
@@ -115,13 +116,13 @@ func (c *Client) SetHeartbeatsSuspended(isSuspended bool) {
 }
 
 func (c *Client) sendHeartbeats(ctx context.Context) error {
-	var stats *NodeStats
+	var stats *control.NodeStats
 	var statsTime time.Time
 	isFailing := false
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		if c.areHeartbeatsSuspended.Load() {
-			wait.SleepUntil(ctx, startTime.Add(heartbeatHoldTime))
+			wait.SleepUntil(ctx, startTime.Add(control.HeartbeatHoldTime))
 			continue
 		}
 		if startTime.Sub(statsTime) >= statsInterval {
@@ -140,13 +141,13 @@ func (c *Client) sendHeartbeats(ctx context.Context) error {
 			}
 		}
 		isFailing = err != nil
-		wait.SleepUntil(ctx, startTime.Add(minHeartbeatInterval))
+		wait.SleepUntil(ctx, startTime.Add(control.MinHeartbeatInterval))
 	}
 	return nil
 }
 
-func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+func (c *Client) sendHeartbeat(ctx context.Context, stats *control.NodeStats) error {
+	ctx, cancel := context.WithTimeout(ctx, HeartbeatTimeout)
 	defer cancel()
 	heartbeat := &controlpb.Heartbeat{
 		Node: &controlpb.Node{
@@ -160,7 +161,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *NodeStats) error {
 		heartbeat.Position.AccountVersion = nil
 	}
 	var changes controlpb.Changes
-	if err := c.router.Poll(ctx, GroupID, heartbeatHoldTime, methodHeartbeat, heartbeat, changesReply{&changes}); err != nil {
+	if err := c.router.Poll(ctx, control.GroupID, control.HeartbeatHoldTime, control.MethodHeartbeat, heartbeat, control.ChangesReply{Changes: &changes}); err != nil {
 		return err
 	}
 	return c.applyChanges(&changes)
@@ -173,9 +174,9 @@ func (c *Client) readFromAnyReplica(ctx context.Context) bool {
 	defer cancel()
 	var reads sync.WaitGroup
 	var isAnswered atomic.Bool
-	for _, address := range c.ListGroupAddresses(GroupID) {
+	for _, address := range c.ListGroupAddresses(control.GroupID) {
 		reads.Go(func() {
-			if c.readChanges(ctx, address, methodReadChanges) == nil || (c.runtime.Role == node.RoleGateway && c.readChanges(ctx, address, methodRelayChanges) == nil) {
+			if c.readChanges(ctx, address, control.MethodReadChanges) == nil || (c.runtime.Role == node.RoleGateway && c.readChanges(ctx, address, control.MethodRelayChanges) == nil) {
 				isAnswered.Store(true)
 				cancel()
 			}

@@ -1,10 +1,7 @@
-package control
+package agent
 
 import (
-	"context"
-
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
-	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
@@ -29,18 +26,4 @@ func (c *Client) NewReplicaRegistry(getLocalMap func() *clustermap.Map) func(nod
 		}
 		return c.findRegistration(nodeID)
 	}
-}
-
-// authorizeMapUpdate restricts a storage node to its own reports.
-func (s *Service) authorizeMapUpdate(ctx context.Context, update *controlpb.MapUpdate) error {
-	if reports := update.GetReports(); reports != nil && len(update.AuditEvents) == 0 {
-		return node.CheckCallerIdentity(ctx, reports.NodeId, node.RoleStorage)
-	}
-	if nodeID := update.GetSuspects().GetDamagedNodeId(); nodeID != "" && len(update.AuditEvents) == 0 {
-		return node.CheckCallerIdentity(ctx, nodeID, node.RoleStorage)
-	}
-	if update.GetSuspects() != nil && len(update.AuditEvents) == 0 {
-		return nil // Any node may ask for a check.
-	}
-	return s.runtime.Peers.CheckCallerIsNotStorage(ctx)
 }

@@ -1,8 +1,9 @@
-package control
+package agent
 
 import (
 	"context"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -13,10 +14,10 @@ func (c *Client) relayChanges(ctx context.Context, position *controlpb.Position)
 	ctx, cancel := context.WithTimeout(ctx, followerReadTimeout)
 	defer cancel()
 	changes := &controlpb.Changes{}
-	return changes, c.router.Call(ctx, GroupID, methodReadChanges, position, changes)
+	return changes, c.router.Call(ctx, control.GroupID, control.MethodReadChanges, position, changes)
 }
 
 // HandleRelayRequests registers relayChanges with the node's server. Metadata nodes only.
 func (c *Client) HandleRelayRequests() {
-	rpc.HandleUnary(c.runtime.Server, methodRelayChanges, c.relayChanges)
+	rpc.HandleUnary(c.runtime.Server, control.MethodRelayChanges, c.relayChanges)
 }

@@ -1,4 +1,4 @@
-package control
+package agent
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -24,8 +25,6 @@ import (
 // writes, pins and reads with it. Repair and garbage collection rely on a node never returning to an earlier map, so
 // it stores a floor before it answers them. See journal/bugs/H35-restart-during-a-control-outage.md.
 const (
-	methodReadCachedMap rpc.Method = 231
-
 	mapFloorClusterVersion = 4
 	mapFloorFileName       = "map-floor.json"
 	// cachedMapInterval is how long a node waits for its registration before each search for a cached map.
@@ -90,7 +89,7 @@ func (c *Client) RecordMapFloors(ctx context.Context) {
 
 // HandleCachedMapRequests serves the newer of the cached map and that of getLocalMap. Metadata nodes only.
 func (c *Client) HandleCachedMapRequests(getLocalMap func() *clustermap.Map) {
-	rpc.HandleUnary(c.runtime.Server, methodReadCachedMap, func(_ context.Context, position *controlpb.Position) (*controlpb.Changes, error) {
+	rpc.HandleUnary(c.runtime.Server, control.MethodReadCachedMap, func(_ context.Context, position *controlpb.Position) (*controlpb.Changes, error) {
 		newest := *c.Map()
 		if local := getLocalMap(); local.Version > newest.Version {
 			newest = *local
@@ -141,9 +140,9 @@ func (c *Client) isCachedMapUsable(cached *clustermap.Map, floor mapFloor) bool 
 	if cached.HistoryID != floor.HistoryID || cached.Version < floor.MapVersion || self == nil || self.State == placement.Removed {
 		return false
 	}
-	heartbeat := &controlpb.Heartbeat{Node: &controlpb.Node{Incarnation: c.incarnation}, Stats: &NodeStats{Disk: c.getDiskState()}}
+	heartbeat := &controlpb.Heartbeat{Node: &controlpb.Node{Incarnation: c.incarnation}, Stats: &control.NodeStats{Disk: c.getDiskState()}}
 	return self.Address == c.runtime.Address && self.Domain == c.runtime.Domain && self.Host == c.runtime.Host &&
-		self.DiskID != 0 && heartbeat.Stats.Disk != nil && !hasLostDisk(self, heartbeat)
+		self.DiskID != 0 && heartbeat.Stats.Disk != nil && !control.HasLostDisk(self, heartbeat)
 }
 
 // fetchNewestCachedMap returns a whole map that is newer than this node's, or nil.
@@ -154,7 +153,7 @@ func (c *Client) fetchNewestCachedMap(ctx context.Context) (newest *controlpb.Ch
 		var calls sync.WaitGroup
 		for index, address := range addresses {
 			calls.Go(func() {
-				versions[index] = c.readCachedMap(ctx, address, math.MaxUint64, surveyTimeout).GetMapDelta().GetVersion()
+				versions[index] = c.readCachedMap(ctx, address, math.MaxUint64, control.SurveyTimeout).GetMapDelta().GetVersion()
 			})
 		}
 		calls.Wait()
@@ -174,7 +173,7 @@ func (c *Client) readCachedMap(ctx context.Context, address string, afterVersion
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	changes := &controlpb.Changes{}
-	if c.pool.Call(ctx, address, methodReadCachedMap, &controlpb.Position{MapVersion: afterVersion}, changesReply{changes}) != nil {
+	if c.pool.Call(ctx, address, control.MethodReadCachedMap, &controlpb.Position{MapVersion: afterVersion}, control.ChangesReply{Changes: changes}) != nil {
 		return nil
 	}
 	return changes

@@ -1,4 +1,4 @@
-package control
+package agent
 
 import (
 	"os"

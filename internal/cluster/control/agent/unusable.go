@@ -1,4 +1,4 @@
-package control
+package agent
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 )
 
@@ -14,8 +15,8 @@ import (
 func ReportUnusable(ctx context.Context, runtime *node.Runtime, reason string) {
 	client := NewClient(runtime)
 	for ctx.Err() == nil {
-		nextTime := time.Now().Add(heartbeatHoldTime)
-		_ = client.sendHeartbeat(ctx, &NodeStats{IsUnusable: true, SupportedVersion: api.LatestClusterVersion, Alarms: []string{reason}}) // The node's log has the reason too.
+		nextTime := time.Now().Add(control.HeartbeatHoldTime)
+		_ = client.sendHeartbeat(ctx, &control.NodeStats{IsUnusable: true, SupportedVersion: api.LatestClusterVersion, Alarms: []string{reason}}) // The node's log has the reason too.
 		wait.SleepUntil(ctx, nextTime)
 	}
 }

@@ -1,4 +1,4 @@
-package control
+package clusterstatus
 
 import (
 	"cmp"
@@ -36,14 +36,14 @@ var (
 )
 
 type collector struct {
-	client   *Client
-	isLeader func() bool
+	runSurvey func(context.Context) *Survey
+	isLeader  func() bool
 }
 
 // NewCollector returns the cluster-wide metrics. Only the node for which isLeader is true exports
 // them, so each has one series in the cluster.
-func NewCollector(client *Client, isLeader func() bool) prometheus.Collector {
-	return collector{client: client, isLeader: isLeader}
+func NewCollector(runSurvey func(context.Context) *Survey, isLeader func() bool) prometheus.Collector {
+	return collector{runSurvey: runSurvey, isLeader: isLeader}
 }
 
 // Describe sends nothing, which makes the collector unchecked: its metrics come and go with leadership.
@@ -53,7 +53,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if !c.isLeader() {
 		return
 	}
-	cluster := c.client.RunSurvey(context.Background()).DescribeCluster()
+	cluster := c.runSurvey(context.Background()).DescribeCluster()
 	if cluster.IsStale {
 		return
 	}

@@ -1,4 +1,4 @@
-package control
+package clusterstatus
 
 import (
 	"cmp"
@@ -9,6 +9,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/mapedit"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
@@ -16,8 +18,8 @@ import (
 func (s *Survey) DescribeCluster() api.Cluster {
 	cluster := api.Cluster{
 		IsStale: s.IsStale, HistoryID: s.Map.HistoryID, MapVersion: s.Map.Version, GCEpoch: s.Map.GCEpoch,
-		Partitions: s.countPartitions(), Repair: s.sumRepairProgress(), Nodes: s.describeNodes(), Groups: []api.Group{},
-		Rebalance: s.describeRebalance(), Capacity: s.describeCapacity(), Version: nodeVersions{s.Map, s.reports}.describeVersion(),
+		Partitions: s.countPartitions(), Repair: s.sumRepairProgress(), Nodes: s.DescribeNodes(), Groups: []api.Group{},
+		Rebalance: s.describeRebalance(), Capacity: s.describeCapacity(), Version: mapedit.NodeVersions{Map: s.Map, Reports: s.Reports}.DescribeVersion(),
 	}
 	cluster.Healthy = !s.IsStale && s.Map.Losses.IsEmpty() && cluster.Partitions.Total > 0 && cluster.Partitions.Healthy == cluster.Partitions.Total
 	for groupID := range s.CountGroups() {
@@ -40,7 +42,7 @@ func (s *Survey) DescribeCluster() api.Cluster {
 
 func (s *Survey) sumRepairProgress() api.RepairProgress {
 	var progress api.RepairProgress
-	for nodeID, report := range s.reports {
+	for nodeID, report := range s.Reports {
 		if s.isLive(nodeID) {
 			progress.PendingBlocks += report.Stats.GetRepairPendingBlocks()
 			progress.PendingBytes += report.Stats.GetRepairPendingBytes()
@@ -53,14 +55,15 @@ func (s *Survey) sumRepairProgress() api.RepairProgress {
 	return progress
 }
 
-func (s *Survey) describeNodes() []api.Node {
+// DescribeNodes returns Nodes of DescribeCluster.
+func (s *Survey) DescribeNodes() []api.Node {
 	nodes, assignmentCounts := []api.Node{}, s.Map.CountAssignments()
 	for _, node := range slices.Concat(s.Map.ListNodes(clustermap.RoleMetadata), s.Map.ListNodes(clustermap.RoleGateway), s.Map.ListNodes(clustermap.RoleStorage)) {
-		stats := s.reports[node.ID].GetStats()
+		stats := s.Reports[node.ID].GetStats()
 		nodes = append(nodes, api.Node{
 			ID: node.ID, Role: node.Role, Domain: node.Domain, Host: node.Host, Address: node.Address, Weight: cmp.Or(node.Weight, 1),
-			State: node.State.String(), IsDraining: node.IsDraining, IsFull: node.IsFull, IsOpening: stats.GetIsOpening() && !s.reports[node.ID].GetIsDisconnected(),
-			AssignmentCount: assignmentCounts[node.ID], Version: getSupportedVersion(stats),
+			State: node.State.String(), IsDraining: node.IsDraining, IsFull: node.IsFull, IsOpening: stats.GetIsOpening() && !s.Reports[node.ID].GetIsDisconnected(),
+			AssignmentCount: assignmentCounts[node.ID], Version: mapedit.GetSupportedVersion(stats),
 			UsedBytes: stats.GetUsedBytes(), CapacityBytes: stats.GetCapacityBytes(), BlockCount: stats.GetBlockCount(),
 			SaveLatency: api.SaveLatency{SaveCount: stats.GetRecentSaveCount(), P50Milliseconds: stats.GetSaveP50Ms(), P99Milliseconds: stats.GetSaveP99Ms()},
 		})
@@ -165,7 +168,7 @@ func (s *Survey) addStorageAlarms(alarms *alarmList, partitions api.PartitionSum
 		"%d storage nodes have registered; the first table needs %d in at least %d domains",
 		len(nodes), max(s.Map.ExpectedStorageNodes, placement.MemberCount), placement.MemberCount)
 	alarms.addIf(s.Map.HasMassFailure(), api.AlarmMassFailure,
-		"a whole domain or a third of the storage nodes is down; while %s is true, only partitions with one copy are repaired", SuspendOnMassFailure.Key)
+		"a whole domain or a third of the storage nodes is down; while %s is true, only partitions with one copy are repaired", control.SuspendOnMassFailure.Key)
 	s.addCopyAlarms(alarms, partitions)
 	alarms.addIf(partitions.Unwritable > 0, api.AlarmUnwritable, "%d partitions have writable nodes in fewer than %d domains",
 		partitions.Unwritable, placement.MemberCount)
@@ -177,9 +180,27 @@ func (s *Survey) addStorageAlarms(alarms *alarmList, partitions api.PartitionSum
 
 func (s *Survey) addReportedAlarms(alarms *alarmList) {
 	for _, node := range slices.Concat(s.Map.ListNodes(clustermap.RoleMetadata), s.Map.ListNodes(clustermap.RoleGateway), s.Map.ListNodes(clustermap.RoleStorage)) {
-		stats := s.reports[node.ID].GetStats()
+		stats := s.Reports[node.ID].GetStats()
 		for _, message := range stats.GetAlarms() {
 			alarms.addIf(node.IsUp() || stats.IsUnusable, api.AlarmNodeFault, "%s: %s", node.ID, message)
+		}
+	}
+}
+
+// addHostAlarms reports the metadata nodes whose disks hold replicas that are not in use.
+func (s *Survey) addHostAlarms(alarms *alarmList) {
+	for groupID := range s.CountGroups() {
+		_, leader := s.FindLeader(groupID)
+		alarms.addIf(leader != nil && leader.RecoveryEpoch < s.Map.GetGroupEpoch(groupID), api.AlarmNoQuorum,
+			"the leader of group %d is from before a forced recovery; start that recovery's survivors, or run `tessera cluster force-recover`", groupID)
+	}
+	for _, host := range s.Hosts {
+		alarms.addIf(host.StorageError != "" && len(host.Replicas) == 0, api.AlarmReplicaFault, "%s: %s", host.NodeId, host.StorageError)
+		alarms.addIf(host.Lineage != nil && s.Map.Version > 0 && *host.Lineage != s.Map.Lineage, api.AlarmReplicaFault,
+			"%s holds the data of another bootstrap or restore; if this lasts, move its data directory aside and restart it", host.NodeId)
+		for _, directory := range host.DisplacedDirectories {
+			alarms.addIf(true, api.AlarmReplicaFault,
+				"%s keeps commits that a restore or forced recovery may have discarded in %s; delete that directory once no file is missing", host.NodeId, directory)
 		}
 	}
 }

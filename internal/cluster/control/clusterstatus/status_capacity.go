@@ -1,31 +1,20 @@
-package control
+package clusterstatus
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/mapedit"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
-// maxNamedNodes bounds the length of an alarm.
-const maxNamedNodes = 10
-
-// JoinNodeIDs returns a list for a message, which abbreviates many nodes.
-func JoinNodeIDs(nodeIDs []string) string {
-	if len(nodeIDs) > maxNamedNodes {
-		return fmt.Sprintf("%s and %d more", strings.Join(nodeIDs[:maxNamedNodes], ", "), len(nodeIDs)-maxNamedNodes)
-	}
-	return strings.Join(nodeIDs, ", ")
-}
-
 // getFill returns the used share of a node's capacity, or 0 if that is unknown.
 func (s *Survey) getFill(node *clustermap.Node) float64 {
-	stats := s.reports[node.ID].GetStats()
+	stats := s.Reports[node.ID].GetStats()
 	if !node.IsUp() || node.DiskBytes == 0 || stats.GetCapacityBytes() == 0 {
 		return 0
 	}
@@ -36,7 +25,7 @@ func (s *Survey) describeCapacity() api.Capacity {
 	var capacity api.Capacity
 	freeBytesByDomain := map[string]uint64{}
 	for _, node := range s.Map.ListNodes(clustermap.RoleStorage) {
-		stats := s.reports[node.ID].GetStats()
+		stats := s.Reports[node.ID].GetStats()
 		if !node.IsUp() || stats == nil {
 			continue
 		}
@@ -49,8 +38,8 @@ func (s *Survey) describeCapacity() api.Capacity {
 		}
 	}
 	capacity.WritableBytes = computeWritableBytes(slices.Collect(maps.Values(freeBytesByDomain)))
-	if s.growthBytesPerSecond > 0 {
-		capacity.SecondsUntilFull = float64(capacity.WritableBytes) / s.growthBytesPerSecond
+	if s.GrowthBytesPerSecond > 0 {
+		capacity.SecondsUntilFull = float64(capacity.WritableBytes) / s.GrowthBytesPerSecond
 	}
 	return capacity
 }
@@ -89,11 +78,11 @@ func (s *Survey) describeRebalance() api.RebalanceProgress {
 			progress.ReleasingPartitions++
 		}
 	}
-	space, bytesPerSecond := measureSpace(s.Map, s.reports), 0.0
+	space, bytesPerSecond := mapedit.MeasureSpace(s.Map, s.Reports), 0.0
 	for nodeID, incomingCount := range incomingCounts {
 		missingBytes := (memberCounts[nodeID]+incomingCount)*space.PartitionBytes - space.ByNode[nodeID].AssignedBytes
 		progress.PendingBytes += uint64(min(max(missingBytes, 0), incomingCount*space.PartitionBytes))
-		bytesPerSecond += s.reports[nodeID].GetRepairBytesPerSecond()
+		bytesPerSecond += s.Reports[nodeID].GetRepairBytesPerSecond()
 	}
 	// The rate of a single receiver is near zero while it waits for a source, so only the sum is used.
 	if bytesPerSecond > 0 {
@@ -103,7 +92,7 @@ func (s *Survey) describeRebalance() api.RebalanceProgress {
 }
 
 func (s *Survey) addCapacityAlarms(alarms *alarmList) {
-	alarms.addIf(s.mapError != "", api.AlarmMapChangeFailed, "the control leader could not commit a change of the cluster map: %s", s.mapError)
+	alarms.addIf(s.MapError != "", api.AlarmMapChangeFailed, "the control leader could not commit a change of the cluster map: %s", s.MapError)
 	var nearlyFull []string
 	for _, node := range s.Map.ListNodes(clustermap.RoleStorage) {
 		if !node.IsFull && s.getFill(node) > placement.NearlyFullFill {
@@ -111,7 +100,7 @@ func (s *Survey) addCapacityAlarms(alarms *alarmList) {
 		}
 	}
 	alarms.addIf(len(nearlyFull) > 0, api.AlarmNearlyFull, "more than %.0f%% of the disk is used on %s; add capacity unless a rebalance relieves it",
-		100*placement.NearlyFullFill, JoinNodeIDs(nearlyFull))
+		100*placement.NearlyFullFill, control.JoinNodeIDs(nearlyFull))
 
 	// Placement replaces such a member in the map version that finds it, if any node can take over.
 	unplacedCount, unplacedNodes := 0, map[string]bool{}
@@ -125,7 +114,7 @@ func (s *Survey) addCapacityAlarms(alarms *alarmList) {
 		}
 	}
 	alarms.addIf(unplacedCount > 0, api.AlarmUnplaced, "%d partitions cannot leave %s, because no node outside their other members' domains has space; add a node",
-		unplacedCount, JoinNodeIDs(slices.Sorted(maps.Keys(unplacedNodes))))
+		unplacedCount, control.JoinNodeIDs(slices.Sorted(maps.Keys(unplacedNodes))))
 
 	drainingVoters := map[string]bool{}
 	for _, group := range s.Map.Groups {
@@ -136,5 +125,5 @@ func (s *Survey) addCapacityAlarms(alarms *alarmList) {
 		}
 	}
 	alarms.addIf(len(drainingVoters) > 0, api.AlarmUnplaced, "groups cannot leave %s, because no metadata node outside their other voters' domains is available; start or add one",
-		JoinNodeIDs(slices.Sorted(maps.Keys(drainingVoters))))
+		control.JoinNodeIDs(slices.Sorted(maps.Keys(drainingVoters))))
 }

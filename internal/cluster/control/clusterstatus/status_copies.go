@@ -1,4 +1,4 @@
-package control
+package clusterstatus
 
 import (
 	"maps"
@@ -13,7 +13,7 @@ import (
 // isLive is stricter than Map.IsUp: a node whose process has just exited or lost its disk is not live,
 // although the failure detector has not timed out yet.
 func (s *Survey) isLive(nodeID string) bool {
-	report := s.reports[nodeID]
+	report := s.Reports[nodeID]
 	return s.Map.IsUp(nodeID) && !report.GetIsDisconnected() && !report.GetStats().GetIsUnusable()
 }
 
@@ -74,4 +74,16 @@ func (s *Survey) describeAbsentDisks() []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(descriptions))
+}
+
+func (s *Survey) addLossAlarms(alarms *alarmList) {
+	summary := s.Map.Losses.Summary
+	files := strings.Join(summary.GetFiles(), ", ")
+	if summary.GetHasMoreFiles() {
+		files += " and more, which `tessera fsck --quick` lists"
+	}
+	alarms.addIf(summary != nil, api.AlarmLostBlocks,
+		"%d blocks have no valid copy; sync clients that hold the bytes upload them; affected: %s", summary.GetBlockCount(), files)
+	alarms.addIf(len(s.Map.Losses.Suspects) > 0, api.AlarmUncheckedBlocks,
+		"%d partitions may have lost blocks and await a check, which needs their holders", len(s.Map.Losses.Suspects))
 }

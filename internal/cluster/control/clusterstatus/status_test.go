@@ -1,4 +1,4 @@
-package control
+package clusterstatus_test
 
 import (
 	"testing"
@@ -7,36 +7,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controltest"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
-// newSurvey returns a survey in which every metadata node is a current voter.
-func (h *harness) newSurvey() *Survey {
-	survey := &Survey{Map: h.getMap(), reports: h.replicas[0].service.leader.Load().detector.listReports().ByNode}
-	for _, nodeID := range metadataIDs {
-		replica := &controlpb.ReplicaStatus{Role: "follower", Term: 1, IsVoting: true, Members: metadataIDs, CurrentVoters: metadataIDs}
-		survey.Hosts = append(survey.Hosts, &controlpb.HostStatus{NodeId: nodeID, Replicas: []*controlpb.ReplicaStatus{replica}})
-	}
-	survey.Hosts[0].Replicas[0].Role = "leader"
-	return survey
-}
-
 func TestClusterIsUnhealthyAsSoonAsMemberDisconnects(t *testing.T) {
-	runCluster(t, 5, 5, func(t *testing.T, h *harness) {
-		time.Sleep(heartbeatHoldTime / 2)
-		require.True(t, h.newSurvey().DescribeCluster().Healthy)
-		h.storage[0].stop()
-		h.requireStateAfter(time.Millisecond, placement.Up, "storage-0")
-		cluster := h.newSurvey().DescribeCluster()
+	controltest.RunCluster(t, 5, 5, func(t *testing.T, h *controltest.Harness) {
+		time.Sleep(control.HeartbeatHoldTime / 2)
+		require.True(t, h.NewSurvey().DescribeCluster().Healthy)
+		h.Storage[0].Stop()
+		h.RequireStateAfter(time.Millisecond, placement.Up, "storage-0")
+		cluster := h.NewSurvey().DescribeCluster()
 		require.False(t, cluster.Healthy)
 		require.Positive(t, cluster.Partitions.Degraded)
 	})
 }
 
 func TestStatusNamesMissingVoters(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
-		survey := h.newSurvey()
+	controltest.RunCluster(t, 3, 3, func(t *testing.T, h *controltest.Harness) {
+		survey := h.NewSurvey()
 		survey.Hosts = survey.Hosts[:2]
 		require.False(t, survey.DescribeCluster().Healthy)
 		require.Equal(t, []string{"metadata-2"}, survey.DescribeCluster().Groups[0].WaitingFor)
@@ -47,13 +37,13 @@ func TestStatusNamesMissingVoters(t *testing.T) {
 }
 
 func TestRemainingRepairTimeFollowsMeasuredRate(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
+	controltest.RunCluster(t, 3, 3, func(t *testing.T, h *controltest.Harness) {
 		startTime := time.Now()
-		h.storage[0].AddStatsSource(func(stats *NodeStats) {
+		h.Storage[0].AddStatsSource(func(stats *control.NodeStats) {
 			stats.RepairedBytes = uint64(time.Since(startTime).Milliseconds())
 			stats.RepairPendingBytes = 100_000 - stats.RepairedBytes
 		})
 		time.Sleep(20 * time.Second)
-		require.InEpsilon(t, 80, h.newSurvey().DescribeCluster().Repair.RemainingSeconds, 0.15)
+		require.InEpsilon(t, 80, h.NewSurvey().DescribeCluster().Repair.RemainingSeconds, 0.15)
 	})
 }

@@ -1,20 +1,21 @@
-package control
+// Package clusterstatus surveys the metadata nodes, and converts the result to the cluster's status, alarms and metrics.
+//
+// A survey changes nothing and needs no quorum. Each of its phases has a timeout, so it returns what the
+// reachable nodes report. A map that was not read linearizably is marked stale, and is never reported as healthy.
+package clusterstatus
 
 import (
 	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
-
-// surveyTimeout bounds each phase of a survey.
-const surveyTimeout = time.Second
 
 // Survey is what the reachable metadata nodes report about the cluster. It needs no quorum.
 type Survey struct {
@@ -26,37 +27,42 @@ type Survey struct {
 	Hosts []*controlpb.HostStatus
 	// AbsentAddresses are those at which no metadata node answered. Only RunRecoverySurvey sets them.
 	AbsentAddresses []string
-	// reports is empty if IsStale is true.
-	reports map[string]*controlpb.NodeReport
+	// Reports is empty if IsStale is true.
+	Reports map[string]*controlpb.NodeReport
 	// See controlpb.NodeReports.
-	mapError             string
-	growthBytesPerSecond float64
+	MapError             string
+	GrowthBytesPerSecond float64
 	// The storage nodes that contradicted the map in confirmHealth, and those that did not answer.
 	damagedDisks, unconfirmedDisks []string
 }
 
 // RunSurvey surveys the cluster for a process that is not a node.
 func RunSurvey(ctx context.Context, pool *rpc.Pool, seeds []string) *Survey {
-	return runSurvey(ctx, &hostReader{pool: pool, usesRelays: true}, &clustermap.Map{}, seeds)
+	return RunNodeSurvey(ctx, pool, &clustermap.Map{}, seeds)
 }
 
-// RunSurvey surveys the cluster. It includes the nodes that only another metadata node can reach.
-func (c *Client) RunSurvey(ctx context.Context) *Survey {
-	return runSurvey(ctx, &hostReader{pool: c.pool, usesRelays: true}, c.Map(), c.runtime.Seeds)
+// RunNodeSurvey starts from a node's cached map. It includes the nodes that only another metadata node can reach.
+func RunNodeSurvey(ctx context.Context, pool *rpc.Pool, cached *clustermap.Map, seeds []string) *Survey {
+	return runSurvey(ctx, &hostReader{pool: pool, usesRelays: true}, cached, seeds)
 }
 
-// RunDirectSurvey includes only the nodes that this one can call, which a recovery then does.
-func (c *Client) RunDirectSurvey(ctx context.Context) *Survey {
-	return runSurvey(ctx, &hostReader{pool: c.pool}, c.Map(), c.runtime.Seeds)
+// RunDirectSurvey is RunNodeSurvey with only the nodes that pool can call.
+func RunDirectSurvey(ctx context.Context, pool *rpc.Pool, cached *clustermap.Map, seeds []string) *Survey {
+	return runSurvey(ctx, &hostReader{pool: pool}, cached, seeds)
+}
+
+// DiscoverHosts returns the metadata nodes that pool can call, sorted by ID: seeds and, transitively, their peers.
+func DiscoverHosts(ctx context.Context, pool *rpc.Pool, seeds []string) []*controlpb.HostStatus {
+	return discoverHosts(ctx, &hostReader{pool: pool}, nil, seeds)
 }
 
 func runSurvey(ctx context.Context, reader *hostReader, cached *clustermap.Map, seeds []string) *Survey {
 	s := &Survey{Map: cached, IsStale: true}
-	addresses := listGroupAddresses(cached, GroupID, seeds)
+	addresses := control.ListGroupAddresses(cached, control.GroupID, seeds)
 	if cached.Version > 0 {
 		s.Hosts = reader.readStatuses(ctx, addresses)
 	}
-	if _, leader := s.FindLeader(GroupID); leader == nil {
+	if _, leader := s.FindLeader(control.GroupID); leader == nil {
 		s.Hosts = discoverHosts(ctx, reader, s.Hosts, slices.Concat(addresses, seeds))
 	}
 	s.readMap(ctx, reader)
@@ -112,24 +118,24 @@ func (s *Survey) CountGroups() uint32 {
 func (s *Survey) readMap(ctx context.Context, reader *hostReader) {
 	readFrom := func(ctx context.Context, host *controlpb.HostStatus, method rpc.Method) error {
 		var changes controlpb.Changes
-		err := reader.callHost(ctx, host, method, &controlpb.Position{HistoryId: s.Map.HistoryID, MapVersion: s.Map.Version}, changesReply{&changes})
+		err := reader.callHost(ctx, host, method, &controlpb.Position{HistoryId: s.Map.HistoryID, MapVersion: s.Map.Version}, control.ChangesReply{Changes: &changes})
 		if err == nil && changes.MapDelta.GetVersion() > s.Map.Version {
 			s.Map = s.Map.WithDelta(changes.MapDelta)
 		}
 		return err
 	}
-	leaderContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+	leaderContext, cancel := context.WithTimeout(ctx, control.SurveyTimeout)
 	defer cancel()
-	if host, _ := s.FindLeader(GroupID); host != nil && readFrom(leaderContext, host, methodReadChanges) == nil {
+	if host, _ := s.FindLeader(control.GroupID); host != nil && readFrom(leaderContext, host, control.MethodReadChanges) == nil {
 		var reports controlpb.NodeReports
-		s.IsStale = reader.callHost(leaderContext, host, methodListNodeReports, &controlpb.Empty{}, &reports) != nil
-		s.reports, s.mapError, s.growthBytesPerSecond = reports.ByNode, reports.MapError, reports.GrowthBytesPerSecond
+		s.IsStale = reader.callHost(leaderContext, host, control.MethodListNodeReports, &controlpb.Empty{}, &reports) != nil
+		s.Reports, s.MapError, s.GrowthBytesPerSecond = reports.ByNode, reports.MapError, reports.GrowthBytesPerSecond
 	} else if len(s.Hosts) > 0 {
 		newest := slices.MaxFunc(s.Hosts, func(a, b *controlpb.HostStatus) int { return cmp.Compare(a.MapVersion, b.MapVersion) })
 		// A leader without a quorum exhausts leaderContext, so this read has its own timeout.
-		replicaContext, cancel := context.WithTimeout(ctx, surveyTimeout)
+		replicaContext, cancel := context.WithTimeout(ctx, control.SurveyTimeout)
 		defer cancel()
-		_ = readFrom(replicaContext, newest, methodReadLocalMap) // On failure the cached map is the best available.
+		_ = readFrom(replicaContext, newest, control.MethodReadLocalMap) // On failure the cached map is the best available.
 	}
 }
 
@@ -151,4 +157,26 @@ func (s *Survey) FindLeader(groupID uint32) (leaderHost *controlpb.HostStatus, l
 		}
 	}
 	return leaderHost, leader
+}
+
+// RunRecoverySurvey asks the nodes at addresses, and every metadata node that a seed, a map or an answer names.
+// It includes only the nodes that this one can call, which a recovery then does.
+func RunRecoverySurvey(ctx context.Context, pool *rpc.Pool, cached *clustermap.Map, seeds, addresses []string) *Survey {
+	s, reader := &Survey{Map: cached, IsStale: true}, &hostReader{pool: pool}
+	addresses = slices.Concat(control.ListGroupAddresses(cached, control.GroupID, seeds), seeds, addresses)
+	s.Hosts = discoverHosts(ctx, reader, nil, addresses)
+	s.readMap(ctx, reader)
+	mapAddresses := s.Map.ListAddresses(clustermap.RoleMetadata)
+	if slices.ContainsFunc(mapAddresses, func(address string) bool { return !slices.Contains(addresses, address) }) {
+		s.Hosts = discoverHosts(ctx, reader, s.Hosts, mapAddresses)
+	}
+	addresses = append(addresses, mapAddresses...)
+	for _, host := range s.Hosts {
+		addresses = append(addresses, host.PeerAddresses...)
+	}
+	for host, path := range reader.paths {
+		addresses = slices.DeleteFunc(addresses, func(address string) bool { return address == path.address || address == host.Address })
+	}
+	s.AbsentAddresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	return s
 }

@@ -1,4 +1,4 @@
-package control
+package clusterstatus
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/transport/route"
 	"github.com/tessera-drive/tessera/internal/transport/route/routepb"
@@ -14,8 +15,8 @@ import (
 )
 
 // relayDelay is how long a survey waits for a node before it also asks through the others.
-// A direct path that is faster completes the two calls of readMap within surveyTimeout.
-const relayDelay = surveyTimeout / 4
+// A direct path that is faster completes the two calls of readMap within SurveyTimeout.
+const relayDelay = control.SurveyTimeout / 4
 
 // hostPath leads to the node at address, through the node at relay unless that is empty.
 type hostPath struct{ address, relay string }
@@ -28,9 +29,9 @@ type hostReader struct {
 	paths map[*controlpb.HostStatus]hostPath
 }
 
-// readStatuses returns the status of each node at addresses that answers within surveyTimeout.
+// readStatuses returns the status of each node at addresses that answers within SurveyTimeout.
 func (r *hostReader) readStatuses(ctx context.Context, addresses []string) []*controlpb.HostStatus {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, control.SurveyTimeout)
 	defer cancel()
 	var relays []string
 	if r.usesRelays {
@@ -63,7 +64,7 @@ func (r *hostReader) readStatus(ctx context.Context, address string, relays []st
 	defer cancel()
 	var once sync.Once
 	readOnPath := func(path hostPath) {
-		if host := new(controlpb.HostStatus); ctx.Err() == nil && r.callOnPath(ctx, path, MethodGetHostStatus, &controlpb.Empty{}, host) == nil {
+		if host := new(controlpb.HostStatus); ctx.Err() == nil && r.callOnPath(ctx, path, control.MethodGetHostStatus, &controlpb.Empty{}, host) == nil {
 			once.Do(func() { first, firstPath = host, path })
 			cancel()
 		}

@@ -1,4 +1,4 @@
-package control
+package clusterstatus
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/testing/simnet"
@@ -16,15 +17,15 @@ import (
 func TestSurveyReadsTheLocalMapAfterTheLeaderTimesOut(t *testing.T) {
 	t.Parallel()
 	network, server := simnet.New(), rpc.NewServer(rpc.ServerOptions{})
-	rpc.HandleUnary(server, MethodGetHostStatus, func(context.Context, *controlpb.Empty) (*controlpb.HostStatus, error) {
-		replica := &controlpb.ReplicaStatus{Group: GroupID, Role: string(group.RoleLeader), Term: 1}
+	rpc.HandleUnary(server, control.MethodGetHostStatus, func(context.Context, *controlpb.Empty) (*controlpb.HostStatus, error) {
+		replica := &controlpb.ReplicaStatus{Group: control.GroupID, Role: string(group.RoleLeader), Term: 1}
 		return &controlpb.HostStatus{NodeId: "metadata-0", Address: "metadata-0", Replicas: []*controlpb.ReplicaStatus{replica}}, nil
 	})
-	rpc.HandleUnary(server, methodReadChanges, func(ctx context.Context, _ *controlpb.Position) (*controlpb.Changes, error) {
+	rpc.HandleUnary(server, control.MethodReadChanges, func(ctx context.Context, _ *controlpb.Position) (*controlpb.Changes, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	})
-	rpc.HandleUnary(server, methodReadLocalMap, func(context.Context, *controlpb.Position) (*controlpb.Changes, error) {
+	rpc.HandleUnary(server, control.MethodReadLocalMap, func(context.Context, *controlpb.Position) (*controlpb.Changes, error) {
 		return &controlpb.Changes{MapDelta: &controlpb.MapDelta{Version: 7}}, nil
 	})
 	go server.Serve(t.Context(), network.Listen("metadata-0"))

@@ -1,4 +1,4 @@
-package control
+package leader
 
 import (
 	"crypto/x509"

@@ -1,4 +1,4 @@
-package control
+package leader
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
@@ -13,8 +14,8 @@ import (
 const (
 	// correlationWindow is the time within which nodes that failed together are all marked down.
 	// No node goes out earlier, so that a mass failure is recognized first.
-	correlationWindow = heartbeatHoldTime + detectionInterval
-	// A node is suspect after minDownDelay without a heartbeat, or reconnectTimeout after its
+	correlationWindow = control.HeartbeatHoldTime + detectionInterval
+	// A node is suspect after MinDownDelay without a heartbeat, or reconnectTimeout after its
 	// heartbeat was aborted.
 	reconnectTimeout = 2 * detectionInterval
 	// rateWindow is the period over which a node's repair rate is averaged.
@@ -45,7 +46,7 @@ type liveness struct {
 	sender          uint64
 	isDisconnected  bool
 	disconnectedFor time.Duration
-	stats           *NodeStats
+	stats           *control.NodeStats
 	mapVersion      uint64
 
 	windowAge            time.Duration
@@ -92,7 +93,7 @@ func (d *detector) isRunning(record *clustermap.Node, policy failurePolicy) bool
 }
 
 // recordDisconnect notes that the heartbeat with stats was aborted, unless a later one has arrived.
-func (d *detector) recordDisconnect(nodeID string, stats *NodeStats) {
+func (d *detector) recordDisconnect(nodeID string, stats *control.NodeStats) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if node := d.getLivenessLocked(nodeID); node.stats == stats {
@@ -116,7 +117,7 @@ func (d *detector) advance(current *clustermap.Map, policy failurePolicy, elapse
 		node.disconnectedFor += elapsed
 		node.windowAge += elapsed
 		if record.Role == clustermap.RoleStorage {
-			node.advanceProbation(record, policy, elapsed, node.silentFor >= minDownDelay || node.isDisconnected)
+			node.advanceProbation(record, policy, elapsed, node.silentFor >= control.MinDownDelay || node.isDisconnected)
 			node.advanceOpening(policy, elapsed, node.stats.GetIsOpening(), node.silentFor >= policy.downDelay)
 		}
 		if record.State == placement.Down {
@@ -126,7 +127,7 @@ func (d *detector) advance(current *clustermap.Map, policy failurePolicy, elapse
 		}
 		if record.State == placement.Out {
 			node.limitUnavailability(policy)
-		} else if record.IsUp() && node.probation == 0 && node.silentFor < minDownDelay {
+		} else if record.IsUp() && node.probation == 0 && node.silentFor < control.MinDownDelay {
 			node.addUnavailability(-elapsed/decayDivisor, policy)
 		}
 		if hasMassFailure && record.Role == clustermap.RoleStorage {
@@ -190,7 +191,7 @@ func (d *detector) findBlockingSuspectsLocked(current *clustermap.Map) map[strin
 	for nodeID, record := range current.Nodes {
 		switch node := d.getLivenessLocked(nodeID); {
 		case record.Role != clustermap.RoleStorage || !record.IsUp() || record.IsFull:
-		case node.silentFor >= minDownDelay || (node.isDisconnected && node.disconnectedFor >= reconnectTimeout):
+		case node.silentFor >= control.MinDownDelay || (node.isDisconnected && node.disconnectedFor >= reconnectTimeout):
 			suspects[nodeID] = true
 		case !record.IsDraining:
 			otherDomains[record.Domain] = true

@@ -1,14 +1,19 @@
-package control
+package leader
 
 import (
 	"context"
 	"sync"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/mapedit"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/raft/group"
+	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -25,7 +30,7 @@ const (
 )
 
 // leader is the only writer of the map during one Raft term. It applies all queued edits and the
-// failure detector's verdicts to one draft, plans, and commits the result as one entry.
+// failure detector's verdicts to one mapedit.Builder, plans, and commits the result as one entry.
 type leader struct {
 	service *Service
 	// term ends when this node stops leading.
@@ -47,9 +52,9 @@ type leader struct {
 }
 
 type edit struct {
-	// apply must leave the draft unchanged if it returns an error.
-	apply func(*draft) error
-	// auditEvents are committed with the draft if apply returns nil.
+	// apply must leave the builder unchanged if it returns an error.
+	apply func(*mapedit.Builder) error
+	// auditEvents are committed with the edit if apply returns nil.
 	auditEvents []*accounts.AuditEvent
 	result      chan error
 }
@@ -104,7 +109,7 @@ func (l *leader) sampleGrowth() {
 		return
 	}
 	current := l.service.LocalMap()
-	storedBytes := measureSpace(current, l.detector.listReports().ByNode).PartitionBytes * float64(len(current.Table))
+	storedBytes := mapedit.MeasureSpace(current, l.detector.listReports().ByNode).PartitionBytes * float64(len(current.Table))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.sampleTime = l.detector.age; storedBytes > 0 { // It is 0 until a storage node has reported to this leader.
@@ -132,50 +137,50 @@ func (l *leader) needsNewHistory(current *clustermap.Map) bool {
 func (l *leader) getPolicy() failurePolicy {
 	store := l.service.runtime.Settings
 	return failurePolicy{
-		downDelay: DownDelay.Get(store), outDelay: OutDelay.Get(store), suspendOnMassFailure: SuspendOnMassFailure.Get(store),
+		downDelay: control.DownDelay.Get(store), outDelay: control.OutDelay.Get(store), suspendOnMassFailure: control.SuspendOnMassFailure.Get(store),
 	}
 }
 
 // commitFailures commits the storage nodes that went down without the table, so that writers avoid them
-// however long its change takes. It returns the draft that follows, with the detector's other changes.
+// however long its change takes. It returns the builder that follows, with the detector's other changes.
 // A node that comes up must instead share its entry with the new versions of its partitions.
-func (l *leader) commitFailures(base *clustermap.Map) (*clustermap.Map, *draft, error) {
-	changes, failures := l.detector.findChanges(base, l.getPolicy()), newDraft(base, l.service.Clock.Now())
+func (l *leader) commitFailures(base *clustermap.Map) (*clustermap.Map, *mapedit.Builder, error) {
+	changes, failures := l.detector.findChanges(base, l.getPolicy()), mapedit.NewBuilder(base, l.service.Clock.Now())
 	for _, node := range changes {
 		if node.Role == clustermap.RoleStorage && node.State == placement.Down && base.IsUp(node.ID) {
-			failures.putNode(node)
+			failures.PutNode(node)
 		}
 	}
-	if failures.changedRoles[clustermap.RoleStorage] && !l.needsNewHistory(base) {
+	if failures.ChangedRoles[clustermap.RoleStorage] && !l.needsNewHistory(base) {
 		if err := l.proposeDelta(base, failures, nil); err != nil {
 			return nil, nil, err
 		}
 		base = &failures.Map
 	}
-	next := newDraft(base, l.service.Clock.Now())
-	next.changedRoles[clustermap.RoleStorage] = failures.changedRoles[clustermap.RoleStorage] || l.isPlanDue()
-	next.reports = l.detector.listReports().ByNode
-	next.space = measureSpace(base, next.reports)
+	next := mapedit.NewBuilder(base, l.service.Clock.Now())
+	next.ChangedRoles[clustermap.RoleStorage] = failures.ChangedRoles[clustermap.RoleStorage] || l.isPlanDue()
+	next.Reports = l.detector.listReports().ByNode
+	next.Space = mapedit.MeasureSpace(base, next.Reports)
 	for _, node := range changes {
-		next.putNode(node)
+		next.PutNode(node)
 	}
 	return base, next, nil
 }
 
 func (l *leader) commitEdits(batch []*edit) {
 	refusals := make([]error, len(batch))
-	var next *draft
+	var next *mapedit.Builder
 	base, err := l.service.readMap(l.term)
 	if err == nil {
 		base, next, err = l.commitFailures(base)
 	}
 	if err == nil {
-		err = next.adoptLineage(l.service.replica)
+		err = adoptLineage(next, l.service.replica)
 	}
 	if err == nil {
 		if l.needsNewHistory(base) {
 			next.RecoveryEpoch = l.recoveryEpoch
-			next.startNewHistory(generateID())
+			next.StartNewHistory(control.GenerateHistoryID())
 		}
 		var auditEvents []*accounts.AuditEvent
 		for index, queued := range batch {
@@ -183,8 +188,8 @@ func (l *leader) commitEdits(batch []*edit) {
 				auditEvents = append(auditEvents, queued.auditEvents...)
 			}
 		}
-		next.advanceVersions()
-		if next.planAssignments(); next.changedRoles[clustermap.RoleStorage] {
+		next.AdvanceVersions()
+		if next.PlanAssignments(); next.ChangedRoles[clustermap.RoleStorage] {
 			l.planTime = l.detector.age
 		}
 		err = l.proposeDelta(base, next, auditEvents)
@@ -197,12 +202,12 @@ func (l *leader) commitEdits(batch []*edit) {
 	}
 }
 
-func (l *leader) proposeDelta(base *clustermap.Map, next *draft, auditEvents []*accounts.AuditEvent) error {
+func (l *leader) proposeDelta(base *clustermap.Map, next *mapedit.Builder, auditEvents []*accounts.AuditEvent) error {
 	delta := next.ComputeDelta(base)
 	if delta == nil && len(auditEvents) == 0 {
 		return nil
 	}
-	err := executeInFragments(&controlpb.Command{MapDelta: delta, AuditEvents: auditEvents}, func(command *controlpb.Command) error {
+	err := control.ExecuteInFragments(&controlpb.Command{MapDelta: delta, AuditEvents: auditEvents}, func(command *controlpb.Command) error {
 		_, err := l.service.executeCommand(l.term, command)
 		return err
 	})
@@ -214,9 +219,9 @@ func (l *leader) proposeDelta(base *clustermap.Map, next *draft, auditEvents []*
 	}
 	for _, record := range delta.GetNodes() {
 		node, previous := next.Nodes[record.Id], base.Nodes[record.Id]
-		if previous == nil || previous.Node != node.Node || previous.Incarnation != node.Incarnation || next.lostDisks[node.ID] {
+		if previous == nil || previous.Node != node.Node || previous.Incarnation != node.Incarnation || next.LostDisks[node.ID] {
 			l.service.runtime.Logger.Info("node changed", "node_id", node.ID, "state", node.State.String(), "draining", node.IsDraining,
-				"full", node.IsFull, "fault", node.Fault, "lost_disk", next.lostDisks[node.ID],
+				"full", node.IsFull, "fault", node.Fault, "lost_disk", next.LostDisks[node.ID],
 				"map_version", delta.Version, "changed_partitions", len(delta.Partitions))
 		}
 	}
@@ -224,7 +229,7 @@ func (l *leader) proposeDelta(base *clustermap.Map, next *draft, auditEvents []*
 }
 
 // submitEdit returns once the effect of apply is committed.
-func (l *leader) submitEdit(ctx context.Context, queue chan<- *edit, apply func(*draft) error, auditEvents ...*accounts.AuditEvent) error {
+func (l *leader) submitEdit(ctx context.Context, queue chan<- *edit, apply func(*mapedit.Builder) error, auditEvents ...*accounts.AuditEvent) error {
 	queued := &edit{apply: apply, auditEvents: auditEvents, result: make(chan error, 1)}
 	select {
 	case queue <- queued:
@@ -251,18 +256,52 @@ func (l *leader) recordHeartbeat(ctx context.Context, heartbeat *controlpb.Heart
 		if known.Address != sender.Address && l.detector.isRunning(known, l.getPolicy()) {
 			return rpc.Errorf(rpc.AlreadyExists, "node ID %q is in use by the process at %s", sender.Id, known.Address)
 		}
-		if isUnusable || applyHeartbeat(*known, heartbeat) == *known {
+		if isUnusable || mapedit.ApplyHeartbeat(*known, heartbeat) == *known {
 			l.detector.recordHeartbeat(known.ID, heartbeat)
 			return nil
 		}
 	} else if known == nil && isUnusable {
 		return nil
 	}
-	return l.submitEdit(ctx, l.edits, func(next *draft) error {
-		err := next.registerNode(heartbeat)
+	return l.submitEdit(ctx, l.edits, func(next *mapedit.Builder) error {
+		err := next.RegisterNode(heartbeat)
 		if err == nil {
 			l.detector.recordHeartbeat(clustermap.InternString(sender.Id), heartbeat)
 		}
 		return err
 	})
+}
+
+// adoptLineage records the lineage that the replicas of a restore of format version 1 have derived. That restore
+// only incremented the backup's history number, which the forced recoveries of the replaced cluster may have exceeded.
+func adoptLineage(next *mapedit.Builder, replica Replica) error {
+	lineage := replica.Status().Lineage
+	if next.Lineage != 0 || lineage == 0 {
+		return nil
+	}
+	next.Lineage, next.Version = uint64(lineage), max(next.Version, next.GetClockVersion())
+	return replica.View(func(stored kv.Reader) error {
+		for _, historyID := range accounts.ListHistoriesSinceRestore(stored) {
+			next.AncestorLineages = append(next.AncestorLineages, uint64(group.NewDerivedLineage(historyID)))
+		}
+		return stored.Err()
+	})
+}
+
+func (l *leader) isVersionChangeDue() bool {
+	current := l.service.LocalMap()
+	if current.Version == 0 || current.FinalizedVersion == api.LatestClusterVersion {
+		return false
+	}
+	targetVersion, finalizedVersion := mapedit.NodeVersions{Map: current, Reports: l.detector.listReports().ByNode}.PlanVersions()
+	return targetVersion != current.TargetVersion || finalizedVersion != current.FinalizedVersion
+}
+
+// checkNodeVersion refuses a release below the target. The code makes the node exit.
+func checkNodeVersion(current *clustermap.Map, stats *control.NodeStats) error {
+	if version := max(stats.GetSupportedVersion(), api.BaseClusterVersion); version < current.TargetVersion {
+		return rpc.Errorf(rpc.FailedPrecondition, "the cluster was finalized at version %d, and this node's release supports up to version %d; upgrade it",
+			current.TargetVersion, version)
+	}
+	return nil
 }

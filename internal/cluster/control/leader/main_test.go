@@ -1,4 +1,4 @@
-package control
+package leader_test
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package control
+package leader_test
 
 import (
 	"context"
@@ -7,37 +7,40 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controltest"
+	"github.com/tessera-drive/tessera/internal/cluster/control/leader"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
 // restartOpening restarts a storage node, which answers probes only after openTime.
-func (h *harness) restartOpening(index int, openTime time.Duration) {
-	h.storage[index].stop()
-	previous := h.storage[index].runtime
-	runtime := h.newRuntime(node.RoleStorage, previous.NodeID, previous.Domain)
-	ctx, stop := context.WithCancel(h.t.Context())
-	started, endTime := &process{Client: NewClient(runtime), stop: stop}, time.Now().Add(openTime)
-	started.AddStatsSource(func(stats *NodeStats) { stats.IsOpening = time.Now().Before(endTime) })
+func restartOpening(h *controltest.Harness, index int, openTime time.Duration) {
+	h.Storage[index].Stop()
+	previous := h.Storage[index].Runtime
+	runtime := h.NewRuntime(node.RoleStorage, previous.NodeID, previous.Domain)
+	ctx, stop := context.WithCancel(h.T.Context())
+	started, endTime := controltest.NewProcess(runtime, stop), time.Now().Add(openTime)
+	started.AddStatsSource(func(stats *control.NodeStats) { stats.IsOpening = time.Now().Before(endTime) })
 	timer := time.AfterFunc(openTime, started.ServeProbes)
 	context.AfterFunc(ctx, func() { timer.Stop() })
-	go runtime.Server.Serve(ctx, h.network.Listen(runtime.Address))
+	go runtime.Server.Serve(ctx, h.Network.Listen(runtime.Address))
 	go func() { _ = started.Run(ctx) }()
-	h.storage[index] = started
+	h.Storage[index] = started
 }
 
 func TestNodesThatOpenTheirStoresSlowlyAreNotReplaced(t *testing.T) {
-	runCluster(t, 10, 5, func(t *testing.T, h *harness) {
-		h.setOutDelay(5 * time.Second)
-		before := h.getMap()
-		for index := range h.storage {
-			h.restartOpening(index, time.Duration(5+index*index)*time.Second)
+	controltest.RunCluster(t, 10, 5, func(t *testing.T, h *controltest.Harness) {
+		h.SetOutDelay(5 * time.Second)
+		before := h.GetMap()
+		for index := range h.Storage {
+			restartOpening(h, index, time.Duration(5+index*index)*time.Second)
 		}
-		h.requireStateAfter(50*time.Second, placement.Down, "storage-8", "storage-9")
-		require.Contains(t, h.listAlarms()[len(h.listAlarms())-1].Message, "storage-9 is down because it is opening its block store")
-		h.electLeader(metadataIDs[1])
-		h.requireStateAfter(50*time.Second, placement.Up, "storage-8", "storage-9")
-		for index, partition := range h.getMap().Table {
+		h.RequireStateAfter(50*time.Second, placement.Down, "storage-8", "storage-9")
+		require.Contains(t, listAlarms(h)[len(listAlarms(h))-1].Message, "storage-9 is down because it is opening its block store")
+		h.ElectLeader(controltest.MetadataIDs[1])
+		h.RequireStateAfter(50*time.Second, placement.Up, "storage-8", "storage-9")
+		for index, partition := range h.GetMap().Table {
 			require.Equal(t, before.Table[index].Members, partition.Members)
 			require.False(t, partition.IsMoving())
 		}
@@ -45,16 +48,16 @@ func TestNodesThatOpenTheirStoresSlowlyAreNotReplaced(t *testing.T) {
 }
 
 func TestNodeThatKeepsCrashingOrDiesWhileItOpensIsReplaced(t *testing.T) {
-	runCluster(t, 10, 5, func(_ *testing.T, h *harness) {
-		h.setOutDelay(5 * time.Second)
-		h.restartOpening(1, time.Hour)
-		for range maxOpeningStarts + 1 {
-			h.restartOpening(0, time.Hour)
+	controltest.RunCluster(t, 10, 5, func(_ *testing.T, h *controltest.Harness) {
+		h.SetOutDelay(5 * time.Second)
+		restartOpening(h, 1, time.Hour)
+		for range leader.MaxOpeningStarts + 1 {
+			restartOpening(h, 0, time.Hour)
 			time.Sleep(20 * time.Second)
 		}
-		h.requireStateAfter(0, placement.Out, "storage-0")
-		h.requireStateAfter(0, placement.Down, "storage-1")
-		h.storage[1].stop()
-		h.requireStateAfter(12*time.Second, placement.Out, "storage-1")
+		h.RequireStateAfter(0, placement.Out, "storage-0")
+		h.RequireStateAfter(0, placement.Down, "storage-1")
+		h.Storage[1].Stop()
+		h.RequireStateAfter(12*time.Second, placement.Out, "storage-1")
 	})
 }

@@ -1,4 +1,4 @@
-package control
+package leader
 
 import (
 	"context"
@@ -10,14 +10,13 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
-	"github.com/tessera-drive/tessera/internal/transport/latency"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 const (
 	probeInterval = time.Second
-	probeTimeout  = 2 * time.Second
 	// A probe fails if none of maxRelayCount relays reaches the node, and minFailureCount of them answer.
 	// One answer confirms an existing fault.
 	maxRelayCount, minFailureCount = 3, 2
@@ -85,36 +84,9 @@ func (p prober) probeNode(ctx context.Context, current *clustermap.Map, target *
 }
 
 func (p prober) callRelay(ctx context.Context, relay, target *clustermap.Node) (failure string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout+heartbeatHoldTime)
+	ctx, cancel := context.WithTimeout(ctx, control.ProbeTimeout+control.HeartbeatHoldTime)
 	defer cancel()
 	var result controlpb.ProbeResult
-	err = p.pool.Call(ctx, relay.Address, methodRelayProbe, &controlpb.ProbeRequest{NodeId: target.ID}, &result)
+	err = p.pool.Call(ctx, relay.Address, control.MethodRelayProbe, &controlpb.ProbeRequest{NodeId: target.ID}, &result)
 	return result.Failure, err
-}
-
-// relayProbe calls a node at the address in the local map.
-func (c *Client) relayProbe(ctx context.Context, request *controlpb.ProbeRequest) (*controlpb.ProbeResult, error) {
-	target := c.Map().Nodes[request.NodeId]
-	if target == nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "node %q is not in map version %d", request.NodeId, c.Map().Version)
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var result controlpb.ProbeResult
-	if err := c.pool.Call(ctx, target.Address, methodProbe, request, &result); err != nil {
-		result.Failure = err.Error()
-	}
-	return &result, nil
-}
-
-// ServeProbes starts to answer probes. A storage node calls it once it serves blocks, and is marked
-// down if that takes too long.
-func (c *Client) ServeProbes() {
-	latency.HandleProbes(c.runtime.Server, nil, nil)
-	rpc.HandleUnary(c.runtime.Server, methodProbe, func(_ context.Context, request *controlpb.ProbeRequest) (*controlpb.ProbeResult, error) {
-		if request.NodeId != c.runtime.NodeID {
-			return &controlpb.ProbeResult{Failure: fmt.Sprintf("node %s answers there", c.runtime.NodeID)}, nil
-		}
-		return &controlpb.ProbeResult{}, nil
-	})
 }

@@ -1,26 +1,26 @@
-package control
+package leader_test
 
 import (
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/cluster/control/controltest"
 )
 
 func TestForcedRecoveryChangesTheHistoryIDWithoutARequest(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
-		before := h.gateway.Map()
-		h.mutex.Lock()
-		h.recoveryEpoch = 1
-		h.mutex.Unlock()
-		h.electLeader(metadataIDs[1])
+	controltest.RunCluster(t, 3, 3, func(t *testing.T, h *controltest.Harness) {
+		before := h.Gateway.Map()
+		h.SetRecoveryEpoch(1)
+		h.ElectLeader(controltest.MetadataIDs[1])
 		time.Sleep(5 * time.Second)
-		after := h.gateway.Map()
+		after := h.Gateway.Map()
 		require.NotEqual(t, before.HistoryID, after.HistoryID)
 		require.True(t, after.GCSuspended)
 
-		h.electLeader(metadataIDs[2])
+		h.ElectLeader(controltest.MetadataIDs[2])
 		time.Sleep(5 * time.Second)
-		require.Equal(t, after.HistoryID, h.gateway.Map().HistoryID, "an ordinary election keeps the history ID")
+		require.Equal(t, after.HistoryID, h.Gateway.Map().HistoryID, "an ordinary election keeps the history ID")
 	})
 }

@@ -1,14 +1,24 @@
-package control
+// Package leader serves the control group's RPC methods on a metadata node. While that node leads the group,
+// it also detects failed nodes and commits the changes of the cluster map.
+//
+// One goroutine per Raft term writes the map. An edit is acknowledged only after its entry is committed.
+// The failure detector starts anew in each term, from the checkpoints in the map, so an election marks no node down.
+package leader
 
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/clock"
 	"github.com/tessera-drive/tessera/internal/base/observable"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/mapedit"
+	"github.com/tessera-drive/tessera/internal/cluster/control/statemachine"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/raft/group"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
@@ -32,7 +42,7 @@ type Service struct {
 
 	runtime *node.Runtime
 	replica Replica
-	state   observable.Value[*appliedState]
+	state   observable.Value[*statemachine.State]
 	// mapVersion follows state.Version, for waiters that ignore account changes.
 	mapVersion observable.Value[uint64]
 	// leader is nil unless this node leads the group.
@@ -44,18 +54,18 @@ type Service struct {
 // NewService returns a service without state. The caller must call Run.
 func NewService(runtime *node.Runtime) *Service {
 	s := &Service{Clock: new(clock.Clock), runtime: runtime}
-	s.state.Store(&appliedState{Map: &clustermap.Map{}})
+	s.state.Store(&statemachine.State{Map: &clustermap.Map{}})
 	s.mapVersion.Store(0)
-	rpc.HandleUnary(runtime.Server, methodReadClock, s.readClock)
+	rpc.HandleUnary(runtime.Server, control.MethodReadClock, s.readClock)
 	return s
 }
 
 // NewStateMachine creates the control group's state machine over its stored state.
 func (s *Service) NewStateMachine(stored kv.Reader) (group.StateMachine, error) {
-	return loadStateMachine(stored, s.publishState)
+	return statemachine.Load(stored, s.publishState)
 }
 
-func (s *Service) publishState(state *appliedState) {
+func (s *Service) publishState(state *statemachine.State) {
 	if previous := s.state.Load(); state != previous {
 		s.state.Store(state)
 		if state.Map != previous.Map {
@@ -64,8 +74,11 @@ func (s *Service) publishState(state *appliedState) {
 	}
 }
 
+// LocalState returns the state of the local replica, which may be stale or empty.
+func (s *Service) LocalState() *statemachine.State { return s.state.Load() }
+
 // LocalMap returns the map in the local replica, which may be stale or empty.
-func (s *Service) LocalMap() *clustermap.Map { return s.state.Load().Map }
+func (s *Service) LocalMap() *clustermap.Map { return s.LocalState().Map }
 
 // getServedHistoryID returns the history of the local replica's state. Between a forced recovery and the new history, it matches none.
 func (s *Service) getServedHistoryID() string {
@@ -79,16 +92,16 @@ func (s *Service) getServedHistoryID() string {
 func (s *Service) Run(ctx context.Context, replica Replica) {
 	s.replica, s.probePool = replica, s.runtime.NewPool()
 	server := s.runtime.Server
-	rpc.HandleUnary(server, methodHeartbeat, s.handleHeartbeat)
-	rpc.HandleUnary(server, methodReadChanges, s.readChanges)
-	rpc.HandleUnary(server, methodExecute, s.executeCommand)
-	rpc.HandleUnary(server, methodExecuteUserCommand, s.executeUserCommand)
-	rpc.HandleUnary(server, methodUpdateMap, s.updateMap)
+	rpc.HandleUnary(server, control.MethodHeartbeat, s.handleHeartbeat)
+	rpc.HandleUnary(server, control.MethodReadChanges, s.readChanges)
+	rpc.HandleUnary(server, control.MethodExecute, s.executeCommand)
+	rpc.HandleUnary(server, control.MethodExecuteUserCommand, s.executeUserCommand)
+	rpc.HandleUnary(server, control.MethodUpdateMap, s.updateMap)
 	accounts.HandleQueries(server, replica, s.getServedHistoryID)
-	rpc.HandleUnary(server, methodListNodeReports, s.listNodeReports)
-	rpc.HandleUnary(server, methodReadLocalMap, s.selectChanges)
-	rpc.HandleUnary(server, methodCheckDisks, s.checkDisks)
-	rpc.HandleUnary(server, methodListJobs, s.listJobs)
+	rpc.HandleUnary(server, control.MethodListNodeReports, s.ListNodeReports)
+	rpc.HandleUnary(server, control.MethodReadLocalMap, s.selectChanges)
+	rpc.HandleUnary(server, control.MethodCheckDisks, s.checkDisks)
+	rpc.HandleUnary(server, control.MethodListJobs, s.listJobs)
 	for ctx.Err() == nil {
 		status := s.waitForStatus(ctx, func(status group.Status) bool { return status.Role == group.RoleLeader })
 		termContext, cancel := context.WithCancel(ctx)
@@ -143,7 +156,7 @@ func (s *Service) handleHeartbeat(ctx context.Context, heartbeat *controlpb.Hear
 	if err := current.recordHeartbeat(ctx, heartbeat); err != nil {
 		return nil, err
 	}
-	hold, cancel := context.WithTimeout(ctx, heartbeatHoldTime)
+	hold, cancel := context.WithTimeout(ctx, control.HeartbeatHoldTime)
 	defer cancel()
 	defer context.AfterFunc(current.term, cancel)()
 	s.waitForChanges(hold, heartbeat.Position)
@@ -161,8 +174,8 @@ func (s *Service) waitForChanges(ctx context.Context, position *controlpb.Positi
 		_, _ = s.mapVersion.WaitUntil(ctx, func(version uint64) bool { return version > position.MapVersion })
 		return
 	}
-	_, _ = s.state.WaitUntil(ctx, func(state *appliedState) bool {
-		return state.Version > position.MapVersion || state.accountVersion > *position.AccountVersion
+	_, _ = s.state.WaitUntil(ctx, func(state *statemachine.State) bool {
+		return state.Version > position.MapVersion || state.AccountVersion > *position.AccountVersion
 	})
 }
 
@@ -195,16 +208,16 @@ func (s *Service) selectChanges(ctx context.Context, position *controlpb.Positio
 	if position.HistoryId != state.HistoryID {
 		mapVersion, accountVersion = 0, 0
 	}
-	delta, err := state.getPackedDelta(deltaKey{baseVersion: mapVersion, omitsKey: isStorage})
+	delta, err := state.GetPackedDelta(statemachine.DeltaKey{BaseVersion: mapVersion, OmitsKey: isStorage})
 	if err != nil {
 		return nil, err
 	}
-	changes := &controlpb.Changes{HistoryId: state.HistoryID, MapDelta: delta.plain, CompressedMapDelta: delta.compressed}
-	if isStorage || position.AccountVersion == nil || accountVersion >= state.accountVersion {
+	changes := &controlpb.Changes{HistoryId: state.HistoryID, MapDelta: delta.Plain, CompressedMapDelta: delta.Compressed}
+	if isStorage || position.AccountVersion == nil || accountVersion >= state.AccountVersion {
 		return changes, nil
 	}
-	if position.AllowsAccountGap && state.accountVersion-accountVersion > accounts.MaxRecentChanges {
-		accountVersion = state.accountVersion - accounts.MaxRecentChanges
+	if position.AllowsAccountGap && state.AccountVersion-accountVersion > accounts.MaxRecentChanges {
+		accountVersion = state.AccountVersion - accounts.MaxRecentChanges
 	}
 	return changes, s.replica.View(func(stored kv.Reader) error {
 		changes.AccountDelta = accounts.ReadDelta(stored, accountVersion)
@@ -214,7 +227,7 @@ func (s *Service) selectChanges(ctx context.Context, position *controlpb.Positio
 
 func (s *Service) executeUserCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
 	if command.MapDelta != nil || command.DeltaFragment != nil {
-		return nil, rpc.Errorf(rpc.PermissionDenied, "method %d does not accept map_delta or delta_fragment", methodExecuteUserCommand)
+		return nil, rpc.Errorf(rpc.PermissionDenied, "method %d does not accept map_delta or delta_fragment", control.MethodExecuteUserCommand)
 	}
 	return s.executeCommand(ctx, command)
 }
@@ -252,13 +265,54 @@ func (s *Service) updateMap(ctx context.Context, update *controlpb.MapUpdate) (*
 	if update.GetReports() != nil {
 		queue = current.reports
 	}
-	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *draft) error { return next.applyUpdate(update) }, update.AuditEvents...)
+	return &controlpb.Empty{}, current.submitEdit(ctx, queue, func(next *mapedit.Builder) error { return next.ApplyUpdate(update) }, update.AuditEvents...)
 }
 
-func (s *Service) listNodeReports(context.Context, *controlpb.Empty) (*controlpb.NodeReports, error) {
+// ListNodeReports returns the latest heartbeat of each node. It fails unless this node leads the group.
+func (s *Service) ListNodeReports(context.Context, *controlpb.Empty) (*controlpb.NodeReports, error) {
 	current, err := s.getLeader()
 	if err != nil {
 		return nil, err
 	}
 	return current.listReports(), nil
+}
+
+func (s *Service) readClock(context.Context, *controlpb.Empty) (*controlpb.ClockReading, error) {
+	return &controlpb.ClockReading{NodeId: s.runtime.NodeID, UnixNano: time.Now().UnixNano()}, nil
+}
+
+// stampCommand sets the format version of command to the cluster version, and refuses a command that needs a later one.
+func (s *Service) stampCommand(ctx context.Context, command *controlpb.Command) error {
+	stamp := func() error {
+		command.FormatVersion = max(s.LocalMap().GetClusterVersion(), command.MapDelta.GetCluster().GetFinalizedVersion())
+		if command.FormatVersion > statemachine.FormatVersion {
+			return api.NewProblem(api.CodeInvalidState, "the cluster version is %d, and this node supports up to %d", command.FormatVersion, statemachine.FormatVersion)
+		}
+		return control.CheckCommandFields(command, command.FormatVersion)
+	}
+	if stamp() == nil {
+		return nil
+	}
+	// This replica may lag the map of the sender.
+	if err := s.replica.ReadIndex(ctx); err != nil {
+		return err
+	}
+	if err := stamp(); err != nil {
+		return rpc.Errorf(rpc.FailedPrecondition, "%v", err)
+	}
+	return nil
+}
+
+// authorizeMapUpdate restricts a storage node to its own reports.
+func (s *Service) authorizeMapUpdate(ctx context.Context, update *controlpb.MapUpdate) error {
+	if reports := update.GetReports(); reports != nil && len(update.AuditEvents) == 0 {
+		return node.CheckCallerIdentity(ctx, reports.NodeId, node.RoleStorage)
+	}
+	if nodeID := update.GetSuspects().GetDamagedNodeId(); nodeID != "" && len(update.AuditEvents) == 0 {
+		return node.CheckCallerIdentity(ctx, nodeID, node.RoleStorage)
+	}
+	if update.GetSuspects() != nil && len(update.AuditEvents) == 0 {
+		return nil // Any node may ask for a check.
+	}
+	return s.runtime.Peers.CheckCallerIsNotStorage(ctx)
 }

@@ -1,4 +1,8 @@
-package control
+// Package mapedit computes the next version of the cluster map from registrations, reports and operators' requests.
+//
+// It has no I/O, clock or goroutine: the caller passes the time and the nodes' reports. It never modifies
+// the map from which it starts, and an edit that returns an error changes nothing.
+package mapedit
 
 import (
 	"maps"
@@ -12,111 +16,116 @@ import (
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// draft is the next version of the map while the leader edits it. It has no I/O or clock.
+// Builder holds the next version of the map while the leader edits it. It has no I/O or clock.
 // Nodes and partitions are replaced, never modified, so a changed pointer marks a changed record.
-type draft struct {
+type Builder struct {
 	clustermap.Map
-	now   time.Time
-	space placement.Space
-	// reports holds the latest heartbeat of each node.
-	reports map[string]*controlpb.NodeReport
+	now time.Time
+	// Space is the result of MeasureSpace.
+	Space placement.Space
+	// Reports holds the latest heartbeat of each node.
+	Reports map[string]*controlpb.NodeReport
 	// rejoined holds the nodes that restarted or came back up in this version.
 	rejoined map[string]bool
-	// See placement.Input for lostDisks and imported.
-	lostDisks    map[string]bool
-	imported     []string
-	changedRoles map[string]bool
+	// See placement.Input for LostDisks and imported.
+	LostDisks map[string]bool
+	imported  []string
+	// ChangedRoles holds the roles whose assignments PlanAssignments updates.
+	ChangedRoles map[string]bool
 }
 
-func newDraft(base *clustermap.Map, now time.Time) *draft {
-	d := &draft{Map: *base, now: now, rejoined: map[string]bool{}, lostDisks: map[string]bool{}, changedRoles: map[string]bool{}}
-	d.Version++
-	d.Nodes, d.Table, d.Settings = maps.Clone(base.Nodes), slices.Clone(base.Table), maps.Clone(base.Settings)
-	return d
+// NewBuilder starts the version after base, which it does not modify. now is the time of the change.
+func NewBuilder(base *clustermap.Map, now time.Time) *Builder {
+	b := &Builder{Map: *base, now: now, rejoined: map[string]bool{}, LostDisks: map[string]bool{}, ChangedRoles: map[string]bool{}}
+	b.Version++
+	b.Nodes, b.Table, b.Settings = maps.Clone(base.Nodes), slices.Clone(base.Table), maps.Clone(base.Settings)
+	return b
 }
 
-func (d *draft) putNode(node clustermap.Node) {
-	previous := d.Nodes[node.ID]
+// PutNode adds or replaces the record of node.
+func (b *Builder) PutNode(node clustermap.Node) {
+	previous := b.Nodes[node.ID]
 	if previous != nil && *previous == node {
 		return
 	}
-	d.Nodes[node.ID] = &node
+	b.Nodes[node.ID] = &node
 	if previous != nil && previous.Domain != node.Domain {
-		for index, partition := range d.Table {
-			d.Table[index] = partition.WithRelabeled(node.ID)
+		for index, partition := range b.Table {
+			b.Table[index] = partition.WithRelabeled(node.ID)
 		}
 	}
 	// A node that was down or full has missed writes, so its partitions must be reconciled again.
 	if previous != nil && node.IsUp() && (previous.Incarnation != node.Incarnation || !previous.IsUp() || (previous.IsFull && !node.IsFull)) {
-		d.rejoined[node.ID] = true
+		b.rejoined[node.ID] = true
 	}
-	if previous == nil || previous.Node != node.Node || d.rejoined[node.ID] {
-		d.changedRoles[node.Role] = true
+	if previous == nil || previous.Node != node.Node || b.rejoined[node.ID] {
+		b.ChangedRoles[node.Role] = true
 	}
 }
 
-func (d *draft) updateNode(nodeID string, modify func(*clustermap.Node)) {
-	node := *d.Nodes[nodeID]
+func (b *Builder) updateNode(nodeID string, modify func(*clustermap.Node)) {
+	node := *b.Nodes[nodeID]
 	modify(&node)
-	d.putNode(node)
+	b.PutNode(node)
 }
 
-// planAssignments updates the table and the groups for the nodes that changed.
-func (d *draft) planAssignments() {
-	if d.changedRoles[clustermap.RoleMetadata] {
-		d.Groups = placement.PlanGroups(d.Groups, d.ListPlacementNodes(clustermap.RoleMetadata))
+// PlanAssignments updates the table and the groups for the nodes that changed.
+func (b *Builder) PlanAssignments() {
+	if b.ChangedRoles[clustermap.RoleMetadata] {
+		b.Groups = placement.PlanGroups(b.Groups, b.ListPlacementNodes(clustermap.RoleMetadata))
 	}
-	if !d.changedRoles[clustermap.RoleStorage] {
+	if !b.ChangedRoles[clustermap.RoleStorage] {
 		return
 	}
-	input := d.makePlacementInput()
-	if len(d.Table) > 0 {
-		d.Table = d.Table.Plan(input)
-		d.renewSuspicions()
-	} else if len(input.Nodes) >= d.ExpectedStorageNodes {
+	input := b.makePlacementInput()
+	if len(b.Table) > 0 {
+		b.Table = b.Table.Plan(input)
+		b.renewSuspicions()
+	} else if len(input.Nodes) >= b.ExpectedStorageNodes {
 		// With too few domains the table stays empty until another node registers.
-		d.Table, _ = placement.NewTable(d.PartitionCount, input)
+		b.Table, _ = placement.NewTable(b.PartitionCount, input)
 	}
 }
 
-func (d *draft) makePlacementInput() placement.Input {
+func (b *Builder) makePlacementInput() placement.Input {
 	return placement.Input{
-		Nodes: d.ListPlacementNodes(clustermap.RoleStorage), Rejoined: d.rejoined, LostDisks: d.lostDisks, Imported: d.imported,
-		Version: d.Version, GCEpoch: d.GCEpoch, Space: d.space, PartitionsPerCopyset: d.PartitionsPerCopyset,
+		Nodes: b.ListPlacementNodes(clustermap.RoleStorage), Rejoined: b.rejoined, LostDisks: b.LostDisks, Imported: b.imported,
+		Version: b.Version, GCEpoch: b.GCEpoch, Space: b.Space, PartitionsPerCopyset: b.PartitionsPerCopyset,
 	}
 }
 
-func (d *draft) applyUpdate(request *controlpb.MapUpdate) error {
+// ApplyUpdate applies the request of control.MethodUpdateMap. After an error b is unchanged.
+func (b *Builder) ApplyUpdate(request *controlpb.MapUpdate) error {
 	switch update := request.Update.(type) {
 	case *controlpb.MapUpdate_Reports:
-		d.applyReports(update.Reports)
+		b.applyReports(update.Reports)
 	case *controlpb.MapUpdate_Suspects:
-		d.applySuspects(update.Suspects)
+		b.applySuspects(update.Suspects)
 	case *controlpb.MapUpdate_Losses:
-		d.applyLossReport(update.Losses)
+		b.applyLossReport(update.Losses)
 	case *controlpb.MapUpdate_NewHistoryId:
-		d.startHistoryAbove(update.NewHistoryId, request.ObservedCounters)
+		b.startHistoryAbove(update.NewHistoryId, request.ObservedCounters)
 	case *controlpb.MapUpdate_GroupEpoch:
-		return d.raiseGroupEpoch(update.GroupEpoch)
+		return b.raiseGroupEpoch(update.GroupEpoch)
 	case *controlpb.MapUpdate_RetainedGrantDigest:
-		d.retainGrant(update.RetainedGrantDigest)
+		b.retainGrant(update.RetainedGrantDigest)
 	case *controlpb.MapUpdate_AdvanceGcEpoch:
-		return d.advanceGCEpoch(request.BaseGcEpoch)
+		return b.advanceGCEpoch(request.BaseGcEpoch)
 	case *controlpb.MapUpdate_ExpirePins:
-		d.GCEpoch, d.GCEpochTime, d.PinExpiryCount = d.GCEpoch+1, d.now, d.PinExpiryCount+1
+		b.GCEpoch, b.GCEpochTime, b.PinExpiryCount = b.GCEpoch+1, b.now, b.PinExpiryCount+1
 	case *controlpb.MapUpdate_TargetVersion:
-		return d.startFinalization(update.TargetVersion)
+		return b.startFinalization(update.TargetVersion)
 	case *controlpb.MapUpdate_Settings:
-		return d.updateSettings(update.Settings.GetValues())
+		return b.updateSettings(update.Settings.GetValues())
 	case *controlpb.MapUpdate_Drain:
-		return d.setDraining(update.Drain.GetNodeId(), update.Drain.GetIsDraining())
+		return b.setDraining(update.Drain.GetNodeId(), update.Drain.GetIsDraining())
 	case *controlpb.MapUpdate_Remove:
-		return d.removeNode(update.Remove)
+		return b.removeNode(update.Remove)
 	case *controlpb.MapUpdate_ImportNodeId:
-		return d.importNode(update.ImportNodeId)
+		return b.importNode(update.ImportNodeId)
 	case *controlpb.MapUpdate_Verified:
-		if index := int(update.Verified.GetPartition()); index < len(d.Table) {
-			d.Table[index] = d.Table[index].WithVerified(update.Verified.GetVersion())
+		if index := int(update.Verified.GetPartition()); index < len(b.Table) {
+			b.Table[index] = b.Table[index].WithVerified(update.Verified.GetVersion())
 		}
 	default:
 		return rpc.Errorf(rpc.InvalidArgument, "unknown map update %T", update)
@@ -125,65 +134,65 @@ func (d *draft) applyUpdate(request *controlpb.MapUpdate) error {
 }
 
 // applyReports ignores reports from an earlier process of the node and about an earlier version.
-func (d *draft) applyReports(batch *controlpb.ReportBatch) {
-	node := d.Nodes[batch.GetNodeId()]
+func (b *Builder) applyReports(batch *controlpb.ReportBatch) {
+	node := b.Nodes[batch.GetNodeId()]
 	if node == nil || node.Incarnation != batch.Incarnation {
 		return
 	}
 	for _, report := range batch.Reports {
-		if int(report.Partition) >= len(d.Table) {
+		if int(report.Partition) >= len(b.Table) {
 			continue
 		}
-		switch entry := &d.Table[report.Partition]; {
-		case report.IsEmpty && slices.Contains((*entry).ListUnreachable(d.getPlannedLiveness), node.ID):
+		switch entry := &b.Table[report.Partition]; {
+		case report.IsEmpty && slices.Contains((*entry).ListUnreachable(b.getPlannedLiveness), node.ID):
 			// A check may have attributed copies to this node, and only its return repeats that check.
 		case report.IsEmpty:
-			*entry = (*entry).WithoutFormerMember(node.ID, report.Version, d.getPlannedLiveness)
+			*entry = (*entry).WithoutFormerMember(node.ID, report.Version, b.getPlannedLiveness)
 		case report.IsCopied:
 			*entry = (*entry).WithCopied(node.ID, report.Version)
 		default:
-			*entry = (*entry).WithReconciled(node.ID, report.Version, d.getPlannedLiveness)
+			*entry = (*entry).WithReconciled(node.ID, report.Version, b.getPlannedLiveness)
 		}
 	}
 }
 
 // getPlannedLiveness excludes the nodes that rejoined in this version: the table does not reflect them yet.
-func (d *draft) getPlannedLiveness(nodeID string) (domain string, isLive bool) {
-	domain, isLive = d.GetLiveness(nodeID)
-	return domain, isLive && !d.rejoined[nodeID] && !d.lostDisks[nodeID]
+func (b *Builder) getPlannedLiveness(nodeID string) (domain string, isLive bool) {
+	domain, isLive = b.GetLiveness(nodeID)
+	return domain, isLive && !b.rejoined[nodeID] && !b.LostDisks[nodeID]
 }
 
-func (d *draft) advanceGCEpoch(baseEpoch uint64) error {
-	if d.GCSuspended {
+func (b *Builder) advanceGCEpoch(baseEpoch uint64) error {
+	if b.GCSuspended {
 		return rpc.Errorf(rpc.FailedPrecondition,
 			"garbage collection is suspended; resume it with `tessera cluster set %s=false`", clustermap.GCSuspended.Key)
 	}
-	if d.GCEpoch != baseEpoch {
+	if b.GCEpoch != baseEpoch {
 		return nil
 	}
 	var current settings.Store
-	_ = current.Replace(d.Settings) // It skips unknown keys.
+	_ = current.Replace(b.Settings) // It skips unknown keys.
 	// A cycle with a shorter grace period may be cancelled, so later cycles must not collect on its behalf.
-	if d.PinExpiryCount++; d.now.Sub(d.GCEpochTime).Abs() >= clustermap.GCGracePeriod.Get(&current) {
-		d.PinExpiryCount = 0
+	if b.PinExpiryCount++; b.now.Sub(b.GCEpochTime).Abs() >= clustermap.GCGracePeriod.Get(&current) {
+		b.PinExpiryCount = 0
 	}
-	d.GCEpoch, d.GCEpochTime = d.GCEpoch+1, d.now
+	b.GCEpoch, b.GCEpochTime = b.GCEpoch+1, b.now
 	return nil
 }
 
-func (d *draft) updateSettings(values map[string]string) error {
+func (b *Builder) updateSettings(values map[string]string) error {
 	// An empty value for a key that is set or declared restores the default and needs no parsing.
 	assigned := maps.Clone(values)
 	maps.DeleteFunc(assigned, func(key, value string) bool {
 		isDeclared := func(definition settings.Definition) bool { return definition.Key == key }
-		return value == "" && (d.Settings[key] != "" || slices.ContainsFunc(settings.ListDefinitions(), isDeclared))
+		return value == "" && (b.Settings[key] != "" || slices.ContainsFunc(settings.ListDefinitions(), isDeclared))
 	})
 	if err := settings.Validate(assigned); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "%v", err)
 	}
 	for key := range values {
-		delete(d.Settings, key)
+		delete(b.Settings, key)
 	}
-	maps.Copy(d.Settings, assigned)
+	maps.Copy(b.Settings, assigned)
 	return nil
 }

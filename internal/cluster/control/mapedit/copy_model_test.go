@@ -1,4 +1,4 @@
-package control_test
+package mapedit_test
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
-	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/control/mapedit"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardtest"
@@ -28,7 +28,7 @@ var modelScope = shard.Scope{Namespace: 1, User: "editor", Device: "device"}
 
 // copyModel runs the real map edits, planner, shard and automatic check on one partition. A disk is a set of hashes.
 type copyModel struct {
-	control.MapEditor
+	mapedit.MapEditor
 	t       *testing.T
 	random  *rand.Rand
 	now     time.Time

@@ -1,4 +1,4 @@
-package control_test
+package mapedit_test
 
 import (
 	"flag"

@@ -1,4 +1,4 @@
-package control
+package mapedit
 
 import (
 	"time"
@@ -11,25 +11,33 @@ import (
 // MapEditor applies the leader's edits to Current without Raft, each in its own version.
 type MapEditor struct{ Current *clustermap.Map }
 
-func (e *MapEditor) commitEdit(apply func(*draft) error) error {
-	next := newDraft(e.Current, time.Time{})
+func (e *MapEditor) commitEdit(apply func(*Builder) error) error {
+	next := NewBuilder(e.Current, time.Time{})
 	err := apply(next)
-	next.planAssignments()
+	next.PlanAssignments()
 	e.Current = &next.Map
 	return err
 }
 
 func (e *MapEditor) ApplyUpdate(update *controlpb.MapUpdate) error {
-	return e.commitEdit(func(d *draft) error { return d.applyUpdate(update) })
+	return e.commitEdit(func(b *Builder) error { return b.ApplyUpdate(update) })
 }
 
 func (e *MapEditor) RegisterNode(heartbeat *controlpb.Heartbeat) error {
-	return e.commitEdit(func(d *draft) error { return d.registerNode(heartbeat) })
+	return e.commitEdit(func(b *Builder) error { return b.RegisterNode(heartbeat) })
 }
 
 func (e *MapEditor) SetNodeState(nodeID string, state placement.NodeState) error {
-	return e.commitEdit(func(d *draft) error {
-		d.updateNode(nodeID, func(node *clustermap.Node) { node.State = state })
+	return e.commitEdit(func(b *Builder) error {
+		b.updateNode(nodeID, func(node *clustermap.Node) { node.State = state })
 		return nil
 	})
 }
+
+const NewHistoryVersionGap, NewHistoryEpochGap = newHistoryVersionGap, newHistoryEpochGap
+
+func (b *Builder) UpdateNode(nodeID string, modify func(*clustermap.Node)) {
+	b.updateNode(nodeID, modify)
+}
+
+func (b *Builder) ApplyReports(batch *controlpb.ReportBatch) { b.applyReports(batch) }

@@ -1,4 +1,4 @@
-package control
+package mapedit
 
 import (
 	"testing"
@@ -13,22 +13,22 @@ import (
 
 func TestPartitionReportedDuringItsCheckStaysSuspect(t *testing.T) {
 	current := &clustermap.Map{Table: placement.Table{{ID: 0}, {ID: 1}, {ID: 2}}, Settings: map[string]string{}}
-	applyEdit := func(edit func(*draft)) {
-		next := newDraft(current, time.Time{})
+	applyEdit := func(edit func(*Builder)) {
+		next := NewBuilder(current, time.Time{})
 		edit(next)
 		next.Losses = current.WithDelta(next.ComputeDelta(current)).Losses
 		current = &next.Map
 	}
-	applyEdit(func(d *draft) { d.startNewHistory("restored") })
+	applyEdit(func(b *Builder) { b.StartNewHistory("restored") })
 	require.Len(t, current.Losses.Suspects, 3)
 
 	report := &controlpb.LossReport{CheckedPartitions: []uint32{0, 1, 2}, MapVersion: current.Version}
-	applyEdit(func(d *draft) { d.addSuspects([]uint32{1, 3}) })
+	applyEdit(func(b *Builder) { b.addSuspects([]uint32{1, 3}) })
 	expected := map[placement.PartitionID]uint64{1: current.Version}
-	applyEdit(func(d *draft) { d.applyLossReport(report) })
+	applyEdit(func(b *Builder) { b.applyLossReport(report) })
 	require.Equal(t, expected, current.Losses.Suspects)
 
 	report.MapVersion = current.Version
-	applyEdit(func(d *draft) { d.applyLossReport(report) })
+	applyEdit(func(b *Builder) { b.applyLossReport(report) })
 	require.True(t, current.Losses.IsEmpty())
 }

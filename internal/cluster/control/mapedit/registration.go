@@ -1,4 +1,4 @@
-package control
+package mapedit
 
 import (
 	"cmp"
@@ -6,14 +6,18 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// applyHeartbeat returns n with the attributes that a node states about itself. The node becomes Up
+// announcementClusterVersion is the first cluster version in which a new gateway must announce itself.
+const announcementClusterVersion = 4
+
+// ApplyHeartbeat returns n with the attributes that a node states about itself. The node becomes Up
 // unless it has a fault, which only sustained service clears.
-func applyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat) clustermap.Node {
+func ApplyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat) clustermap.Node {
 	sender := clustermap.DecodeNode(heartbeat.Node)
 	// A process reaches its start generation only after it has registered. Later generations wait for a batch.
 	disk := heartbeat.Stats.GetDisk()
@@ -31,69 +35,60 @@ func applyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat) clusterma
 	return n
 }
 
-// hasLostDisk reports whether the sender of heartbeat lacks the disk that n records, or its recorded generation.
-func hasLostDisk(n *clustermap.Node, heartbeat *controlpb.Heartbeat) bool {
-	disk := heartbeat.Stats.GetDisk()
-	if disk == nil || n.DiskID == 0 {
-		return false
-	}
-	return disk.Id != n.DiskID || (heartbeat.Node.Incarnation != n.Incarnation && disk.StartGeneration <= n.DiskGeneration)
-}
-
-// registerNode records a node as it describes itself in a heartbeat.
-func (d *draft) registerNode(heartbeat *controlpb.Heartbeat) error {
+// RegisterNode records a node as it describes itself in a heartbeat.
+func (b *Builder) RegisterNode(heartbeat *controlpb.Heartbeat) error {
 	var node clustermap.Node
-	previous := d.Nodes[heartbeat.Node.Id]
+	previous := b.Nodes[heartbeat.Node.Id]
 	if previous != nil {
 		node = *previous
 	}
-	node = applyHeartbeat(node, heartbeat)
+	node = ApplyHeartbeat(node, heartbeat)
 	if previous == nil && node.Role == clustermap.RoleGateway {
-		node.IsUnannounced = d.GetClusterVersion() >= announcementClusterVersion
+		node.IsUnannounced = b.GetClusterVersion() >= announcementClusterVersion
 	}
 	if previous == nil && node.Weight == 0 {
-		node.Weight = d.ComputeDefaultWeight(node.DiskBytes)
+		node.Weight = b.ComputeDefaultWeight(node.DiskBytes)
 	}
-	if err := d.checkRegistration(previous, node); err != nil {
+	if err := b.checkRegistration(previous, node); err != nil {
 		return err
 	}
 	if previous == nil && (heartbeat.Stats.GetHadSegments() || heartbeat.Stats.GetBlockCount() > 0) {
-		if err := d.admitUnknownDisk(node.ID); err != nil {
+		if err := b.admitUnknownDisk(node.ID); err != nil {
 			return err
 		}
 	}
 	if previous != nil && previous.Domain != node.Domain && previous.Host == node.Host && node.Role != clustermap.RoleGateway {
-		if err := d.relabelHost(node); err != nil {
+		if err := b.relabelHost(node); err != nil {
 			return err
 		}
 	}
-	if previous != nil && hasLostDisk(previous, heartbeat) {
-		d.lostDisks[node.ID], d.changedRoles[node.Role] = true, true
+	if previous != nil && control.HasLostDisk(previous, heartbeat) {
+		b.LostDisks[node.ID], b.ChangedRoles[node.Role] = true, true
 	}
 	if previous != nil && node.Role == clustermap.RoleStorage && previous.DiskID == 0 && node.DiskID != 0 {
-		d.distrustUnrecordedDisk(node.ID)
+		b.distrustUnrecordedDisk(node.ID)
 	}
-	d.putNode(node)
+	b.PutNode(node)
 	return nil
 }
 
 // distrustUnrecordedDisk applies to a node's first start after version 1. That version recorded neither
 // disk IDs, so this disk may be another one, nor the removed node from which a member has yet to be repaired.
-func (d *draft) distrustUnrecordedDisk(nodeID string) {
+func (b *Builder) distrustUnrecordedDisk(nodeID string) {
 	var suspects []uint32
-	for index, partition := range d.Table {
+	for index, partition := range b.Table {
 		if partition.IsCurrent(nodeID) {
 			suspects = append(suspects, uint32(index))
 		}
 		if partition.IsMember(nodeID) && !partition.IsComplete(nodeID) {
-			d.Table[index] = partition.WithDamage(nodeID, d.Version, d.GCEpoch)
+			b.Table[index] = partition.WithDamage(nodeID, b.Version, b.GCEpoch)
 		}
 	}
-	d.addSuspects(suspects)
+	b.addSuspects(suspects)
 }
 
 // checkRegistration returns an error if node cannot follow previous, which is nil for a new node.
-func (d *draft) checkRegistration(previous *clustermap.Node, node clustermap.Node) error {
+func (b *Builder) checkRegistration(previous *clustermap.Node, node clustermap.Node) error {
 	if node.ID == "" || node.Weight < 0 || math.IsNaN(node.Weight) || math.IsInf(node.Weight, 0) {
 		return rpc.Errorf(rpc.FailedPrecondition, "node ID %q or weight %v is invalid", node.ID, node.Weight)
 	}
@@ -107,7 +102,7 @@ func (d *draft) checkRegistration(previous *clustermap.Node, node clustermap.Nod
 	if node.Role == clustermap.RoleGateway || (previous != nil && previous.Host == node.Host && previous.Domain == node.Domain) {
 		return nil
 	}
-	current := d.ListPlacementNodes(node.Role)
+	current := b.ListPlacementNodes(node.Role)
 	next := slices.DeleteFunc(slices.Clone(current), func(other placement.Node) bool {
 		return other.ID == node.ID || (previous != nil && previous.Host == node.Host && node.Host != "" && other.Host == node.Host)
 	})
@@ -115,16 +110,16 @@ func (d *draft) checkRegistration(previous *clustermap.Node, node clustermap.Nod
 	if err := placement.CheckTopology(next); err != nil {
 		return rpc.Errorf(rpc.FailedPrecondition, "%v", err)
 	}
-	if count := placement.CountDomains(next); count < placement.CountDomains(current) && count < d.countRequiredDomains(node.Role) {
+	if count := placement.CountDomains(next); count < placement.CountDomains(current) && count < b.countRequiredDomains(node.Role) {
 		return rpc.Errorf(rpc.FailedPrecondition, "with node %q in domain %q the %s nodes span %d failure domains, but %d are required",
-			node.ID, node.Domain, node.Role, count, d.countRequiredDomains(node.Role))
+			node.ID, node.Domain, node.Role, count, b.countRequiredDomains(node.Role))
 	}
 	return nil
 }
 
 // relabelHost gives the corrected domain of node to the other nodes of its role and host, because a host is in one domain.
-func (d *draft) relabelHost(node clustermap.Node) error {
-	siblings := slices.DeleteFunc(d.ListPlacementNodes(node.Role), func(other placement.Node) bool {
+func (b *Builder) relabelHost(node clustermap.Node) error {
+	siblings := slices.DeleteFunc(b.ListPlacementNodes(node.Role), func(other placement.Node) bool {
 		return other.ID == node.ID || node.Host == "" || other.Host != node.Host || other.State == placement.Removed
 	})
 	if index := slices.IndexFunc(siblings, func(other placement.Node) bool { return other.IsUp() }); index >= 0 {
@@ -133,7 +128,7 @@ func (d *draft) relabelHost(node clustermap.Node) error {
 			siblings[index].ID, node.Host, siblings[index].Domain, node.ID, node.Domain)
 	}
 	for _, sibling := range siblings {
-		d.updateNode(sibling.ID, func(other *clustermap.Node) { other.Domain = node.Domain })
+		b.updateNode(sibling.ID, func(other *clustermap.Node) { other.Domain = node.Domain })
 	}
 	return nil
 }

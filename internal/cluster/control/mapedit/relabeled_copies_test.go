@@ -1,4 +1,4 @@
-package control
+package mapedit
 
 import (
 	"slices"
@@ -18,9 +18,9 @@ func TestCopiesThatShareADomainAfterItsCorrectionCountSeparatelyWhenLost(t *test
 	for _, nodeID := range []string{"a", "b", "c", "d"} {
 		current.Nodes[nodeID] = &clustermap.Node{Node: placement.Node{ID: nodeID, Domain: nodeID}, Role: clustermap.RoleStorage}
 	}
-	next := newDraft(current, time.Time{})
-	require.NoError(t, next.registerNode(&controlpb.Heartbeat{Node: &controlpb.Node{Id: "a", Domain: "b", Role: clustermap.RoleStorage, Incarnation: 1}}))
-	next.planAssignments()
+	next := NewBuilder(current, time.Time{})
+	require.NoError(t, next.RegisterNode(&controlpb.Heartbeat{Node: &controlpb.Node{Id: "a", Domain: "b", Role: clustermap.RoleStorage, Incarnation: 1}}))
+	next.PlanAssignments()
 	partition := current.WithDelta(next.ComputeDelta(current)).Table[0]
 	countCopiesWithout := func(nodeIDs ...string) int {
 		return partition.CountCopies(func(nodeID string) (string, bool) {

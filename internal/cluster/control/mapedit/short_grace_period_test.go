@@ -1,4 +1,4 @@
-package control
+package mapedit
 
 import (
 	"testing"
@@ -16,7 +16,7 @@ func TestEpochThatEndsWithinTheGracePeriodDoesNotBecomeCollectable(t *testing.T)
 		epochAge      time.Duration
 		expectedEpoch uint64
 	}{{time.Second, 0}, {2 * time.Hour, 2}, {time.Second, 2}, {time.Hour, 2}, {3 * time.Hour, 5}} {
-		next := newDraft(current, current.GCEpochTime.Add(step.epochAge))
+		next := NewBuilder(current, current.GCEpochTime.Add(step.epochAge))
 		require.NoError(t, next.advanceGCEpoch(current.GCEpoch))
 		require.Equal(t, current.GCEpoch+1, next.GCEpoch)
 		require.Equal(t, step.expectedEpoch, next.GCEpoch-next.PinExpiryCount-1, "after epoch %d", current.GCEpoch)

@@ -1,16 +1,15 @@
-package control
+package mapedit
 
 import (
 	"math"
-	"time"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
-// measureSpace converts the storage nodes' reports to the input of placement.
-func measureSpace(m *clustermap.Map, reports map[string]*controlpb.NodeReport) placement.Space {
+// MeasureSpace converts the storage nodes' reports to the input of placement.
+func MeasureSpace(m *clustermap.Map, reports map[string]*controlpb.NodeReport) placement.Space {
 	space := placement.Space{ByNode: map[string]placement.Usage{}}
 	var assignedBytes, completeBytes, completeCount uint64
 	for nodeID, node := range m.Nodes {
@@ -31,24 +30,4 @@ func measureSpace(m *clustermap.Map, reports map[string]*controlpb.NodeReport) p
 		space.PartitionBytes = float64(assignedBytes) / float64(max(placement.MemberCount*len(m.Table), 1))
 	}
 	return space
-}
-
-const (
-	growthSampleInterval = 10 * time.Second
-	// A whole day of samples evens out the working hours.
-	maxGrowthSamples = int(24 * time.Hour / growthSampleInterval)
-)
-
-// growthHistory holds the size of one copy of all partitions at intervals of growthSampleInterval.
-type growthHistory []float64
-
-func (h growthHistory) withSample(storedBytes float64) growthHistory {
-	return append(h[max(len(h)+1-maxGrowthSamples, 0):], storedBytes)
-}
-
-func (h growthHistory) computeBytesPerSecond() float64 {
-	if len(h) < 2 {
-		return 0
-	}
-	return max(h[len(h)-1]-h[0], 0) / (float64(len(h)-1) * growthSampleInterval.Seconds())
 }

@@ -1,8 +1,6 @@
-package control
+package mapedit
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,15 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
-
-// finishChecks reports that the suspect partitions lack no block.
-func (h *harness) finishChecks() {
-	current := h.getMap()
-	require.NoError(h.t, h.gateway.ReportLosses(h.t.Context(), nil, slices.Collect(maps.Keys(current.Losses.Suspects)), current.Version))
-}
 
 func TestFirstStartAfterVersion1ChecksPartitionsAndCountsUnfinishedRepair(t *testing.T) {
 	members := []string{"a", "b", "c"}
@@ -29,12 +22,12 @@ func TestFirstStartAfterVersion1ChecksPartitionsAndCountsUnfinishedRepair(t *tes
 		current.Nodes[nodeID] = &clustermap.Node{Node: placement.Node{ID: nodeID, Domain: nodeID}, Role: clustermap.RoleStorage}
 	}
 	for _, nodeID := range members {
-		next := newDraft(current, time.Time{})
-		require.NoError(t, next.registerNode(&controlpb.Heartbeat{
+		next := NewBuilder(current, time.Time{})
+		require.NoError(t, next.RegisterNode(&controlpb.Heartbeat{
 			Node:  &controlpb.Node{Id: nodeID, Domain: nodeID, Role: clustermap.RoleStorage, Incarnation: 1},
-			Stats: &NodeStats{Disk: &controlpb.DiskState{Id: 1, StartGeneration: 1}},
+			Stats: &control.NodeStats{Disk: &controlpb.DiskState{Id: 1, StartGeneration: 1}},
 		}))
-		next.planAssignments()
+		next.PlanAssignments()
 		current = &next.Map
 	}
 	assert.Len(t, current.Losses.Suspects, 2)

@@ -1,10 +1,11 @@
-package control
+package mapedit
 
 import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -16,14 +17,14 @@ import (
 //  2. Each node raises the version of its data directory, which earlier releases then refuse, and reports that.
 //  3. The leader commits Map.FinalizedVersion once every node has. Only then does a node write the new formats.
 
-// nodeVersions holds the latest heartbeat of each node of a map.
-type nodeVersions struct {
+// NodeVersions holds the latest heartbeat of each node of a map.
+type NodeVersions struct {
 	*clustermap.Map
-	reports map[string]*controlpb.NodeReport
+	Reports map[string]*controlpb.NodeReport
 }
 
-// getSupportedVersion returns 0 without stats. A release of api.BaseClusterVersion reports no version.
-func getSupportedVersion(stats *NodeStats) uint32 {
+// GetSupportedVersion returns 0 without stats. A release of api.BaseClusterVersion reports no version.
+func GetSupportedVersion(stats *control.NodeStats) uint32 {
 	if stats == nil {
 		return 0
 	}
@@ -31,9 +32,9 @@ func getSupportedVersion(stats *NodeStats) uint32 {
 }
 
 // listNodeIDs returns the sorted IDs of the nodes that are not removed and that isSelected accepts.
-func (v nodeVersions) listNodeIDs(isSelected func(*clustermap.Node, *controlpb.NodeReport) bool) (nodeIDs []string) {
+func (v NodeVersions) listNodeIDs(isSelected func(*clustermap.Node, *controlpb.NodeReport) bool) (nodeIDs []string) {
 	for nodeID, node := range v.Nodes {
-		if node.State != placement.Removed && isSelected(node, v.reports[nodeID]) {
+		if node.State != placement.Removed && isSelected(node, v.Reports[nodeID]) {
 			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}
@@ -42,48 +43,49 @@ func (v nodeVersions) listNodeIDs(isSelected func(*clustermap.Node, *controlpb.N
 }
 
 // listUnsupportingNodes includes each node without a running process, because it may have been rolled back since its last heartbeat.
-func (v nodeVersions) listUnsupportingNodes(version uint32) []string {
+func (v NodeVersions) listUnsupportingNodes(version uint32) []string {
 	return v.listNodeIDs(func(node *clustermap.Node, report *controlpb.NodeReport) bool {
-		return !node.IsUp() || report.GetIsDisconnected() || getSupportedVersion(report.GetStats()) < version
+		return !node.IsUp() || report.GetIsDisconnected() || GetSupportedVersion(report.GetStats()) < version
 	})
 }
 
-func (v nodeVersions) listUnraisedNodes() []string {
+func (v NodeVersions) listUnraisedNodes() []string {
 	return v.listNodeIDs(func(_ *clustermap.Node, report *controlpb.NodeReport) bool {
 		return report.GetStats().GetDirectoryVersion() < v.TargetVersion
 	})
 }
 
-// checkSupport returns an error unless a finalization of version may start.
-func (v nodeVersions) checkSupport(version uint32) error {
+// CheckSupport returns an error unless a finalization of version may start.
+func (v NodeVersions) CheckSupport(version uint32) error {
 	nodeIDs := v.listUnsupportingNodes(version)
 	if len(nodeIDs) == 0 {
 		return nil
 	}
-	return rpc.Errorf(rpc.FailedPrecondition, "cluster version %d needs every node to be up and upgraded; upgrade and start, or remove: %s", version, JoinNodeIDs(nodeIDs))
+	return rpc.Errorf(rpc.FailedPrecondition, "cluster version %d needs every node to be up and upgraded; upgrade and start, or remove: %s", version, control.JoinNodeIDs(nodeIDs))
 }
 
-// planVersions returns the next values of TargetVersion and FinalizedVersion. A data directory above the target shows
+// PlanVersions returns the next values of TargetVersion and FinalizedVersion. A data directory above the target shows
 // a finalization that a restore or a forced recovery has lost. It is repeated, because that node cannot be rolled back.
-func (v nodeVersions) planVersions() (targetVersion, finalizedVersion uint32) {
+func (v NodeVersions) PlanVersions() (targetVersion, finalizedVersion uint32) {
 	if v.TargetVersion > v.FinalizedVersion && len(v.listUnraisedNodes()) == 0 {
 		return v.TargetVersion, v.TargetVersion
 	}
 	var directoryVersion uint32
-	for _, report := range v.reports {
+	for _, report := range v.Reports {
 		directoryVersion = max(directoryVersion, report.Stats.GetDirectoryVersion())
 	}
-	if directoryVersion > max(v.TargetVersion, api.BaseClusterVersion) && v.checkSupport(directoryVersion) == nil {
+	if directoryVersion > max(v.TargetVersion, api.BaseClusterVersion) && v.CheckSupport(directoryVersion) == nil {
 		return directoryVersion, v.FinalizedVersion
 	}
 	return v.TargetVersion, v.FinalizedVersion
 }
 
-func (v nodeVersions) describeVersion() api.ClusterVersionStatus {
+// DescribeVersion returns the cluster version, and the nodes for which its next step waits.
+func (v NodeVersions) DescribeVersion() api.ClusterVersionStatus {
 	status := api.ClusterVersionStatus{Current: v.GetClusterVersion(), Target: max(v.TargetVersion, v.GetClusterVersion())}
 	status.Supported = status.Target
-	for _, report := range v.reports {
-		status.Supported = max(status.Supported, getSupportedVersion(report.Stats))
+	for _, report := range v.Reports {
+		status.Supported = max(status.Supported, GetSupportedVersion(report.Stats))
 	}
 	if status.Target > status.Current {
 		status.WaitingFor = v.listUnraisedNodes()
@@ -93,36 +95,19 @@ func (v nodeVersions) describeVersion() api.ClusterVersionStatus {
 	return status
 }
 
-func (l *leader) isVersionChangeDue() bool {
-	current := l.service.LocalMap()
-	if current.Version == 0 || current.FinalizedVersion == api.LatestClusterVersion {
-		return false
-	}
-	targetVersion, finalizedVersion := nodeVersions{current, l.detector.listReports().ByNode}.planVersions()
-	return targetVersion != current.TargetVersion || finalizedVersion != current.FinalizedVersion
-}
-
-func (d *draft) advanceVersions() {
-	d.TargetVersion, d.FinalizedVersion = nodeVersions{&d.Map, d.reports}.planVersions()
+// AdvanceVersions applies PlanVersions.
+func (b *Builder) AdvanceVersions() {
+	b.TargetVersion, b.FinalizedVersion = NodeVersions{&b.Map, b.Reports}.PlanVersions()
 }
 
 // startFinalization has no effect if that of version has started.
-func (d *draft) startFinalization(version uint32) error {
-	if version <= max(d.TargetVersion, api.BaseClusterVersion) {
+func (b *Builder) startFinalization(version uint32) error {
+	if version <= max(b.TargetVersion, api.BaseClusterVersion) {
 		return nil
 	}
-	if err := (nodeVersions{&d.Map, d.reports}).checkSupport(version); err != nil {
+	if err := (NodeVersions{&b.Map, b.Reports}).CheckSupport(version); err != nil {
 		return err
 	}
-	d.TargetVersion = version
-	return nil
-}
-
-// checkNodeVersion refuses a release below the target. The code makes the node exit.
-func checkNodeVersion(current *clustermap.Map, stats *NodeStats) error {
-	if version := max(stats.GetSupportedVersion(), api.BaseClusterVersion); version < current.TargetVersion {
-		return rpc.Errorf(rpc.FailedPrecondition, "the cluster was finalized at version %d, and this node's release supports up to version %d; upgrade it",
-			current.TargetVersion, version)
-	}
+	b.TargetVersion = version
 	return nil
 }

@@ -1,8 +1,9 @@
-package control
+package statemachine
 
 import (
 	"iter"
 
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 )
@@ -10,7 +11,7 @@ import (
 // OmitSecret returns the state of group as a backup scans it. With the cluster's secret,
 // a backup's reader could sign upload tokens for the blocks that it lists, and so read them.
 func OmitSecret(group uint32, state kv.Reader) kv.Reader {
-	if group != GroupID {
+	if group != control.GroupID {
 		return state
 	}
 	return redactedState{state}

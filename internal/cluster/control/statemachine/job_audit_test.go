@@ -1,4 +1,4 @@
-package control
+package statemachine_test
 
 import (
 	"testing"
@@ -6,23 +6,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controltest"
 )
 
 func TestJobThatEndsWithoutSuccessHasOneAuditEvent(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
+	controltest.RunCluster(t, 3, 3, func(t *testing.T, h *controltest.Harness) {
 		ctx := t.Context()
-		initialEvents, _, err := h.gateway.Accounts.ListAudit(ctx, 0, 100)
+		initialEvents, _, err := h.Gateway.Accounts.ListAudit(ctx, 0, 100)
 		require.NoError(t, err)
 		for _, state := range []api.JobState{api.JobFailed, api.JobSucceeded, api.JobCancelled} {
 			for _, user := range []string{"olga", ""} {
 				id := user + "-" + string(state)
-				require.NoError(t, h.gateway.StartJob(ctx, &Job{Id: id, Kind: "gc", User: user}))
+				require.NoError(t, h.Gateway.StartJob(ctx, &control.Job{Id: id, Kind: "gc", User: user}))
 				for range 2 {
-					require.NoError(t, h.gateway.UpdateJob(ctx, &Job{Id: id, State: string(state)}, nil))
+					require.NoError(t, h.Gateway.UpdateJob(ctx, &control.Job{Id: id, State: string(state)}, nil))
 				}
 			}
 		}
-		events, _, err := h.gateway.Accounts.ListAudit(ctx, uint64(len(initialEvents)), 100)
+		events, _, err := h.Gateway.Accounts.ListAudit(ctx, uint64(len(initialEvents)), 100)
 		require.NoError(t, err)
 		var actual [][3]string
 		for _, event := range events {

@@ -1,4 +1,4 @@
-package control
+package statemachine
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/control/records"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
@@ -13,9 +14,9 @@ import (
 
 func TestSupersededUpdatesDoNotChangeAJob(t *testing.T) {
 	store := kv.NewMemory()
-	machine, err := loadStateMachine(store, func(*appliedState) {})
+	machine, err := Load(store, func(*State) {})
 	require.NoError(t, err)
-	machine.applyJobChange(store, &controlpb.Command{StartJob: &Job{Id: "job"}})
+	machine.applyJobChange(store, &controlpb.Command{StartJob: &control.Job{Id: "job"}})
 	for _, step := range []struct {
 		description, output, expectedOutput string
 		term, sequence                      uint64
@@ -29,9 +30,9 @@ func TestSupersededUpdatesDoNotChangeAJob(t *testing.T) {
 		{"a checkpoint of the next leader", "second", "second", 3, 2, api.JobRunning},
 		{"a cancellation", "", "", 0, 0, api.JobCancelled},
 	} {
-		update := &Job{Id: "job", Term: step.term, Sequence: step.sequence, State: string(step.state), Output: []byte(step.output)}
+		update := &control.Job{Id: "job", Term: step.term, Sequence: step.sequence, State: string(step.state), Output: []byte(step.output)}
 		machine.applyJobChange(store, &controlpb.Command{UpdateJob: update})
-		stored := records.Read[Job](store, prefixJob+"job")
+		stored := records.Read[control.Job](store, prefixJob+"job")
 		require.Equal(t, step.expectedOutput, string(stored.Output), step.description)
 		require.Equal(t, step.state != api.JobCancelled, isJobRunning(stored), step.description)
 	}

@@ -1,4 +1,4 @@
-package control
+package statemachine
 
 import (
 	"testing"
@@ -11,11 +11,11 @@ import (
 
 func TestEveryAttemptOfACreationGetsTheFirstReservedID(t *testing.T) {
 	store := kv.NewMemory()
-	machine, err := loadStateMachine(store, func(*appliedState) {})
+	machine, err := Load(store, func(*State) {})
 	require.NoError(t, err)
 	for index, offset := range []uint64{2, 0, 1} {
 		reservation := &controlpb.NamespaceReservation{User: "ana", Namespace: 7, MaxCount: 1, IdOffset: offset}
-		encoded, err := (&controlpb.Command{FormatVersion: formatVersion, ReserveNamespace: reservation}).MarshalVT()
+		encoded, err := (&controlpb.Command{FormatVersion: FormatVersion, ReserveNamespace: reservation}).MarshalVT()
 		require.NoError(t, err)
 		require.EqualValues(t, 2, machine.Apply(store, uint64(index+1), encoded).(*controlpb.Receipt).NamespaceIdOffset)
 	}

@@ -1,4 +1,4 @@
-package control
+package statemachine
 
 import (
 	"testing"
@@ -11,9 +11,9 @@ import (
 )
 
 func TestRefusedAccountCommandChangesNothing(t *testing.T) {
-	store, machine := kv.NewMemory(), &stateMachine{state: &appliedState{}}
+	store, machine := kv.NewMemory(), &Machine{state: &State{}}
 	applyCommand := func(command *controlpb.Command) error {
-		command.FormatVersion, command.UnixMs = formatVersion, 1
+		command.FormatVersion, command.UnixMs = FormatVersion, 1
 		encoded, err := command.MarshalVT()
 		require.NoError(t, err)
 		err, _ = machine.Apply(store, 0, encoded).(error)
@@ -35,8 +35,8 @@ func TestRefusedAccountCommandChangesNothing(t *testing.T) {
 	} {
 		require.NoError(t, applyCommand(command))
 	}
-	pairs, accountVersion := readPairs(), machine.state.accountVersion
+	pairs, accountVersion := readPairs(), machine.state.AccountVersion
 	require.ErrorContains(t, applyCommand(&controlpb.Command{RevokeDevice: laptop, AuditEvent: &controlpb.AuditEvent{DeviceId: session.Id}}), "must keep access")
 	require.Equal(t, pairs, readPairs())
-	require.Equal(t, accountVersion, machine.state.accountVersion)
+	require.Equal(t, accountVersion, machine.state.AccountVersion)
 }

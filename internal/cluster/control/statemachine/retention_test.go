@@ -1,4 +1,4 @@
-package control
+package statemachine
 
 import (
 	"testing"
@@ -18,13 +18,13 @@ const prefixDevice, prefixAuditID, prefixFoldedName, prefixDeletion = "ad", "li"
 type commandApplier struct {
 	t       *testing.T
 	store   kv.ReadWriter
-	machine *stateMachine
+	machine *Machine
 	now     time.Time
 }
 
 func newCommandApplier(t *testing.T) *commandApplier {
 	store := kv.NewMemory()
-	machine, err := loadStateMachine(store, func(*appliedState) {})
+	machine, err := Load(store, func(*State) {})
 	require.NoError(t, err)
 	return &commandApplier{t, store, machine, time.Unix(1_800_000_000, 0)}
 }
@@ -47,13 +47,13 @@ func (a *commandApplier) countKeys(prefix string) (count int) {
 func TestReceiptsAndEndedSessionsStopAccumulating(t *testing.T) {
 	const dayCount, retainedDayCount = 100, 10
 	a := newCommandApplier(t)
-	require.NoError(t, a.applyCommand(formatVersion, &controlpb.Command{CreateUser: &accounts.User{Name: "ada"}}))
+	require.NoError(t, a.applyCommand(FormatVersion, &controlpb.Command{CreateUser: &accounts.User{Name: "ada"}}))
 	for range dayCount {
 		session := accounts.NewDevice("ada", "browser", accounts.NewToken())
 		session.ExpiresUnixMs = a.now.Add(24 * time.Hour).UnixMilli()
-		require.NoError(t, a.applyCommand(formatVersion, &controlpb.Command{CreateDevice: session}))
-		require.NoError(t, a.applyCommand(formatVersion, &controlpb.Command{RevokeDevice: session}))
-		require.NoError(t, a.applyCommand(formatVersion, &controlpb.Command{AuditEvents: []*accounts.AuditEvent{{Id: []byte(accounts.NewToken())}}}))
+		require.NoError(t, a.applyCommand(FormatVersion, &controlpb.Command{CreateDevice: session}))
+		require.NoError(t, a.applyCommand(FormatVersion, &controlpb.Command{RevokeDevice: session}))
+		require.NoError(t, a.applyCommand(FormatVersion, &controlpb.Command{AuditEvents: []*accounts.AuditEvent{{Id: []byte(accounts.NewToken())}}}))
 		a.now = a.now.Add(24 * time.Hour)
 	}
 	for prefix, countPerDay := range map[string]int{prefixRequest: 3, prefixDevice: 1, prefixAuditID: 1} {
@@ -63,11 +63,11 @@ func TestReceiptsAndEndedSessionsStopAccumulating(t *testing.T) {
 
 	a.now = a.now.Add(retainedDayCount * 24 * time.Hour)
 	for range retainedDayCount {
-		require.NoError(t, a.applyCommand(formatVersion, &controlpb.Command{}))
+		require.NoError(t, a.applyCommand(FormatVersion, &controlpb.Command{}))
 	}
 	delta := accounts.ReadDelta(a.store, 1)
 	require.Empty(t, delta.Changes)
-	require.Equal(t, a.machine.state.accountVersion, delta.Version, "a reader must pass the deleted changes")
+	require.Equal(t, a.machine.state.AccountVersion, delta.Version, "a reader must pass the deleted changes")
 }
 
 func TestUsersOfVersion1KeepSimilarNames(t *testing.T) {
@@ -76,26 +76,8 @@ func TestUsersOfVersion1KeepSimilarNames(t *testing.T) {
 		require.NoError(t, a.applyCommand(0, &controlpb.Command{CreateUser: &accounts.User{Name: name}}))
 	}
 	require.Zero(t, a.countKeys(prefixFoldedName)+a.countKeys(prefixDeletion), "version 1 has neither kind of key")
-	require.ErrorContains(t, a.applyCommand(formatVersion, &controlpb.Command{CreateUser: &accounts.User{Name: "ALICE"}}), "already exists")
+	require.ErrorContains(t, a.applyCommand(FormatVersion, &controlpb.Command{CreateUser: &accounts.User{Name: "ALICE"}}), "already exists")
 	for _, name := range []string{"Alice", "alice"} {
-		require.NoError(t, a.applyCommand(formatVersion, &controlpb.Command{CreateDevice: accounts.NewDevice(name, "laptop", accounts.NewToken())}))
+		require.NoError(t, a.applyCommand(FormatVersion, &controlpb.Command{CreateDevice: accounts.NewDevice(name, "laptop", accounts.NewToken())}))
 	}
-}
-
-func TestRepeatedRequestCannotRestoreARevokedTokenAfterItsReceiptIsDeleted(t *testing.T) {
-	runCluster(t, 3, 3, func(t *testing.T, h *harness) {
-		ctx, administrator := t.Context(), h.authenticate(administratorToken)
-		device, token, err := h.gateway.Accounts.CreateDevice(ctx, administrator, accounts.AdministratorName, "laptop", "secret")
-		require.NoError(t, err)
-		require.NoError(t, h.gateway.Accounts.RevokeDevice(ctx, administrator, accounts.AdministratorName, device.Id))
-		for range 2 {
-			later := &controlpb.Command{UnixMs: time.Now().Add(2 * accounts.RetentionPeriod).UnixMilli()}
-			require.NoError(t, h.gateway.router.Call(ctx, GroupID, methodExecute, later, nil))
-		}
-		_, secondToken, err := h.gateway.Accounts.CreateDevice(ctx, administrator, accounts.AdministratorName, "laptop", "secret")
-		require.NoError(t, err)
-		h.authenticate(secondToken)
-		_, err = h.gateway.Accounts.Authenticate(ctx, token)
-		require.ErrorIs(t, err, accounts.ErrInvalidToken)
-	})
 }

@@ -1,4 +1,9 @@
-package control
+// Package statemachine is the replicated state machine of the control group. It stores the cluster map,
+// the jobs and the receipts of requests, and passes account commands to package accounts.
+//
+// It has no I/O, clock or goroutine: its state depends only on the applied entries. A map delta takes effect
+// atomically, and only if its base version is current. A published State never changes.
+package statemachine
 
 import (
 	"fmt"
@@ -8,14 +13,15 @@ import (
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/fieldversion"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/control/records"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// formatVersion is the highest version of the control group's Raft entries.
-const formatVersion = api.LatestClusterVersion
+// FormatVersion is the highest version of the control group's Raft entries.
+const FormatVersion = api.LatestClusterVersion
 
 // Keys of the control group's state. Numbers in keys and counters are big-endian uint64.
 // Package accounts declares further keys.
@@ -30,8 +36,8 @@ const (
 	prefixDeltaFragment = "mf" // index: DeltaFragment
 )
 
-// appliedState is the immutable in-memory part of a replica's state.
-type appliedState struct {
+// State is the immutable in-memory part of a replica's state.
+type State struct {
 	*clustermap.Map
 	// The stored records of Map, from which a delta against any version is selected without a log.
 	clusterRecord    *controlpb.Cluster
@@ -39,11 +45,12 @@ type appliedState struct {
 	partitionRecords []*controlpb.Partition
 	deltas           *deltaCache
 
-	accountVersion uint64
-	jobVersion     uint64
+	// AccountVersion and JobVersion increase with each change of the accounts and of the jobs.
+	AccountVersion uint64
+	JobVersion     uint64
 }
 
-func (s *appliedState) withMapDelta(delta *controlpb.MapDelta) *appliedState {
+func (s *State) withMapDelta(delta *controlpb.MapDelta) *State {
 	next := *s
 	next.Map, next.deltas = s.WithDelta(delta), newDeltaCache()
 	if delta.Cluster != nil {
@@ -66,8 +73,8 @@ func (s *appliedState) withMapDelta(delta *controlpb.MapDelta) *appliedState {
 	return &next
 }
 
-// selectMapDelta returns the records that changed after baseVersion, or nil if there are none.
-func (s *appliedState) selectMapDelta(baseVersion uint64) *controlpb.MapDelta {
+// selectMapDelta returns the records that changed after BaseVersion, or nil if there are none.
+func (s *State) selectMapDelta(baseVersion uint64) *controlpb.MapDelta {
 	if s.Version <= baseVersion {
 		return nil
 	}
@@ -88,14 +95,15 @@ func (s *appliedState) selectMapDelta(baseVersion uint64) *controlpb.MapDelta {
 	return delta
 }
 
-// stateMachine implements multiraft.StateMachine and multiraft.Observer for the control group.
-type stateMachine struct {
-	state   *appliedState
-	publish func(*appliedState)
+// Machine implements multiraft.StateMachine and multiraft.Observer for the control group.
+type Machine struct {
+	state   *State
+	publish func(*State)
 }
 
-func loadStateMachine(stored kv.Reader, publish func(*appliedState)) (*stateMachine, error) {
-	state := &appliedState{Map: &clustermap.Map{}, accountVersion: accounts.ReadVersion(stored), jobVersion: records.ReadCounter(stored, keyJobVersion)}
+// Load returns the state machine over stored. It passes publish the loaded state, and later that of each Publish.
+func Load(stored kv.Reader, publish func(*State)) (*Machine, error) {
+	state := &State{Map: &clustermap.Map{}, AccountVersion: accounts.ReadVersion(stored), JobVersion: records.ReadCounter(stored, keyJobVersion)}
 	if version := records.ReadCounter(stored, keyMapVersion); version > 0 {
 		whole := &controlpb.MapDelta{
 			Version:    version,
@@ -111,23 +119,23 @@ func loadStateMachine(stored kv.Reader, publish func(*appliedState)) (*stateMach
 		return nil, fmt.Errorf("load the control group's state: %w", err)
 	}
 	publish(state)
-	return &stateMachine{state: state, publish: publish}, nil
+	return &Machine{state: state, publish: publish}, nil
 }
 
 // Publish makes the applied state visible to the service.
-func (m *stateMachine) Publish(uint64) { m.publish(m.state) }
+func (m *Machine) Publish(uint64) { m.publish(m.state) }
 
 // Close does nothing: the last published state stays readable as a possibly stale copy.
-func (m *stateMachine) Close() {}
+func (m *Machine) Close() {}
 
 // Apply executes a controlpb.Command. The result is a *controlpb.Receipt or an error.
-func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any {
+func (m *Machine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any {
 	var command controlpb.Command
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "decode the command: %v", err)
 	}
-	if command.FormatVersion > formatVersion { // Skipping the unknown fields would make this replica diverge.
-		panic(fmt.Sprintf("command has format version %d, this release supports %d", command.FormatVersion, formatVersion))
+	if command.FormatVersion > FormatVersion { // Skipping the unknown fields would make this replica diverge.
+		panic(fmt.Sprintf("command has format version %d, this release supports %d", command.FormatVersion, FormatVersion))
 	}
 	// A leader may have stamped the command before it applied the finalization.
 	command.FormatVersion = max(command.FormatVersion, m.state.clusterRecord.GetFinalizedVersion())
@@ -149,14 +157,14 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 		}
 	}
 	accountBatch := &kv.UndoBatch{ReadWriter: batch}
-	accountVersion, err := accounts.ApplyCommand(accountBatch, m.state.accountVersion, &command)
+	accountVersion, err := accounts.ApplyCommand(accountBatch, m.state.AccountVersion, &command)
 	if err != nil && command.FormatVersion >= 3 {
 		accountBatch.UndoWrites()
 		return err
 	}
-	if accountVersion != m.state.accountVersion {
+	if accountVersion != m.state.AccountVersion {
 		next := *m.state
-		next.accountVersion = accountVersion
+		next.AccountVersion = accountVersion
 		m.state = &next
 	}
 	if err != nil {
@@ -182,9 +190,9 @@ func (m *stateMachine) Apply(batch kv.ReadWriter, _ uint64, encoded []byte) any 
 	return receipt
 }
 
-func (m *stateMachine) applyMapDelta(batch kv.Writer, delta *controlpb.MapDelta) error {
+func (m *Machine) applyMapDelta(batch kv.Writer, delta *controlpb.MapDelta) error {
 	if delta.BaseVersion == 0 && m.state.Version != 0 {
-		return ErrAlreadyInitialized
+		return control.ErrAlreadyInitialized
 	}
 	if delta.BaseVersion != m.state.Version {
 		return rpc.Errorf(rpc.Unavailable, "the change was planned for map version %d, but the version is %d",

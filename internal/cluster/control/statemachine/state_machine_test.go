@@ -1,4 +1,4 @@
-package control
+package statemachine
 
 import (
 	"fmt"
@@ -12,9 +12,9 @@ import (
 
 func TestCommandOfALaterFormatVersionStopsTheReplica(t *testing.T) {
 	store := kv.NewMemory()
-	machine, err := loadStateMachine(store, func(*appliedState) {})
+	machine, err := Load(store, func(*State) {})
 	require.NoError(t, err)
-	encoded, err := (&controlpb.Command{FormatVersion: formatVersion + 1}).MarshalVT()
+	encoded, err := (&controlpb.Command{FormatVersion: FormatVersion + 1}).MarshalVT()
 	require.NoError(t, err)
-	require.PanicsWithValue(t, fmt.Sprintf("command has format version %d, this release supports %d", formatVersion+1, formatVersion), func() { machine.Apply(store, 1, encoded) })
+	require.PanicsWithValue(t, fmt.Sprintf("command has format version %d, this release supports %d", FormatVersion+1, FormatVersion), func() { machine.Apply(store, 1, encoded) })
 }

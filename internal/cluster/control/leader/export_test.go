@@ -1,0 +1,3 @@
+package leader
+
+const BatchPeriod, MaxOpeningStarts = batchPeriod, maxOpeningStarts
