@@ -23,7 +23,7 @@ P is an earlier version that was on this disk, R the colleague's revision and S 
 |---|---|
 | S contains the change from P to R | Clean |
 | An earlier version was used here, R was certainly never opened, and S is no append | Conflict copy |
-| S has at least half of the 32-byte windows that R removed, and at most a tenth of those that it added | Conflict copy. It is only a mark if S is a past revision or an existing conflict copy, was moved onto the file, or is in a working tree. Otherwise a deliberate revert could never be saved |
+| S has at least half of the 32-byte windows that R removed, and at most a tenth of those that it added | Conflict copy. It is only a mark if R was seen to be read, or if S is a past revision or an existing conflict copy, was moved onto the file, or is in a working tree. Otherwise a deliberate revert could never be saved |
 | Anything else, including a purged P and an exceeded budget | Commit, with a mark |
 
 Only the first row must be sound. Three rules for it were measured on this repository's history up to 247be6d. A turn is three consecutive versions of a file.
@@ -39,7 +39,7 @@ The last rule is a three-way diff whose anchors are the windows that occur once 
 The test for removed windows stays for a stale save that has moved a passage which R deleted. Counting windows instead would mark each turn in which one side adds a record and the other deletes one; that was not built.
 
 With it, the 2,483 turns give 62.2% clean saves, 37.5% marks and 0.36% conflict copies (9). Of the marks, 723 are edits of the very lines that R changed.
-The stale saves give 1,469 conflict copies and 45 marks. These figures are for one P and no read events.
+The stale saves give 1,469 conflict copies and 45 marks. These figures are for one P and no read events. After several unseen revisions, more of the file counts as changed, and marks are more frequent.
 
 Ten turns and ten stale saves were made for each format below, with ffmpeg and sqlite3. Each edit draws a box or updates a row. `scripts/compare-saves` prints the verdict for any three files.
 
@@ -64,11 +64,15 @@ A failed download is tried three times before it gives a mark. The first version
 `engine/predecessors.go` records the synced version of a file when another device's change reaches the remote tree. That state is durable before the disk changes, so crashes and stops need no rule.
 It is recorded by file ID, for an application that follows a rename, and by path, for a colleague who deletes, moves or swaps the file. A save ends both records, unless it is an append.
 
-- The save must contain the whole change since the last replaced version, and since the last one saved here. Of up to six others, it must only have no trace. Requiring all of those too would mark nearly every first edit of a file that a device has followed for long.
+- The save must contain the whole change from each recorded version: the oldest and the seven newest. The first version required that only of the last one and of the one saved here, and of the others only that no trace was left.
+  That gave fewer marks, and was wrong: if the colleague's last revision adds nothing, as after an undo, a stale edit of the passage that they had changed earlier was clean (T1).
 - A file without a record is the first version here, and its save is clean. After a lost state or an upgrade, the server's history stands in for the record.
 - A file that a colleague adds to a package or database gets a record, so a save that drops it is marked.
-- A slow save deletes the file, or renames it to a backup, in an earlier commit. For 10 minutes a new file at that path is compared with it, and gets the mark once the old one is deleted.
-- git rewrites its index and refs in each command. In a repository with reflogs, only those and the configuration are compared: a turn appends to them, and a stale copy does not.
+- A slow save deletes the file, or renames it to a backup, in an earlier commit. For 10 minutes a new document at that path is compared with it, and gets the mark once the old file is deleted, whenever and wherever that happens.
+  A file in place of a package, or the reverse, cannot be compared, and is marked. The first version put the mark on the last move or deletion, so a replaced directory got one mark for all its files (T2, T9, T10). Each document now gets its own, in a commit before that step.
+- A version that a user here takes from a path stays recorded there, because a colleague's revision may arrive at that path (T6).
+- A save that returns a member which a colleague has deleted from a package is listed as an edit against a deletion, because a deletion has no revision to mark (T4).
+- git rewrites its index and refs in each command. In a repository with reflogs, only those, tags and the configuration are compared: a turn appends to them, and a stale copy does not.
 - A save that is resubmitted after a cluster restore repeats its mark, if the superseded revision has survived.
 
 The history alone was considered, with no local record. It cannot say which versions this disk had, so a device that first received the twentieth revision would be compared with the nineteenth.
@@ -76,12 +80,14 @@ The history alone was considered, with no local record. It cannot say which vers
 ## What remains of read tracking
 
 One bit: an earlier version was used, and the one on disk was certainly never opened. Any read or open, lost events or a restart clear it. It turns a mark into a conflict copy, which keeps the colleague's version under its name for formats that cannot be compared.
+A read that was seen does the opposite. Without that, deleting a colleague's note was a conflict copy at each attempt (T8). It still is without events, where `resolve --keep copy` ends it.
 The rules for atimes, rsync, GIO, `touch`, truncations, symlink targets, created members and unrecorded saves are deleted.
 
 ## What stays silent
 
 - A second stale buffer on one device, after a save there that contained the change or was marked. It replaces that device's own revision.
 - A file that is deleted, and created again after more than 10 minutes or under another name. That is also how a user deletes one file and creates another.
+- A buffer of a version between the oldest and the seven newest, if it contains the change from each of those.
 - A path through a symlink whose last link lies outside the synced directory.
 
 ## Tests

@@ -103,14 +103,16 @@ func runSaveVariants(t *testing.T, run func(t *testing.T, w *world, filePath str
 	}
 }
 
-func TestStaleSaveIsAConflictCopyWhateverWasObserved(t *testing.T) {
+func TestStaleSaveIsAConflictCopyUnlessTheRevisionWasSeenToBeRead(t *testing.T) {
 	runSaveVariants(t, func(t *testing.T, w *world, filePath string, save func(string)) {
 		revised, saved := formatDocument("0 a ana c d e f"), formatDocument("0 a b c d ben f")
 		w.devices[0].editFile(filePath, revised)
 		w.requireConvergence()
 		save(saved)
 		w.requireAnnouncedSave(revised, saved)
-		require.Equal(t, revised, w.readServer()[filePath])
+		if isReadSeen := strings.Contains(t.Name(), "indexer") && !w.devices[1].isPolling; !isReadSeen {
+			require.Equal(t, revised, w.readServer()[filePath])
+		}
 	})
 }
 
@@ -155,7 +157,8 @@ func TestSequencesOfSavesWithoutEvents(t *testing.T) {
 		"shared last change":        {[]string{"ben", "v1 a b c d e", "ana", "v1 a x c d e", "ana", "v2 a x c d e", "ben", "v2 a y c d e"}, 0, 1},
 		"never saved here":          {[]string{"ana", "v1 a b c d e", "ana", "v1 a x c d e", "ana", "v2 a x c d e", "ben", "v2 a b c y e"}, 0, 1},
 		"intermediate buffer":       {[]string{"ben", "v1 a b c d", "ana", "v1 a b x c d", "ana", "v1 a b c d", "ana", "v2 a b c d", "ben", "v2 a b x c d y"}, 0, 1},
-		"older change rewritten":    {[]string{"ana", "a b c d e f", "ana", "a x c d e f", "ana", "a x c d y f", "ben", "a z c d y f"}, 0, 0},
+		"older change rewritten":    {[]string{"ana", "a b c d e f", "ana", "a x c d e f", "ana", "a x c d y f", "ben", "a z c d y f"}, 0, 1},
+		"undone last change":        {[]string{"ana", "a b c d e", "ana", "a x c d e", "ana", "a x c w e", "ana", "a x c d e", "ben", "a y c d e"}, 0, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -407,22 +410,37 @@ func TestEditorThatWasClosedWhileStoppedIsNoLongerStale(t *testing.T) {
 }
 
 func TestStateOfAnOlderReleaseIsComparedWithTheHistory(t *testing.T) {
-	w, _ := newPollingWorld(t)
-	ana, ben := w.startWithFiles(snapshot{"cut": "r1", "first": "r1"})
-	ana.writeFile("cut", "ana")
-	w.requireConvergence()
-	ben.editWhileStopped(func() {
-		database, err := statedb.Open(ben.stateFS, "", slog.New(slog.DiscardHandler))
-		require.NoError(t, err)
-		state, err := database.Load()
-		require.NoError(t, err)
-		state.HasPredecessors = false
-		database.DeletePredecessors(statedb.NewPathKey("cut"))
-		for node := range state.Trees.All() {
-			database.DeletePredecessors(statedb.NewFileKey(node.FileID))
-		}
-		require.NoError(t, errors.Join(database.Save(state, true), database.Close()))
-		ben.writeFiles(snapshot{"cut": "ben", "first": "edit of a first version"})
-	})
-	w.requireAnnouncedSave("ana", "ben")
+	for name, change := range map[string]func(w *world, ana, ben *device){
+		"update": func(*world, *device, *device) {},
+		"append": func(_ *world, _, ben *device) { ben.writeFile("cut", "ana, appended") },
+		"touch":  func(_ *world, _, ben *device) { ben.touchFile("cut") },
+		"new file": func(w *world, ana, _ *device) {
+			ana.removeEntry("cut")
+			w.requireConvergence()
+			ana.writeFile("cut", "ana again")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := newPollingWorld(t)
+			ana, ben := w.startWithFiles(snapshot{"cut": "r1", "first": "r1"})
+			ana.writeFile("cut", "ana")
+			w.requireConvergence()
+			change(w, ana, ben)
+			replacedData := w.requireConvergence()["cut"]
+			ben.editWhileStopped(func() {
+				database, err := statedb.Open(ben.stateFS, "", slog.New(slog.DiscardHandler))
+				require.NoError(t, err)
+				state, err := database.Load()
+				require.NoError(t, err)
+				state.HasPredecessors = false
+				database.DeletePredecessors(statedb.NewPathKey("cut"))
+				for node := range state.Trees.All() {
+					database.DeletePredecessors(statedb.NewFileKey(node.FileID))
+				}
+				require.NoError(t, errors.Join(database.Save(state, true), database.Close()))
+				ben.writeFiles(snapshot{"cut": "ben", "first": "edit of a first version"})
+			})
+			w.requireAnnouncedSave(replacedData, "ben")
+		})
+	}
 }

@@ -60,9 +60,15 @@ var RepositoryNames = [...]string{".git", ".hg", ".svn", ".jj", ".bzr"}
 // ReflogDirectory is where git appends a line for each change of a branch.
 const ReflogDirectory = "logs"
 
-// IsRewrittenByGit reports whether entryPath is in a git directory, and is neither a reflog nor a file that users edit.
+// IsRewrittenByGit reports whether entryPath is in a git directory, and is neither a reflog, a tag, which has none, nor a file that users edit.
 func IsRewrittenByGit(entryPath string) bool {
 	innerPath := findRepositoryPath(entryPath)
 	topName, _, _ := strings.Cut(innerPath, "/")
-	return !slices.Contains([]string{"", ReflogDirectory, "config", "hooks", "info"}, topName) && !strings.Contains(innerPath, "/"+ReflogDirectory+"/")
+	return !slices.Contains([]string{"", ReflogDirectory, "config", "hooks", "info", "packed-refs"}, topName) &&
+		!strings.Contains("/"+innerPath, "/refs/tags/") && !strings.Contains(innerPath, "/"+ReflogDirectory+"/")
+}
+
+// IsGitObject reports whether entryPath is in the object store of a repository, which git repacks by itself.
+func IsGitObject(entryPath string) bool {
+	return strings.Contains("/"+findRepositoryPath(entryPath), "/objects/")
 }

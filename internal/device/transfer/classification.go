@@ -29,8 +29,8 @@ var errVersionGone = errors.New("the server no longer has the version")
 // Classification is the comparison of a save with the revision that it replaces.
 type Classification struct {
 	Revision statedb.Revision
-	// The save must contain the change from each of Predecessors. From OlderPredecessors, it may also have rewritten parts of it.
-	Predecessors, OlderPredecessors []statedb.Predecessor
+	// The save must contain the change from each of Predecessors.
+	Predecessors []statedb.Predecessor
 	// AcceptsAppend means that an append to Revision has passed before.
 	AcceptsAppend bool
 	// Device is this device.
@@ -89,7 +89,7 @@ func (r *classificationRun) compareSave(ctx context.Context) error {
 		return err
 	}
 	r.IsRewrite = !r.IsAppend
-	required, err := r.resolvePredecessors(ctx, r.Predecessors)
+	required, err := r.resolvePredecessors(ctx, revision)
 	if err != nil {
 		return err
 	}
@@ -100,16 +100,6 @@ func (r *classificationRun) compareSave(ctx context.Context) error {
 	if r.Verdict == descent.Reverts {
 		contentID := r.save.Blocks.ContentID()
 		r.IsPastRevision = slices.ContainsFunc(r.histories[r.Revision.FileID], func(past api.FileInfo) bool { return past.ContentID == contentID })
-	}
-	if r.Verdict != descent.Contains || err != nil {
-		return err
-	}
-	older, err := r.resolvePredecessors(ctx, r.OlderPredecessors)
-	for _, predecessor := range older {
-		if verdict, err := r.compareWith(ctx, predecessor, revision); verdict > descent.Overlaps || err != nil {
-			r.Verdict = descent.Lacks
-			return err
-		}
 	}
 	return err
 }
@@ -125,9 +115,9 @@ func (r *classificationRun) compareWith(ctx context.Context, predecessor statedb
 }
 
 // resolvePredecessors replaces each predecessor without a content ID by the version
-// that precedes the revision, and by this device's last one. If this device saved the revision, there are none.
-func (r *classificationRun) resolvePredecessors(ctx context.Context, predecessors []statedb.Predecessor) (resolved []statedb.Predecessor, _ error) {
-	for _, predecessor := range predecessors {
+// that precedes the revision, and by this device's last one. If this device saved the revision, other than by an append, there are none.
+func (r *classificationRun) resolvePredecessors(ctx context.Context, revision descent.Version) (resolved []statedb.Predecessor, _ error) {
+	for _, predecessor := range r.Predecessors {
 		if predecessor.FileID == 0 || !predecessor.ContentID.IsZero() {
 			resolved = append(resolved, predecessor)
 			continue
@@ -136,16 +126,32 @@ func (r *classificationRun) resolvePredecessors(ctx context.Context, predecessor
 		if err != nil {
 			return nil, err
 		}
-		isPreceding := true
-		for index, past := range history {
-			if past.Revision > r.Revision.Seq || index+1 < len(history) && history[index+1].ContentID == past.ContentID {
-				continue // The next one has introduced its content.
+		// Of consecutive revisions with one content, the oldest has introduced it.
+		history = slices.DeleteFunc(slices.Clone(history), func(past api.FileInfo) bool { return past.Revision > r.Revision.Seq })
+		slices.Reverse(history)
+		history = slices.CompactFunc(history, func(left, right api.FileInfo) bool { return left.ContentID == right.ContentID })
+		isOwn := func(past api.FileInfo) bool { return past.Device == r.Device }
+		lastIndex := len(history) - 1
+		for lastIndex >= 0 && isOwn(history[lastIndex]) {
+			lastIndex--
+		}
+		if lastIndex <= 0 {
+			continue
+		}
+		foreign, err := r.openVersion(ctx, r.Revision.FileID, history[lastIndex].ContentID)
+		if err != nil {
+			return nil, err
+		}
+		if isPending, err := descent.HasPrefix(revision, foreign); err != nil {
+			return nil, err
+		} else if !isPending {
+			continue
+		}
+		for index, past := range slices.Backward(history[:lastIndex]) {
+			if index == lastIndex-1 || isOwn(past) {
+				resolved = append(resolved, statedb.Predecessor{FileID: past.FileID, ContentID: past.ContentID})
 			}
-			isOwn := past.Device == r.Device
-			if past.ContentID != r.Revision.ContentID && (isPreceding || isOwn) {
-				resolved, isPreceding = append(resolved, statedb.Predecessor{FileID: past.FileID, ContentID: past.ContentID}), false
-			}
-			if isOwn {
+			if isOwn(past) {
 				break
 			}
 		}

@@ -26,6 +26,8 @@ type accessLog struct {
 	directories map[uint64]*tree.Node // By watch key.
 	// overwritten holds the pinned files that have an uncommitted write.
 	overwritten map[*tree.Node]struct{}
+	// isRead has the files that another device's revision has replaced. The value is true once that was opened.
+	isRead map[*tree.Node]bool
 	// changes holds the files that were written or got new attributes, until they are hashed.
 	changes map[*tree.Node]explainedChange
 	// unresolved events name files that the next scan may find.
@@ -43,7 +45,7 @@ type accessLog struct {
 func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 	return &accessLog{
 		source: config.Accesses, trees: trees, filesystem: config.Filesystem, isWatched: config.IsWatched, database: config.Database,
-		directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]struct{}{}, changes: map[*tree.Node]explainedChange{}, movedDocuments: map[string]*tree.Node{},
+		isRead: map[*tree.Node]bool{}, directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]struct{}{}, changes: map[*tree.Node]explainedChange{}, movedDocuments: map[string]*tree.Node{},
 	}
 }
 
@@ -83,6 +85,9 @@ func (l *accessLog) trackNode(node *tree.Node) {
 		delete(l.overwritten, node)
 	}
 	isGone := node.Local == nil && node.IsInSync()
+	if isGone || node.HasFlag(tree.AuthoredHere) {
+		delete(l.isRead, node)
+	}
 	if node.ReadPath != nil && !isGone {
 		l.movedDocuments[*node.ReadPath] = node
 	} else if node.ReadPath != nil && l.movedDocuments[*node.ReadPath] == node {
@@ -160,6 +165,9 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 // recordRead makes the revision on disk the base of later writes.
 func (l *accessLog) recordRead(node *tree.Node) {
 	document := findDocument(node)
+	if _, isReplaced := l.isRead[node]; isReplaced {
+		l.isRead[node] = true
+	}
 	l.clearReadPath(document)
 	l.setBase(document, readbase.Current)
 }
@@ -220,6 +228,9 @@ func (l *accessLog) recordLocalMove(node *tree.Node) {
 // The events of the previous revision must have been applied, and none of the new one.
 func (l *accessLog) recordReplacement(node *tree.Node) {
 	delete(l.changes, node)
+	if l.isObserving() && node.Kind == localfs.KindFile && (node.Local != nil || findDocument(node) != node) {
+		l.isRead[node] = false
+	}
 	if document := findDocument(node); document != node {
 		l.setBase(document, document.Base.ApplyReplacement(block.Hash{}))
 	} else if node.Local != nil {

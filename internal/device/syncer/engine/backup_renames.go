@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"slices"
 
 	"github.com/tessera-drive/tessera/block"
@@ -53,39 +52,22 @@ func (x *executor) restoreEditedBackup(document *tree.Node) bool {
 	return true
 }
 
-// deleteRemote batches the deletion of node. If that is a backup with another device's change,
-// which its successor is not known to contain, a guard of the successor carries a mark.
-func (x *executor) deleteRemote(ctx context.Context, node *tree.Node) error {
-	rename, isRenamed := x.state.BackupRenames.FindRecord(node.FileID)
+// recordEditedBackup precedes a deletion of document that is not canceled. An edit that followed its rename is then superseded at its former path.
+func (x *executor) recordEditedBackup(document *tree.Node) {
+	rename, isRenamed := x.state.BackupRenames.FindRecord(document.FileID)
 	if !isRenamed || x.saves.isExpiredStep(rename.Time) {
-		return x.commits.batchDeletion(node)
+		return
 	}
-	successor, superseded := x.findByPath(tree.Local, rename.FormerPath), x.classifier.findDeletedRevision(x.trees.ListSubtree(tree.Remote, node))
-	if successor == nil || successor.ConflictOf != 0 || superseded.Seq == 0 {
-		return x.commits.batchDeletion(node)
+	isEdited := false
+	for _, member := range x.trees.ListSubtree(tree.Remote, document) {
+		if x.predecessors.hasPredecessor(member) && !rename.ContentIDs[member.Remote.ID] {
+			if successor := x.findByPath(tree.Local, rename.FormerPath); successor != nil {
+				x.predecessors.recordSuccessor(member.FileID, successor)
+			}
+			isEdited = true
+		}
 	}
-	if x.isBatched(successor) || x.uploads.isReserved(successor) || x.jobs.running[successor] != "" || !x.commits.batch.hasRoom(guardOperationCount, 0) {
-		return errPostponed
+	if isEdited {
+		x.predecessors.recordOwnDepartureFrom(document, rename.FormerPath)
 	}
-	if successor.Remote == nil || successor.IsMoved(tree.Local) { // It may wait for this deletion, and its own commit then has the mark.
-		return x.commits.batchDeletion(node)
-	}
-	result, err := x.classifier.selectMarkOrCopy(ctx)
-	if err == nil {
-		err = x.commits.batchDeletion(node)
-	}
-	if err != nil {
-		return err
-	}
-	guard := conflict.NewGuard(successor.FileID, x.commits.getBaseRevision(successor), successor.Remote.Parent.FileID, successor.Remote.Name, x.findTemporaryLocation(successor.Remote.Location).Name)
-	if result == markedSave {
-		addMark(&guard[1], superseded)
-	} else {
-		guard[1].ConflictOf = node.FileID
-	}
-	for _, operation := range guard {
-		x.commits.batch.appendOperation(operation, x.trees.Root(), nil)
-	}
-	x.commits.batch.isClosed = true // The guard advances the revision of successor.
-	return nil
 }

@@ -33,6 +33,16 @@ const (
 	clusterVersionLifetime = 10 * time.Second
 )
 
+// readState is what events show about the revision that a save replaces.
+type readState uint8
+
+const (
+	possiblyRead readState = iota
+	// certainlyUnread means that an earlier version of the document was used here, and that the revision was never opened.
+	certainlyUnread
+	certainlyRead
+)
+
 // classifiedSave is the evidence about one local content of a file.
 type classifiedSave struct {
 	*transfer.Classification
@@ -53,8 +63,8 @@ type saveClassifier struct {
 
 	saves         map[*tree.Node]classifiedSave
 	failureCounts map[*tree.Node]int
-	// containedRevisions are those whose change is in the file that has taken their path.
-	containedRevisions map[api.FileID]block.Hash
+	// markedRevisions have had their mark acknowledged in this run, by an operation of its own.
+	markedRevisions    map[statedb.Revision]bool
 	clusterVersion     uint32
 	clusterVersionTime time.Time
 }
@@ -62,7 +72,7 @@ type saveClassifier struct {
 func newSaveClassifier(config *Config, trees *tree.Tree, remote *remoteState, predecessors *predecessorLog, lostChanges *fork.Tracker) *saveClassifier {
 	return &saveClassifier{
 		config: config, trees: trees, remote: remote, predecessors: predecessors, lostChanges: lostChanges,
-		saves: map[*tree.Node]classifiedSave{}, failureCounts: map[*tree.Node]int{}, containedRevisions: map[api.FileID]block.Hash{},
+		saves: map[*tree.Node]classifiedSave{}, failureCounts: map[*tree.Node]int{}, markedRevisions: map[statedb.Revision]bool{},
 	}
 }
 
@@ -120,12 +130,11 @@ func (c *saveClassifier) completeComparison(node *tree.Node, file *transfer.File
 	c.saves[node] = classifiedSave{Classification: file.Classification, contentID: file.Content.ID}
 }
 
-// classifySave takes a file with new content or attributes. isUnread means that an
-// earlier version of its document was used here, and that the revision was certainly never opened.
-func (c *saveClassifier) classifySave(ctx context.Context, node *tree.Node, isUnread bool) (outcome, error) {
-	classification := c.predecessors.describeSave(node)
+// classifySave takes a file with new content or attributes.
+func (c *saveClassifier) classifySave(ctx context.Context, node *tree.Node, reading readState) (outcome, error) {
+	classification, isUnread := c.predecessors.describeSave(node), reading == certainlyUnread
 	if c.isCoveredByReflog(node) {
-		classification.Predecessors, classification.OlderPredecessors = nil, nil
+		classification.Predecessors = nil
 	}
 	hasPredecessor := len(classification.Predecessors) > 0
 	if !isRewritten(node) || !hasPredecessor && !isUnread {
@@ -141,27 +150,30 @@ func (c *saveClassifier) classifySave(ctx context.Context, node *tree.Node, isUn
 		if result = cleanSave; evidence.IsAppend {
 			c.predecessors.recordAppend(node, node.Local.ID)
 		}
-	case isUnread && evidence.IsRewrite, evidence.Verdict == descent.Reverts && !evidence.IsPastRevision && !c.mayRevertDeliberately(node):
+	case isUnread && evidence.IsRewrite, evidence.Verdict == descent.Reverts && !evidence.IsPastRevision && reading != certainlyRead && !c.mayRevertDeliberately(node):
 		return copiedSave, nil
 	}
 	return c.setMark(ctx, node, result)
 }
 
-// classifyReplacement takes a file that is new at its path. Its mark applies once the file that had the path is deleted.
+// classifyReplacement takes a file, symlink or package that is new at its path. Its mark applies once the file that had the path is deleted.
 func (c *saveClassifier) classifyReplacement(ctx context.Context, node *tree.Node) (outcome, error) {
-	classification := c.predecessors.describeReplacement(node)
-	if classification == nil || len(classification.Predecessors) == 0 || node.ConflictOf != 0 || c.isCoveredByReflog(node) {
+	if node.ConflictOf != 0 || c.isCoveredByReflog(node) {
 		return cleanSave, nil
 	}
-	evidence, err := c.requireEvidence(ctx, node, classification)
-	if err != nil {
+	superseded, result := c.predecessors.findDroppedRevision(node), markedSave
+	if superseded.Seq != 0 {
+		c.saves[node] = classifiedSave{Classification: &transfer.Classification{Revision: superseded}, contentID: node.Local.ID}
+	} else if classification := c.predecessors.describeReplacement(node); node.Kind != localfs.KindFile || classification == nil || len(classification.Predecessors) == 0 {
+		return cleanSave, nil
+	} else if evidence, err := c.requireEvidence(ctx, node, classification); err != nil {
 		return cleanSave, err
+	} else if superseded = evidence.Revision; evidence.Verdict == descent.Contains {
+		return c.setMark(ctx, node, cleanSave)
 	}
-	result := cleanSave
-	if replaced := c.trees.FindByFileID(evidence.Revision.FileID); evidence.Verdict == descent.Contains && replaced != nil && replaced.Local != nil {
-		c.containedRevisions[evidence.Revision.FileID] = evidence.Revision.ContentID
-	} else if evidence.Verdict != descent.Contains && (replaced == nil || replaced.Local == nil) {
-		result = markedSave
+	if replaced := c.trees.FindByFileID(superseded.FileID); replaced != nil && replaced.Local != nil {
+		c.predecessors.recordSuccessor(superseded.FileID, node)
+		result = cleanSave
 	}
 	return c.setMark(ctx, node, result)
 }
@@ -217,23 +229,31 @@ func (c *saveClassifier) findLostMark(nodes ...*tree.Node) statedb.Revision {
 	return statedb.Revision{FileID: mark.FileID, Seq: mark.Revision}
 }
 
-// findReplacementMark is findMark for a move of the local subtree root to the path of other files.
-func (c *saveClassifier) findReplacementMark(root *tree.Node) statedb.Revision {
-	if len(c.saves) > 0 {
-		for _, node := range c.trees.ListSubtree(tree.Local, root) {
-			if superseded := c.findMark(node, node.Local.ID); superseded.Seq != 0 && superseded.FileID != node.FileID {
-				return superseded
-			}
-		}
+// findMoveMark is findMark for the move of the file or symlink node to the path of another document.
+func (c *saveClassifier) findMoveMark(node *tree.Node) statedb.Revision {
+	if superseded := c.findMark(node, node.Local.ID); superseded.FileID != node.FileID && !node.IsDirectory() {
+		return superseded
 	}
 	return statedb.Revision{}
+}
+
+// applyGuard takes each acknowledged operation that has no effect on a node.
+func (c *saveClassifier) applyGuard(operation api.Operation) {
+	if operation.SupersededRevision != 0 {
+		c.markedRevisions[statedb.Revision{HistoryID: c.predecessors.state.HistoryID, FileID: operation.SupersededFileID, Seq: operation.SupersededRevision}] = true
+	}
+}
+
+func (c *saveClassifier) isMarked(superseded statedb.Revision) bool {
+	superseded.ContentID = block.Hash{}
+	return c.markedRevisions[superseded]
 }
 
 // findDocumentMark returns the mark for a commit of the changed members of a package or group, or the zero value.
 // Only a save that writes a member can have dropped another one from a stale buffer.
 func (c *saveClassifier) findDocumentMark(members []*tree.Node) statedb.Revision {
 	for _, member := range members {
-		if member.Kind == localfs.KindFile && member.Local != nil {
+		if member.Local != nil {
 			if superseded := c.findMark(member, member.Local.ID); superseded.Seq != 0 {
 				return superseded
 			}
@@ -251,12 +271,11 @@ func (c *saveClassifier) findDocumentMark(members []*tree.Node) statedb.Revision
 // findDeletedRevision returns the first revision among the locally deleted nodes whose change no save here is known to contain, or the zero value.
 func (c *saveClassifier) findDeletedRevision(nodes []*tree.Node) statedb.Revision {
 	for _, node := range nodes {
-		if !node.IsDeletedLocally() || !c.predecessors.hasPredecessor(node) || isRepositoryInternal(node) || c.isCoveredByReflog(node) {
+		if !node.IsDeletedLocally() || !c.predecessors.hasPredecessor(node) || names.IsGitObject(node.GetPath(tree.Remote)) || c.isCoveredByReflog(node) {
 			continue
 		}
-		if record, _ := c.predecessors.findFileRecord(node); c.containedRevisions[node.FileID] != record.Revision.ContentID {
-			return record.Revision
-		}
+		record, _ := c.predecessors.findFileRecord(node)
+		return record.Revision
 	}
 	return statedb.Revision{}
 }

@@ -154,7 +154,7 @@ func (c *committer) batchPut(node *tree.Node, version *tree.Entry, uploaded uplo
 
 // batchVersion addresses operation, which creates or replaces the remote entry of node with version.
 func (c *committer) batchVersion(node *tree.Node, version *tree.Entry, operation api.Operation) error {
-	if operation.Op == api.OpPut {
+	if operation.Op == api.OpPut || operation.Op == api.OpSymlink {
 		addMark(&operation, c.classifier.findMark(node, version.ID))
 	}
 	switch {
@@ -183,7 +183,7 @@ func (c *committer) newMoveOperation(node *tree.Node, destination tree.Location)
 func (c *committer) batchMove(kind planner.Kind, node *tree.Node, destination tree.Location) error {
 	operation := c.newMoveOperation(node, destination)
 	if kind == planner.MoveRemote && node.IsMoved(tree.Local) {
-		addMark(&operation, c.classifier.findReplacementMark(node))
+		addMark(&operation, c.classifier.findMoveMark(node))
 	}
 	err := c.batch.addOperation(kind, node, operation, node.Synced.WithLocation(destination))
 	if err == nil && kind == planner.MoveRemote && planner.IsMovedAndEdited(node) {
@@ -345,6 +345,7 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 	// Creating a directory that another device has just created succeeds with that device's revision.
 	c.state.CommittedSeq = max(c.state.CommittedSeq, result.Revision)
 	if node.ID == tree.RootID {
+		c.classifier.applyGuard(operation)
 		return
 	}
 	c.queue.pushNode(node)

@@ -199,6 +199,11 @@ func (u *uploader) uploadNode(ctx context.Context, node *tree.Node) error {
 	case localfs.KindDirectory:
 		return u.commits.batchVersion(node, node.Local, api.Operation{Op: api.OpMkdir})
 	case localfs.KindSymlink:
+		if node.Remote == nil && !u.isBatchingPackage {
+			if err := u.saves.checkReplacement(ctx, node); err != nil {
+				return err
+			}
+		}
 		return u.commits.batchVersion(node, node.Local, api.Operation{Op: api.OpSymlink, Attributes: api.Attributes{Target: node.Local.Target}})
 	}
 	if !u.isBatchingPackage { // The planner may also take the members of a package one by one.

@@ -228,7 +228,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	case planner.Upload:
 		return x.uploads.uploadNode(ctx, node)
 	case planner.MoveRemote:
-		if err := x.saves.checkMove(ctx, node); err != nil {
+		if err := x.checkMove(ctx, node); err != nil {
 			return err
 		}
 		x.saves.recordBackupRename(node)
@@ -242,7 +242,12 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 			return nil
 		}
 		x.saves.recordUnreadMembers(node)
-		return x.deleteRemote(ctx, node)
+		if !x.uploads.isBatchingPackage && !x.lostChanges.IsResubmitted(node) {
+			if err := x.markSuccessors(ctx, node); err != nil {
+				return err
+			}
+		}
+		return x.commits.batchDeletion(node)
 	default:
 		panic(fmt.Sprintf("planner returned action %q for node %d", action.Kind, node.ID))
 	}

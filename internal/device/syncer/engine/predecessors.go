@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -31,15 +33,28 @@ type predecessorLog struct {
 
 func newPredecessorLog(config Config, state *statedb.State) *predecessorLog {
 	log := &predecessorLog{database: config.Database, state: state, now: config.Now, symlinks: map[*tree.Node]struct{}{}}
-	if !state.HasPredecessors { // An older release has recorded only that a file had earlier versions.
+	if !state.HasPredecessors {
 		for node := range state.Trees.All() {
-			if node.Kind == localfs.KindFile && node.Local != nil && node.Remote != nil && !node.HasFlag(tree.AuthoredHere) && log.database.HasSupersededVersion(node.FileID) {
-				log.recordUnknownPast(node)
+			if node.Kind == localfs.KindFile && node.Local != nil && node.Remote != nil {
+				log.migrateFile(node)
 			}
 		}
 		state.HasPredecessors = true
 	}
 	return log
+}
+
+// migrateFile takes the hints of an older release: that the file had earlier versions, or that another one had its path. Version 1 has only the former.
+func (l *predecessorLog) migrateFile(node *tree.Node) {
+	hasEarlierVersion := l.database.HasSupersededVersion(node.FileID)
+	if hasEarlierVersion {
+		l.recordUnknownPast(node)
+	}
+	vacancy, wasOccupied := l.database.FindVacancy(node.Remote.Parent.FileID, node.Remote.Name)
+	mayHaveReplacedFile := wasOccupied && vacancy.FileID != node.FileID || node.Base.IsPinned() || l.state.PresenceTime == 0
+	if mayHaveReplacedFile && !hasEarlierVersion && !node.HasFlag(tree.AuthoredHere) {
+		l.recordUnrelatedVersion(node)
+	}
 }
 
 // listKeys returns the key of the local path of node, and then that of its file, where it has them.
@@ -56,9 +71,6 @@ func (l *predecessorLog) listKeys(node *tree.Node) (keys []statedb.PredecessorKe
 func (l *predecessorLog) addVersion(version statedb.Predecessor, keys ...statedb.PredecessorKey) {
 	for _, key := range keys {
 		record, _ := l.database.FindPredecessors(key)
-		if !record.DepartureTime.IsZero() {
-			record = statedb.Predecessors{}
-		}
 		if record.AddVersion(version) {
 			l.database.SetPredecessors(key, record)
 		}
@@ -98,8 +110,14 @@ func (l *predecessorLog) bindPathVersions(root *tree.Node) {
 		}
 		byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
 		for _, version := range byPath.Versions {
-			if version.FileID != node.FileID && byPath.DepartureTime.IsZero() {
+			if (version.FileID != node.FileID || version.IsTakenHere) && (!version.IsTakenHere || !node.HasFlag(tree.AuthoredHere)) {
 				l.addVersion(version, statedb.NewFileKey(node.FileID))
+			}
+		}
+		if root := planner.FindPackage(tree.Local, node); root != nil {
+			atRoot, _ := l.database.FindPredecessors(statedb.NewPathKey(root.GetPath(tree.Local)))
+			if slices.ContainsFunc(atRoot.Versions, func(version statedb.Predecessor) bool { return !version.IsPackage }) { // The document was a file.
+				l.recordUnrelatedVersion(node)
 			}
 		}
 	}
@@ -158,6 +176,8 @@ func (l *predecessorLog) recordDeparture(root *tree.Node) {
 		switch {
 		case node.Kind == localfs.KindSymlink:
 			l.state.HasRetargetedSymlink = true
+		case node.IsDirectory() && names.IsPackage(node.Local.Name):
+			l.addVersion(statedb.Predecessor{IsPackage: true}, statedb.NewPathKey(node.GetPath(tree.Local)))
 		case node.Kind != localfs.KindFile || node.Synced != nil && node.Synced.ID == readbase.UnknownContentID:
 		case node.Synced == nil:
 			l.addVersion(statedb.Predecessor{}, statedb.NewPathKey(node.GetPath(tree.Local)))
@@ -169,19 +189,96 @@ func (l *predecessorLog) recordDeparture(root *tree.Node) {
 
 // recordOwnDeparture precedes the deletion or move of the subtree root, which may be the first step of a save.
 func (l *predecessorLog) recordOwnDeparture(root *tree.Node) {
-	if root.Remote.Parent.Local == nil {
-		return
+	if root.Remote.Parent.Local != nil {
+		l.recordOwnDepartureFrom(root, root.Remote.GetPath(tree.Local))
 	}
-	rootPath := root.Remote.GetPath(tree.Local)
+}
+
+func (l *predecessorLog) recordOwnDepartureFrom(root *tree.Node, rootPath string) {
+	members := map[string]map[string]statedb.Revision{} // By the path of a package.
 	for _, node := range l.state.Trees.ListSubtree(tree.Remote, root) {
+		formerPath := path.Join(rootPath, getRelativePath(tree.Remote, root, node))
+		if node.IsDirectory() && planner.FindPackage(tree.Remote, node) == node {
+			members[formerPath] = map[string]statedb.Revision{}
+		}
 		if node.Kind != localfs.KindFile {
 			continue
 		}
-		if record, isFound := l.findFileRecord(node); isFound {
-			record.DepartureTime = l.now()
-			l.database.SetPredecessors(statedb.NewPathKey(path.Join(rootPath, getRelativePath(tree.Remote, root, node))), record)
+		byFile, _ := l.findFileRecord(node)
+		byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(formerPath))
+		byPath.Revision, byPath.DepartureTime, byPath.Members = statedb.Revision{}, time.Time{}, nil
+		if l.hasPredecessor(node) {
+			byPath.Revision, byPath.DepartureTime = byFile.Revision, l.now()
+			for _, version := range byFile.Versions {
+				byPath.AddVersion(version)
+			}
+			if document := planner.FindPackage(tree.Remote, node); document != nil && isRemotelyBeneath(document, root) {
+				members[path.Join(rootPath, getRelativePath(tree.Remote, root, document))][getRelativePath(tree.Remote, document, node)] = byFile.Revision
+			}
+		}
+		byPath.AddVersion(statedb.Predecessor{FileID: node.FileID, ContentID: node.Remote.ID, IsTakenHere: true})
+		l.database.SetPredecessors(statedb.NewPathKey(formerPath), byPath)
+	}
+	for packagePath, revisions := range members {
+		versions := []statedb.Predecessor{{IsPackage: true, IsTakenHere: true}}
+		l.database.SetPredecessors(statedb.NewPathKey(packagePath), statedb.Predecessors{Versions: versions, DepartureTime: l.now(), Members: revisions})
+	}
+}
+
+func isRemotelyBeneath(node, ancestor *tree.Node) bool {
+	for node != ancestor && node.ID != tree.RootID {
+		node = node.Remote.Parent
+	}
+	return node == ancestor
+}
+
+// findRecentDeparture returns the record of what this device has just taken from the local path of node, or the zero value.
+func (l *predecessorLog) findRecentDeparture(node *tree.Node) statedb.Predecessors {
+	record, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
+	if l.now().Sub(record.DepartureTime).Abs() > maxRecreationDelay {
+		return statedb.Predecessors{}
+	}
+	return record
+}
+
+// findDroppedRevision takes an entry that is new at the path of a document that this device has just deleted or moved.
+// It returns the first of that document's other devices' revisions for which node has no file to compare, or the zero value.
+func (l *predecessorLog) findDroppedRevision(node *tree.Node) statedb.Revision {
+	record := l.findRecentDeparture(node)
+	if node.Kind != localfs.KindFile && record.Revision.HistoryID == l.state.HistoryID {
+		return record.Revision
+	}
+	for _, relativePath := range slices.Sorted(maps.Keys(record.Members)) {
+		member := node
+		for name := range strings.SplitSeq(relativePath, "/") {
+			if member != nil {
+				member = l.state.Trees.FindChild(tree.Local, tree.Location{Parent: member, Name: name})
+			}
+		}
+		if revision := record.Members[relativePath]; (member == nil || member.Kind != localfs.KindFile) && revision.HistoryID == l.state.HistoryID {
+			return revision
 		}
 	}
+	return statedb.Revision{}
+}
+
+// recordSuccessor makes the deletion of the file fileID mark successor.
+func (l *predecessorLog) recordSuccessor(fileID api.FileID, successor *tree.Node) {
+	if record, isFound := l.database.FindPredecessors(statedb.NewFileKey(fileID)); isFound && record.SuccessorID != successor.ID {
+		record.SuccessorID = successor.ID
+		l.database.SetPredecessors(statedb.NewFileKey(fileID), record)
+	}
+}
+
+// findDeletedVersion returns the file that another device has deleted from the path of the new file node, if node has its content, or 0.
+func (l *predecessorLog) findDeletedVersion(node *tree.Node) api.FileID {
+	record, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
+	for _, version := range record.Versions {
+		if former := l.state.Trees.FindByFileID(version.FileID); version.ContentID == node.Local.ID && !version.IsTakenHere && (former == nil || former.Remote == nil) {
+			return version.FileID
+		}
+	}
+	return 0
 }
 
 // findFileRecord returns the predecessors that follow the remote file node, with the revision that a save would replace.
@@ -204,12 +301,14 @@ func (l *predecessorLog) hasPredecessor(node *tree.Node) bool {
 
 // describeReplacement returns the comparison for a file that takes the path of one that this device has just deleted or moved, or nil.
 func (l *predecessorLog) describeReplacement(node *tree.Node) *transfer.Classification {
-	record, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
-	if l.now().Sub(record.DepartureTime).Abs() > maxRecreationDelay || record.Revision.HistoryID != l.state.HistoryID || record.Revision.FileID == node.FileID {
+	record := l.findRecentDeparture(node)
+	if record.Revision.Seq == 0 || record.Revision.HistoryID != l.state.HistoryID || record.Revision.FileID == node.FileID {
 		return nil
 	}
 	classification := &transfer.Classification{Revision: record.Revision}
-	l.addComparisons(classification, record.Versions)
+	addComparisons(classification, slices.DeleteFunc(record.Versions, func(version statedb.Predecessor) bool {
+		return version.IsTakenHere && version.FileID == record.Revision.FileID
+	}))
 	return classification
 }
 
@@ -222,13 +321,11 @@ func (l *predecessorLog) describeSave(node *tree.Node) *transfer.Classification 
 		return classification
 	}
 	byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
-	if !byPath.DepartureTime.IsZero() { // A user here has put node in the place of that file.
-		byPath.Versions = nil
-	}
-	l.addComparisons(classification, slices.DeleteFunc(byPath.Versions, func(version statedb.Predecessor) bool {
-		return version.FileID == node.FileID && node.HasFlag(tree.AuthoredHere) // The file was saved under another name.
+	addComparisons(classification, slices.DeleteFunc(byPath.Versions, func(version statedb.Predecessor) bool {
+		// The file was saved under another name, or a user here has put it in the place of that version.
+		return node.HasFlag(tree.AuthoredHere) && (version.FileID == node.FileID || version.IsTakenHere)
 	}))
-	l.addComparisons(classification, record.Versions)
+	addComparisons(classification, record.Versions)
 	if len(classification.Predecessors) == 0 && !node.HasFlag(tree.AuthoredHere) && l.mayBeNewSymlinkTarget(node) {
 		record.Versions, classification.Predecessors = []statedb.Predecessor{{}}, []statedb.Predecessor{{}}
 	}
@@ -238,20 +335,15 @@ func (l *predecessorLog) describeSave(node *tree.Node) *transfer.Classification 
 	return classification
 }
 
-// addComparisons requires the whole change from the last of versions that each file had, and from the first if it was saved here.
-func (l *predecessorLog) addComparisons(classification *transfer.Classification, versions []statedb.Predecessor) {
-	versions = slices.DeleteFunc(slices.Clone(versions), func(version statedb.Predecessor) bool { return version.ContentID == classification.Revision.ContentID })
-	for index, version := range slices.Backward(versions) {
+// addComparisons adds each of versions once, the newest first. Any of them may be in a buffer, and the last change alone may be one that both sides made.
+func addComparisons(classification *transfer.Classification, versions []statedb.Predecessor) {
+	for _, version := range slices.Backward(versions) {
+		version = statedb.Predecessor{FileID: version.FileID, ContentID: version.ContentID}
 		isEqual := func(other statedb.Predecessor) bool {
 			return other == version || !other.ContentID.IsZero() && other.ContentID == version.ContentID
 		}
-		isLastOfItsFile := index == len(versions)-1 || versions[index+1].FileID != version.FileID
-		switch isRequired := isLastOfItsFile || index == 0 && l.database.FindCommitTime(version.FileID) != 0; {
-		case slices.ContainsFunc(classification.Predecessors, isEqual):
-		case isRequired:
+		if version.ContentID != classification.Revision.ContentID && !slices.ContainsFunc(classification.Predecessors, isEqual) {
 			classification.Predecessors = append(classification.Predecessors, version)
-		case !slices.ContainsFunc(classification.OlderPredecessors, isEqual):
-			classification.OlderPredecessors = append(classification.OlderPredecessors, version)
 		}
 	}
 }
@@ -292,9 +384,18 @@ func (l *predecessorLog) recordKeptCopy(node *tree.Node) {
 // recordSave runs when the put of saved is acknowledged, before it becomes the synced entry of node.
 func (l *predecessorLog) recordSave(node *tree.Node, saved *tree.Entry) {
 	record, _ := l.database.FindPredecessors(statedb.NewFileKey(node.FileID))
-	if hasNewData := node.Synced == nil || !node.Synced.HasSameData(saved.Content); hasNewData && record.AppendedID != saved.ID {
-		l.forgetVersions(node)
+	if node.Synced != nil && node.Synced.HasSameData(saved.Content) || record.AppendedID == saved.ID {
+		return
 	}
+	if isBeneath(node, l.state.Trees.Root()) {
+		if byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local))); byPath.Revision.ContentID == saved.ID {
+			return // The revision has returned to its path.
+		}
+		if root := planner.FindPackage(tree.Local, node); root != nil {
+			l.database.DeletePredecessors(statedb.NewPathKey(root.GetPath(tree.Local)))
+		}
+	}
+	l.forgetVersions(node)
 }
 
 func (l *predecessorLog) forgetVersions(node *tree.Node) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
@@ -49,13 +51,13 @@ type saveChecker struct {
 // checkSave returns errStaleSave if the changes of members must become a conflict copy of document, and
 // errPostponed until jobs have the evidence. Otherwise the classifier has their marks, and they are the base.
 func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
-	if err := c.checkFiles(members, func(member *tree.Node) error { return c.checkLostMark(ctx, member) }); err != nil || c.lostChanges.AreResubmitted(members) {
+	if err := c.checkEntries(members, func(member *tree.Node) error { return c.checkLostMark(ctx, member) }); err != nil || c.lostChanges.AreResubmitted(members) {
 		return err
 	}
 	if err := c.checkLogs(document, members); err != nil {
 		return err
 	}
-	if err := c.checkFiles(members, func(member *tree.Node) error { return c.checkMember(ctx, document, member) }); err != nil {
+	if err := c.checkEntries(members, func(member *tree.Node) error { return c.checkMember(ctx, document, member) }); err != nil {
 		return err
 	}
 	if err := c.checkDeletedMembers(ctx, document, members); err != nil {
@@ -71,10 +73,10 @@ func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, member
 	return nil
 }
 
-// checkFiles calls check for each local file among nodes. It goes on after errPostponed, so that their jobs run together.
-func (c *saveChecker) checkFiles(nodes []*tree.Node, check func(*tree.Node) error) (postponement error) {
+// checkEntries calls check for each local file, symlink and package among nodes. It goes on after errPostponed, so that their jobs run together.
+func (c *saveChecker) checkEntries(nodes []*tree.Node, check func(*tree.Node) error) (postponement error) {
 	for _, node := range nodes {
-		if node.Kind != localfs.KindFile || node.Local == nil {
+		if node.Local == nil || node.IsDirectory() && !names.IsPackage(node.Local.Name) {
 			continue
 		}
 		if err := check(node); errors.Is(err, errPostponed) {
@@ -104,7 +106,10 @@ func (c *saveChecker) checkMember(ctx context.Context, document, member *tree.No
 		return nil
 	}
 	if member.Remote == nil || member.Synced == nil {
-		return c.checkReplacement(ctx, member)
+		return cmp.Or(c.checkReplacement(ctx, member), c.checkRecreatedMember(ctx, document, member))
+	}
+	if member.Kind != localfs.KindFile {
+		return nil
 	}
 	isDerived := c.isDerivedCompanion(member)
 	if isIndex := isDerived && !names.IsDatabaseLog(member.Local.Name); isIndex || member.Local.Content == member.Synced.Content {
@@ -117,33 +122,46 @@ func (c *saveChecker) checkMember(ctx context.Context, document, member *tree.No
 	if hasStaleEditor && !isDerived && isRewritten(member) && !member.Local.HasSameData(member.Remote.Content) {
 		return c.discardBase(member)
 	}
-	// A writer that still has the file open may have mapped it.
-	result, err := c.classifier.classifySave(ctx, member, hasUnreadRevision(document) && !isDerived && !member.HasFlag(tree.HashedWhileOpen))
+	reading := possiblyRead
+	if hasUnreadRevision(document) && !isDerived && !member.HasFlag(tree.HashedWhileOpen) { // A writer that still has the file open may have mapped it.
+		reading = certainlyUnread
+	} else if c.accesses.isRead[member] {
+		reading = certainlyRead
+	}
+	result, err := c.classifier.classifySave(ctx, member, reading)
 	if result == copiedSave {
 		return c.discardBase(member)
 	}
 	return err
 }
 
-// checkReplacement takes a file that is new at its path. Without marks, it is listed as a conflict of the deleted file that had the path.
+// checkRecreatedMember lists a new file as a conflict if it undoes another device's deletion from the package document.
+func (c *saveChecker) checkRecreatedMember(ctx context.Context, document, member *tree.Node) error {
+	if member.Kind != localfs.KindFile || member.ConflictOf != 0 || !document.IsDirectory() || document.Remote == nil || names.IsRewrittenByGit(member.GetPath(tree.Local)) {
+		return nil
+	}
+	fileID := c.predecessors.findDeletedVersion(member)
+	if fileID == 0 {
+		return nil
+	}
+	// A restored cluster may lack the file.
+	_, err := c.config.Server.ListPage(ctx, c.config.Namespace, client.History, client.Query{FileID: fileID, Limit: 1})
+	if code := api.GetCode(err); code == api.CodeNotFound || code == api.CodePurged {
+		return nil
+	}
+	if err == nil {
+		c.linkReplacement(member, fileID)
+	}
+	return err
+}
+
+// checkReplacement takes an entry that is new at its path. Without marks, it is listed as a conflict of the deleted file that had the path.
 func (c *saveChecker) checkReplacement(ctx context.Context, node *tree.Node) error {
 	result, err := c.classifier.classifyReplacement(ctx, node)
 	if result == copiedSave {
 		c.linkReplacement(node, c.classifier.saves[node].Revision.FileID)
 	}
 	return err
-}
-
-// checkMove precedes the move of the subtree root, which may be the first or the last step of a save.
-func (c *saveChecker) checkMove(ctx context.Context, root *tree.Node) error {
-	if !root.IsMoved(tree.Local) || c.lostChanges.IsResubmitted(root) {
-		return nil
-	}
-	c.predecessors.recordOwnDeparture(root)
-	if root.ConflictOf != 0 {
-		return nil
-	}
-	return c.checkFiles(c.trees.ListSubtree(tree.Local, root), func(node *tree.Node) error { return c.checkReplacement(ctx, node) })
 }
 
 // advanceBase follows a save that is no conflict copy. A new file or an append says nothing about an unread revision.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
 // maxPredecessorCount bounds the comparisons of one save.
@@ -20,6 +21,10 @@ const maxPredecessorCount = 8
 type Predecessor struct {
 	FileID    api.FileID `json:"file_id,omitzero"`
 	ContentID block.Hash `json:"content_id,omitzero"`
+	// IsTakenHere means that a user of this device deleted it, or moved it from the path.
+	IsTakenHere bool `json:"taken_here,omitempty"`
+	// IsPackage stands for a whole package at the path.
+	IsPackage bool `json:"package,omitempty"`
 }
 
 // Revision identifies a revision of a file, and its content.
@@ -42,6 +47,10 @@ type Predecessors struct {
 	OwnID block.Hash `json:"own_id,omitzero"`
 	// DepartureTime is when this device deleted Revision, or moved it from the path.
 	DepartureTime time.Time `json:"departure_time,omitzero"`
+	// Members replaces Revision for a package. It has the other devices' revisions by relative path.
+	Members map[string]Revision `json:"members,omitempty"`
+	// SuccessorID has taken the path of the file, and is not known to contain Revision.
+	SuccessorID tree.NodeID `json:"successor_id,omitempty"`
 }
 
 // AddVersion makes version the newest. It keeps the oldest one whatever the limit, and reports whether p has changed.
@@ -50,10 +59,11 @@ func (p *Predecessors) AddVersion(version Predecessor) bool {
 		return known == version || !known.ContentID.IsZero() && known.ContentID == version.ContentID
 	})
 	switch {
-	case index >= 0 && index == len(p.Versions)-1:
+	case index >= 0 && index == len(p.Versions)-1 && (version.IsTakenHere || !p.Versions[index].IsTakenHere):
 		return false
 	case index >= 0:
-		version = p.Versions[index] // Its file is known to have had that content.
+		version.FileID = p.Versions[index].FileID // That file is known to have had the content.
+		version.IsTakenHere = version.IsTakenHere && p.Versions[index].IsTakenHere
 		p.Versions = slices.Delete(p.Versions, index, index+1)
 	case len(p.Versions) >= maxPredecessorCount:
 		p.Versions = slices.Delete(p.Versions, 1, 2)
