@@ -56,7 +56,7 @@ Accepting a segment that differs in all three versions would avoid that, but it 
 ### Limits of one comparison
 
 A block that all three versions have is one sample, and is not read. If the rest exceeds 96 MiB, neither are the blocks that two have, and then none. So a render in which every block differs costs no download.
-gzip and zip are decoded as streams, up to 256 MiB each. At most 262,144 samples are kept of each version. One save downloads at most 128 MiB, and blocks that the save has are read from it.
+gzip and zip are decoded as streams, up to 256 MiB each. An archive with bytes after it, or before its directory, is compared undecoded (T13); extra fields that only a local header has are not compared. At most 262,144 samples are kept of each version. One save downloads at most 128 MiB, and blocks that the save has are read from it.
 A failed download is tried three times before it gives a mark. The first version marked at once, which marked ordinary edits at the start of a network outage.
 
 ## Which versions a save is compared with
@@ -72,7 +72,7 @@ It is recorded by file ID, for an application that follows a rename, and by path
   A file in place of a package, or the reverse, cannot be compared, and is marked. The first version put the mark on the last move or deletion, so a replaced directory got one mark for all its files (T2, T9, T10). Each document now gets its own, in a commit before that step.
 - A version that a user here takes from a path stays recorded there, because a colleague's revision may arrive at that path (T6).
 - A save that returns a member which a colleague has deleted from a package is listed as an edit against a deletion, because a deletion has no revision to mark (T4).
-- git rewrites its index and refs in each command. In a repository with reflogs, only those, tags and the configuration are compared: a turn appends to them, and a stale copy does not.
+- git rewrites its index and refs in each command. In a repository with reflogs, only those, tags and the configuration are compared: a turn appends to them, and a stale copy does not. `packed-refs` must only keep its tags (T14).
 - A save that is resubmitted after a cluster restore repeats its mark, if the superseded revision has survived.
 
 The history alone was considered, with no local record. It cannot say which versions this disk had, so a device that first received the twentieth revision would be compared with the nineteenth.

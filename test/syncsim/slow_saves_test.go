@@ -71,3 +71,15 @@ func TestRemovalOfANoteThatWasSeenToBeReadIsNoConflictCopy(t *testing.T) {
 	require.Equal(t, snapshot{"cut": formatDocument("a b c ben")}, w.requireConvergence())
 	require.Len(t, w.listMarks(), 1)
 }
+
+func TestRepackedRefsAreMarkedOnlyIfATagIsLost(t *testing.T) {
+	for savedRefs, expectedCount := range map[string]int{"3 refs/heads/main\n2 refs/tags/v1\n": 0, "3 refs/heads/main\n": 1} {
+		w, _ := newPollingWorld(t)
+		ana, ben := w.startWithFiles(snapshot{".git/logs/HEAD": "1", ".git/packed-refs": "1 refs/heads/main\n", ".git/info/refs": "1"})
+		ana.writeFiles(snapshot{".git/packed-refs": "2 refs/heads/main\n2 refs/tags/v1\n", ".git/info/refs": "2"})
+		w.requireConvergence()
+		ben.writeFiles(snapshot{".git/packed-refs": savedRefs, ".git/info/refs": "3"})
+		w.requireConvergence()
+		require.Len(t, w.listConflictsAndMarks(), expectedCount)
+	}
+}

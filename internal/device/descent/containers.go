@@ -18,11 +18,17 @@ const (
 	maxDecodedSize = 256 << 20
 	// maxZipDirectorySize bounds the memory for the list of an archive's members.
 	maxZipDirectorySize = 2 << 20
+
+	zipEndRecordSize     = 22
+	maxZipDescriptorSize = 24
 )
 
 var (
-	gzipSignature = []byte{0x1f, 0x8b, 0x08}
-	zipSignature  = []byte("PK\x03\x04")
+	gzipSignature   = []byte{0x1f, 0x8b, 0x08}
+	zipSignature    = []byte("PK\x03\x04")
+	zipEndSignature = []byte("PK\x05\x06")
+	// volatileZipFieldIDs are the extra fields for 64-bit sizes, timestamps and owners.
+	volatileZipFieldIDs = []uint16{0x0001, 0x000a, 0x000d, 0x5455, 0x5855, 0x7855, 0x7875}
 
 	errNoContainer = errors.New("the content is neither gzip nor zip")
 )
@@ -78,6 +84,9 @@ func openGzip(source *io.SectionReader) (container, error) {
 		if err != nil {
 			return err
 		}
+		if _, err := fmt.Fprintf(output, "%q %q\x00", reader.Comment, reader.Extra); err != nil {
+			return err
+		}
 		if count, err := io.Copy(output, io.LimitReader(reader, maxDecodedSize+1)); count <= maxDecodedSize {
 			return err
 		}
@@ -98,7 +107,7 @@ func (s *limitedSource) ReadAt(buffer []byte, offset int64) (int, error) {
 	return s.source.ReadAt(buffer, offset)
 }
 
-// openZip decodes the names, modes, comments and bytes of the members. Their order and timestamps change with each save, and are left out.
+// openZip decodes the names, modes, comments, extra fields and bytes of the members. Their order and timestamps change with each save, and are left out.
 func openZip(source *io.SectionReader) (container, error) {
 	limited := &limitedSource{source, maxZipDirectorySize}
 	archive, err := zip.NewReader(limited, source.Size())
@@ -106,6 +115,9 @@ func openZip(source *io.SectionReader) (container, error) {
 		return container{}, err
 	}
 	limited.remainingSize = maxDecodedSize // Members may overlap.
+	if err := checkZipLayout(source, archive); err != nil {
+		return container{}, err
+	}
 	members := slices.SortedStableFunc(slices.Values(archive.File), func(left, right *zip.File) int { return cmp.Compare(left.Name, right.Name) })
 	opened := container{decodedSize: int64(len(archive.Comment))}
 	for _, member := range members {
@@ -132,6 +144,33 @@ func openZip(source *io.SectionReader) (container, error) {
 	return opened, nil
 }
 
+// checkZipLayout returns errNoContainer if bytes follow the archive, or lie between its members and its directory. Decoding would omit them.
+func checkZipLayout(source *io.SectionReader, archive *zip.Reader) error {
+	var end [zipEndRecordSize]byte
+	if _, err := source.ReadAt(end[:], source.Size()-zipEndRecordSize-int64(len(archive.Comment))); err != nil {
+		return err
+	}
+	var dataEnd int64
+	for _, member := range archive.File {
+		offset, err := member.DataOffset()
+		if err != nil {
+			return err
+		}
+		dataEnd = max(dataEnd, offset+int64(min(member.CompressedSize64, math.MaxUint32)))
+	}
+	if directoryOffset := int64(binary.LittleEndian.Uint32(end[16:])); !bytes.HasPrefix(end[:], zipEndSignature) || directoryOffset > dataEnd+maxZipDescriptorSize {
+		return errNoContainer
+	}
+	return nil
+}
+
 func formatMemberHeader(member *zip.File) string {
-	return fmt.Sprintf("\x00%q %o %q\x00", member.Name, member.Mode(), member.Comment)
+	header := fmt.Sprintf("\x00%q %o %q", member.Name, member.Mode(), member.Comment)
+	for extra := member.Extra; len(extra) >= 4; {
+		field := extra[:min(len(extra), 4+int(binary.LittleEndian.Uint16(extra[2:])))]
+		if extra = extra[len(field):]; !slices.Contains(volatileZipFieldIDs, binary.LittleEndian.Uint16(field)) {
+			header += fmt.Sprintf(" %q", field)
+		}
+	}
+	return header + "\x00"
 }

@@ -186,6 +186,24 @@ func TestRenamedZipMemberIsAChange(t *testing.T) {
 	require.NotEqual(t, Contains, compareData(t, largeBlocks, encodeZipMember("a", text), encodeZipMember("b", text), encodeZipMember("a", append(text, 'x'))))
 }
 
+func TestZipBytesOutsideTheMembersAreCompared(t *testing.T) {
+	clips := createClips(rand.New(rand.NewPCG(1, 0)), 20)
+	for _, isTrailer := range []bool{false, true} {
+		encode := func(metadata string, clips []clip) []byte {
+			var output bytes.Buffer
+			writer, header := zip.NewWriter(&output), &zip.FileHeader{Name: "content.xml", Method: zip.Deflate}
+			if !isTrailer {
+				header.Extra, metadata = append([]byte{0x7a, 0x7a, byte(len(metadata)), 0}, metadata...), ""
+			}
+			member, _ := writer.CreateHeader(header)
+			_, _ = member.Write(encodeProject(1, clips))
+			require.NoError(t, writer.Close())
+			return append(output.Bytes(), metadata...)
+		}
+		require.NotEqual(t, Contains, compareData(t, largeBlocks, encode("draft", clips), encode("approved", clips), encode("draft", clips[:15])))
+	}
+}
+
 // syntheticFile has one block of 4 MiB for each of seeds, which it generates on demand.
 type syntheticFile struct {
 	seeds    []uint64

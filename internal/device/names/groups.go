@@ -64,7 +64,7 @@ const ReflogDirectory = "logs"
 func IsRewrittenByGit(entryPath string) bool {
 	innerPath := findRepositoryPath(entryPath)
 	topName, _, _ := strings.Cut(innerPath, "/")
-	return !slices.Contains([]string{"", ReflogDirectory, "config", "hooks", "info", "packed-refs"}, topName) &&
+	return !slices.Contains([]string{"", ReflogDirectory, "config", "hooks", "packed-refs"}, topName) && innerPath != "info/exclude" &&
 		!strings.Contains("/"+innerPath, "/refs/tags/") && !strings.Contains(innerPath, "/"+ReflogDirectory+"/")
 }
 
@@ -72,3 +72,6 @@ func IsRewrittenByGit(entryPath string) bool {
 func IsGitObject(entryPath string) bool {
 	return strings.Contains("/"+findRepositoryPath(entryPath), "/objects/")
 }
+
+// IsPackedRefs reports whether entryPath is the file into which "git gc" moves branches and tags.
+func IsPackedRefs(entryPath string) bool { return findRepositoryPath(entryPath) == "packed-refs" }

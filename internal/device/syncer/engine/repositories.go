@@ -2,9 +2,12 @@ package engine
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/tessera-drive/tessera/internal/device/gitindex"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
@@ -58,4 +61,23 @@ func (c *saveChecker) isCacheRefresh(ctx context.Context, node *tree.Node, chang
 		}}
 	}
 	return gitindex.IsRefresh(changed.Name, describe(node.Synced), describe(changed))
+}
+
+// maxPackedRefsSize bounds the time for which keepsPackedTags blocks a step.
+const maxPackedRefsSize = 1 << 20
+
+// keepsPackedTags reports whether node is git's packed-refs, and has each tag of its remote version. Reflogs stand for its branches.
+func (c *saveChecker) keepsPackedTags(ctx context.Context, node *tree.Node) bool {
+	if !names.IsPackedRefs(node.GetPath(tree.Local)) || max(node.Local.Size, node.Remote.Size) > maxPackedRefsSize ||
+		c.trees.FindChild(tree.Remote, tree.Location{Parent: node.Remote.Parent, Name: names.ReflogDirectory}) == nil {
+		return false
+	}
+	saved, err := c.readLocalFile(node)
+	replaced, isFound, _ := c.transfers.ReadVersion(ctx, transfer.Version{Content: node.Remote.Content, FileID: node.FileID, Revision: node.Revision, NodeID: node.ID})
+	isSaved := map[string]bool{}
+	for line := range strings.Lines(string(saved)) {
+		isSaved[line] = true
+	}
+	isLost := func(line string) bool { return strings.Contains(line, " refs/tags/") && !isSaved[line] }
+	return err == nil && isFound && !slices.ContainsFunc(slices.Collect(strings.Lines(string(replaced))), isLost)
 }

@@ -112,7 +112,7 @@ func (c *saveChecker) checkMember(ctx context.Context, document, member *tree.No
 		return nil
 	}
 	isDerived := c.isDerivedCompanion(member)
-	if isIndex := isDerived && !names.IsDatabaseLog(member.Local.Name); isIndex || member.Local.Content == member.Synced.Content {
+	if isIndex := isDerived && !names.IsDatabaseLog(member.Local.Name); isIndex || member.Local.Content == member.Synced.Content || c.keepsPackedTags(ctx, member) {
 		return nil
 	}
 	if !document.IsDirectory() {
