@@ -21,7 +21,8 @@ func warnOfUndoneChanges(period string, includesControlGroup, includesShards boo
   revoked share links                  tessera link list NAMESPACE
   removed nodes                        tessera cluster status
   changed settings                     tessera cluster settings
-  Used invitations may work again, and the audit log lacks the same changes.
+  unlinked single sign-on identities   tessera user unlink NAME
+  Invitations that were used before the finalization may work again, and the audit log lacks the same changes.
 `)
 	}
 	if includesShards {

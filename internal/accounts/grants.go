@@ -28,6 +28,9 @@ const (
 	// Added in version 4.
 	GrantRole GrantKind = "role" // Namespace, User, StartUnixNano, Role, Version: each role above Role that the membership had before role version Version
 	GrantFile GrantKind = "file" // Namespace, FileID, Version, StartUnixNano: a purged file, with its last revision and the time of that
+
+	GrantInvitation GrantKind = "invitation" // User, ID, StartUnixNano: a used or replaced invitation, with the hash of its code and its expiry time
+	GrantIdentity   GrantKind = "identity"   // User, ID, StartUnixNano: the link to the OIDCIdentity with that hash
 )
 
 // Grant identifies one period of access. Access that is given again is another Grant,
@@ -129,6 +132,13 @@ func (a *accountCache) reportEndedGrantsLocked(change *controlpb.AccountChange) 
 	}
 }
 
+// checkReplayed precedes a sign-in, which has no token that Authenticate could refuse. It returns ErrReplayPending
+// unless MarkRepeated has been called for the control group's current history, which a query of links reads linearizably.
+func (c *Client) checkReplayed(ctx context.Context) error {
+	_, err := c.queryShareLinks(ctx, &ShareLink{Id: "absent"})
+	return err
+}
+
 // RepeatRevocation revokes grant if it is in effect. The account cache must be current. The error has
 // code FailedPrecondition if the revocation would lock out the last administrator. Gateways only.
 func (c *Client) RepeatRevocation(ctx context.Context, grant Grant) error {
@@ -138,7 +148,7 @@ func (c *Client) RepeatRevocation(ctx context.Context, grant Grant) error {
 	}
 	command.AuditEvent.Detail = strings.TrimSpace(command.AuditEvent.Detail + " repeated in a new history")
 	_, err := c.executeCommand(ctx, command)
-	if rpc.GetCode(err) == rpc.NotFound {
+	if code := rpc.GetCode(err); code == rpc.NotFound || code == rpc.PermissionDenied && grant.Kind == GrantInvitation {
 		return nil
 	}
 	return err
@@ -155,6 +165,14 @@ func (c *Client) buildRevocation(grant Grant) *controlpb.Command {
 	isGranted := func(device *Device) bool { return device.Id == grant.ID }
 	switch user, exists := c.cache.findUser(grant.User); {
 	case !exists:
+	case grant.Kind == GrantInvitation:
+		return buildInvitationRevocation(grant, c.clock.Now())
+	case user.OidcIdentity != nil && grant == newIdentityGrant(user):
+		update := &controlpb.UserUpdate{Name: user.Name, UnlinksOidcIdentity: true}
+		if c.control.Map().GetClusterVersion() >= 4 { // A delayed command must not remove a later link.
+			update.BaseChangedAt = user.ChangedAt
+		}
+		return &controlpb.Command{UpdateUser: update, AuditEvent: &AuditEvent{Action: "user.update", Target: user.Name, Detail: "unlink_oidc=true"}}
 	case grant.Kind == GrantDerived || slices.ContainsFunc(c.cache.listUserDevices(user.Name), isGranted):
 		return &controlpb.Command{
 			RevokeDevice: &Device{User: user.Name, Id: grant.ID}, OriginalRevokerId: grant.RevokerID,

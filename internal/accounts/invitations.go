@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"strings"
 	"time"
 
@@ -59,6 +60,9 @@ func (c *Client) RedeemInvitation(ctx context.Context, request api.SignInRequest
 	secret, _, _ := strings.Cut(request.Code, "-")
 	if !hmac.Equal([]byte(request.Code), []byte(c.signInvitationCode(request.User, secret))) {
 		return nil, "", errInvalidInvitation
+	}
+	if err := c.checkReplayed(ctx); err != nil {
+		return nil, "", err
 	}
 	token := tokenPrefix + c.deriveSecret(idempotencyKey, "redeem", request.User, request.Code, request.DeviceName, sessionLifetime.String())
 	codeHash := sha256.Sum256([]byte(request.Code))
@@ -131,6 +135,9 @@ func (w *accountWriter) createInvitation(invitation *controlpb.Invitation) error
 	if !w.isVersion1 {
 		invitation.AccountVersion = w.version
 	}
+	if replaced := records.Read[controlpb.Invitation](w.batch, prefixInvitation+user.Name); replaced != nil && w.unixMs < computeExpiryUnixMs(replaced) {
+		w.recordRevocation(newInvitationGrant(replaced))
+	}
 	records.Write(w.batch, prefixInvitation+user.Name, invitation)
 	return nil
 }
@@ -139,7 +146,7 @@ func (w *accountWriter) redeemInvitation(codeHash []byte, device *Device) error 
 	key := prefixInvitation + device.User
 	invitation := records.Read[controlpb.Invitation](w.batch, key)
 	if invitation == nil || !bytes.Equal(invitation.CodeHash, codeHash) || !w.isIssuerAuthorized(invitation) ||
-		device.CreatedUnixMs >= invitation.CreatedUnixMs+invitation.LifetimeMs ||
+		device.CreatedUnixMs >= computeExpiryUnixMs(invitation) ||
 		!hasStayedEnabled(records.Read[User](w.batch, prefixUser+device.User), invitation.AccountVersion) {
 		return errInvalidInvitation
 	}
@@ -147,7 +154,35 @@ func (w *accountWriter) redeemInvitation(codeHash []byte, device *Device) error 
 		return err
 	}
 	w.batch.Delete([]byte(key))
+	w.recordRevocation(newInvitationGrant(invitation))
 	return nil
+}
+
+func computeExpiryUnixMs(invitation *controlpb.Invitation) int64 {
+	return invitation.CreatedUnixMs + invitation.LifetimeMs
+}
+
+func newInvitationGrant(invitation *controlpb.Invitation) Grant {
+	return Grant{
+		Kind: GrantInvitation, User: invitation.User, ID: hex.EncodeToString(invitation.CodeHash),
+		StartUnixNano: computeExpiryUnixMs(invitation) * int64(time.Millisecond),
+	}
+}
+
+// buildInvitationRevocation returns a command that deletes the invitation of grant and no other, or nil if it has expired at now.
+// It redeems the invitation for a session that it revokes at once, because the new history may be at cluster version 3,
+// which has no other such command. It fails with errInvalidInvitation if the invitation has ended.
+func buildInvitationRevocation(grant Grant, now time.Time) *controlpb.Command {
+	codeHash, err := hex.DecodeString(grant.ID)
+	if err != nil || len(codeHash) != sha256.Size || now.UnixNano() >= grant.StartUnixNano {
+		return nil
+	}
+	session := NewDevice(grant.User, "revoked invitation", NewToken())
+	session.ExpiresUnixMs = now.UnixMilli()
+	return &controlpb.Command{
+		InvitationCodeHash: codeHash, CreateDevice: session, RevokeDevice: &Device{User: session.User, Id: session.Id},
+		AuditEvent: &AuditEvent{Action: "invitation.revoke", Target: grant.User},
+	}
 }
 
 // isIssuerAuthorized keeps a revoked device or a former administrator from regaining access with

@@ -18,6 +18,9 @@ type OIDCIdentity = controlpb.OIDCIdentity
 
 // FindOIDCUser returns the user that is linked to identity, or ErrUserNotFound. Gateways only.
 func (c *Client) FindOIDCUser(ctx context.Context, identity *OIDCIdentity) (*User, error) {
+	if err := c.checkReplayed(ctx); err != nil {
+		return nil, err
+	}
 	if _, err := c.control.Refresh(ctx); err != nil {
 		return nil, err
 	}
@@ -92,6 +95,9 @@ func (w *accountWriter) linkOIDCIdentity(name string, identity *OIDCIdentity) er
 	}
 	w.unlinkOIDCIdentity(user)
 	user.OidcIdentity = identity
+	if w.hasOutbox {
+		user.LinkedUnixMs = w.unixMs
+	}
 	w.batch.Set(key, []byte(name))
 	w.writeUser(user)
 	return nil
@@ -101,6 +107,15 @@ func (w *accountWriter) linkOIDCIdentity(name string, identity *OIDCIdentity) er
 func (w *accountWriter) unlinkOIDCIdentity(user *User) {
 	if user.OidcIdentity != nil {
 		w.batch.Delete([]byte(formatOIDCKey(user.OidcIdentity)))
-		user.OidcIdentity = nil
+		w.recordRevocation(newIdentityGrant(user))
+		user.OidcIdentity, user.LinkedUnixMs = nil, 0
+	}
+}
+
+// newIdentityGrant requires that user is linked.
+func newIdentityGrant(user *User) Grant {
+	return Grant{
+		Kind: GrantIdentity, User: user.Name, ID: computeSecretID(formatOIDCKey(user.OidcIdentity)),
+		StartUnixNano: user.LinkedUnixMs * int64(time.Millisecond),
 	}
 }

@@ -62,6 +62,9 @@ func (h accountEndpoints) createInvitation(ctx context.Context, call *call) erro
 	if err != nil {
 		return err
 	}
+	if err := h.revocations.CopyAccountRevocations(ctx); err != nil { // It may have replaced an invitation.
+		return err
+	}
 	return call.writeJSON(http.StatusCreated, invitation)
 }
 
@@ -85,7 +88,7 @@ func (h accountEndpoints) redeemInvitation(ctx context.Context, call *call, sess
 	if err != nil {
 		return device, "", err
 	}
-	return convertDevice(record), token, nil
+	return convertDevice(record), token, h.revocations.CopyAccountRevocations(ctx)
 }
 
 func (h accountEndpoints) signInDevice(ctx context.Context, call *call) error {

@@ -94,6 +94,9 @@ func (h accountEndpoints) finishOIDCSignIn(ctx context.Context, call *call) (str
 	if err != nil {
 		return "", err
 	}
+	if err := h.revocations.WaitForAccounts(ctx); err != nil { // A browser cannot repeat the callback.
+		return "", err
+	}
 	identity := &accounts.OIDCIdentity{Issuer: authenticated.Issuer, Subject: authenticated.Subject}
 	user, err := h.accounts.FindOIDCUser(ctx, identity)
 	if errors.Is(err, accounts.ErrUserNotFound) {

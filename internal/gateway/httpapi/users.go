@@ -67,6 +67,10 @@ func (h accountEndpoints) updateUser(ctx context.Context, call *call) error {
 		if err := h.confirmRevocation(ctx, accounts.Revocation{User: name}); err != nil {
 			return err
 		}
+	} else if request.UnlinkOIDC { // Every sign-in reads the link from the control group, so no gateway needs to confirm it.
+		if err := h.revocations.CopyAccountRevocations(ctx); err != nil {
+			return err
+		}
 	}
 	user, err := h.accounts.GetUser(ctx, name)
 	return call.writeResult(convertUser(user), err)

@@ -1056,8 +1056,10 @@ type User struct {
 	// The times of enabled_at and promoted_at, from version 3 on. Unlike account versions, they do not repeat in another history.
 	EnabledUnixMs  int64 `protobuf:"varint,9,opt,name=enabled_unix_ms,json=enabledUnixMs,proto3" json:"enabled_unix_ms,omitempty"`
 	PromotedUnixMs int64 `protobuf:"varint,10,opt,name=promoted_unix_ms,json=promotedUnixMs,proto3" json:"promoted_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Added in version 4: the time at which oidc_identity was linked, or 0 for an earlier link.
+	LinkedUnixMs  int64 `protobuf:"varint,11,opt,name=linked_unix_ms,json=linkedUnixMs,proto3" json:"linked_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *User) Reset() {
@@ -1156,6 +1158,13 @@ func (x *User) GetEnabledUnixMs() int64 {
 func (x *User) GetPromotedUnixMs() int64 {
 	if x != nil {
 		return x.PromotedUnixMs
+	}
+	return 0
+}
+
+func (x *User) GetLinkedUnixMs() int64 {
+	if x != nil {
+		return x.LinkedUnixMs
 	}
 	return 0
 }
@@ -4638,7 +4647,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\bdelta_id\x18\x01 \x01(\x06R\adeltaId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x83\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa9\x03\n" +
 	"\x04User\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x12\n" +
@@ -4654,7 +4663,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\roidc_identity\x18\b \x01(\v2\x1d.tessera.control.OIDCIdentityR\foidcIdentity\x12&\n" +
 	"\x0fenabled_unix_ms\x18\t \x01(\x03R\renabledUnixMs\x12(\n" +
 	"\x10promoted_unix_ms\x18\n" +
-	" \x01(\x03R\x0epromotedUnixMs\"@\n" +
+	" \x01(\x03R\x0epromotedUnixMs\x12$\n" +
+	"\x0elinked_unix_ms\x18\v \x01(\x03R\flinkedUnixMs\"@\n" +
 	"\fOIDCIdentity\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"\xed\x01\n" +

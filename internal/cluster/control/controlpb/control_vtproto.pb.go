@@ -1052,6 +1052,11 @@ func (m *User) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkedUnixMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.PromotedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedUnixMs))
 		i--
@@ -4790,6 +4795,9 @@ func (m *User) SizeVT() (n int) {
 	}
 	if m.PromotedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PromotedUnixMs))
+	}
+	if m.LinkedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9040,6 +9048,25 @@ func (m *User) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PromotedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkedUnixMs", wireType)
+			}
+			m.LinkedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20304,6 +20331,25 @@ func (m *User) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PromotedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkedUnixMs", wireType)
+			}
+			m.LinkedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
