@@ -157,12 +157,15 @@ func (c *Client) UpdateUser(ctx context.Context, actor Identity, idempotencyKey,
 	})
 }
 
-// executeUserUpdate makes an update that gives access conditional on the cached user, which the caller has refreshed.
+// executeUserUpdate makes an update that gives access conditional on the current user.
 // However long it is delayed, it thus cannot undo a later disabling or demotion.
 func (c *Client) executeUserUpdate(ctx context.Context, command *controlpb.Command) error {
 	update := command.UpdateUser
 	if givesAccess := update.GetIsAdministrator() || update.IsDisabled != nil && !*update.IsDisabled; !givesAccess || c.control.Map().GetClusterVersion() < 4 {
 		return c.executeAndRefresh(ctx, command)
+	}
+	if _, err := c.control.Refresh(ctx); err != nil {
+		return err
 	}
 	base, err := c.GetUser(ctx, update.Name)
 	if err != nil {
@@ -216,6 +219,9 @@ func (c *Client) RevokeDevice(ctx context.Context, actor Identity, user, deviceI
 }
 
 func (c *Client) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.Receipt, error) {
+	if err := checkRequester(ctx); err != nil {
+		return &controlpb.Receipt{}, err
+	}
 	command.RequestId = cmp.Or(command.RequestId, rand.Text())
 	command.UnixMs = c.clock.Now().UnixMilli()
 	receipt, err := c.control.Execute(ctx, command)

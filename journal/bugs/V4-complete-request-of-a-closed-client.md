@@ -4,9 +4,9 @@
 
 **Cause.** `net/http` cancels a request's context at the end of its connection, and every step of a save used that context.
 
-**Fix.** A request other than `GET` or `HEAD` runs in a context of the gateway (`httpapi/detachment.go`), from its start. Detaching only after the last read would be too late:
+**Fix.** A save, or the revocation of a credential, runs in a context of the gateway (`httpapi/detachment.go`), from its start. Detaching only after the last read would be too late:
 an HTTP/2 connection can end while the complete body is still buffered. A truncated body fails in its read, as before. The watchdog still ends a request without progress,
-and a stopping gateway drains these requests too. Long-running ones, which have no watchdog, end 5 minutes after the disconnection.
+and a stopping gateway drains these requests too. Detaching every other mutation too was [a mistake](T26-abandoned-grant-undoes-revocation.md).
 Requests on the channel stay cancelable, because the SDK always waits for the reply.
 
 **Side effect.** A retry used to continue the verification that a proxy's timeout had canceled. The first attempt now keeps running, so all attempts of one key share one verification, with a lock for each batch.

@@ -4,11 +4,15 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/localcluster"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -58,8 +62,36 @@ func testCompleteRequestOutlivesItsConnection(t *testing.T, owner *device) {
 	testcluster.WaitUntil(t, "the file is committed", func() bool { return owner.send("GET", prefix+"/files/http2", nil).StatusCode == 200 })
 	owner.send("GET", prefix+"/files/http2", nil).requireContent(200, 3, small)
 
-	member := owner.createUser()
-	owner.sendHTTP2AndClose("PUT", prefix+"/members/"+member.user, encodeJSON(object{"role": "viewer"}), true)
-	testcluster.WaitUntil(t, "the member is added", func() bool { return member.send("GET", prefix, nil).StatusCode == 200 })
+	owner.sendHTTP2AndClose("POST", prefix+"/commits", encodeJSON(object{"operations": []object{{"op": "mkdir", "path": "directory"}}}), true)
+	revoked := owner.createUser()
+	revoked.sendRaw("DELETE /v1/users/"+revoked.user+"/devices/"+revoked.id+" HTTP/1.1", nil).requireStatus(204)
+	testcluster.WaitUntil(t, "the directory is committed", func() bool { return owner.send("GET", prefix, nil).requireJSON(200)["seq"] == 4.0 })
 	owner.send("GET", prefix+"/files/truncated", nil).requireStatus(404)
+}
+
+func TestAbandonedGrantDoesNotUndoALaterRevocation(t *testing.T) {
+	cluster := testcluster.Start(t, localcluster.Options{GatewayCount: 2})
+	cluster.WaitUntilHealthy()
+	administrator := newAdministrator(t, cluster)
+	_, prefix := administrator.createNamespace()
+	removed, disabled := administrator.createMember(prefix, "viewer"), administrator.createMember(prefix, "viewer")
+	memberPath, userPath := prefix+"/members/"+removed.user, "/v1/users/"+disabled.user
+	paused, gateway := administrator.withGateway(1), cluster.ListNodes(node.RoleGateway)[1]
+	connections := []*openConnection{paused.openConnection(), paused.openConnection()}
+
+	require.NoError(t, gateway.Pause())
+	connections[0].writeRequest("PUT", memberPath, `{"role": "editor"}`)
+	connections[1].writeRequest("PATCH", userPath, `{"is_disabled": false}`)
+	for _, connection := range connections {
+		// The gateway cannot tell this from a close, and the response shows the end of the request.
+		require.NoError(t, connection.conn.NetConn().(*net.TCPConn).CloseWrite())
+	}
+	administrator.send("DELETE", memberPath, nil).requireStatus(204)
+	administrator.send("PATCH", userPath, object{"is_disabled": true}).requireStatus(200)
+	require.NoError(t, gateway.Resume())
+	for _, connection := range connections {
+		assert.Equal(t, 503, connection.readStatus())
+	}
+	removed.send("GET", prefix, nil).requireStatus(404)
+	disabled.send("GET", prefix, nil).requireStatus(401)
 }

@@ -65,5 +65,9 @@ func testTruncatedUploadChangesNothing(_ *testing.T, owner *device) {
 		owner.sendRaw(fmt.Sprint(head, "Content-Length: ", size+1), body).requireProblem(400, "invalid_request")
 		owner.sendRaw(head+"Transfer-Encoding: chunked", fmt.Appendf(nil, "%x\r\n%s\r\n", size, body)).requireProblem(400, "invalid_request")
 	}
+	// HTTP/1.0 delimits a request body only by Content-Length.
+	head = "PUT " + prefix + "/files/render HTTP/1.0\r\nIf-None-Match: *"
+	owner.sendRaw(head, []byte("x")).requireProblem(400, "invalid_request")
+	owner.sendRaw(head+"\r\nTransfer-Encoding: chunked", []byte("1\r\nx\r\n0\r\n\r\n")).requireProblem(400, "invalid_request")
 	owner.requireHeadSeq(prefix, 0)
 }

@@ -23,6 +23,8 @@ type call struct {
 	writer   http.ResponseWriter
 	request  *http.Request
 	identity accounts.Identity
+	// isDetached is that of the endpoint.
+	isDetached bool
 	// scope is set for endpoints under namespacePath.
 	scope shard.Scope
 	// hasResponded is set before a streamed body starts. A later error aborts the connection.

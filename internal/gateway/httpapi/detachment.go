@@ -4,15 +4,16 @@ import (
 	"context"
 	"math"
 	"net/http"
-	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 )
 
-// abandonedRequestTimeout bounds a long-running request after its client has disconnected. The watchdog bounds the others.
-const abandonedRequestTimeout = 5 * time.Minute
+var errClientDisconnected = api.NewProblem(api.CodeUnavailable, "the client has closed its connection, so the request was ended")
 
-// detachedRequests tracks the mutating requests, which a closed connection or a reset stream does not cancel:
+// detachedRequests tracks the requests of endpoints with isDetached, which a closed connection or a reset stream does not cancel:
 // programs such as ffmpeg close without reading the response. An incomplete body still fails in call.Read.
 type detachedRequests struct {
 	ctx    context.Context
@@ -27,23 +28,23 @@ func newDetachedRequests() *detachedRequests {
 }
 
 // detach returns the context in which request runs. The caller must call release when the request has ended.
-func (d *detachedRequests) detach(request *http.Request, isLongRunning bool) (ctx context.Context, release func()) {
-	if request.Method == http.MethodGet || request.Method == http.MethodHead || !d.running.TryAcquire(1) {
+func (d *detachedRequests) detach(request *http.Request) (ctx context.Context, release func()) {
+	if !d.running.TryAcquire(1) {
 		return request.Context(), func() {}
 	}
-	if !isLongRunning {
-		return d.ctx, func() { d.running.Release(1) }
-	}
-	ctx, cancel := context.WithCancel(d.ctx)
-	stopWatching := context.AfterFunc(request.Context(), func() { time.AfterFunc(abandonedRequestTimeout, cancel) })
-	return ctx, func() {
-		stopWatching()
-		cancel()
-		d.running.Release(1)
-	}
+	return d.ctx, func() { d.running.Release(1) }
 }
 
-// DrainRequests waits for the mutating requests until ctx ends, and then cancels them.
+// checkClientIsWaiting precedes each command of a request that is not detached, and follows the read of the command's base version.
+// A client that has given up may have made the opposite change through another gateway. The socket shows that earlier than the context.
+func (c *call) checkClientIsWaiting() error {
+	if !c.isDetached && (c.request.Context().Err() != nil || httpstream.IsClosedByPeer(c.request)) {
+		return errClientDisconnected
+	}
+	return nil
+}
+
+// DrainRequests waits for the detached requests until ctx ends, and then cancels them.
 func (h *Handler) DrainRequests(ctx context.Context) {
 	_ = h.detached.running.Acquire(ctx, math.MaxInt64) // The only error is that of ctx.
 	h.detached.cancel()

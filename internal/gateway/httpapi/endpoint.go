@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
@@ -43,6 +44,9 @@ type endpoint struct {
 	isLongRunning bool
 	// isUnlimited exempts the endpoint from MaxRequests.
 	isUnlimited bool
+	// isDetached lets the request continue after its client has disconnected. It is for a request that cannot undo a
+	// later change, because it names the revision or the credential that it ends.
+	isDetached bool
 }
 
 func (e *endpoint) acceptsBody() bool {
@@ -101,14 +105,14 @@ func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.R
 
 func (h *Handler) serveEndpoint(route *endpoint, writer http.ResponseWriter, request *http.Request) {
 	now := time.Now()
-	call := &call{handler: h, access: route.access, writer: writer, request: request, startTime: now, accessCheckTime: now}
+	call := &call{handler: h, access: route.access, isDetached: route.isDetached, writer: writer, request: request, startTime: now, accessCheckTime: now}
 	ctx := request.Context()
 	stream, isOnChannel := writer.(*channel.Stream)
 	if isOnChannel {
 		call.completeBody = stream.GetBody()
-	} else {
+	} else if route.isDetached {
 		var release func()
-		ctx, release = h.detached.detach(request, route.isLongRunning)
+		ctx, release = h.detached.detach(request)
 		defer release()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -176,6 +180,12 @@ func (h *Handler) runHandler(ctx context.Context, route *endpoint, call *call) e
 		if err := h.resolveScope(ctx, call, namespace); err != nil {
 			return err
 		}
+	}
+	if method := call.request.Method; method != http.MethodGet && method != http.MethodHead && !route.isDetached {
+		if err := call.checkClientIsWaiting(); err != nil {
+			return err
+		}
+		ctx = accounts.WithRequesterCheck(ctx, call.checkClientIsWaiting)
 	}
 	return route.handle(h, shard.WithCredentialChecker(ctx, call), call)
 }

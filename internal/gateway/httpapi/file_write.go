@@ -10,8 +10,8 @@ import (
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/files/{path...}", parameters: []string{"conflict_of", "parent_id", "file_id"}, handle: bindHandler(fileEndpoints.putFile)})
-	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/files/{path...}", handle: bindHandler(fileEndpoints.deleteFile)})
+	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/files/{path...}", parameters: []string{"conflict_of", "parent_id", "file_id"}, handle: bindHandler(fileEndpoints.putFile), isDetached: true})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/files/{path...}", handle: bindHandler(fileEndpoints.deleteFile), isDetached: true})
 }
 
 // parseFileOperation returns the operation that a PUT or DELETE of a file stands for.
@@ -37,6 +37,10 @@ func (h fileEndpoints) putFile(ctx context.Context, call *call) error {
 	}
 	if call.request.Header.Get("Content-Range") != "" {
 		return api.NewProblem(api.CodeInvalidRequest, "the request has a Content-Range header, but PUT replaces the whole file")
+	}
+	// net/http gives such a request an empty body, whatever the client sends.
+	if !call.request.ProtoAtLeast(1, 1) && call.request.Header.Get("Content-Length") == "" {
+		return api.NewProblem(api.CodeInvalidRequest, "the %s request has no Content-Length header, so the end of its body is unknown", call.request.Proto)
 	}
 	originalID, originalError := call.getUintParameter("conflict_of")
 	parentID, parentError := call.getUintParameter("parent_id")

@@ -56,8 +56,10 @@ func (c *call) reauthorizeCredential() error {
 
 // CheckCredential implements shard.CredentialChecker.
 func (c *call) CheckCredential(ctx context.Context) error {
-	_, err := c.authorize(ctx)
-	return err
+	if _, err := c.authorize(ctx); err != nil {
+		return err
+	}
+	return c.checkClientIsWaiting()
 }
 
 // checkFileAccess fails unless call may still read a revision of a file, which selector names by ID.

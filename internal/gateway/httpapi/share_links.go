@@ -18,7 +18,7 @@ var MaxLinkLifetime = settings.Duration("sharing.max_link_lifetime", 90*24*time.
 func init() {
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/links", handle: bindHandler(linkEndpoints.createShareLink)})
 	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/links", handle: bindHandler(linkEndpoints.listShareLinks)})
-	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/links/{link}", handle: bindHandler(linkEndpoints.revokeShareLink)})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/links/{link}", handle: bindHandler(linkEndpoints.revokeShareLink), isDetached: true})
 }
 
 func (h linkEndpoints) createShareLink(ctx context.Context, call *call) error {

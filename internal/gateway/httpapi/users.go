@@ -17,7 +17,7 @@ func init() {
 	registerEndpoint(endpoint{pattern: "PATCH /v1/users/{user}", access: accessAdministrator, handle: bindHandler(accountEndpoints.updateUser)})
 	registerEndpoint(endpoint{pattern: "POST /v1/users/{user}/devices", handle: bindHandler(accountEndpoints.createDevice)})
 	registerEndpoint(endpoint{pattern: "GET /v1/users/{user}/devices", handle: bindHandler(accountEndpoints.listDevices)})
-	registerEndpoint(endpoint{pattern: "DELETE /v1/users/{user}/devices/{device}", handle: bindHandler(accountEndpoints.revokeDevice)})
+	registerEndpoint(endpoint{pattern: "DELETE /v1/users/{user}/devices/{device}", handle: bindHandler(accountEndpoints.revokeDevice), isDetached: true})
 	registerEndpoint(endpoint{pattern: "GET /v1/audit", parameters: []string{"after", "limit"}, access: accessAdministrator, handle: bindHandler(accountEndpoints.listAuditEvents)})
 }
 

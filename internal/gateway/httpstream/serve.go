@@ -40,6 +40,13 @@ func findHTTP1Connection(request *http.Request) *connection {
 	return accepted
 }
 
+// IsClosedByPeer reports whether the client of request has closed its connection, even if earlier bytes are still unread.
+// It is false for a request on a channel.
+func IsClosedByPeer(request *http.Request) bool {
+	accepted, _ := request.Context().Value(connectionKey{}).(*connection)
+	return accepted != nil && accepted.IsClosedByPeer()
+}
+
 // Serve answers request with status 200 and the headers set on writer, and starts
 // stream as the body. It returns at once if it hijacked the connection, and
 // otherwise when the stream ends.
