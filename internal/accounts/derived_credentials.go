@@ -37,6 +37,8 @@ func (w *accountWriter) revokeDerivedCredentials(user, deviceID, actorID string,
 	if w.isVersion1 || actorID == "" || actorID == deviceID {
 		return false, nil
 	}
+	// Another history may have derived records that this one lacks.
+	w.recordRevocation(Grant{Kind: GrantDerived, User: user, ID: deviceID, RevokerID: actorID})
 	var recordKeys []string
 	prefix := []byte(formatOriginKey(user, ""))
 	for key, value := range w.batch.Scan(prefix, kv.PrefixEnd(prefix)) {

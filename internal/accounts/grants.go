@@ -19,7 +19,7 @@ type GrantKind string
 const (
 	GrantDevice        GrantKind = "device"        // User, ID
 	GrantSession       GrantKind = "session"       // User, ID
-	GrantDerived       GrantKind = "derived"       // User, ID, RevokerID: the devices and links that device ID has created, before version 4
+	GrantDerived       GrantKind = "derived"       // User, ID, RevokerID: the devices and links that device ID has created, in any history
 	GrantEnabled       GrantKind = "enabled"       // User, StartUnixNano
 	GrantAdministrator GrantKind = "administrator" // User, StartUnixNano
 	GrantLink          GrantKind = "link"          // Namespace, ID
@@ -132,8 +132,8 @@ func (a *accountCache) reportEndedGrantsLocked(change *controlpb.AccountChange) 
 	}
 }
 
-// checkReplayed precedes a sign-in, which has no token that Authenticate could refuse. It returns ErrReplayPending
-// unless MarkRepeated has been called for the control group's current history, which a query of links reads linearizably.
+// checkReplayed returns ErrReplayPending unless MarkRepeated has been called for the control group's history. It precedes a sign-in,
+// because the map shows a forced recovery later than the group accepts commands. A query of links reads the history linearizably.
 func (c *Client) checkReplayed(ctx context.Context) error {
 	_, err := c.queryShareLinks(ctx, &ShareLink{Id: "absent"})
 	return err

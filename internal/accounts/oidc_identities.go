@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -34,38 +35,50 @@ func (c *Client) FindOIDCUser(ctx context.Context, identity *OIDCIdentity) (*Use
 	return nil, ErrUserNotFound
 }
 
-// FindUserByClaim returns the user whom a provider's claim names, or ErrUserNotFound. It compares
-// names as their uniqueness does, so a claim that blocks the creation of a user finds that user. Gateways only.
-func (c *Client) FindUserByClaim(ctx context.Context, claim string) (*User, error) {
+// FindUserByClaim returns the user whom a provider's claim names, or ErrUserNotFound. See NewClaimMatcher. Gateways only.
+func (c *Client) FindUserByClaim(ctx context.Context, claim string, isEmail bool) (*User, error) {
 	users, err := c.ListUsers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return selectUserByClaim(users, claim)
+	return selectUserByClaim(users, claim, isEmail)
 }
 
-func selectUserByClaim(users []*User, claim string) (*User, error) {
-	folded := foldUserName(claim)
-	users = slices.DeleteFunc(users, func(user *User) bool { return foldUserName(user.Name) != folded })
+func selectUserByClaim(users []*User, claim string, isEmail bool) (*User, error) {
 	// Version 1 allowed several equivalent names.
 	if index := slices.IndexFunc(users, func(user *User) bool { return user.Name == claim }); index >= 0 {
 		return users[index], nil
 	}
+	isNamed := NewClaimMatcher(claim, isEmail)
+	users = slices.DeleteFunc(users, func(user *User) bool { return !isNamed(user.Name) })
 	switch {
 	case len(users) == 0:
 		return nil, ErrUserNotFound
 	case len(users) > 1:
 		return nil, fmt.Errorf("%w: users %q and %q both differ from the claim only in spelling", ErrUserNotFound, users[0].Name, users[1].Name)
-	case getEmailDomain(users[0].Name) != getEmailDomain(claim):
-		return nil, fmt.Errorf("%w: the similar user %q is in another domain", ErrUserNotFound, users[0].Name)
 	}
 	return users[0], nil
 }
 
-// getEmailDomain returns "" for a name without "@". It does not fold, because "ß" and "ss" make domains with different owners.
-func getEmailDomain(name string) string {
-	_, domain, _ := strings.Cut(name, "@")
-	return strings.ToLower(norm.NFC.String(domain))
+// NewClaimMatcher returns a function that reports whether claim names the user called name. An email address may
+// differ in case and Unicode form. Any other claim must be equal, because a subject, for example, is case-sensitive.
+func NewClaimMatcher(claim string, isEmail bool) func(name string) bool {
+	normalized := normalizeEmail(claim)
+	return func(name string) bool { return name == claim || isEmail && normalizeEmail(name) == normalized }
+}
+
+// normalizeEmail merges NFC with NFD, and each letter with its one counterpart in the other case. foldUserName would
+// also merge addresses that have different owners, such as those with "ß" and "ss", or with the Kelvin sign and "k".
+func normalizeEmail(address string) string {
+	if norm.NFC.IsNormalString(address) {
+		address = norm.NFD.String(address)
+	}
+	return strings.Map(func(character rune) rune {
+		if lower := unicode.ToLower(character); unicode.ToUpper(lower) == character {
+			return lower
+		}
+		return character
+	}, address)
 }
 
 // CreateOIDCSession creates a browser session of user and returns its token. The first session links user to identity,

@@ -17,11 +17,17 @@ import (
 const OutboxPageLength = 1000
 
 func encodeGrant(grant Grant) *controlpb.RevokedGrant {
-	return &controlpb.RevokedGrant{Kind: string(grant.Kind), Namespace: grant.Namespace, User: grant.User, Id: grant.ID, StartUnixNano: grant.StartUnixNano}
+	return &controlpb.RevokedGrant{
+		Kind: string(grant.Kind), Namespace: grant.Namespace, User: grant.User, Id: grant.ID, StartUnixNano: grant.StartUnixNano, RevokerId: grant.RevokerID,
+	}
 }
 
 func formatOutboxKey(grant *controlpb.RevokedGrant) string {
-	return fmt.Sprintf("%s%s\x00%d\x00%s\x00%s\x00%d", prefixOutbox, grant.Kind, grant.Namespace, grant.User, grant.Id, grant.StartUnixNano)
+	key := fmt.Sprintf("%s%s\x00%d\x00%s\x00%s\x00%d", prefixOutbox, grant.Kind, grant.Namespace, grant.User, grant.Id, grant.StartUnixNano)
+	if grant.RevokerId != "" {
+		key += "\x00" + grant.RevokerId
+	}
+	return key
 }
 
 func (w *accountWriter) recordRevocation(grant Grant) {
@@ -47,7 +53,9 @@ func (c *Client) ListOutbox(ctx context.Context, after Grant) (grants []Grant, e
 	var list controlpb.RevokedGrantList
 	err = c.control.Router().Call(ctx, clustermap.ControlGroupID, methodListOutbox, encodeGrant(after), &list)
 	for _, grant := range list.Grants {
-		grants = append(grants, Grant{Kind: GrantKind(grant.Kind), Namespace: grant.Namespace, User: grant.User, ID: grant.Id, StartUnixNano: grant.StartUnixNano})
+		grants = append(grants, Grant{
+			Kind: GrantKind(grant.Kind), Namespace: grant.Namespace, User: grant.User, ID: grant.Id, StartUnixNano: grant.StartUnixNano, RevokerID: grant.RevokerId,
+		})
 	}
 	return grants, err
 }

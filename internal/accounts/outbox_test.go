@@ -18,7 +18,7 @@ func applyAtVersion(state kv.ReadWriter, formatVersion uint32, command *controlp
 }
 
 func TestEachRevocationEntersTheOutboxFromVersion4On(t *testing.T) {
-	for formatVersion, expectedKinds := range map[uint32][]string{3: nil, 4: {"administrator", "device", "device", "enabled", "link", "link"}} {
+	for formatVersion, expectedKinds := range map[uint32][]string{3: nil, 4: {"administrator", "derived", "device", "device", "enabled", "link", "link"}} {
 		state, stolen, replacement := kv.NewMemory(), NewDevice("ada", "stolen", "stolen"), NewDevice("ada", "replacement", "replacement")
 		for _, command := range []*controlpb.Command{
 			{CreateUser: &User{Name: "bo", IsAdministrator: true}},
@@ -39,6 +39,9 @@ func TestEachRevocationEntersTheOutboxFromVersion4On(t *testing.T) {
 			kinds = append(kinds, grant.Kind)
 		}
 		require.Equal(t, expectedKinds, kinds)
+		if len(grants) > 0 {
+			require.Equal(t, []string{stolen.Id, replacement.Id}, []string{grants[1].Id, grants[1].RevokerId})
+		}
 		require.NoError(t, applyAtVersion(state, formatVersion, &controlpb.Command{CopiedGrants: grants}))
 		require.Empty(t, records.Scan[controlpb.RevokedGrant](state, prefixOutbox, prefixOutbox, records.NoLimit))
 	}

@@ -133,3 +133,52 @@ func TestRoleChangeDeletesNoLinkAndRevivesNone(t *testing.T) {
 	require.Len(t, links, 2)
 	require.ElementsMatch(t, []string{"its creator was not an editor for a time", ""}, []string{links[0].InactiveReason, links[1].InactiveReason})
 }
+
+func TestNewerBackupRevivesNothingThatDerivesFromARevokedDevice(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t), t.Context()
+	stolen, newerBackupPath := f.CreateDevice("alice", "stolen"), f.backupPath+".newer"
+	f.saveFile("file")
+	f.requireExitCode(0, f.AdminToken, "cluster", "backup", f.backupPath)
+	derived, err := stolen.CreateDevice(ctx, "alice", "derived")
+	require.NoError(t, err)
+	_, err = stolen.CreateShareLink(ctx, f.namespace, "file", time.Hour)
+	require.NoError(t, err)
+	f.requireExitCode(0, f.AdminToken, "cluster", "backup", newerBackupPath)
+	f.emptyMetadataNodes()
+	f.restoreCluster()
+	require.NoError(t, f.alice.RevokeDevice(ctx, "alice", stolen.ID))
+
+	f.backupPath = newerBackupPath
+	f.emptyMetadataNodes()
+	f.restoreCluster()
+	_, err = f.Connect(derived.Token).ListNamespaces(ctx)
+	require.Equal(t, api.CodeUnauthenticated, api.GetCode(err))
+	f.requireNoActiveLink()
+}
+
+func TestLateReplayKeepsARoleThatWasGivenAgainAtVersion3(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixtureWithOptions(t, localcluster.Options{ClusterVersion: 3, GatewayCount: 2}), t.Context()
+	bob, gateways, storageNodes := f.CreateDevice("bob", "laptop"), f.ListNodes(node.RoleGateway), f.ListNodes(node.RoleStorage)
+	requireRole := func(gatewayIndex int, expected api.Role) {
+		namespace, err := f.Connect(bob.Token, f.Gateways[gatewayIndex]).GetNamespace(ctx, f.namespace)
+		require.NoError(t, err)
+		require.Equal(t, expected, namespace.Role)
+	}
+	require.NoError(t, f.alice.SetMember(ctx, f.namespace, "bob", api.RoleEditor))
+	f.requireExitCode(0, f.AdminToken, "cluster", "backup", f.backupPath)
+	_, err := f.Admin.FinalizeUpgrade(ctx)
+	require.NoError(t, err)
+	require.NoError(t, f.alice.SetMember(ctx, f.namespace, "bob", api.RoleViewer))
+	require.NoError(t, localcluster.ForEachNode(slices.Concat(gateways, storageNodes), (*localcluster.Node).Kill))
+	f.emptyMetadataNodes()
+	f.runRestore(0, f.backupPath)
+
+	// The finalization is not repeated while a node is down.
+	f.StartNodes(slices.Concat(gateways[:1], storageNodes[1:])...)
+	requireRole(0, api.RoleViewer)
+	require.NoError(t, f.Connect(f.alice.Token, f.Gateways[0]).SetMember(ctx, f.namespace, "bob", api.RoleEditor))
+	f.StartNodes(gateways[1])
+	requireRole(1, api.RoleEditor)
+}

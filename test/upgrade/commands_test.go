@@ -23,6 +23,8 @@ func (f *fixture) runCommands(url string) {
 	administrator, owner := f.Connect(f.AdminToken, url), f.Connect(f.owner.Token, url)
 	_, err := administrator.CreateUser(ctx, name)
 	require.NoError(t, err)
+	_, err = administrator.CreateInvitation(ctx, name, time.Hour) // The next one replaces it.
+	require.NoError(t, err)
 	invitation, err := administrator.CreateInvitation(ctx, name, time.Hour)
 	require.NoError(t, err)
 	device, err := administrator.RedeemInvitation(ctx, invitation, "laptop")

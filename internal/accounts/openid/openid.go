@@ -28,7 +28,8 @@ import (
 const ClientSecretVariable = "TESSERA_OIDC_CLIENT_SECRET"
 
 const (
-	emailClaim      = "email"
+	// EmailClaim is the default of UserClaim.
+	EmailClaim      = "email"
 	providerTimeout = 15 * time.Second
 )
 
@@ -44,7 +45,7 @@ var errMissingClaim = errors.New("a claim is missing")
 var (
 	Issuer    = settings.Declare("oidc.issuer", "", "Issuer URL of the OpenID Connect provider. Empty disables this sign-in method.", parseIssuer)
 	ClientID  = settings.Declare("oidc.client_id", "", "Client ID of the cluster at the OpenID Connect provider.", parseText)
-	UserClaim = settings.Declare("oidc.user_claim", emailClaim,
+	UserClaim = settings.Declare("oidc.user_claim", EmailClaim,
 		"Claim of the ID token that holds the user name. Users must not be able to choose its value. An email must be verified.", parseText)
 	CreateUsers = settings.Bool("oidc.create_users", false,
 		"Create a user at the first sign-in. Enable it only if everyone whom the provider authenticates may have an account.")
@@ -192,7 +193,7 @@ func readUserName(source interface{ Claims(any) error }, claim string) (string, 
 	if name == "" {
 		return "", fmt.Errorf("%w: %s", errMissingClaim, claim)
 	}
-	if claim != emailClaim {
+	if claim != EmailClaim {
 		return name, nil
 	}
 	for _, verificationClaim := range verificationClaims {

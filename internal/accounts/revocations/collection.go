@@ -20,15 +20,18 @@ const (
 	maxFetchRetryDelay     = 500 * time.Millisecond
 )
 
-// collection reads the grants of all gateways and storage nodes once, in a new history. It asks every storage node,
-// because the holders change with the map.
+// collection reads the grants of all gateways and storage nodes in a new history, once from each process. It asks every storage
+// node, because the holders change with the map. It lasts for the history, because a restored map lacks the newest nodes.
 type collection struct {
-	log     *Log
-	fetches sync.WaitGroup
+	log *Log
+	// tasks has the fetches and the replays.
+	tasks sync.WaitGroup
 
 	mutex sync.Mutex
-	// hasAnswered has a key for each node that has been asked.
-	hasAnswered map[string]bool
+	// isFetching and answeredIncarnations have node IDs as keys.
+	isFetching           map[string]bool
+	answeredIncarnations map[string]uint64
+	runningReplayCount   int
 	// newGrants are those that the store lacked. A full store may have declined them.
 	newGrants []accounts.Grant
 	// unconfirmedPurges holds the purges that only one storage node has named, with its ID. One such node may not erase files.
@@ -36,19 +39,19 @@ type collection struct {
 }
 
 func newCollection(log *Log) *collection {
-	return &collection{log: log, hasAnswered: map[string]bool{}, unconfirmedPurges: map[accounts.Grant]string{}}
+	return &collection{log: log, isFetching: map[string]bool{}, answeredIncarnations: map[string]uint64{}, unconfirmedPurges: map[accounts.Grant]string{}}
 }
 
-// askHolders starts a fetch, which lasts until it succeeds or ctx ends, from each node that has none.
-// It returns the nodes that have not answered and are neither out nor removed, and whether a storage node has answered.
+// askHolders starts a fetch from each node that has none and has not answered since its start, when it may have got another disk.
+// It returns the nodes that have never answered and are neither out nor removed, and whether a storage node has answered.
 func (c *collection) askHolders(ctx context.Context) (silent []*clustermap.Node, hasStorageAnswer bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, holder := range slices.Concat(c.log.control.Map().ListNodes(clustermap.RoleStorage), c.log.listPeers()) {
-		hasAnswered, isAsked := c.hasAnswered[holder.ID]
-		if !isAsked {
-			c.hasAnswered[holder.ID] = false
-			c.fetches.Go(func() { c.fetchUntilAnswered(ctx, holder.ID) })
+		incarnation, hasAnswered := c.answeredIncarnations[holder.ID]
+		if (!hasAnswered || incarnation != holder.Incarnation) && !c.isFetching[holder.ID] {
+			c.isFetching[holder.ID] = true
+			c.tasks.Go(func() { c.fetchUntilAnswered(ctx, holder.ID) })
 		}
 		if hasAnswered {
 			hasStorageAnswer = hasStorageAnswer || holder.Role == clustermap.RoleStorage
@@ -59,10 +62,16 @@ func (c *collection) askHolders(ctx context.Context) (silent []*clustermap.Node,
 	return silent, hasStorageAnswer
 }
 
+// fetchUntilAnswered also returns when the node is removed or ctx ends.
 func (c *collection) fetchUntilAnswered(ctx context.Context, nodeID string) {
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.isFetching, nodeID)
+	}()
 	for delay := collectionPollInterval; ; delay = min(2*delay, maxFetchRetryDelay) {
 		holder := c.log.control.Map().Nodes[nodeID] // Its address may change.
-		if holder == nil {
+		if holder == nil || holder.State == placement.Removed {
 			return
 		}
 		grants, _, err := c.log.fetchGrants(ctx, holder.Address, grantCursor{})
@@ -91,8 +100,11 @@ func (c *collection) addAnswer(holder *clustermap.Node, grants []accounts.Grant)
 		}
 		accepted = append(accepted, grant)
 	}
+	if len(c.newGrants) > 0 { // After a restart they would not be new.
+		c.log.addRecord(record{RepeatedHistoryID: noHistoryID})
+	}
 	c.log.addFetchedGrants(accepted)
-	c.hasAnswered[holder.ID] = true
+	c.answeredIncarnations[holder.ID] = holder.Incarnation
 }
 
 func (c *collection) takeNewGrants() (grants []accounts.Grant) {
@@ -128,20 +140,42 @@ func (c *collection) waitForQuorum(ctx context.Context) error {
 	}
 }
 
-// replayLateAnswers passes the grants of the remaining nodes to replay, and returns nil once none is silent.
-func (c *collection) replayLateAnswers(ctx context.Context, replay func([]accounts.Grant)) error {
-	for {
+// startReplay runs replay in a goroutine, so that a shard without a quorum does not delay the grants that arrive later.
+func (c *collection) startReplay(replay func()) {
+	addToCount := func(difference int) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.runningReplayCount += difference
+	}
+	addToCount(1)
+	c.tasks.Go(func() {
+		replay()
+		addToCount(-1)
+	})
+}
+
+// replayLateAnswers passes the grants of each later answer to replay, until ctx ends.
+func (c *collection) replayLateAnswers(ctx context.Context, historyID string, replay func([]accounts.Grant)) {
+	hasReportedPurges := false
+	for err := ctx.Err(); err == nil; err = wait.Sleep(ctx, repetitionRetryDelay) {
 		silent, _ := c.askHolders(ctx)
 		if grants := c.takeNewGrants(); len(grants) > 0 {
-			replay(grants)
+			c.startReplay(func() { replay(grants) })
 		}
-		if len(silent) == 0 {
+		c.recordCompletion(ctx, historyID)
+		if len(silent) == 0 && !hasReportedPurges {
+			hasReportedPurges = true
 			c.reportUnconfirmedPurges()
-			return ctx.Err()
 		}
-		if err := wait.Sleep(ctx, repetitionRetryDelay); err != nil {
-			return err
-		}
+	}
+}
+
+// recordCompletion stores historyID if every grant that has arrived is in effect. A restarted gateway then serves while it asks the nodes again.
+func (c *collection) recordCompletion(ctx context.Context, historyID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.newGrants) == 0 && c.runningReplayCount == 0 && ctx.Err() == nil { // A replay also returns when ctx ends.
+		c.log.addRecord(record{RepeatedHistoryID: historyID})
 	}
 }
 

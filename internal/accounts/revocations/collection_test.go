@@ -93,11 +93,50 @@ func TestReplayWaitsUntilTheSilentNodesCannotHideARevocation(t *testing.T) {
 				time.Sleep(time.Minute)
 				require.Equal(t, domain+1 >= expectedDomainCount, len(hasQuorum) == 1, "domain %d", domain)
 			}
-			var late []accounts.Grant
-			require.NoError(t, holders.replayLateAnswers(t.Context(), func(grants []accounts.Grant) { late = append(late, grants...) }))
-			require.Equal(t, []accounts.Grant{lateGrant}, late)
+			require.Equal(t, []accounts.Grant{lateGrant}, collectLateGrants(t, holders))
 		})
 	}
+}
+
+// collectLateGrants returns the grants that holders replays within a minute.
+func collectLateGrants(t *testing.T, holders *collection) (late []accounts.Grant) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	replayed := make(chan []accounts.Grant, 100)
+	holders.replayLateAnswers(ctx, "history", func(grants []accounts.Grant) { replayed <- grants })
+	for len(replayed) > 0 {
+		late = append(late, <-replayed...)
+	}
+	return late
+}
+
+func TestNodeThatJoinsOrRestartsAfterTheReplayIsAsked(t *testing.T) {
+	runWithHolders(t, func(t *testing.T, cluster *holderCluster) {
+		nodes, holders := cluster.gateway.control.Map().Nodes, newCollection(cluster.gateway)
+		getRepeatedHistoryID := func() string {
+			_, historyID := cluster.gateway.store.listGrants()
+			return historyID
+		}
+		joining, restarting := nodes["3"], cluster.startDomain(t.Context(), 0)[0]
+		delete(nodes, joining.ID)
+		cluster.startDomain(t.Context(), 1)
+		cluster.startDomain(t.Context(), 2)
+		cluster.startDomain(t.Context(), 3, revokedLink)
+		require.Empty(t, collectLateGrants(t, holders))
+		require.Equal(t, "history", getRepeatedHistoryID())
+
+		nodes[joining.ID] = joining
+		holders.askHolders(t.Context())
+		holders.tasks.Wait()
+		require.Equal(t, noHistoryID, getRepeatedHistoryID(), "a gateway that restarts now must repeat the stored grant")
+		require.Equal(t, []accounts.Grant{revokedLink}, collectLateGrants(t, holders))
+
+		grantOnOldDisk := accounts.Grant{Kind: accounts.GrantLink, ID: "old disk"}
+		restarting.addRecord(record{Revoked: grantOnOldDisk})
+		nodes["0"].Incarnation++
+		require.Equal(t, []accounts.Grant{grantOnOldDisk}, collectLateGrants(t, holders))
+		require.Equal(t, "history", getRepeatedHistoryID())
+	})
 }
 
 func TestHolderWithANewDiskReceivesTheBacklog(t *testing.T) {

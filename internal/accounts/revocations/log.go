@@ -72,6 +72,11 @@ func (l *Log) ContainsGrant(grant accounts.Grant) bool {
 	return l.store.containsGrant(setRetentionID(grant, l.control.Map()))
 }
 
+// WasDisabled reports whether any history has disabled a user whose name isSelected accepts.
+func (l *Log) WasDisabled(isSelected func(name string) bool) bool {
+	return len(l.store.selectGrants(accounts.GrantEnabled, func(grant accounts.Grant) bool { return isSelected(grant.User) })) > 0
+}
+
 // CopyAccountRevocations precedes the acknowledgement of a revocation in the control group. The grants are those
 // that the request has ended and that the account cache does not show, and are needed only before cluster version 4.
 func (l *Log) CopyAccountRevocations(ctx context.Context, grants ...accounts.Grant) error {

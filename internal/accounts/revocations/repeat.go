@@ -1,7 +1,6 @@
 package revocations
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -39,7 +38,7 @@ func (l *Log) repeatInNewHistories(ctx context.Context) {
 	}
 }
 
-// repeatRevocations returns when every holder's grants are in effect in the history of current, or ctx has ended.
+// repeatRevocations keeps every holder's grants in effect in the history of current, until ctx ends.
 func (l *Log) repeatRevocations(ctx context.Context, current *clustermap.Map) {
 	historyID := current.HistoryID
 	reportProgress := func(pendingShards map[int]bool) {
@@ -47,34 +46,21 @@ func (l *Log) repeatRevocations(ctx context.Context, current *clustermap.Map) {
 		l.progress.Store(progress{historyID, pendingShards})
 	}
 	_, repeatedHistoryID := l.store.listGrants()
-	if hasLostNothing := current.GetHistoryNumber() == 0; hasLostNothing || historyID == repeatedHistoryID {
+	if hasLostNothing := current.GetHistoryNumber() == 0; hasLostNothing {
 		reportProgress(nil)
-	} else if l.collectAndReplay(ctx, reportProgress) != nil {
+		l.addRecord(record{RepeatedHistoryID: historyID})
 		return
 	}
-	if historyID != repeatedHistoryID {
-		l.addRecord(record{RepeatedHistoryID: historyID})
-	}
-}
-
-func (l *Log) collectAndReplay(ctx context.Context, reportProgress func(pendingShards map[int]bool)) error {
 	holders := newCollection(l)
-	defer holders.fetches.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if err := holders.waitForQuorum(ctx); err != nil {
-		return err
+	defer holders.tasks.Wait()
+	if historyID == repeatedHistoryID {
+		reportProgress(nil)
+	} else if holders.waitForQuorum(ctx) == nil {
+		declined := slices.DeleteFunc(holders.takeNewGrants(), l.store.containsGrant)
+		grants, _ := l.store.listGrants()
+		holders.startReplay(func() { l.replayGrants(ctx, append(declined, grants...), reportProgress) })
 	}
-	// A shard without a quorum must not delay the grants that arrive later.
-	var replays sync.WaitGroup
-	declined := slices.DeleteFunc(holders.takeNewGrants(), l.store.containsGrant)
-	grants, _ := l.store.listGrants()
-	replays.Go(func() { l.replayGrants(ctx, append(declined, grants...), reportProgress) })
-	err := holders.replayLateAnswers(ctx, func(late []accounts.Grant) {
-		replays.Go(func() { l.replayGrants(ctx, late, func(map[int]bool) {}) })
-	})
-	replays.Wait()
-	return cmp.Or(err, ctx.Err())
+	holders.replayLateAnswers(ctx, historyID, func(late []accounts.Grant) { l.replayGrants(ctx, late, func(map[int]bool) {}) })
 }
 
 // replayGrants revokes grants in all groups. It calls reportProgress when the control group has finished, and after each later shard.
@@ -128,22 +114,24 @@ func (l *Log) revokeGrants(ctx context.Context, grants []accounts.Grant, revoke 
 	calls.SetLimit(maxParallelRepetitions)
 	for _, grant := range slices.Backward(grants) { // A new history lacks the newest revocations.
 		calls.Go(func() error {
-			return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error {
-				if isRetained(grant, l.control.Map()) {
-					return nil
-				}
-				access := grant
-				access.RetentionID = 0
-				err := revoke(ctx, access)
-				if rpc.GetCode(err) == rpc.FailedPrecondition || api.GetCode(err) == api.CodeInvalidState {
-					l.runtime.Logger.Warn("a revocation of an earlier history was not repeated", "grant", grant, "error", err)
-					return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error { return l.control.RetainGrant(ctx, computeDigest(grant)) })
-				}
-				return err
-			})
+			return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error { return l.revokeGrant(ctx, grant, revoke) })
 		})
 	}
 	_ = calls.Wait() // It fails only if ctx has ended.
+}
+
+func (l *Log) revokeGrant(ctx context.Context, grant accounts.Grant, revoke func(context.Context, accounts.Grant) error) error {
+	if isRetained(grant, l.control.Map()) {
+		return nil
+	}
+	access := grant
+	access.RetentionID = 0
+	err := revoke(ctx, access)
+	if rpc.GetCode(err) == rpc.FailedPrecondition || api.GetCode(err) == api.CodeInvalidState {
+		l.runtime.Logger.Warn("a revocation of an earlier history was not repeated", "grant", grant, "error", err)
+		return retry.DoUntilSuccess(ctx, repetitionRetryDelay, func() error { return l.control.RetainGrant(ctx, computeDigest(grant)) })
+	}
+	return err
 }
 
 // ConvertShardRevocation returns the grant that revocation has ended in namespace.

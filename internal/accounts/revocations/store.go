@@ -17,12 +17,15 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 )
 
+// noHistoryID differs from every history's ID, so a gateway that starts with it repeats all its grants.
+const noHistoryID = "none"
+
 // record is one line of the file. It has Revoked or RepeatedHistoryID.
 type record struct {
 	Revoked accounts.Grant `json:"revoked,omitzero"`
 	// Digest is the computeDigest of a purge, which a damaged line must not turn into that of another file.
 	Digest uint64 `json:"digest,omitempty"`
-	// RepeatedHistoryID names the history in which all earlier revocations are in effect.
+	// RepeatedHistoryID names the history in which all earlier revocations are in effect, or is noHistoryID.
 	RepeatedHistoryID string `json:"repeated_history_id,omitempty"`
 }
 
@@ -71,6 +74,9 @@ func (s *store) addRecord(added record) {
 	defer s.mutex.Unlock()
 	switch grant := &added.Revoked; {
 	case added.RepeatedHistoryID != "":
+		if s.repeatedHistoryID == added.RepeatedHistoryID {
+			return
+		}
 		s.repeatedHistoryID = added.RepeatedHistoryID
 	case grant.Kind == "" || s.versionByGrant[*grant] != 0:
 		return
@@ -91,6 +97,17 @@ func (s *store) containsGrant(grant accounts.Grant) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.versionByGrant[grant] != 0
+}
+
+func (s *store) selectGrants(kind accounts.GrantKind, isSelected func(accounts.Grant) bool) (grants []accounts.Grant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, grant := range s.grantsByKind[kind] {
+		if isSelected(grant) {
+			grants = append(grants, grant)
+		}
+	}
+	return grants
 }
 
 func (s *store) hasRoom(kind accounts.GrantKind) bool {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -19,6 +20,27 @@ func (l *Log) hasOutboxes() bool { return l.control.Map().GetClusterVersion() >=
 // isEarlierRelease reports whether err is the reply of a storage node that has no Holder. A starting node gives it for a moment too.
 func (l *Log) isEarlierRelease(err error) bool {
 	return !l.hasOutboxes() && strings.Contains(err.Error(), "its role does not serve method")
+}
+
+// RetireRoleRevocations precedes a change of the role of user. A restore can return the cluster to version 3, where that change
+// does not raise the role version, so a later replay would undo it. The map therefore marks the lowerings that are in effect.
+func (l *Log) RetireRoleRevocations(ctx context.Context, namespace api.NamespaceID, user string) error {
+	if l.hasOutboxes() {
+		return nil
+	}
+	current := l.control.Map()
+	grants := l.store.selectGrants(accounts.GrantRole, func(grant accounts.Grant) bool {
+		return grant.Namespace == uint64(namespace) && grant.User == user && !isRetained(grant, current)
+	})
+	for _, grant := range grants {
+		if err := l.revokeGrant(ctx, grant, l.repeatInShard); err != nil {
+			return err
+		}
+		if err := l.control.RetainGrant(ctx, computeDigest(grant)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AddGrants stores committed revocations on every gateway that answers within storeTimeout. It also waits for the

@@ -114,6 +114,9 @@ func (h namespaceEndpoints) setMember(ctx context.Context, call *call) error {
 	if err := h.revokeDormantLinks(ctx, call, member.User); err != nil {
 		return err
 	}
+	if err := h.revocations.RetireRoleRevocations(ctx, call.scope.Namespace, member.User); err != nil {
+		return err
+	}
 	switch {
 	case request.ExpectedRole != "":
 		member.Role = *cmp.Or(request.Role, new(api.Role))

@@ -94,9 +94,6 @@ func (h accountEndpoints) finishOIDCSignIn(ctx context.Context, call *call) (str
 	if err != nil {
 		return "", err
 	}
-	if err := h.revocations.WaitForAccounts(ctx); err != nil { // A browser cannot repeat the callback.
-		return "", err
-	}
 	identity := &accounts.OIDCIdentity{Issuer: authenticated.Issuer, Subject: authenticated.Subject}
 	user, err := h.accounts.FindOIDCUser(ctx, identity)
 	if errors.Is(err, accounts.ErrUserNotFound) {
@@ -127,11 +124,15 @@ func (h accountEndpoints) ensureOIDCUser(ctx context.Context, name string) (*acc
 	if err := api.ValidateAccountName(name); err != nil {
 		return nil, err
 	}
-	user, err := h.accounts.FindUserByClaim(ctx, name)
+	isEmail := openid.UserClaim.Get(h.runtime.Settings) == openid.EmailClaim
+	user, err := h.accounts.FindUserByClaim(ctx, name, isEmail)
 	if errors.Is(err, accounts.ErrUserNotFound) && openid.CreateUsers.Get(h.runtime.Settings) {
+		if h.revocations.WasDisabled(accounts.NewClaimMatcher(name, isEmail)) {
+			return nil, fmt.Errorf("%w: user %q was disabled in a history that a restore or forced recovery has replaced; only an administrator can create it again", errNoAccount, name)
+		}
 		// The constant idempotency key lets concurrent first sign-ins all succeed.
 		if user, err = h.accounts.CreateUser(ctx, accounts.Identity{User: name}, "oidc", name, false); rpc.GetCode(err) == rpc.AlreadyExists {
-			user, err = h.accounts.FindUserByClaim(ctx, name) // A concurrent request may have created it.
+			user, err = h.accounts.FindUserByClaim(ctx, name, isEmail) // A concurrent request may have created it.
 		}
 	}
 	if errors.Is(err, accounts.ErrUserNotFound) {

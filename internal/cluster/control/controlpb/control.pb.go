@@ -1601,6 +1601,7 @@ type RevokedGrant struct {
 	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	Id            string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	StartUnixNano int64                  `protobuf:"varint,5,opt,name=start_unix_nano,json=startUnixNano,proto3" json:"start_unix_nano,omitempty"`
+	RevokerId     string                 `protobuf:"bytes,6,opt,name=revoker_id,json=revokerId,proto3" json:"revoker_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1669,13 @@ func (x *RevokedGrant) GetStartUnixNano() int64 {
 		return x.StartUnixNano
 	}
 	return 0
+}
+
+func (x *RevokedGrant) GetRevokerId() string {
+	if x != nil {
+		return x.RevokerId
+	}
+	return ""
 }
 
 type RevokedGrantList struct {
@@ -4707,13 +4715,15 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\rShareLinkList\x120\n" +
 	"\x05links\x18\x01 \x03(\v2\x1a.tessera.control.ShareLinkR\x05links\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x02 \x01(\tR\thistoryId\"\x8c\x01\n" +
+	"history_id\x18\x02 \x01(\tR\thistoryId\"\xab\x01\n" +
 	"\fRevokedGrant\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12&\n" +
-	"\x0fstart_unix_nano\x18\x05 \x01(\x03R\rstartUnixNano\"I\n" +
+	"\x0fstart_unix_nano\x18\x05 \x01(\x03R\rstartUnixNano\x12\x1d\n" +
+	"\n" +
+	"revoker_id\x18\x06 \x01(\tR\trevokerId\"I\n" +
 	"\x10RevokedGrantList\x125\n" +
 	"\x06grants\x18\x01 \x03(\v2\x1d.tessera.control.RevokedGrantR\x06grants\"k\n" +
 	"\rAccountChange\x12)\n" +
