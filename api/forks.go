@@ -15,6 +15,9 @@ type ForkList struct {
 	HistoryID string `json:"history_id"`
 	// Forks is ordered newest first. It omits the histories that ended before cluster version 4.
 	Forks []Fork `json:"forks"`
+	// PurgedFileIDs is set after a restore or a forced recovery. It includes the files that only a former
+	// history had, of whose purge the journal has no entry. A device must not resubmit them.
+	PurgedFileIDs []FileID `json:"purged_file_ids,omitempty"`
 }
 
 // FindForkSeq returns the seq up to which the journal of l equals that of former, an earlier ForkList

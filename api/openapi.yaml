@@ -2253,6 +2253,10 @@ components:
           description: The newest 256, newest first. Histories that ended before cluster version 4 are omitted.
           type: array
           items: {$ref: "#/components/schemas/Fork"}
+        purged_file_ids:
+          description: After a restore or a forced recovery, the files that any history has purged. The journal has no entry for those that only a former history had. Do not upload them again.
+          type: array
+          items: {$ref: "#/components/schemas/FileID"}
     LockList:
       description: Holds every lock of a namespace.
       type: object

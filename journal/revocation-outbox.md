@@ -31,6 +31,8 @@ A record names one grant, so a replay is harmless at any time and in any order:
 | Role | That membership, while its role version is lower and its role higher. The replay leaves the version unchanged, so the result is the lowest role since the backup |
 | Purge | That file ID, unless its last revision has a higher number or a later time than the purged one |
 
+A file that is newer than the backup cannot be purged again, and a device that missed its purge would resubmit it. `GET forks` therefore lists the purged file IDs, which the device applies like purges in the journal (`T22`).
+
 **Role versions** start above the history's file ID floor, so a grant in a later history exceeds every earlier record. A link stores the version at which its creator last gained write access, and works only while that is unchanged.
 A change of a role also carries the version that its gateway has read. Without that, a command whose request had failed with 503 could apply after a later removal (`TestDelayedGrantDoesNotUndoALaterRemoval`). A stale version gives 503, so that only a client that still waits repeats the request. Enabling and promoting a user had the same fault, and carry `changed_at`.
 The gateway reads that base itself, so it checks afterwards that the client is [still connected](bugs/T26-abandoned-grant-undoes-revocation.md).

@@ -45,7 +45,7 @@ func TestRestoreIsServedOnlyAfterStorageNodesHaveSuppliedTheRevocations(t *testi
 			require.NoError(t, f.alice.SetMember(ctx, f.namespace, "bob", api.RoleEditor))
 			_, err = f.Admin.UpdateUser(ctx, "olga", api.UpdateUserRequest{IsAdministrator: new(false)})
 			require.NoError(t, err)
-			_, err = f.Admin.Purge(ctx, f.namespace, "purged")
+			purge, err := f.Admin.Purge(ctx, f.namespace, "purged")
 			require.NoError(t, err)
 			storageNodes, gateways := f.ListNodes(node.RoleStorage), f.ListNodes(node.RoleGateway)
 			for _, holder := range storageNodes {
@@ -82,6 +82,9 @@ func TestRestoreIsServedOnlyAfterStorageNodesHaveSuppliedTheRevocations(t *testi
 			require.False(t, slices.ContainsFunc(users, func(user api.User) bool { return user.Name == "olga" && user.IsAdministrator }))
 			_, err = f.alice.Stat(ctx, f.namespace, client.Query{Path: "purged"})
 			require.Equal(t, api.CodePurged, api.GetCode(err))
+			forks, err := f.alice.ListForks(ctx, f.namespace)
+			require.NoError(t, err)
+			require.Contains(t, forks.PurgedFileIDs, purge.FileID)
 			require.NoError(t, f.alice.SetMember(ctx, f.namespace, "bob", api.RoleEditor))
 			f.requireNoActiveLink()
 		})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -186,6 +187,35 @@ func TestFileThatANewHistoryHasPurgedIsNotUploadedAgain(t *testing.T) {
 		ben.startClient()
 		require.Equal(t, snapshot{"cut": "r2"}, w.requireConvergence())
 	})
+}
+
+func TestPurgedFileThatIsNewerThanTheBackupIsNotUploadedAgain(t *testing.T) {
+	for _, purgedPath := range []string{"secret", "new/secret", "new.key/secret"} {
+		t.Run(purgedPath, func(t *testing.T) {
+			runWithAndWithoutForkRecords(t, snapshot{"cut": "r1"}, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+				commitCount, keptPath := len(simulated.commits), purgedPath+" sibling"
+				for _, filePath := range []string{purgedPath, keptPath, "edited"} {
+					ana.writeFile(filePath, filePath)
+				}
+				w.requireConvergence()
+				ana.stopClient()
+				ben.stopClient()
+				for _, filePath := range []string{purgedPath, "edited"} {
+					file, err := ana.server.Stat(t.Context(), w.namespace, client.Query{Path: filePath})
+					require.NoError(t, err)
+					simulated.purgedFileIDs = append(simulated.purgedFileIDs, file.FileID)
+				}
+				ana.editFile("edited", "unsent edit")
+				w.restoreServer(simulated, commitCount)
+				ana.startClient()
+				ben.startClient()
+				files := w.requireConvergence()
+				require.NotContains(t, files, purgedPath)
+				require.Subset(t, files, snapshot{"cut": "r1", keptPath: keptPath})
+				require.Contains(t, slices.Collect(maps.Values(files)), "unsent edit")
+			})
+		})
+	}
 }
 
 func TestResubmittedSaveKeepsItsSupersessionMark(t *testing.T) {

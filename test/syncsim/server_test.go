@@ -40,6 +40,8 @@ type server struct {
 	getTime func() time.Time
 	// hasNoForkRecords stands for a cluster that is not finalized.
 	hasNoForkRecords bool
+	// purgedFileIDs stands for the revocations that a gateway holds.
+	purgedFileIDs []api.FileID
 	// clusterVersion, if not 0, is what devices are told.
 	clusterVersion uint32
 }
@@ -201,9 +203,11 @@ func (c connection) Stat(ctx context.Context, _ api.NamespaceID, query client.Qu
 
 func (c connection) ListForks(ctx context.Context, _ api.NamespaceID) (api.ForkList, error) {
 	if c.hasNoForkRecords {
-		return api.ForkList{HistoryID: c.historyID}, nil
+		return api.ForkList{HistoryID: c.historyID, PurgedFileIDs: c.purgedFileIDs}, nil
 	}
-	return c.shards.ListForks(ctx, c.scope)
+	forks, err := c.shards.ListForks(ctx, c.scope)
+	forks.PurgedFileIDs = c.purgedFileIDs
+	return forks, err
 }
 
 func (c connection) FindSeq(ctx context.Context, _ api.NamespaceID, instant time.Time) (api.Seq, error) {

@@ -77,6 +77,14 @@ func (l *Log) WasDisabled(isSelected func(name string) bool) bool {
 	return len(l.store.selectGrants(accounts.GrantEnabled, func(grant accounts.Grant) bool { return isSelected(grant.User) })) > 0
 }
 
+// ListPurgedFileIDs returns the files of namespace that any history has purged.
+func (l *Log) ListPurgedFileIDs(namespace api.NamespaceID) (fileIDs []api.FileID) {
+	for _, grant := range l.store.selectGrants(accounts.GrantFile, func(grant accounts.Grant) bool { return grant.Namespace == uint64(namespace) }) {
+		fileIDs = append(fileIDs, api.FileID(grant.FileID))
+	}
+	return fileIDs
+}
+
 // CopyAccountRevocations precedes the acknowledgement of a revocation in the control group. The grants are those
 // that the request has ended and that the account cache does not show, and are needed only before cluster version 4.
 func (l *Log) CopyAccountRevocations(ctx context.Context, grants ...accounts.Grant) error {

@@ -7,5 +7,9 @@ func init() {
 }
 
 func (h fileEndpoints) listForks(ctx context.Context, call *call) error {
-	return call.writeResult(h.shards.ListForks(ctx, call.scope))
+	forks, err := h.shards.ListForks(ctx, call.scope)
+	if err == nil && h.control.Map().GetHistoryNumber() > 0 {
+		forks.PurgedFileIDs = h.revocations.ListPurgedFileIDs(call.scope.Namespace)
+	}
+	return call.writeResult(forks, err)
 }

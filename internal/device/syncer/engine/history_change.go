@@ -50,7 +50,7 @@ func (f *journalFollower) describeHistory(ctx context.Context) error {
 			f.state.CursorTime = localfs.ConvertTime(entry.Time)
 		}
 	}
-	f.state.Forks = forks
+	f.state.Forks = api.ForkList{HistoryID: forks.HistoryID, Forks: forks.Forks}
 	return nil
 }
 
@@ -86,6 +86,8 @@ func (f *journalFollower) adoptHistory(ctx context.Context) error {
 		}
 		f.addNotice(".", "the server's history changed; the saves and moves that it lacks are committed again, and deletions wait for your confirmation")
 	}
+	f.lostChanges.ApplyPurge(current.PurgedFileIDs...)
+	current.PurgedFileIDs = nil // The state does not need them.
 	f.state.HistoryID, f.state.Forks, f.remote.needsJournalRead = current.HistoryID, current, true
 	return f.saveStateDurably()
 }

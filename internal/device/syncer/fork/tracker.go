@@ -235,10 +235,12 @@ func (t *Tracker) setBase(node *tree.Node, base *tree.Entry, change LostChange) 
 	return true
 }
 
-// ApplyPurge makes the unedited local entry of fileID count as deleted on the server. Listings omit a purged file at every seq.
-func (t *Tracker) ApplyPurge(fileID api.FileID) {
+// ApplyPurge makes the unedited local entry of each of fileIDs count as deleted on the server. Listings omit a purged file at every seq.
+func (t *Tracker) ApplyPurge(fileIDs ...api.FileID) {
+	fileIDs = slices.Sorted(slices.Values(fileIDs))
 	for id, change := range t.changes.All() {
-		if node := t.trees.FindByID(id); change.FileID == fileID && node != nil && node.Local != nil && node.Remote == nil && t.IsResubmitted(node) {
+		_, isPurged := slices.BinarySearch(fileIDs, change.FileID)
+		if node := t.trees.FindByID(id); isPurged && node != nil && node.Local != nil && node.Remote == nil && t.IsResubmitted(node) {
 			t.trees.SetSynced(node, node.Local)
 		}
 	}
