@@ -36,7 +36,7 @@ func startOverloadedGateway(t *testing.T) *overloadedGateway {
 			return
 		}
 		g.servedCount.Add(1)
-		_, _ = io.WriteString(writer, "{}")
+		_, _ = io.WriteString(writer, `{"seq": 1, "files": []}`)
 	}, Config{CountRetrySlots: func(time.Duration) int { return int(g.slotCount.Load()) }, IsInStorm: g.isInStorm.Load})
 	return g
 }
