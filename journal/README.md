@@ -75,40 +75,50 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Access
 
-- [Revocation at a partitioned gateway](revocation.md)
+- [Revocation at a partitioned gateway](revocation.md). **Partly superseded** by [revocation-outbox](revocation-outbox.md).
 - [Deleting revoked devices](revoked-device-retention.md)
 - [What a purge left readable](purge-visibility.md)
 - [Audit outbox](audit-outbox.md)
 - [Strict input, and the cost of a refused request](strict-input.md)
+- [Revocations that outlast a restore](revocation-outbox.md)
 
 ## Backups and upgrades
 
 - [Metadata backup and restore](metadata-backup.md)
 - [Ending the wait for lost voters](lost-quorum.md)
 - [Format fixtures](format-fixtures.md)
-- [Upgrading from version 1](upgrade-from-version-1.md)
+- [Upgrading from version 1](upgrade-from-version-1.md). **Partly superseded** by [rolling-upgrades](rolling-upgrades.md).
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Clients and the browser
 
-- [The SDK's connections and failover](sdk-transport.md)
+- [The SDK's connections and failover](sdk-transport.md). **Partly superseded** by [transport-fallback](transport-fallback.md).
 - [Transfers on slow links](slow-links.md)
 - [Resuming a move between namespaces](resumable-tree-moves.md)
 - [One-way import](import.md)
 - [Web interface, sign-in and share links](web-interface.md)
 - [Browser actions apply to what was shown](browser-shown-state.md)
+- [Only a gateway's response settles a request](foreign-responses.md)
+- [Falling back from the channel and the event stream](transport-fallback.md)
+- [Transfers through a proxy that buffers](buffering-proxies.md)
+- [A running sync adopts a new login](login-reload.md)
 
 ## Sync
 
-- [Sync client: design, and what the random test found](sync-design.md)
+- [A save is silent only if its bytes contain the colleague's change](supersession-marks.md)
+- [Supersession marks on the server](supersession-marks-on-the-server.md)
+- [Retention of displaced files](displaced-file-retention.md)
+- [The fork seq: merging after a cluster restore](fork-seq.md)
+- [Sync client: design, and what the random test found](sync-design.md). **Partly superseded** by [supersession-marks](supersession-marks.md).
 - [One conflict policy, and a sync engine in components](device-structure.md)
 - [Sync client: speed, memory and chunking](sync-performance.md)
-- [The base of a save is what was read](sync-read-base.md)
+- [The base of a save is what was read](sync-read-base.md). **Superseded** by [supersession-marks](supersession-marks.md).
 - [Files that are valid only together](sync-file-groups.md)
 - [Packages that are saved faster than the link](package-transfers.md)
 - [Holding destructive changes](held-changes.md)
 - [Three more absences that were no deletion](sync-absence.md)
 - [Writes that cause no notification](sync-hidden-writes.md)
-- [Sync: changes that a crash left unrecorded](sync-unrecorded-changes.md)
+- [Sync: changes that a crash left unrecorded](sync-unrecorded-changes.md). **Partly superseded** by [supersession-marks](supersession-marks.md).
 - [The Windows client under Wine](windows-client.md)
 - [Sync: a save whose temporary file was already committed](sync-committed-temporary-file.md)
 - [Sync: two faults after crashes](sync-crashes-in-the-simulation.md)
@@ -136,6 +146,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Making CI reliable and faster](test-reliability.md)
 - [Where the manual promises less than the brief](promises-and-limits.md)
 - [The load generator](load-generator.md)
+- [Measuring video, offices and sites](measuring-video.md)
 
 ## Past measurements
 
@@ -146,3 +157,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [0.2.0 against the release and the baseline on one machine](one-machine-comparison.md). **Superseded** by [cost-of-the-fixes](cost-of-the-fixes.md).
 - [The aged cluster on separate machines](aged-cluster.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)
+- [What marks, checksums and the version gate cost the servers](cost-of-the-mechanisms.md)

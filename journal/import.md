@@ -20,3 +20,6 @@ The manual sent camera cards through `sync --once`. On a writable card, that ren
 - **One retry mechanism.** A document that a concurrent commit refuses, or that needs the file ID of another spelling, is planned again in the next pass from a new listing.
 
 The random test of concurrent imports found one fault: a log whose name was a directory on the server was refused for ever. The whole group now becomes a conflict copy.
+
+An independent test found three more. A file that moved into a directory that the walk had passed was missed with exit status 0 (T45), so a digest of the source's metadata is now compared before and after.
+A package as the destination was merged file by file (T43), and is now refused. A package or database that had only lost a file counted as stored (T44), so the members must now be equal as sets.

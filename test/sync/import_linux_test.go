@@ -108,6 +108,14 @@ var importScenarios = map[string]scenario{
 			"db=r1", "db-wal=r2", "db(copy)=r3", "db(copy)-wal=r2", "old=r1", "old-wal=r1", "old(copy)=r2", "orphan-wal=r1", "orphan(copy)=r2",
 		}, ana.readImportedFiles())
 	},
+	"import keeps a package apart from one with more members": func(t *testing.T, ana, _ *device) {
+		ana.runShell("mkdir a.key; echo r1 > a.key/f; echo r1 > a.key/g")
+		ana.importRoot(0)
+		ana.runShell("rm a.key/g")
+		ana.importRoot(3, "--update")
+		require.Contains(t, ana.runCLI(1, "import", ana.root+"/a.key", ana.getImportPath()+"/a.key"), "must not be mixed")
+		require.ElementsMatch(t, []string{"a.key/f=r1", "a.key/g=r1", "a(copy).key/f=r1"}, ana.readImportedFiles())
+	},
 	"import shows a large package only when it is whole": func(t *testing.T, ana, _ *device) {
 		ana.dropPrivileges()
 		ana.runShell("mkdir -p film.fcpbundle/media; seq 2100 | split -l 1 -a 3 - film.fcpbundle/media/; touch film.fcpbundle/z; chmod 0 film.fcpbundle/z")

@@ -17,8 +17,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +29,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/status"
 )
 
@@ -108,7 +111,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	defer r.ledger.close()
+	seed := maphash.MakeSeed()
+	initialDigest := r.digestTree(ctx, seed, ".")
 	err := r.runPasses(ctx)
+	if err == nil && r.digestTree(ctx, seed, ".") != initialDigest {
+		r.addFailure(".", errSourceChanged)
+		err = ctx.Err()
+	}
 	for _, items := range [][]status.Item{r.result.Conflicts, r.result.Ignored, r.result.Failed} {
 		slices.SortFunc(items, func(left, right status.Item) int { return cmp.Compare(left.Path, right.Path) })
 	}
@@ -116,6 +125,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 func (r *run) prepare(ctx context.Context) (err error) {
+	if slices.ContainsFunc(strings.Split(r.RemotePath, "/"), names.IsPackage) {
+		return fmt.Errorf("the destination %q is or is in a package, whose versions must not be mixed; import the directory that contains the package", r.RemotePath)
+	}
 	if r.rules, err = r.loadRules(); err != nil {
 		return fmt.Errorf("%s: %w", ignore.FileName, err)
 	}
@@ -177,8 +189,8 @@ func (r *run) runPasses(ctx context.Context) error {
 		current.batcher.submit = func(documents []*document) {
 			workers.Go(func() error { return r.importBatch(workerContext, documents) })
 		}
-		for paths, names := range pending {
-			listings.Go(func() error { return current.walkDirectory(listingContext, paths, names, false) })
+		for paths, selectedNames := range pending {
+			listings.Go(func() error { return current.walkDirectory(listingContext, paths, selectedNames, false) })
 		}
 		listingError := listings.Wait()
 		current.batcher.flush()

@@ -123,7 +123,7 @@ func (r *run) listVersion(ctx context.Context, current *document, root api.FileI
 	return stored, nil
 }
 
-// isStoredAs reports whether the document on the server at root has every member of current.
+// isStoredAs reports whether the document on the server at root has exactly the members of current.
 func (r *run) isStoredAs(ctx context.Context, current *document, root api.FileInfo) (bool, error) {
 	stored, err := r.listVersion(ctx, current, root)
 	findEntry := func(next *member) api.FileInfo {
@@ -131,6 +131,15 @@ func (r *run) isStoredAs(ctx context.Context, current *document, root api.FileIn
 	}
 	if err != nil || slices.ContainsFunc(current.members, func(next *member) bool { return !next.mayEqual(findEntry(next)) }) {
 		return false, err
+	}
+	entryCount := len(stored)
+	for _, entry := range stored {
+		if root.Kind == api.KindFile && entry.Kind != api.KindFile {
+			entryCount-- // It only has the name of a companion.
+		}
+	}
+	if entryCount != len(current.members) { // A further member or log makes it another version.
+		return false, nil
 	}
 	for _, next := range current.members {
 		if isEqual, err := r.compareMember(ctx, next, findEntry(next)); !isEqual || err != nil {
