@@ -62,7 +62,7 @@ func (f markFixture) saveOver(texts map[string]string) {
 		}
 		commit.Operations = append(commit.Operations, operation)
 	}
-	_, err := f.ben.Client.Commit(f.t.Context(), f.namespace, commit)
+	_, err := f.ben.Commit(f.t.Context(), f.namespace, commit)
 	require.NoError(f.t, err)
 }
 
@@ -232,7 +232,7 @@ func (f markFixture) testUnseenChange() {
 	_, _, err := f.Admin.ResolveMarks(f.t.Context(), f.namespace, request)
 	require.Equal(f.t, api.CodeConflict, api.GetCode(err))
 
-	_, err = f.ben.Client.Lock(f.t.Context(), f.namespace, "talk.key/index")
+	_, err = f.ben.Lock(f.t.Context(), f.namespace, "talk.key/index")
 	require.NoError(f.t, err)
 	require.Contains(f.t, f.resolvePath(1, "talk.key", "superseded"), "locked")
 	require.Len(f.t, f.listMarks(), 1)
