@@ -78,7 +78,7 @@ func describeMetadataNodes(ctx context.Context, pool *rpc.Pool, seeds []string) 
 		if description.Role != string(node.RoleMetadata) {
 			return nil, fmt.Errorf("seed %s is a %s node, expected a metadata node", seed, description.Role)
 		}
-		nodes = append(nodes, metadata.BootstrapNode{ID: description.NodeId, Address: description.Address, Domain: description.Domain, Host: description.Host})
+		nodes = append(nodes, metadata.BootstrapNode{ID: description.NodeId, Address: description.Address, Domain: description.Domain, Site: description.Site, Host: description.Host})
 	}
 	return nodes, nil
 }

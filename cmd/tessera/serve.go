@@ -52,6 +52,7 @@ environment, which overrides the file.`, role),
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&config.NodeID, "id", "", "unique and permanent name of this node (required)")
 	flags.StringVar(&config.Domain, "domain", "", "failure domain, such as a rack (required)")
+	flags.StringVar(&config.Site, "site", "", "`name` of the data centre; a site has at most two failure domains (default: a cluster without sites)")
 	flags.StringVar(&config.Host, "host", "", "name of the physical machine (default: the hostname)")
 	flags.StringVar(&config.DataDirectory, "data-directory", "", "`directory` of this node's data (required)")
 	flags.StringVar(&config.CredentialsDirectory, "credentials-directory", "", "`directory` of this node's key and certificate (required)")

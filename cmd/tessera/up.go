@@ -28,14 +28,14 @@ func init() {
 SIGINT or SIGTERM. Failure domains are simulated: all copies share this machine.
 
 Starting the same --dir again keeps its data, nodes, ports and settings. A larger
-node count adds nodes.`,
+node count adds nodes, and --sites gives sites to a cluster that has none.`,
 		GroupID: groupOperation,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Settings, err = settings.ParseAssignments(assignments); err != nil {
 				return exitError{err, exitUsage}
 			}
-			for _, name := range []string{"storage-nodes", "metadata-nodes", "gateways", "domains"} {
+			for _, name := range []string{"storage-nodes", "metadata-nodes", "gateways", "domains", "sites"} {
 				if flag := command.Flag(name); flag.Changed && flag.Value.String() == "0" {
 					return newUsageError("--%s is 0, expected a positive count", name)
 				}
@@ -56,6 +56,7 @@ node count adds nodes.`,
 	flags.IntVar(&options.MetadataNodeCount, "metadata-nodes", 0, fmt.Sprintf("number of metadata nodes (default %d)", localcluster.DefaultMetadataNodeCount))
 	flags.IntVar(&options.GatewayCount, "gateways", 0, fmt.Sprintf("number of gateways (default %d)", localcluster.DefaultGatewayCount))
 	flags.IntVar(&options.DomainCount, "domains", 0, fmt.Sprintf("number of simulated failure domains (default %d)", localcluster.DefaultDomainCount))
+	flags.IntVar(&options.SiteCount, "sites", 0, "number of simulated sites, at least 3; each defaults to 2 domains, 4 storage nodes, 2 metadata nodes and a gateway")
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
 	flags.BoolVar(&options.IsPlaintext, "plaintext", false, "disable TLS")
 	flags.BoolVar(&isDemo, "demo", false, "create two users who share a namespace, and sync it to two directories")
@@ -70,6 +71,9 @@ func runLocalCluster(ctx context.Context, options localcluster.Options, isDemo b
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
 	fmt.Printf("Cluster is ready: %d storage nodes, %d metadata nodes, %d simulated failure domains on this machine.\n",
 		len(cluster.ListNodes(node.RoleStorage)), len(cluster.ListNodes(node.RoleMetadata)), cluster.DomainCount)
+	if cluster.SiteCount > 0 {
+		fmt.Printf("The domains are in %d simulated sites.\n", cluster.SiteCount)
+	}
 	fmt.Printf("Gateways: %s\nCredentials and nodes: %s\n", strings.Join(cluster.Gateways, " "), filepath.Join(cluster.Directory, localcluster.ManifestFileName))
 	printPendingUpgrade(ctx, cluster)
 

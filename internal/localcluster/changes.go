@@ -32,7 +32,7 @@ func (c *Cluster) ReassignAddress(member *Node) (err error) {
 // It is not part of the layout, so the caller must stop it.
 func (c *Cluster) NewClone(original *Node, dataDirectory string) (_ *Node, err error) {
 	clone := &Node{
-		ID: original.ID, Role: original.Role, Domain: original.Domain, DataDirectory: dataDirectory,
+		ID: original.ID, Role: original.Role, Domain: original.Domain, Site: original.Site, DataDirectory: dataDirectory,
 		LogFile: strings.TrimSuffix(original.LogFile, ".log") + "-clone.log", Environment: original.Environment, Command: slices.Clone(original.Command),
 	}
 	for _, address := range []*string{&clone.Address, &clone.MonitoringAddress} {

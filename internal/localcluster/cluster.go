@@ -48,6 +48,8 @@ type Options struct {
 	Port int
 
 	StorageNodeCount, MetadataNodeCount, GatewayCount, DomainCount int
+	// SiteCount changes the default counts of a new cluster, and divides the domains of one without sites.
+	SiteCount int
 	// These counts apply to a new cluster only.
 	ShardCount, VoterCount, PartitionCount int
 	// ClusterVersion applies to a new cluster only, and defaults to the highest that Executable supports.
@@ -160,7 +162,7 @@ func (c *Cluster) bootstrap(ctx context.Context) error {
 	}
 	maps.Copy(spec.Settings, c.options.Settings)
 	for _, member := range c.ListNodes(node.RoleMetadata) {
-		spec.Nodes = append(spec.Nodes, metadata.BootstrapNode{ID: member.ID, Address: member.Address, Domain: member.Domain})
+		spec.Nodes = append(spec.Nodes, metadata.BootstrapNode{ID: member.ID, Address: member.Address, Domain: member.Domain, Site: member.Site})
 	}
 	pool, err := c.NewPool()
 	if err != nil {

@@ -28,6 +28,7 @@ type layout struct {
 	Manifest
 	FormatVersion  int           `json:"format_version"`
 	DomainCount    int           `json:"domain_count"`
+	SiteCount      int           `json:"site_count,omitempty"`
 	Ports          PortAllocator `json:"ports"`
 	IsBootstrapped bool          `json:"bootstrapped"`
 	// RemovedCounts keeps the IDs of new nodes distinct from those of removed ones.
@@ -44,6 +45,7 @@ func (c *Cluster) saveLayout() error {
 func (c *Cluster) planLayout() error {
 	err := atomicfile.ReadVersionedJSON(filepath.Join(c.Directory, layoutFileName), layoutFormatVersion, &c.layout)
 	if errors.Is(err, os.ErrNotExist) {
+		c.options.applySiteDefaults()
 		c.FormatVersion, c.AdminToken, c.DomainCount = layoutFormatVersion, accounts.NewToken(), cmp.Or(c.options.DomainCount, DefaultDomainCount)
 	} else if err != nil {
 		return err
@@ -53,6 +55,9 @@ func (c *Cluster) planLayout() error {
 		return fmt.Errorf("domain count is %d; three copies need at least %d failure domains", c.DomainCount, minDomainCount)
 	case c.options.DomainCount != 0 && c.options.DomainCount != c.DomainCount:
 		return fmt.Errorf("domain count is %d, but the cluster in %s has %d", c.options.DomainCount, c.Directory, c.DomainCount)
+	}
+	if err := c.planSites(); err != nil {
+		return err
 	}
 	c.Ports.ReserveRanges() // checkPorts reports any real collision.
 	err = errors.Join(
@@ -92,7 +97,7 @@ func (c *Cluster) planRole(role node.Role, requestedCount, defaultCount, minCoun
 // planNode adds a node to the layout. An empty domain is assigned round-robin.
 func (c *Cluster) planNode(role node.Role, domain string) (member *Node, err error) {
 	index := len(c.ListNodes(role)) + c.RemovedCounts[role]
-	member = &Node{ID: fmt.Sprintf("%s-%d", role, index), Role: role, Domain: cmp.Or(domain, fmt.Sprintf("rack-%d", index%c.DomainCount))}
+	member = &Node{ID: fmt.Sprintf("%s-%d", role, index), Role: role, Domain: cmp.Or(domain, formatDomain(index%c.DomainCount))}
 	addresses := []*string{&member.Address, &member.MonitoringAddress}
 	if role == node.RoleGateway {
 		addresses = append(addresses, &member.HTTPAddress)
@@ -142,6 +147,9 @@ func (c *Cluster) deriveManifest() {
 			"--data-directory", member.DataDirectory, "--credentials-directory", c.getCredentialsDirectory(),
 			"--listen", member.Address, "--monitoring-listen", member.MonitoringAddress, "--seeds", strings.Join(seeds, ","),
 			"--cpus", strconv.Itoa(c.computeCPUCount(member.Role)), "--plaintext=" + strconv.FormatBool(c.options.IsPlaintext),
+		}
+		if member.Site = cmp.Or(member.Site, c.findSite(member.Domain)); member.Site != "" {
+			member.Command = append(member.Command, "--site", member.Site)
 		}
 		if member.Role == node.RoleGateway {
 			member.Command = append(member.Command, "--http-listen", member.HTTPAddress)

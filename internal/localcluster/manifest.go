@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/client"
@@ -34,6 +35,19 @@ func (m *Manifest) ListNodes(role node.Role) []*Node {
 		}
 	}
 	return nodes
+}
+
+// ListSites returns the nodes of each site, in the order of each site's first node. It omits the nodes without a site.
+func (m *Manifest) ListSites() [][]*Node {
+	var sites [][]*Node
+	for _, member := range m.Nodes {
+		if index := slices.IndexFunc(sites, func(nodes []*Node) bool { return nodes[0].Site == member.Site }); index >= 0 {
+			sites[index] = append(sites[index], member)
+		} else if member.Site != "" {
+			sites = append(sites, []*Node{member})
+		}
+	}
+	return sites
 }
 
 // FindNode returns the node with the given ID, or nil.

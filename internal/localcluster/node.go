@@ -27,6 +27,7 @@ type Node struct {
 	ID                string    `json:"id"`
 	Role              node.Role `json:"role"`
 	Domain            string    `json:"domain"`
+	Site              string    `json:"site,omitempty"`
 	PID               int       `json:"pid"`
 	DataDirectory     string    `json:"data_directory"`
 	Command           []string  `json:"command"`

@@ -122,7 +122,7 @@ func (m *Map) decodeCluster(cluster *controlpb.Cluster) {
 
 func encodeNode(node *Node, changedAt uint64) *controlpb.Node {
 	return &controlpb.Node{
-		ChangedAt: changedAt, Id: node.ID, Role: node.Role, Address: node.Address, Url: node.URL, Domain: node.Domain, Host: node.Host,
+		ChangedAt: changedAt, Id: node.ID, Role: node.Role, Address: node.Address, Url: node.URL, Domain: node.Domain, Site: node.Site, Host: node.Host,
 		Weight: node.Weight, Incarnation: node.Incarnation, State: uint32(node.State),
 		IsDraining: node.IsDraining, IsFull: node.IsFull, IsOverdue: node.IsOverdue, Fault: node.Fault,
 		DiskId: node.DiskID, DiskGeneration: node.DiskGeneration, DiskBytes: node.DiskBytes, IsUnannounced: node.IsUnannounced,
@@ -134,7 +134,7 @@ func encodeNode(node *Node, changedAt uint64) *controlpb.Node {
 func DecodeNode(record *controlpb.Node) *Node {
 	return &Node{
 		Node: placement.Node{
-			ID: InternString(record.Id), Domain: InternString(record.Domain), Host: InternString(record.Host),
+			ID: InternString(record.Id), Domain: InternString(record.Domain), Site: InternString(record.Site), Host: InternString(record.Host),
 			Weight: record.Weight, State: placement.NodeState(record.State),
 			IsDraining: record.IsDraining, IsFull: record.IsFull, IsOverdue: record.IsOverdue,
 		},

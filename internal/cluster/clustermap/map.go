@@ -22,6 +22,9 @@ const (
 	RoleGateway  = "gateway"
 )
 
+// SitesClusterVersion is the first cluster version in which the map has the sites of nodes.
+const SitesClusterVersion = 4
+
 // GCSuspended is the setting that Map.GCSuspended holds.
 var GCSuspended = settings.Bool("gc.suspended", false,
 	"Start no garbage collection cycle. Set automatically when the history ID changes.")

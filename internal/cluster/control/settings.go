@@ -18,6 +18,8 @@ var (
 		"Time after which a node that is down is replaced in its partitions and groups.")
 	SuspendOnMassFailure = settings.Bool("repair.suspend_on_mass_failure", true,
 		"Do not replace storage nodes while a whole domain or a third of them is down.")
+	RequireSiteTolerance = settings.Bool("sites.require_tolerance", true,
+		"Refuse a drain, a removal or a node's labels if the cluster could then no longer survive the loss of any one site.")
 )
 
 func parseDownDelay(text string) (time.Duration, error) {

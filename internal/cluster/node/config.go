@@ -18,6 +18,7 @@ type Config struct {
 	Role                 Role
 	NodeID               string
 	Domain               string
+	Site                 string
 	Host                 string
 	IsHostSimulated      bool
 	Weight               float64
@@ -45,7 +46,11 @@ var identifierPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // complete validates c and derives the omitted values.
 func (c *Config) complete() error {
-	for _, option := range [][2]string{{"id", c.NodeID}, {"domain", c.Domain}} {
+	identifiers := [][2]string{{"id", c.NodeID}, {"domain", c.Domain}}
+	if c.Site != "" {
+		identifiers = append(identifiers, [2]string{"site", c.Site})
+	}
+	for _, option := range identifiers {
 		if !identifierPattern.MatchString(option[1]) {
 			return fmt.Errorf("--%s is %q, expected 1 to 63 letters, digits, dots, underscores or hyphens", option[0], option[1])
 		}

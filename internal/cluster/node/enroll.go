@@ -102,7 +102,7 @@ func OpenAdministrativePool(credentialsDirectory string, isPlaintext bool) (*rpc
 func registerHandlers(runtime *Runtime, authority *pki.Credentials) {
 	runtime.Server.Handle(methodDescribe, func(request *rpc.Request) {
 		request.Reply(&nodepb.Description{
-			NodeId: runtime.NodeID, Role: string(runtime.Role), Domain: runtime.Domain, Host: runtime.Host, Address: runtime.Address,
+			NodeId: runtime.NodeID, Role: string(runtime.Role), Domain: runtime.Domain, Site: runtime.Site, Host: runtime.Host, Address: runtime.Address,
 		}, nil)
 	})
 	if authority == nil {

@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, runRole func(c
 func newRuntime(config *Config, credentials *pki.Credentials, logger *slog.Logger) *Runtime {
 	return &Runtime{
 		ClusterID: credentials.ClusterID(), NodeID: config.NodeID, Role: config.Role,
-		Domain: config.Domain, Host: config.Host, Weight: config.Weight,
+		Domain: config.Domain, Site: config.Site, Host: config.Host, Weight: config.Weight,
 		Address: config.AdvertisedAddress, Seeds: config.Seeds, URL: config.URL, DataDirectory: config.DataDirectory, IndexDirectory: config.IndexDirectory,
 		Settings: new(settings.Store), Logger: logger.With("node", config.NodeID),
 	}

@@ -34,6 +34,8 @@ type Runtime struct {
 	Role      Role
 	// Domain is the node's failure domain.
 	Domain string
+	// Site is the data centre that contains Domain, or empty.
+	Site string
 	// Host identifies the machine. It is empty in a local cluster, where each node simulates its own machine.
 	Host string
 	// Weight is a storage node's relative capacity. Zero leaves it to the control group.

@@ -33,11 +33,19 @@ func (c *candidate) precedes(other *candidate) bool {
 	return cmp.Or(cmp.Compare(c.nextLoad(), other.nextLoad()), cmp.Compare(c.tieBreaker, other.tieBreaker)) < 0
 }
 
-// shouldMove reports whether moving one assignment from source to destination improves the balance
-// by enough to justify copying its data.
-func shouldMove(source, destination *candidate) bool {
-	return destination != nil && destination.nextLoad() < source.load() &&
-		destination.load()*imbalanceTolerance < source.load()
+// shouldMove reports whether moving one assignment from source to destination improves the balance, or the spread
+// over sites, by enough to justify copying its data. otherDomains are those of the other nodes of the set.
+func (b *balancer) shouldMove(source, destination *candidate, otherDomains []int) bool {
+	if destination == nil {
+		return false
+	}
+	limit := source.load() * b.computeSiteFactor(source.domainIndex, otherDomains) / b.computeSiteFactor(destination.domainIndex, otherDomains)
+	return destination.nextLoad() < limit && destination.load()*imbalanceTolerance < limit
+}
+
+// computeCost returns the load that node would have in a set whose other nodes are in otherDomains, times its site factor.
+func (b *balancer) computeCost(node *candidate, otherDomains []int) float64 {
+	return node.nextLoad() * b.computeSiteFactor(node.domainIndex, otherDomains)
 }
 
 // domainHeap implements heap.Interface over the eligible nodes of one domain, least loaded first.
@@ -71,6 +79,9 @@ type balancer struct {
 	random     *rand.Rand
 	// hasFixedOrder combines nodes of equal load in the same order each time, so each node gets few peers.
 	hasFixedOrder bool
+	// domainSites is parallel to domains, or nil if sites are ignored. See computeSiteFactor for sitePenalty.
+	domainSites []string
+	sitePenalty float64
 
 	// fillLimit is 0 if disk space is not counted. See canReceive.
 	fillLimit, partitionBytes float64
@@ -79,7 +90,7 @@ type balancer struct {
 
 // newBalancer returns a balancer that counts the assignments in sets.
 func newBalancer(nodes []Node, sets [][]string, seed uint64) *balancer {
-	b := &balancer{byID: make(map[string]*candidate, len(nodes)), random: rand.New(rand.NewPCG(seed, 0))}
+	b := &balancer{byID: make(map[string]*candidate, len(nodes)), random: rand.New(rand.NewPCG(seed, 0)), sitePenalty: memberSitePenalty}
 	domainIndexes := make(map[string]int)
 	for index := range nodes {
 		node := &nodes[index]
@@ -99,6 +110,7 @@ func newBalancer(nodes []Node, sets [][]string, seed uint64) *balancer {
 			b.byID[nodeID].assignmentCount++
 		}
 	}
+	b.indexSites()
 	b.selectReceivers()
 	return b
 }
@@ -128,12 +140,16 @@ func (b *balancer) listDomains(set []string, excludedID string) []int {
 	return domains
 }
 
-// findOutside returns the least loaded eligible node outside excludedDomains, or nil.
+// findOutside returns the eligible node outside excludedDomains with the lowest computeCost, or nil.
 func (b *balancer) findOutside(excludedDomains []int) *candidate {
 	var best *candidate
+	var bestCost float64
 	for index, domain := range b.domains {
-		if len(domain) > 0 && !slices.Contains(excludedDomains, index) && (best == nil || domain[0].precedes(best)) {
-			best = domain[0]
+		if len(domain) == 0 || slices.Contains(excludedDomains, index) {
+			continue
+		}
+		if cost := b.computeCost(domain[0], excludedDomains); best == nil || cost < bestCost || (cost == bestCost && domain[0].precedes(best)) {
+			best, bestCost = domain[0], cost
 		}
 	}
 	return best
@@ -203,12 +219,12 @@ func (b *balancer) replaceNodes(set []string, isReplaced func(*candidate) bool, 
 	}
 }
 
-// findReplacement is findOutside, except that the first node of preferred with the same load wins.
+// findReplacement is findOutside, except that the first node of preferred with the same cost wins.
 func (b *balancer) findReplacement(excludedDomains []int, preferred []string) *candidate {
 	best := b.findOutside(excludedDomains)
 	for _, nodeID := range preferred {
 		node := b.byID[nodeID]
-		if node.heapIndex >= 0 && !slices.Contains(excludedDomains, node.domainIndex) && node.nextLoad() <= best.nextLoad() {
+		if node.heapIndex >= 0 && !slices.Contains(excludedDomains, node.domainIndex) && b.computeCost(node, excludedDomains) <= b.computeCost(best, excludedDomains) {
 			return node
 		}
 	}
@@ -258,16 +274,17 @@ func insertSorted(nodes []*candidate, node *candidate, compare func(x, y *candid
 	return slices.Insert(nodes, position, node)
 }
 
-// rebalance moves assignments from the most loaded to the least loaded nodes, in the sets that pass canMove.
+// rebalance moves assignments from the most loaded to the least loaded nodes and into distinct sites, in the sets that pass canMove.
 func (b *balancer) rebalance(sets [][]string, canMove func(index int) bool) {
 	leastLoaded := b.findOutside(nil)
-	if !slices.ContainsFunc(b.candidates, func(source *candidate) bool { return shouldMove(source, leastLoaded) }) {
+	if !slices.ContainsFunc(b.candidates, func(source *candidate) bool { return b.shouldMove(source, leastLoaded, nil) }) && !slices.ContainsFunc(sets, b.sharesSite) {
 		return
 	}
 	compareLoads := func(x, y *candidate) int { return cmp.Compare(x.load(), y.load()) }
 	moveFromHighest(b.candidates, b.listMovableSets(sets, canMove), compareLoads, func(source *candidate, index int) bool {
-		destination := b.findOutside(b.listDomains(sets[index], source.ID))
-		if !shouldMove(source, destination) || !canMove(index) {
+		otherDomains := b.listDomains(sets[index], source.ID)
+		destination := b.findOutside(otherDomains)
+		if !b.shouldMove(source, destination, otherDomains) || !canMove(index) {
 			return false
 		}
 		b.moveAssignment(sets[index], source, destination)

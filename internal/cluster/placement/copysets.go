@@ -32,7 +32,7 @@ func (p *memberPlanner) getPrimarySet(index int) []string { return p.finalSets[i
 // improvesPlacement reports whether a partition is better placed with destination than with source.
 func (p *memberPlanner) improvesPlacement(index int, source, destination *candidate) bool {
 	if p.isPrimary(index) {
-		return shouldMove(source, destination)
+		return p.shouldMove(source, destination, p.listDomains(p.finalSets[index], source.ID))
 	}
 	return slices.Contains(p.getPrimarySet(index), destination.ID) && !slices.Contains(p.getPrimarySet(index), source.ID)
 }

@@ -21,7 +21,7 @@ func (g Group) Equal(other Group) bool {
 // one message per peer and round for all its groups, so its cost then does not grow with the cluster.
 func newVoterBalancer(nodes []Node, sets [][]string) *balancer {
 	voters := newBalancer(nodes, sets, 0)
-	voters.hasFixedOrder = true
+	voters.hasFixedOrder, voters.sitePenalty = true, voterSitePenalty
 	return voters
 }
 
@@ -38,13 +38,14 @@ func NewGroups(groupCount, voterCount int, nodes []Node) ([]Group, error) {
 			return nil, fmt.Errorf("%w: a group needs metadata nodes in %d domains", ErrTooFewDomains, voterCount)
 		}
 	}
-	assignLeaders(groups, voters.byID)
+	assignLeaders(groups, voters.byID, nil)
 	return groups, nil
 }
 
 // PlanGroups returns groups with leaving voters replaced where a spare node exists, and with voters
 // and leaders balanced. nodes must contain every voter and must pass CheckTopology.
-func PlanGroups(groups []Group, nodes []Node) []Group {
+// Leaders are in the sites of gateways where possible.
+func PlanGroups(groups []Group, nodes, gateways []Node) []Group {
 	next, sets := slices.Clone(groups), make([][]string, len(groups))
 	for index := range next {
 		sets[index] = slices.Clone(groups[index].Voters)
@@ -55,17 +56,30 @@ func PlanGroups(groups []Group, nodes []Node) []Group {
 		voters.replaceNodes(set, (*candidate).isLeaving, nil)
 	}
 	voters.rebalance(sets, allowMove)
-	assignLeaders(next, voters.byID)
+	assignLeaders(next, voters.byID, gateways)
 	return next
 }
 
-// assignLeaders sets PreferredLeader so that no leader has two groups more than another eligible
-// voter of its group. It keeps the current choice where that already holds.
-func assignLeaders(groups []Group, nodes map[string]*candidate) {
-	leaderCounts := make(map[string]int)
+// listLeaderCandidates returns the eligible voters in gatewaySites or, if there is none, all eligible voters.
+func listLeaderCandidates(voters []string, nodes map[string]*candidate, gatewaySites map[string][]string) []string {
+	eligible := slices.DeleteFunc(slices.Clone(voters), func(nodeID string) bool { return !nodes[nodeID].isEligible() })
+	nearby := slices.DeleteFunc(slices.Clone(eligible), func(nodeID string) bool { return gatewaySites[nodes[nodeID].Site] == nil })
+	// A gateway without a site can be in any.
+	if len(nearby) == 0 || gatewaySites[""] != nil {
+		return eligible
+	}
+	return nearby
+}
+
+// assignLeaders sets PreferredLeader so that no leader has two groups more than another
+// candidate of its group. It keeps the current choice where that already holds.
+func assignLeaders(groups []Group, nodes map[string]*candidate, gateways []Node) {
+	// A gateway that is down still counts, so that its restart moves no leader.
+	gatewaySites := listDomainsBySite(gateways, func(gateway *Node) bool { return !gateway.isLeaving() })
+	leaderCounts, candidates := make(map[string]int), make([][]string, len(groups))
 	for index := range groups {
 		group := &groups[index]
-		if !slices.Contains(group.Voters, group.PreferredLeader) || !nodes[group.PreferredLeader].isEligible() {
+		if candidates[index] = listLeaderCandidates(group.Voters, nodes, gatewaySites); !slices.Contains(candidates[index], group.PreferredLeader) {
 			group.PreferredLeader = ""
 		}
 		leaderCounts[group.PreferredLeader]++
@@ -76,8 +90,8 @@ func assignLeaders(groups []Group, nodes map[string]*candidate) {
 		for index := range slices.Backward(groups) {
 			group := &groups[index]
 			best := ""
-			for _, nodeID := range group.Voters {
-				if nodes[nodeID].isEligible() && (best == "" || leaderCounts[nodeID] < leaderCounts[best]) {
+			for _, nodeID := range candidates[index] {
+				if best == "" || leaderCounts[nodeID] < leaderCounts[best] {
 					best = nodeID
 				}
 			}

@@ -11,7 +11,7 @@ func TestGroupsSpreadVotersAndLeadersOverAddedNodes(t *testing.T) {
 	groups, err := NewGroups(60, 5, nodes[:10])
 	require.NoError(t, err)
 	voterCounts, leaderCounts := make(map[string]int), make(map[string]int)
-	for _, group := range PlanGroups(groups, nodes) {
+	for _, group := range PlanGroups(groups, nodes, nil) {
 		require.Contains(t, group.Voters, group.PreferredLeader)
 		require.Equal(t, 5, countWritableDomains(nodes, (&Partition{Members: group.Voters}).IsMember))
 		leaderCounts[group.PreferredLeader]++
@@ -31,10 +31,10 @@ func TestDeadVoterIsReplacedOnlyWhenOutAndSpareExists(t *testing.T) {
 	require.NoError(t, err)
 
 	nodes[0].State = Down
-	require.Contains(t, PlanGroups(groups, nodes)[0].Voters, "node-0")
+	require.Contains(t, PlanGroups(groups, nodes, nil)[0].Voters, "node-0")
 	nodes[0].State = Out
-	require.Contains(t, PlanGroups(groups, nodes[:5])[0].Voters, "node-0")
-	require.ElementsMatch(t, []string{"node-1", "node-2", "node-3", "node-4", "node-5"}, PlanGroups(groups, nodes)[0].Voters)
+	require.Contains(t, PlanGroups(groups, nodes[:5], nil)[0].Voters, "node-0")
+	require.ElementsMatch(t, []string{"node-1", "node-2", "node-3", "node-4", "node-5"}, PlanGroups(groups, nodes, nil)[0].Voters)
 }
 
 func TestOnlyGroupsOfDownLeaderChangePreferredLeader(t *testing.T) {
@@ -42,7 +42,7 @@ func TestOnlyGroupsOfDownLeaderChangePreferredLeader(t *testing.T) {
 	groups, err := NewGroups(10, 5, nodes)
 	require.NoError(t, err)
 	nodes[0].State = Down
-	for index, group := range PlanGroups(groups, nodes) {
+	for index, group := range PlanGroups(groups, nodes, nil) {
 		require.NotEqual(t, "node-0", group.PreferredLeader)
 		require.Equal(t, groups[index].PreferredLeader != "node-0", group.Equal(groups[index]))
 	}

@@ -30,6 +30,8 @@ func (s NodeState) String() string {
 type Node struct {
 	ID     string
 	Domain string
+	// Site names the data centre that contains Domain. It is empty in a cluster without sites.
+	Site string
 	// Host names the machine. An empty Host is a machine that runs no other node.
 	Host string
 	// Weight is the node's capacity relative to the other nodes. Zero means 1.
@@ -56,14 +58,18 @@ func (n *Node) SharesFailureDomain(other *Node) bool {
 // isLeaving reports whether the node's assignments must move to other nodes.
 func (n *Node) isLeaving() bool { return n.IsDraining || n.State == Out || n.State == Removed }
 
+// isInService reports whether the node is meant to hold assignments, whether or not it is up.
+func (n *Node) isInService() bool { return n.State != Removed && !n.IsDraining }
+
 // isWritable reports whether the node accepts writes.
 func (n *Node) isWritable() bool { return n.IsUp() && !n.IsFull }
 
 // isEligible reports whether the node may receive new assignments.
 func (n *Node) isEligible() bool { return n.isWritable() && !n.IsDraining }
 
-// CheckTopology returns an error if one host appears in two domains. The planners require a
-// topology that passes: nodes in distinct domains are then on distinct machines too.
+// CheckTopology returns an error if one host appears in two domains, one domain in two sites, or more than
+// MaxDomainsPerSite domains in one site. The planners require a topology that passes: nodes in distinct
+// domains are then on distinct machines too, and any MemberCount of them are in at least two sites.
 func CheckTopology(nodes []Node) error {
 	firstOnHost := make(map[string]*Node)
 	for index := range nodes {
@@ -79,14 +85,14 @@ func CheckTopology(nodes []Node) error {
 				node.Host, first.ID, first.Domain, node.ID, node.Domain)
 		}
 	}
-	return nil
+	return checkSiteLabels(nodes)
 }
 
 // CountDomains returns the number of domains with a node that is neither removed nor draining.
 func CountDomains(nodes []Node) int {
 	domains := make(map[string]bool)
 	for _, node := range nodes {
-		if node.State != Removed && !node.IsDraining {
+		if node.isInService() {
 			domains[node.Domain] = true
 		}
 	}

@@ -48,7 +48,7 @@ var ErrAlreadyBootstrapped = control.ErrAlreadyInitialized
 
 // BootstrapNode is a running metadata node.
 type BootstrapNode struct {
-	ID, Address, Domain, Host string
+	ID, Address, Domain, Site, Host string
 }
 
 // BootstrapSpec describes a new cluster. The counts cannot be changed later.
@@ -196,7 +196,10 @@ func (spec BootstrapSpec) buildMap() (clustermap.Map, error) {
 	}
 	var nodes []placement.Node
 	for _, initial := range spec.Nodes {
-		nodes = append(nodes, placement.Node{ID: initial.ID, Domain: initial.Domain, Host: initial.Host})
+		if first.GetClusterVersion() < clustermap.SitesClusterVersion {
+			initial.Site = ""
+		}
+		nodes = append(nodes, placement.Node{ID: initial.ID, Domain: initial.Domain, Site: initial.Site, Host: initial.Host})
 		first.Nodes[initial.ID] = &clustermap.Node{Node: nodes[len(nodes)-1], Role: clustermap.RoleMetadata, Address: initial.Address}
 	}
 	if len(first.Nodes) != len(nodes) {

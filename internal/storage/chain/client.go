@@ -42,6 +42,7 @@ type lane struct {
 // Client writes, pins and reads blocks. It is safe for concurrent use.
 type Client struct {
 	nodeID   string
+	site     string
 	cluster  Cluster
 	settings *settings.Store
 	view     atomic.Pointer[clusterView]
@@ -62,7 +63,7 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 	// Reads fill a connection toward the client and bulk writes away from it, but either would delay the other's small frames.
 	latencyPool := runtime.NewPool()
 	return &Client{
-		nodeID: runtime.NodeID, cluster: cluster, settings: runtime.Settings,
+		nodeID: runtime.NodeID, site: runtime.Site, cluster: cluster, settings: runtime.Settings,
 		smallWrites: lane{pool: latencyPool}, pins: lane{pool: latencyPool},
 		bulkWrites: lane{pool: runtime.NewPool()}, reads: lane{pool: runtime.NewPool()},
 		bulkWriteBudget: semaphore.NewWeighted(maxBulkBytesInFlight),

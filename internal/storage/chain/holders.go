@@ -53,6 +53,8 @@ type holder struct {
 	health *nodeHealth
 	// ringPosition spreads the storage nodes evenly over the range of uint32, which wraps around.
 	ringPosition uint32
+	// isNearby is set for a node in the client's site, if the partition has a member in another site.
+	isNearby bool
 }
 
 func (h holder) isResponsive() bool { return h.IsUp() && !h.health.isSuspect() }
@@ -111,7 +113,7 @@ func (l *holderList) selectQuorum(excluded nodeSet, getCost func(index int) int)
 
 // appendChain appends nodes in ring order, starting after the widest gap. Each node then forwards
 // mostly to its few nearest successors, so more frames share a system call, and heads as many
-// chains as any other node.
+// chains as any other node. With sites, the chain starts in the client's site and enters each site once.
 func (l *holderList) appendChain(chain []holder, nodes nodeSet) []holder {
 	var buffer [placement.MemberCount]holder
 	ring := buffer[:0]
@@ -125,7 +127,21 @@ func (l *holderList) appendChain(chain []holder, nodes nodeSet) []holder {
 			headIndex, widestGap = index, gap
 		}
 	}
-	return append(append(chain, ring[headIndex:]...), ring[:headIndex]...)
+	chain = append(append(chain, ring[headIndex:]...), ring[:headIndex]...)
+	groupBySite(chain[len(chain)-len(ring):])
+	return chain
+}
+
+// groupBySite moves the nearby nodes of chain to its start, and the other nodes of one site next to each other.
+func groupBySite(chain []holder) {
+	for position := range chain {
+		nextIndex := slices.IndexFunc(chain[position:], func(candidate holder) bool {
+			return candidate.isNearby || (position > 0 && candidate.Site == chain[position-1].Site)
+		})
+		if nextIndex > 0 {
+			chain[position], chain[position+nextIndex] = chain[position+nextIndex], chain[position]
+		}
+	}
 }
 
 // getWriteCost returns the cost of a node to which nothing has been sent.
@@ -185,8 +201,12 @@ func (v *clusterView) locateHolders(hash block.Hash) *holderList {
 func (v *clusterView) resolveHolders(partition *placement.Partition) *holderList {
 	currentCount := min(len(partition.Members)+len(partition.Standbys), maxNodeSetSize)
 	list := &holderList{partition: partition, current: 1<<currentCount - 1, isOnlyGateway: v.isOnlyGateway}
+	site := v.client.site
+	spansSites := site != "" && slices.ContainsFunc(partition.Members, func(nodeID string) bool { return v.Nodes[nodeID].Site != site })
 	for _, nodeID := range partition.Holders() {
-		list.holders = append(list.holders, holder{Node: v.Nodes[nodeID], health: v.client.getHealth(nodeID), ringPosition: v.ringPositions[nodeID]})
+		list.holders = append(list.holders, holder{
+			Node: v.Nodes[nodeID], health: v.client.getHealth(nodeID), ringPosition: v.ringPositions[nodeID], isNearby: spansSites && v.Nodes[nodeID].Site == site,
+		})
 	}
 	isDistinct := func(a, b int) bool { return !list.holders[a].SharesFailureDomain(&list.holders[b].Node.Node) }
 	for third := range currentCount {

@@ -229,7 +229,7 @@ func (a *pinAttempt) handleReply(call *pinCall, body []byte, err error) {
 	}
 	if !call.dueTime.IsZero() {
 		call.target.health.recordLateReply(call.dueTime)
-	} else if err == nil && call.isAwaited && a.unconfirmedCount > 0 && a.mode != PinVerified {
+	} else if err == nil && call.isAwaited && !call.target.isNearby && a.unconfirmedCount > 0 && a.mode != PinVerified {
 		a.view.client.pins.latency.observe(time.Since(call.startTime))
 	}
 	if err == nil {

@@ -47,8 +47,8 @@ func (c *Client) readBlock(ctx context.Context, method rpc.Method, ref block.Ref
 	return data, err
 }
 
-// orderForRead puts responsive nodes first. The hash selects the first member, so that each block
-// occupies the page cache of one node.
+// orderForRead puts responsive nodes first, and among them the nearby members. The hash selects the
+// first member otherwise, so that each block occupies the page cache of one node in a site.
 func (l *holderList) orderForRead(hash block.Hash, shouldIncludeDownNodes bool) []holder {
 	ordered := make([]holder, 0, len(l.holders))
 	responsiveCount := 0
@@ -57,6 +57,9 @@ func (l *holderList) orderForRead(hash block.Hash, shouldIncludeDownNodes bool) 
 			index = (index + int(hash[block.HashSize-1])) % placement.MemberCount
 		}
 		switch candidate := l.holders[index]; {
+		case candidate.isResponsive() && candidate.isNearby && index < placement.MemberCount:
+			ordered = slices.Insert(ordered, 0, candidate)
+			responsiveCount++
 		case candidate.isResponsive():
 			ordered = slices.Insert(ordered, responsiveCount, candidate)
 			responsiveCount++

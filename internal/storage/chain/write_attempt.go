@@ -280,7 +280,8 @@ func (a *writeAttempt) handleDirectReply(write *blockWrite, index int, body []by
 	if write.phase == phaseWritten && write.late.contains(index) {
 		health.recordLateReply(write.dueTime)
 	}
-	if err == nil && write.original.contains(index) {
+	// Every write awaits another site. A hedge delay from nearby replies would make each of those late.
+	if err == nil && write.original.contains(index) && !write.list.holders[index].isNearby {
 		a.observeLatencyLocked(write)
 	}
 	write.original &^= sender

@@ -107,7 +107,21 @@ func (c *Client) collectStats() *control.NodeStats {
 	for _, source := range sources {
 		source(stats)
 	}
+	c.reportIgnoredSite(stats)
 	return stats
+}
+
+// reportIgnoredSite raises an alarm if this process is registered without its site.
+func (c *Client) reportIgnoredSite(stats *control.NodeStats) {
+	current := c.Map()
+	if self := current.Nodes[c.runtime.NodeID]; self == nil || self.Incarnation != c.incarnation || self.Site == c.runtime.Site {
+		return
+	}
+	reason := "it conflicts with the labels of other nodes; restart the node for the details"
+	if current.GetClusterVersion() < clustermap.SitesClusterVersion {
+		reason = "it takes effect after `tessera cluster finalize`"
+	}
+	stats.Alarms = append(stats.Alarms, fmt.Sprintf("--site %s is ignored, because %s", c.runtime.Site, reason))
 }
 
 // SetHeartbeatsSuspended stops or resumes heartbeats. Without them the node is marked down, and later out.
@@ -152,7 +166,7 @@ func (c *Client) sendHeartbeat(ctx context.Context, stats *control.NodeStats) er
 	heartbeat := &controlpb.Heartbeat{
 		Node: &controlpb.Node{
 			Id: c.runtime.NodeID, Role: string(c.runtime.Role), Address: c.runtime.Address, Url: c.runtime.URL, Domain: c.runtime.Domain,
-			Host: c.runtime.Host, Weight: c.runtime.Weight, DiskBytes: c.runtime.DiskBytes, Incarnation: c.incarnation, IsFull: stats.IsFull,
+			Site: c.runtime.Site, Host: c.runtime.Host, Weight: c.runtime.Weight, DiskBytes: c.runtime.DiskBytes, Incarnation: c.incarnation, IsFull: stats.IsFull,
 		},
 		Position: c.getPosition(), Stats: stats,
 	}

@@ -141,7 +141,7 @@ func (c *Client) isCachedMapUsable(cached *clustermap.Map, floor mapFloor) bool 
 		return false
 	}
 	heartbeat := &controlpb.Heartbeat{Node: &controlpb.Node{Incarnation: c.incarnation}, Stats: &control.NodeStats{Disk: c.getDiskState()}}
-	return self.Address == c.runtime.Address && self.Domain == c.runtime.Domain && self.Host == c.runtime.Host &&
+	return self.Address == c.runtime.Address && self.Domain == c.runtime.Domain && self.Site == c.runtime.Site && self.Host == c.runtime.Host &&
 		self.DiskID != 0 && heartbeat.Stats.Disk != nil && !control.HasLostDisk(self, heartbeat)
 }
 

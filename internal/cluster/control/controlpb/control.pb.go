@@ -538,6 +538,7 @@ type Node struct {
 	Url            string                 `protobuf:"bytes,30,opt,name=url,proto3" json:"url,omitempty"`
 	DiskBytes      uint64                 `protobuf:"varint,40,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	IsUnannounced  bool                   `protobuf:"varint,50,opt,name=is_unannounced,json=isUnannounced,proto3" json:"is_unannounced,omitempty"` // Added in version 4.
+	Site           string                 `protobuf:"bytes,51,opt,name=site,proto3" json:"site,omitempty"`                                         // Added in version 4. A heartbeat has it at any version, and the leader then ignores it.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -710,6 +711,13 @@ func (x *Node) GetIsUnannounced() bool {
 		return x.IsUnannounced
 	}
 	return false
+}
+
+func (x *Node) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type Partition struct {
@@ -4590,7 +4598,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"J\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12)\n" +
-	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\"\xb6\x04\n" +
+	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\"\xca\x04\n" +
 	"\x04Node\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -4616,7 +4624,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x03url\x18\x1e \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18( \x01(\x04R\tdiskBytes\x12%\n" +
-	"\x0eis_unannounced\x182 \x01(\bR\risUnannounced\"\xb5\x04\n" +
+	"\x0eis_unannounced\x182 \x01(\bR\risUnannounced\x12\x12\n" +
+	"\x04site\x183 \x01(\tR\x04site\"\xb5\x04\n" +
 	"\tPartition\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +

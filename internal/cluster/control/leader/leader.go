@@ -256,7 +256,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, heartbeat *controlpb.Heart
 		if known.Address != sender.Address && l.detector.isRunning(known, l.getPolicy()) {
 			return rpc.Errorf(rpc.AlreadyExists, "node ID %q is in use by the process at %s", sender.Id, known.Address)
 		}
-		if isUnusable || mapedit.ApplyHeartbeat(*known, heartbeat) == *known {
+		if isUnusable || mapedit.ApplyHeartbeat(*known, heartbeat, l.service.LocalMap().GetClusterVersion()) == *known {
 			l.detector.recordHeartbeat(known.ID, heartbeat)
 			return nil
 		}

@@ -71,8 +71,8 @@ func (b *Builder) updateNode(nodeID string, modify func(*clustermap.Node)) {
 
 // PlanAssignments updates the table and the groups for the nodes that changed.
 func (b *Builder) PlanAssignments() {
-	if b.ChangedRoles[clustermap.RoleMetadata] {
-		b.Groups = placement.PlanGroups(b.Groups, b.ListPlacementNodes(clustermap.RoleMetadata))
+	if b.ChangedRoles[clustermap.RoleMetadata] || b.ChangedRoles[clustermap.RoleGateway] {
+		b.Groups = placement.PlanGroups(b.Groups, b.ListPlacementNodes(clustermap.RoleMetadata), b.ListPlacementNodes(clustermap.RoleGateway))
 	}
 	if !b.ChangedRoles[clustermap.RoleStorage] {
 		return
@@ -170,14 +170,18 @@ func (b *Builder) advanceGCEpoch(baseEpoch uint64) error {
 	if b.GCEpoch != baseEpoch {
 		return nil
 	}
-	var current settings.Store
-	_ = current.Replace(b.Settings) // It skips unknown keys.
 	// A cycle with a shorter grace period may be cancelled, so later cycles must not collect on its behalf.
-	if b.PinExpiryCount++; b.now.Sub(b.GCEpochTime).Abs() >= clustermap.GCGracePeriod.Get(&current) {
+	if b.PinExpiryCount++; b.now.Sub(b.GCEpochTime).Abs() >= clustermap.GCGracePeriod.Get(b.loadSettings()) {
 		b.PinExpiryCount = 0
 	}
 	b.GCEpoch, b.GCEpochTime = b.GCEpoch+1, b.now
 	return nil
+}
+
+func (b *Builder) loadSettings() *settings.Store {
+	var current settings.Store
+	_ = current.Replace(b.Settings) // It skips unknown keys.
+	return &current
 }
 
 func (b *Builder) updateSettings(values map[string]string) error {

@@ -2,6 +2,7 @@ package mapedit
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -17,7 +18,7 @@ const announcementClusterVersion = 4
 
 // ApplyHeartbeat returns n with the attributes that a node states about itself. The node becomes Up
 // unless it has a fault, which only sustained service clears.
-func ApplyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat) clustermap.Node {
+func ApplyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat, clusterVersion uint32) clustermap.Node {
 	sender := clustermap.DecodeNode(heartbeat.Node)
 	// A process reaches its start generation only after it has registered. Later generations wait for a batch.
 	disk := heartbeat.Stats.GetDisk()
@@ -25,6 +26,9 @@ func ApplyHeartbeat(n clustermap.Node, heartbeat *controlpb.Heartbeat) clusterma
 		n.DiskID, n.DiskGeneration = disk.Id, disk.Generation
 	}
 	n.ID, n.Role, n.Address, n.Domain, n.Host = sender.ID, sender.Role, sender.Address, sender.Domain, sender.Host
+	if clusterVersion >= clustermap.SitesClusterVersion {
+		n.Site = sender.Site
+	}
 	// Without --weight a node keeps its weight, in proportion to the size of its disk.
 	n.Weight, n.DiskBytes = cmp.Or(sender.Weight, n.ScaleWeight(sender.DiskBytes)), sender.DiskBytes
 	n.URL, n.Incarnation, n.IsFull = sender.URL, sender.Incarnation, sender.IsFull
@@ -42,12 +46,16 @@ func (b *Builder) RegisterNode(heartbeat *controlpb.Heartbeat) error {
 	if previous != nil {
 		node = *previous
 	}
-	node = ApplyHeartbeat(node, heartbeat)
+	node = ApplyHeartbeat(node, heartbeat, b.GetClusterVersion())
 	if previous == nil && node.Role == clustermap.RoleGateway {
 		node.IsUnannounced = b.GetClusterVersion() >= announcementClusterVersion
 	}
 	if previous == nil && node.Weight == 0 {
 		node.Weight = b.ComputeDefaultWeight(node.DiskBytes)
+	}
+	if previous != nil && previous.Incarnation == node.Incarnation && b.checkRegistration(previous, node) != nil {
+		// The process started before the cluster version had sites. A refusal would make a finalization stop it.
+		node.Site = previous.Site
 	}
 	if err := b.checkRegistration(previous, node); err != nil {
 		return err
@@ -57,10 +65,8 @@ func (b *Builder) RegisterNode(heartbeat *controlpb.Heartbeat) error {
 			return err
 		}
 	}
-	if previous != nil && previous.Domain != node.Domain && previous.Host == node.Host && node.Role != clustermap.RoleGateway {
-		if err := b.relabelHost(node); err != nil {
-			return err
-		}
+	if err := b.relabelHost(previous, node); err != nil {
+		return err
 	}
 	if previous != nil && control.HasLostDisk(previous, heartbeat) {
 		b.LostDisks[node.ID], b.ChangedRoles[node.Role] = true, true
@@ -99,12 +105,12 @@ func (b *Builder) checkRegistration(previous *clustermap.Node, node clustermap.N
 	if previous != nil && previous.Role != node.Role {
 		return rpc.Errorf(rpc.FailedPrecondition, "node %q is registered with role %s; use a new node ID to change it", node.ID, previous.Role)
 	}
-	if node.Role == clustermap.RoleGateway || (previous != nil && previous.Host == node.Host && previous.Domain == node.Domain) {
+	if !changesTopology(previous, node) {
 		return nil
 	}
 	current := b.ListPlacementNodes(node.Role)
 	next := slices.DeleteFunc(slices.Clone(current), func(other placement.Node) bool {
-		return other.ID == node.ID || (previous != nil && previous.Host == node.Host && node.Host != "" && other.Host == node.Host)
+		return other.ID == node.ID || isRelabeledWith(previous, node, other)
 	})
 	next = append(next, node.Node)
 	if err := placement.CheckTopology(next); err != nil {
@@ -114,21 +120,33 @@ func (b *Builder) checkRegistration(previous *clustermap.Node, node clustermap.N
 		return rpc.Errorf(rpc.FailedPrecondition, "with node %q in domain %q the %s nodes span %d failure domains, but %d are required",
 			node.ID, node.Domain, node.Role, count, b.countRequiredDomains(node.Role))
 	}
-	return nil
+	return b.checkSiteTolerance(node.Role, next, fmt.Sprintf("with node %q in domain %q of site %q", node.ID, node.Domain, node.Site))
 }
 
-// relabelHost gives the corrected domain of node to the other nodes of its role and host, because a host is in one domain.
-func (b *Builder) relabelHost(node clustermap.Node) error {
-	siblings := slices.DeleteFunc(b.ListPlacementNodes(node.Role), func(other placement.Node) bool {
-		return other.ID == node.ID || node.Host == "" || other.Host != node.Host || other.State == placement.Removed
-	})
+func changesTopology(previous *clustermap.Node, node clustermap.Node) bool {
+	return node.Role != clustermap.RoleGateway &&
+		(previous == nil || previous.Host != node.Host || previous.Domain != node.Domain || previous.Site != node.Site)
+}
+
+// isRelabeledWith reports whether other, a node of the same role, stays on the host of node with labels that contradict its new ones.
+func isRelabeledWith(previous *clustermap.Node, node clustermap.Node, other placement.Node) bool {
+	isSibling := previous != nil && previous.Host == node.Host && node.Host != "" && other.Host == node.Host && other.ID != node.ID && other.State != placement.Removed
+	return isSibling && (other.Domain != node.Domain || (other.Site != node.Site && other.Site != "" && node.Site != ""))
+}
+
+// relabelHost gives the corrected labels of node to the other nodes of its role and host, because a host is in one domain and one site.
+func (b *Builder) relabelHost(previous *clustermap.Node, node clustermap.Node) error {
+	if !changesTopology(previous, node) {
+		return nil
+	}
+	siblings := slices.DeleteFunc(b.ListPlacementNodes(node.Role), func(other placement.Node) bool { return !isRelabeledWith(previous, node, other) })
 	if index := slices.IndexFunc(siblings, func(other placement.Node) bool { return other.IsUp() }); index >= 0 {
 		// The node repeats its heartbeat after this code, until the sibling is marked down.
-		return rpc.Errorf(rpc.AlreadyExists, "node %q on host %q is up in domain %q; stop it before node %q moves the host to domain %q",
-			siblings[index].ID, node.Host, siblings[index].Domain, node.ID, node.Domain)
+		return rpc.Errorf(rpc.AlreadyExists, "node %q on host %q is up in domain %q; stop it before node %q changes the host's domain or site",
+			siblings[index].ID, node.Host, siblings[index].Domain, node.ID)
 	}
 	for _, sibling := range siblings {
-		b.updateNode(sibling.ID, func(other *clustermap.Node) { other.Domain = node.Domain })
+		b.updateNode(sibling.ID, func(other *clustermap.Node) { other.Domain, other.Site = node.Domain, node.Site })
 	}
 	return nil
 }

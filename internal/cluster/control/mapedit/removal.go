@@ -20,6 +20,9 @@ func (b *Builder) setDraining(nodeID string, isDraining bool) error {
 			return err
 		}
 	}
+	if err := b.checkServiceChange(node, isDraining); err != nil {
+		return err
+	}
 	b.updateNode(nodeID, func(node *clustermap.Node) { node.IsDraining = isDraining })
 	return nil
 }
@@ -44,7 +47,7 @@ func (b *Builder) checkDrain(node *clustermap.Node) error {
 func (b *Builder) checkVoterDrain(node *clustermap.Node) error {
 	nodes := b.ListPlacementNodes(node.Role)
 	nodes[slices.Index(nodes, node.Node)].IsDraining = true
-	for groupID, group := range placement.PlanGroups(b.Groups, nodes) {
+	for groupID, group := range placement.PlanGroups(b.Groups, nodes, nil) {
 		if slices.Contains(group.Voters, node.ID) {
 			return rpc.Errorf(rpc.FailedPrecondition,
 				"no metadata node outside the other voters' failure domains is available to replace node %q in group %d; start or add a node first", node.ID, groupID)
@@ -67,6 +70,9 @@ func (b *Builder) removeNode(request *controlpb.RemoveUpdate) error {
 	}
 	// A destroyed voter keeps its position, without answering, until a node joins that can take it.
 	if err := b.checkReplaceable(node); err != nil && (node.Role != clustermap.RoleMetadata || !request.IsDestroyed) {
+		return err
+	}
+	if err := b.checkServiceChange(node, true); err != nil && node.IsUp() {
 		return err
 	}
 	if count := b.countPartitionsAtRisk(nodeID); count > 0 && !request.Force {
@@ -99,8 +105,8 @@ func (b *Builder) importNode(nodeID string) error {
 		return rpc.Errorf(rpc.FailedPrecondition, "node %q is %s, not removed; its blocks are merged whenever it runs", nodeID, node.State)
 	}
 	imported := *node
-	// The disk may now be in another machine, whose name the registration checks.
-	imported.State, imported.IsDraining, imported.Host = placement.Out, true, ""
+	// The disk may now be in another machine, whose name and site the registration checks.
+	imported.State, imported.IsDraining, imported.Host, imported.Site = placement.Out, true, "", ""
 	b.PutNode(imported)
 	b.imported = append(b.imported, nodeID)
 	return nil

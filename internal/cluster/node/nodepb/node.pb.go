@@ -143,6 +143,7 @@ type Description struct {
 	Domain        string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
 	Host          string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Address       string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Site          string                 `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +213,13 @@ func (x *Description) GetAddress() string {
 	return ""
 }
 
+func (x *Description) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 var File_internal_cluster_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_node_nodepb_node_proto_rawDesc = "" +
@@ -224,13 +232,14 @@ const file_internal_cluster_node_nodepb_node_proto_rawDesc = "" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\"2\n" +
 	"\x0eEnrollResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x80\x01\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x94\x01\n" +
 	"\vDescription\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\tR\aaddressB?Z=github.com/tessera-drive/tessera/internal/cluster/node/nodepbb\x06proto3"
+	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\tR\x04siteB?Z=github.com/tessera-drive/tessera/internal/cluster/node/nodepbb\x06proto3"
 
 var (
 	file_internal_cluster_node_nodepb_node_proto_rawDescOnce sync.Once
