@@ -28,6 +28,8 @@ type Conflict struct {
 	// SupersededSeq is the last Seq at which SupersededRevision was current. The
 	// other files of its package or database belong to it as they were at this Seq.
 	SupersededSeq Seq `json:"superseded_seq,omitempty"`
+	// MarkSeq is the commit that added the supersession mark.
+	MarkSeq Seq `json:"mark_seq,omitempty"`
 	// Document is the path of the package or primary file to which Copy belongs, or else of Copy. The marks of one document end together.
 	Document string `json:"document,omitempty"`
 }
@@ -56,6 +58,7 @@ const (
 	// KeepCurrent changes no file.
 	KeepCurrent KeptVersion = "current"
 	// KeepSuperseded makes the superseded version the next revision of its document.
+	// It is refused with CodeInvalidState if that would replace or remove what was committed after Conflict.MarkSeq.
 	KeepSuperseded KeptVersion = "superseded"
 	// KeepBoth saves the superseded version beside its document.
 	KeepBoth KeptVersion = "both"
@@ -82,7 +85,8 @@ func (r *ResolutionRequest) Validate() error {
 		return NewProblem(CodeTooLarge, "request has %d marks, the limit is %d", len(r.Marks), MaxOperationsPerCommit)
 	}
 	for index := range r.Marks {
-		if mark := &r.Marks[index]; mark.SupersededRevision == 0 || mark.SupersededSeq < mark.SupersededRevision || min(mark.Copy.FileID, mark.Original.FileID) <= RootID {
+		if mark := &r.Marks[index]; mark.SupersededRevision == 0 || mark.SupersededSeq < mark.SupersededRevision || mark.MarkSeq <= mark.SupersededSeq ||
+			min(mark.Copy.FileID, mark.Original.FileID) <= RootID {
 			return NewProblem(CodeInvalidRequest, "marks[%d] is not a listed supersession mark", index)
 		}
 	}

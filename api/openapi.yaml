@@ -2285,6 +2285,9 @@ components:
         superseded_seq:
           description: The last `seq` at which `superseded_revision` was current. The rest of its package or database is read at this `seq`.
           allOf: [{$ref: "#/components/schemas/Seq"}]
+        mark_seq:
+          description: The commit that added the mark. Keeping `superseded` gives `invalid_state` if it would replace or remove what was committed later.
+          allOf: [{$ref: "#/components/schemas/Seq"}]
         document:
           description: In a mark, the path of the package or primary file to which `copy` belongs, or else of `copy`. The marks of one document end together.
           type: string

@@ -39,6 +39,8 @@ func TestSupersessionMarks(t *testing.T) {
 		"the mark of a deleted file is resolved":       markFixture.testDeletedFile,
 		"an unseen change or a lock changes nothing":   markFixture.testUnseenChange,
 		"a later save by a third user is kept":         markFixture.testLaterSave,
+		"no later change by any user is replaced":      markFixture.testLaterChanges,
+		"a change during a slow save is kept":          markFixture.testInterveningChange,
 		"a file never replaces a directory":            markFixture.testMarkedDirectory,
 		"a package under a backup name is kept":        markFixture.testRenamedPackage,
 		"a directory exceeds one commit":               markFixture.testLargeDirectory,
@@ -139,13 +141,14 @@ func (f markFixture) testChoices() {
 func (f markFixture) testSeveralMarks() {
 	firstRevision := f.writeText("cut", "first")
 	f.saveOver(map[string]string{"cut": "second"})
-	f.writeText("cut", "third")
+	thirdRevision := f.writeText("cut", "third")
 	f.saveOver(map[string]string{"cut": "fourth"})
 	f.resolvePath(1, "cut", "superseded")
-	f.resolvePath(0, "cut", "superseded", "--revision", firstRevision)
-	require.Equal(f.t, map[string]string{"cut": "first"}, f.readFiles())
+	require.Contains(f.t, f.resolvePath(1, "cut", "superseded", "--revision", firstRevision), "since the marked save")
+	f.resolvePath(0, "cut", "superseded", "--revision", thirdRevision)
+	require.Equal(f.t, map[string]string{"cut": "third"}, f.readFiles())
 	f.resolvePath(0, "cut", "both")
-	require.Equal(f.t, map[string]string{"cut": "first", "cut (copy)": "third"}, f.readFiles())
+	require.Equal(f.t, map[string]string{"cut": "third", "cut (copy)": "first"}, f.readFiles())
 }
 
 func (f markFixture) testPackage() {
@@ -231,12 +234,17 @@ func (f markFixture) testUnseenChange() {
 	f.writeText("talk.key/added", "unseen")
 	_, _, err := f.Admin.ResolveMarks(f.t.Context(), f.namespace, request)
 	require.Equal(f.t, api.CodeConflict, api.GetCode(err))
+	expected := map[string]string{"talk.key/index": "second", "talk.key/notes": "first notes", "talk.key/added": "unseen"}
+	require.Equal(f.t, expected, f.readFiles())
 
+	added := f.findFile("talk.key/added")
+	f.applyOperations(api.NewDeleteOperation(added, added.Revision))
+	delete(expected, "talk.key/added")
 	_, err = f.ben.Lock(f.t.Context(), f.namespace, "talk.key/index")
 	require.NoError(f.t, err)
 	require.Contains(f.t, f.resolvePath(1, "talk.key", "superseded"), "locked")
 	require.Len(f.t, f.listMarks(), 1)
-	require.Equal(f.t, map[string]string{"talk.key/index": "second", "talk.key/notes": "first notes", "talk.key/added": "unseen"}, f.readFiles())
+	require.Equal(f.t, expected, f.readFiles())
 	f.resolvePath(0, "talk.key", "current")
 }
 
@@ -268,6 +276,53 @@ func (f markFixture) testLaterSave() {
 	require.Equal(f.t, map[string]string{"cut": "third"}, f.readFiles())
 	f.resolvePath(0, "cut", "both")
 	require.Equal(f.t, map[string]string{"cut": "third", "cut (copy)": "first"}, f.readFiles())
+}
+
+func (f markFixture) moveEntry(source, destination string) {
+	entry := f.findFile(source)
+	f.applyOperations(api.Operation{Op: api.OpMove, FileID: entry.FileID, BaseRevision: entry.Revision, Destination: destination})
+}
+
+func (f markFixture) testLaterChanges() {
+	for _, path := range []string{"interview", "b-roll/clip"} {
+		f.writeText(path, "older work")
+	}
+	for _, testCase := range []struct {
+		document, markedPath string
+		applyChange          func()
+	}{
+		{"author", "author", func() {
+			_, err := f.ben.WriteFile(f.t.Context(), f.namespace, "author", f.findFile("author").Revision, []byte("later work"))
+			require.NoError(f.t, err)
+		}},
+		{"caller", "caller", func() { f.writeText("caller", "later work") }},
+		{"log.db", "log.db", func() { f.writeText("log.db-wal", "later work") }},
+		{"added.key", "added.key/index", func() { f.writeText("added.key/notes", "later work") }},
+		{"file.key", "file.key/index", func() { f.moveEntry("interview", "file.key/interview") }},
+		{"directory.key", "directory.key/index", func() { f.moveEntry("b-roll", "directory.key/b-roll") }},
+	} {
+		f.writeText(testCase.markedPath, sqliteSignature+"first")
+		f.saveOver(map[string]string{testCase.markedPath: sqliteSignature + "second"})
+		testCase.applyChange()
+		expected := f.readFiles()
+		require.Contains(f.t, f.resolvePath(1, testCase.document, "superseded"), "since the marked save")
+		require.Equal(f.t, expected, f.readFiles())
+		f.resolvePath(0, testCase.document, "both")
+	}
+}
+
+func (f markFixture) testInterveningChange() {
+	f.writeText("interview", "older work")
+	f.writeText("talk.key/index", "first")
+	superseded := f.findFile("talk.key/index")
+	f.applyOperations(api.NewDeleteOperation(superseded, superseded.Revision))
+	f.moveEntry("interview", "talk.key/interview")
+	_, err := f.ben.Apply(f.t.Context(), f.namespace, api.Operation{
+		Op: api.OpPut, Path: "talk.key/index", SupersededFileID: superseded.FileID, SupersededRevision: superseded.Revision,
+	})
+	require.NoError(f.t, err)
+	require.Contains(f.t, f.resolvePath(1, "talk.key", "superseded"), "since the superseded version")
+	require.Equal(f.t, map[string]string{"talk.key/index": "", "talk.key/interview": "older work"}, f.readFiles())
 }
 
 func (f markFixture) testMarkedDirectory() {

@@ -85,7 +85,7 @@ func selectOneMarkPerPackage(marks []api.Conflict) (selected []*api.Conflict) {
 
 // addVersion writes past over the document of mark, or beside it.
 func (p *planner) addVersion(ctx context.Context, mark *api.Conflict, past version) error {
-	current, err := p.findCurrentRoot(ctx, mark, past.root)
+	current, err := p.findSuccessorRoot(ctx, mark, past.root, p.request.Seq)
 	if err != nil {
 		return err
 	}
@@ -122,46 +122,19 @@ func (p *planner) addVersion(ctx context.Context, mark *api.Conflict, past versi
 	if err != nil {
 		return err
 	}
-	targets = append(targets, targetCompanions...)
-	for _, target := range targets {
-		if err := p.checkLaterSaves(ctx, mark, past.seq, target); err != nil {
-			return err
-		}
+	sources, targets = append(sources, sourceCompanions...), append(targets, targetCompanions...)
+	if err := p.checkLaterChanges(ctx, mark, past.root, name, listReplacedEntries(targets, sources)); err != nil {
+		return err
 	}
-	p.addReplacement(parent.FileID, append(sources, sourceCompanions...), past.seq, targets)
+	p.addReplacement(parent.FileID, sources, past.seq, targets)
 	return nil
 }
 
-// checkLaterSaves refuses to replace target if a third user has saved it after supersededSeq.
-// A mark presents a choice between the work of two saves, and the caller need not have seen any other.
-func (p *planner) checkLaterSaves(ctx context.Context, mark *api.Conflict, supersededSeq api.Seq, target api.FileInfo) error {
-	for pagination := (shard.Pagination{}); target.Kind != api.KindDirectory && target.Revision > supersededSeq; {
-		page, err := p.Shards.ListHistory(ctx, p.Scope, shard.Selector{FileID: target.FileID}, pagination)
-		if err != nil {
-			return err
-		}
-		for _, revision := range page.Files {
-			if revision.Revision <= supersededSeq {
-				return nil
-			}
-			isSave := revision.Op == api.ChangeCreate || revision.Op == api.ChangeUpdate
-			// The commit's own check refuses a revision after request.Seq.
-			if isSave && revision.Revision <= p.request.Seq && revision.User != mark.Copy.User && revision.User != p.Scope.User {
-				return api.NewProblem(api.CodeInvalidState, "%s has saved %q since the marked save, as revision %d; keep both versions, or the current one", revision.User, target.Path, revision.Revision)
-			}
-		}
-		if pagination.Token = page.NextPageToken; pagination.Token == "" {
-			break
-		}
-	}
-	return nil
-}
-
-// findCurrentRoot returns the entry that has taken the role of pastRoot. Its FileID is 0 if the document is deleted.
-func (p *planner) findCurrentRoot(ctx context.Context, mark *api.Conflict, pastRoot api.FileInfo) (api.FileInfo, error) {
-	marked, err := p.findEntry(ctx, shard.Selector{FileID: mark.Copy.FileID, Seq: p.request.Seq})
+// findSuccessorRoot returns the entry that has the role of pastRoot as of seq. Its FileID is 0 if the document is deleted.
+func (p *planner) findSuccessorRoot(ctx context.Context, mark *api.Conflict, pastRoot api.FileInfo, seq api.Seq) (api.FileInfo, error) {
+	marked, err := p.findEntry(ctx, shard.Selector{FileID: mark.Copy.FileID, Seq: seq})
 	if marked.Kind == api.KindDirectory && pastRoot.Kind != api.KindDirectory { // The save renamed a directory over that of pastRoot.
-		if successor, err := p.findEntry(ctx, shard.Selector{Path: pastRoot.Path, Seq: p.request.Seq}); err != nil || successor.Kind != api.KindDirectory {
+		if successor, err := p.findEntry(ctx, shard.Selector{Path: pastRoot.Path, Seq: seq}); err != nil || successor.Kind != api.KindDirectory {
 			return successor, err
 		}
 		return api.FileInfo{}, nil
@@ -174,14 +147,14 @@ func (p *planner) findCurrentRoot(ctx context.Context, mark *api.Conflict, pastR
 		if pastRoot.Kind == api.KindDirectory {
 			rootPath = getPackageOrOwnPath(marked)
 		}
-		if root, err := p.findEntry(ctx, shard.Selector{Path: rootPath, Seq: p.request.Seq}); err != nil || root.Kind == pastRoot.Kind {
+		if root, err := p.findEntry(ctx, shard.Selector{Path: rootPath, Seq: seq}); err != nil || root.Kind == pastRoot.Kind {
 			return root, err
 		}
 	}
 	if mark.Copy.FileID != mark.Original.FileID && pastRoot.FileID == mark.Original.FileID {
 		return api.FileInfo{}, nil // The superseded revision belongs to another file, whose later revisions the user has not seen.
 	}
-	return p.findEntry(ctx, shard.Selector{FileID: pastRoot.FileID, Seq: p.request.Seq})
+	return p.findEntry(ctx, shard.Selector{FileID: pastRoot.FileID, Seq: seq})
 }
 
 // findLocation returns the parent and name of current or, if that is deleted, of pastRoot. A deleted parent has only a path.
@@ -269,7 +242,7 @@ func (p *planner) addReplacement(parentID api.FileID, sources []api.FileInfo, so
 	for _, source := range sources {
 		operation := api.Operation{Op: api.OpCopy, ParentID: parentID, Path: source.Path, SourceFileID: source.FileID, SourceRevision: sourceSeq}
 		switch target, exists := keptTargets[api.FoldName(source.Path)]; {
-		case exists && target.ContentID == source.ContentID && target.Target == source.Target && target.IsExecutable == source.IsExecutable:
+		case exists && hasSameContent(target, source):
 			continue
 		case exists:
 			operation.FileID, operation.BaseRevision, operation.ParentID, operation.Path = target.FileID, target.Revision, 0, ""

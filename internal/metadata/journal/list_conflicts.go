@@ -70,6 +70,7 @@ func (v *view) listMarks(query *journalpb.Query, position string, answer *journa
 		appendFileInfo(answer, withAuthor(current, save), op)
 		appendFileInfo(answer, withAuthor(superseded, v.findLastEdit(superseded.node)), "")
 		answer.SupersededSeqs = append(answer.SupersededSeqs, v.findLastCurrentSeq(superseded.node, mark.Revision))
+		answer.MarkSeqs = append(answer.MarkSeqs, mark.Revision)
 	}
 }
 

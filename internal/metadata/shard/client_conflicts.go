@@ -35,7 +35,7 @@ func (c *Client) queryConflicts(ctx context.Context, scope Scope, pagination Pag
 		conflict := api.Conflict{Kind: api.ConflictCopy, Copy: listing.Files[2*index], Original: listing.Files[2*index+1]}
 		if index >= copyCount {
 			conflict.Kind, conflict.SupersededRevision = api.ConflictSuperseded, conflict.Original.Revision
-			conflict.SupersededSeq = api.Seq(answer.SupersededSeqs[index-copyCount])
+			conflict.SupersededSeq, conflict.MarkSeq = api.Seq(answer.SupersededSeqs[index-copyCount]), api.Seq(answer.MarkSeqs[index-copyCount])
 		}
 		conflicts[index] = conflict
 	}

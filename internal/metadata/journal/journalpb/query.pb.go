@@ -382,6 +382,7 @@ type Answer struct {
 	UndeletionSteps      []*UndeletionStep `protobuf:"bytes,32,rep,name=undeletion_steps,json=undeletionSteps,proto3" json:"undeletion_steps,omitempty"`
 	EarlierDeletionCount uint64            `protobuf:"varint,33,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
 	SupersededSeqs       []uint64          `protobuf:"varint,40,rep,packed,name=superseded_seqs,json=supersededSeqs,proto3" json:"superseded_seqs,omitempty"` // For LIST_CONFLICTS: one for each supersession mark. Marks follow the conflict copies.
+	MarkSeqs             []uint64          `protobuf:"varint,41,rep,packed,name=mark_seqs,json=markSeqs,proto3" json:"mark_seqs,omitempty"`                   // For LIST_CONFLICTS: the commit that added each mark, in the order of superseded_seqs.
 	Forks                []*Fork           `protobuf:"bytes,50,rep,name=forks,proto3" json:"forks,omitempty"`
 	RoleVersions         *RoleVersions     `protobuf:"bytes,60,opt,name=role_versions,json=roleVersions,proto3" json:"role_versions,omitempty"`
 	ReplayCommand        *Command          `protobuf:"bytes,61,opt,name=replay_command,json=replayCommand,proto3" json:"replay_command,omitempty"` // For PLAN_REPLAY. Absent if the revocation is in effect.
@@ -576,6 +577,13 @@ func (x *Answer) GetEarlierDeletionCount() uint64 {
 func (x *Answer) GetSupersededSeqs() []uint64 {
 	if x != nil {
 		return x.SupersededSeqs
+	}
+	return nil
+}
+
+func (x *Answer) GetMarkSeqs() []uint64 {
+	if x != nil {
+		return x.MarkSeqs
 	}
 	return nil
 }
@@ -1076,7 +1084,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
 	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
-	"\vPLAN_REPLAY\x10<\"\xaf\n" +
+	"\vPLAN_REPLAY\x10<\"\xcc\n" +
 	"\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
@@ -1104,7 +1112,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0fnext_lost_range\x18\x1f \x01(\v2\x1d.tessera.journal.v1.LostRangeR\rnextLostRange\x12M\n" +
 	"\x10undeletion_steps\x18  \x03(\v2\".tessera.journal.v1.UndeletionStepR\x0fundeletionSteps\x124\n" +
 	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\x12'\n" +
-	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\x12.\n" +
+	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\x12\x1b\n" +
+	"\tmark_seqs\x18) \x03(\x04R\bmarkSeqs\x12.\n" +
 	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\x12E\n" +
 	"\rrole_versions\x18< \x01(\v2 .tessera.journal.v1.RoleVersionsR\froleVersions\x12B\n" +
 	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\"7\n" +
