@@ -32,6 +32,31 @@ func (e extent) verifyBlock(ref block.Ref, data []byte) error {
 	return nil
 }
 
+// batchVerifier requires each block of one fetch once, whole and in order, because the SDK is under test too.
+type batchVerifier struct {
+	refs      block.List
+	extents   []extent
+	nextIndex int
+}
+
+func (v *batchVerifier) verifyNext(index int, data []byte) error {
+	if index != v.nextIndex || index >= len(v.refs) {
+		return fmt.Errorf("%w: received block %d after %d of %d blocks", content.ErrMismatch, index, v.nextIndex, len(v.refs))
+	}
+	if len(data) != int(v.refs[index].Size) {
+		return fmt.Errorf("%w: block %d has %d bytes, expected %d", content.ErrMismatch, index, len(data), v.refs[index].Size)
+	}
+	v.nextIndex++
+	return v.extents[index].verifyBlock(v.refs[index], data)
+}
+
+func (v *batchVerifier) verifyComplete() error {
+	if v.nextIndex < len(v.refs) {
+		return fmt.Errorf("%w: received %d of %d blocks", content.ErrMismatch, v.nextIndex, len(v.refs))
+	}
+	return nil
+}
+
 // listBlocks returns the blocks of files in order, each with its extent.
 func (n *namespace) listBlocks(ctx context.Context, sdk *client.Client, files []api.FileInfo) (refs block.List, extents []extent, err error) {
 	for _, info := range files {
@@ -64,7 +89,11 @@ func (n *namespace) fetchFiles(ctx context.Context, sdk *client.Client, files []
 		return err
 	}
 	fetchBatch := func(ctx context.Context, batch block.List, extents []extent) error {
-		return sdk.FetchBlocks(ctx, n.id, batch, func(index int, data []byte) error { return extents[index].verifyBlock(batch[index], data) })
+		verifier := batchVerifier{refs: batch, extents: extents}
+		if err := sdk.FetchBlocks(ctx, n.id, batch, verifier.verifyNext); err != nil {
+			return err
+		}
+		return verifier.verifyComplete()
 	}
 	byteCount := refs.Size()
 	if byteCount <= maxBatchBytes && len(refs) <= block.PageLength { // Most downloads need no goroutine.
