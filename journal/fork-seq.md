@@ -18,12 +18,13 @@ A backup can be older than the device's history, or come from a sibling of it. S
 Lost changes are then local changes, and the new journal is replayed as remote changes. The ordinary planner merges them, so moves, swaps, attributes, packages and databases need no rules of their own.
 The listing is collected first, and only its differences are kept. The trees then change in one state batch, so a crash needs no recovery.
 
-A record per changed node (`j`) holds four things that the planner lacks:
+A record per changed node (`j`) holds five things that the planner lacks:
 
 | Field | Why |
 |---|---|
 | The versions from the fork to the acknowledged one | Every device resubmits the same changes. When the journal shows one of them, the base advances, so a later edit, move or deletion is not concurrent. |
 | The acknowledged version | A resubmission is no save by an application here. It is not classified, and does not count as a mass change. |
+| The versions that a lost revert undid | A device that stopped among them resubmits one, also after the node is in sync ([T40](bugs/T40-restore-replaced-a-revert.md)). |
 | Whether a deletion is held | See below. |
 | The supersession mark of the lost save | Otherwise the resubmission would replace a colleague's revision silently. |
 

@@ -147,8 +147,8 @@ func (c connection) Commit(ctx context.Context, _ api.NamespaceID, request clien
 	commit := shard.Commit{IdempotencyKey: request.IdempotencyKey, Operations: request.Operations}
 	commit.Pins.IsProven = func(ref block.Ref) bool { return isProven[ref] }
 	for _, operation := range request.Operations {
-		if operation.Op == api.OpCopy {
-			source, _ := c.Stat(ctx, namespaceID, client.Query{FileID: operation.SourceFileID, Seq: operation.SourceRevision}) // The commit reports the error.
+		if operation.Op == api.OpCopy || operation.Op == api.OpRestore {
+			source, _ := c.Stat(ctx, namespaceID, client.Query{FileID: cmp.Or(operation.SourceFileID, operation.FileID), Seq: operation.SourceRevision}) // The commit reports the error.
 			commit.Pins.ContentIDs = append(commit.Pins.ContentIDs, source.ContentID)
 		}
 	}

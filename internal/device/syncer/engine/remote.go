@@ -213,10 +213,16 @@ func (f *journalFollower) applyChange(entry api.JournalEntry, change api.Change)
 		if entry.Device == f.remote.identity.Device && (change.Op == api.ChangeCreate || change.Op == api.ChangeUpdate) {
 			return f.applyOwnChange(file)
 		}
+		if node := f.trees.FindByFileID(change.FileID); change.Op == api.ChangeUpdate && node != nil {
+			f.lostChanges.ApplySave(node, convertContent(file, node.Remote))
+		}
 		return f.applyFileState(file)
 	case api.ChangeDelete, api.ChangePurge:
 		if node := f.trees.FindByFileID(change.FileID); node != nil && node.Remote != nil && node.ID != tree.RootID {
 			for _, descendant := range slices.Backward(f.trees.ListSubtree(tree.Remote, node)) {
+				if change.Op == api.ChangeDelete {
+					f.lostChanges.ApplyDeletion(descendant)
+				}
 				f.trees.SetRemote(descendant, nil)
 				f.queue.cancelDelay(descendant)
 			}

@@ -115,7 +115,9 @@ func (r *Rewind) detachNode(node *tree.Node) {
 		return
 	}
 	if node.Local != nil && node.Synced != nil {
-		r.addChange(node, r.listAncestors(node))
+		ancestors := r.listAncestors(node)
+		r.addChange(node, ancestors)
+		r.addRevert(node, ancestors)
 	}
 	node.SetFlag(tree.AuthoredHere|tree.OverwrittenByMove|tree.RewrittenRemotely, false)
 	r.setConflictLink(node, 0)
@@ -175,6 +177,10 @@ func (r *Rewind) rewindBase(node *tree.Node, entry *tree.Entry, revision api.Seq
 	}
 	isCurrent := node.Remote != nil && node.Remote.HasSameData(base.Content)
 	ancestors := r.listAncestors(node)
+	hasLostRevision := revision < node.Revision || r.hasUnreadCommit && node.Synced != node.Remote
+	if hasLostRevision {
+		r.addRevert(node, ancestors[max(0, slices.Index(ancestors, listedVersion)):])
+	}
 	switch {
 	case !isCurrent && !r.hasUnreadCommit && node.Remote != nil && node.Remote.Content == entry.Content:
 		// The pending download has survived.
@@ -190,7 +196,11 @@ func (r *Rewind) rewindBase(node *tree.Node, entry *tree.Entry, revision api.Seq
 	if r.hasUnreadCommit || !node.IsMoved(tree.Remote) && (r.precision == Recorded || revision < node.Revision) {
 		base.Location = entry.Location
 	}
-	if base != *node.Synced {
+	isReverted := hasLostRevision && node.Local != nil && node.Synced.HasSameData(entry.Content) && slices.Contains(ancestors, listedVersion)
+	if isReverted {
+		requireCommit(node)
+	}
+	if base != *node.Synced || isReverted {
 		r.addChange(node, listVersionsAfter(ancestors, listedVersion))
 	}
 	return &base
@@ -215,7 +225,7 @@ func (r *Rewind) listAncestors(node *tree.Node) []Version {
 func (r *Rewind) addChange(node *tree.Node, ancestors []Version) {
 	synced := GetVersion(node.Synced.Content)
 	change, isFound := r.changes.FindRecord(node.ID)
-	if !isFound {
+	if !isFound || !change.IsDeletion && change.Acknowledged == (Version{}) {
 		change.Acknowledged = synced
 	}
 	change.FileID, change.Versions = node.FileID, slices.Concat(ancestors, []Version{synced}, change.Versions)

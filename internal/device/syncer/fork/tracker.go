@@ -52,6 +52,8 @@ type LostChange struct {
 	IsHeld bool `json:"held,omitempty"`
 	// Mark is the supersession mark that the lost save had. Without it, the resubmission would replace that revision silently.
 	Mark Mark `json:"mark,omitzero"`
+	// Revert is the only field that is kept while the node is in sync.
+	Revert Revert `json:"revert,omitzero"`
 }
 
 // Mark names a superseded revision that both histories have.
@@ -92,7 +94,12 @@ func NewTracker(trees *tree.Tree, changes Table, hints Hints) *Tracker {
 
 // TrackNode follows every change of node.
 func (t *Tracker) TrackNode(node *tree.Node) {
-	if node.IsInSync() || node.Local == nil && node.Synced == nil {
+	if (!node.IsInSync() || node.HasFlag(tree.OverwrittenByMove)) && (node.Local != nil || node.Synced != nil) {
+		return
+	}
+	if change, _ := t.changes.FindRecord(node.ID); change.Revert.isCurrent(node.Local) {
+		t.changes.SetRecord(node.ID, LostChange{Revert: change.Revert})
+	} else {
 		t.changes.DeleteRecord(node.ID)
 	}
 }
@@ -161,6 +168,9 @@ func (t *Tracker) TransferChange(source, target *tree.Node) {
 	if change, isFound := t.changes.FindRecord(source.ID); isFound {
 		targetChange, _ := t.changes.FindRecord(target.ID)
 		change.IsHeld, change.Mark = targetChange.IsHeld, cmp.Or(change.Mark, targetChange.Mark)
+		if targetChange.IsDeletion && target.Synced != nil && !source.IsDirectory() && source.Local.HasSameData(target.Synced.Content) {
+			requireCommit(source) // The file was deleted and created again.
+		}
 		t.changes.SetRecord(target.ID, change)
 		t.changes.SetRecord(source.ID, LostChange{IsDeletion: true})
 	}
@@ -188,6 +198,7 @@ func (t *Tracker) AdvanceBase(node *tree.Node) bool {
 	if node.Local == nil {
 		return change.IsDeletion && node.Synced != nil && t.advanceDeletedBase(node, change)
 	}
+	change = reopenRevert(node, change)
 	version := GetVersion(node.Remote.Content)
 	isRepeated := slices.Contains(change.Versions, version)
 	if node.Synced == nil && !isRepeated {
@@ -199,6 +210,7 @@ func (t *Tracker) AdvanceBase(node *tree.Node) bool {
 	}
 	if isRepeated && (node.Synced == nil || version != GetVersion(base.Content)) || node.Remote.Content == node.Local.Content {
 		base.Content, change.Versions, change.IsHeld = node.Remote.Content, listVersionsAfter(change.Versions, version), false
+		change.Revert = change.Revert.removeVersion(version)
 	}
 	if remote := node.Remote.Location; remote == node.Local.Location || base.Location != node.Local.Location && t.isAtFormerLocation(node) {
 		base.Location = remote

@@ -1,0 +1,108 @@
+package fork
+
+import (
+	"slices"
+
+	"github.com/tessera-drive/tessera/internal/device/readbase"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// Revert describes lost saves that returned a file to data that it had before. A device that saw only
+// the saves in between takes that data for their base, and resubmits one over it, however much later it returns.
+type Revert struct {
+	// DataPrefix is that of the Version to which the file returned.
+	DataPrefix uint64 `json:"data"`
+	// Undone are the versions in between that the new history has not had yet, oldest first.
+	Undone []Version `json:"undone"`
+}
+
+// findRevert returns the Revert that acknowledged makes of its ancestors, or the zero value.
+func findRevert(ancestors []Version, acknowledged Version) Revert {
+	hasSameData := func(version Version) bool { return version.DataPrefix == acknowledged.DataPrefix }
+	if index := slices.IndexFunc(ancestors, hasSameData); index >= 0 {
+		if undone := slices.DeleteFunc(slices.Clone(ancestors[index:]), hasSameData); len(undone) > 0 {
+			return Revert{DataPrefix: acknowledged.DataPrefix, Undone: undone}
+		}
+	}
+	return Revert{}
+}
+
+// isCurrent reports whether entry has the data of the revert, and an undone version can still arrive.
+func (r Revert) isCurrent(entry *tree.Entry) bool {
+	return len(r.Undone) > 0 && entry != nil && GetVersion(entry.Content).DataPrefix == r.DataPrefix
+}
+
+// findVersion returns the first index of version in r.Undone, or -1. Hints have only the last mtime of each data, so an earlier one matches too.
+func (r Revert) findVersion(version Version) int {
+	return slices.IndexFunc(r.Undone, func(undone Version) bool {
+		return undone.DataPrefix == version.DataPrefix && version.ModifiedTime <= undone.ModifiedTime
+	})
+}
+
+// removeVersion returns r without the first occurrence of version.
+func (r Revert) removeVersion(version Version) Revert {
+	if index := r.findVersion(version); index >= 0 {
+		r.Undone = slices.Concat(r.Undone[:index], r.Undone[index+1:])
+	}
+	return r
+}
+
+// addRevert records the Revert that node.Synced makes of ancestors, if any.
+func (r *Rewind) addRevert(node *tree.Node, ancestors []Version) {
+	if revert := findRevert(ancestors, GetVersion(node.Synced.Content)); len(revert.Undone) > 0 {
+		change, _ := r.changes.FindRecord(node.ID)
+		change.Revert = revert
+		r.changes.SetRecord(node.ID, change)
+	}
+}
+
+// reopenRevert returns change with the local entry of node as a lost save that follows the remote one, if that is an undone version.
+// A user may have saved that version again on purpose, with its mtime, so the resubmission marks it.
+func reopenRevert(node *tree.Node, change LostChange) LostChange {
+	version := GetVersion(node.Remote.Content)
+	if change.Revert.isCurrent(node.Local) && change.Revert.isCurrent(node.Synced) && change.Revert.findVersion(version) >= 0 && !slices.Contains(change.Versions, version) {
+		change.Acknowledged = GetVersion(node.Local.Content)
+		change.Versions, change.Mark = []Version{version, change.Acknowledged}, Mark{FileID: node.FileID, Revision: node.Revision}
+	}
+	return change
+}
+
+// requireCommit makes the lost save of node count as an edit although it has the data of its base.
+// Its commit then conflicts with the saves and deletions that it undid, which other devices may resubmit.
+func requireCommit(node *tree.Node) { node.SetFlag(tree.OverwrittenByMove, true) }
+
+// hasUnsentSave reports whether the new history lacks the acknowledged save of node, which has change.
+func hasUnsentSave(node *tree.Node, change LostChange) bool {
+	return len(change.Versions) > 0 && node.Local != nil && node.Synced != nil && !node.IsDirectory() &&
+		(node.HasFlag(tree.OverwrittenByMove) || change.Acknowledged.DataPrefix != GetVersion(node.Synced.Content).DataPrefix)
+}
+
+// ApplySave runs before another device's save of content becomes the remote entry of node.
+// Unless the lost save of node is known to follow it, the two conflict, even if content has the data of their base.
+func (t *Tracker) ApplySave(node *tree.Node, content tree.Content) {
+	change, _ := t.changes.FindRecord(node.ID)
+	if !hasUnsentSave(node, change) || node.Remote == nil {
+		return
+	}
+	version := GetVersion(content)
+	isModeChange := version == GetVersion(node.Remote.Content) && content.IsExecutable != node.Remote.IsExecutable
+	switch {
+	case version.DataPrefix == change.Acknowledged.DataPrefix:
+		node.SetFlag(tree.OverwrittenByMove, false)
+	case !isModeChange && !slices.Contains(change.Versions, version) && change.Revert.findVersion(version) < 0:
+		t.discardBase(node)
+	}
+}
+
+// ApplyDeletion runs before the remote entry of node is deleted. A lost save wins over that, even if it has the data of its base.
+func (t *Tracker) ApplyDeletion(node *tree.Node) {
+	if change, _ := t.changes.FindRecord(node.ID); hasUnsentSave(node, change) && node.Local.HasSameData(node.Synced.Content) {
+		t.discardBase(node)
+	}
+}
+
+func (t *Tracker) discardBase(node *tree.Node) {
+	content := node.Synced.Content
+	content.ID = readbase.UnknownContentID
+	t.trees.SetSynced(node, node.Synced.WithContent(content))
+}
