@@ -59,6 +59,14 @@ type FileInfo struct {
 	Op ChangeOp `json:"op,omitempty"`
 }
 
+// GetModifiedTime returns the mtime that a download of f gets: the author's, or else the time of the commit.
+func (f FileInfo) GetModifiedTime() time.Time {
+	if f.ModifiedTime.IsZero() {
+		return f.Time
+	}
+	return f.ModifiedTime
+}
+
 // Listing is one page of entries. All pages of a directory or tree listing
 // describe the same Seq. The root directory is not listed.
 type Listing struct {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -18,23 +19,38 @@ import (
 
 func init() {
 	var revision uint64
+	var isRecursive, hasWindowsNames bool
 	command := &cobra.Command{
 		Use:   "get REMOTE LOCAL",
-		Short: "Download a file",
+		Short: "Download a file or a directory",
 		Long: `Download NAMESPACE:PATH to LOCAL, or to standard output if it is "-".
 
-LOCAL is replaced only after the whole file has been downloaded and verified.`,
+LOCAL is replaced only after the whole file has been downloaded and verified.
+
+With --recursive, the directory LOCAL receives the entries of NAMESPACE[:PATH] as of one seq. No local entry is replaced.
+Repeating an interrupted download resumes it. The exit status is 0 only if every entry has arrived.`,
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(2),
 		RunE: withRemote(0, func(command *cobra.Command, source remote, arguments []string) error {
+			if isRecursive {
+				return getTree(command.Context(), source, api.Seq(revision), arguments[1], hasWindowsNames)
+			}
+			if hasWindowsNames {
+				return newUsageError("--windows-names needs --recursive")
+			}
 			file, err := source.sdk.StatRevision(command.Context(), source.getLocation(api.Seq(revision)))
 			if err != nil {
 				return err
 			}
+			if file.Kind == api.KindDirectory {
+				return fmt.Errorf("%q is a directory, expected a file; pass -r to download its entries", arguments[0])
+			}
 			return getFile(command.Context(), source, file, arguments[1])
 		}),
 	}
-	command.Flags().Uint64Var(&revision, "revision", 0, "read the file as of this `seq` (default: current)")
+	command.Flags().Uint64Var(&revision, "revision", 0, "read as of this `seq` (default: current)")
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "download a directory with everything beneath it")
+	command.Flags().BoolVar(&hasWindowsNames, "windows-names", false, "with --recursive, refuse the names that Windows cannot store")
 	rootCommand.AddCommand(command)
 }
 

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	var revision uint64
-	var isDeleted bool
+	var isDeleted, isRecursive bool
 	command := &cobra.Command{
 		Use:     "ls REMOTE",
 		Short:   "List a directory",
@@ -23,6 +23,9 @@ func init() {
 		RunE: withRemote(0, func(command *cobra.Command, target remote, _ []string) error {
 			if isDeleted {
 				return printDeletedFiles(command.Context(), target)
+			}
+			if isRecursive {
+				return printTree(command.Context(), target, api.Seq(revision))
 			}
 			files, err := listDirectory(command.Context(), target, api.Seq(revision))
 			if err != nil {
@@ -33,6 +36,8 @@ func init() {
 	}
 	command.Flags().Uint64Var(&revision, "revision", 0, "list the directory as of this `seq` (default: current)")
 	command.Flags().BoolVar(&isDeleted, "deleted", false, "list the deleted entries of the whole namespace")
+	command.Flags().BoolVarP(&isRecursive, "recursive", "R", false, "list everything beneath the directory, as of one seq")
+	command.MarkFlagsMutuallyExclusive("recursive", "deleted")
 	command.MarkFlagsMutuallyExclusive("revision", "deleted")
 	rootCommand.AddCommand(command)
 }
@@ -69,15 +74,23 @@ func collectListing(ctx context.Context, target remote, kind client.ListingKind,
 
 func printFiles(files []api.FileInfo, lastHeading string, getLastCell func(api.FileInfo) string) error {
 	return printReport(files, func(output io.Writer) {
-		writeRow(output, "REVISION", "SIZE", "TIME", "USER", lastHeading)
+		writeFileHeadings(output, lastHeading)
 		for _, file := range files {
-			size := "-"
-			if file.Kind == api.KindFile {
-				size = humanize.IBytes(uint64(file.Size))
-			}
-			writeRow(output, file.Revision, size, file.Time, file.User, getLastCell(file))
+			writeFileRow(output, file, getLastCell(file))
 		}
 	})
+}
+
+func writeFileHeadings(output io.Writer, lastHeading string) {
+	writeRow(output, "REVISION", "SIZE", "TIME", "USER", lastHeading)
+}
+
+func writeFileRow(output io.Writer, file api.FileInfo, lastCell string) {
+	size := "-"
+	if file.Kind == api.KindFile {
+		size = humanize.IBytes(uint64(file.Size))
+	}
+	writeRow(output, file.Revision, size, file.Time, file.User, lastCell)
 }
 
 func getKindSuffix(file api.FileInfo) string {

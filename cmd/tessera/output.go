@@ -29,9 +29,13 @@ func printReport(value any, writeText func(output io.Writer)) error {
 		return encoder.Encode(value)
 	}
 	buffered := bufio.NewWriter(os.Stdout)
-	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
+	table := newTableWriter(buffered)
 	writeText(table)
 	return errors.Join(table.Flush(), buffered.Flush())
+}
+
+func newTableWriter(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 }
 
 // writeRow writes one line of tab-separated cells, with control characters escaped.

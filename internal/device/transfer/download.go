@@ -121,10 +121,12 @@ func (m *Manager) openDownloads(ctx context.Context, files []*File) (downloads [
 }
 
 func (m *Manager) getRemoteBlocks(ctx context.Context, file *File) (block.List, error) {
-	if list, isFound := m.Database.FindBlockList(file.NodeID, tree.Remote, file.Content.ID); isFound {
-		return list, nil
+	if m.Database != nil {
+		if list, isFound := m.Database.FindBlockList(file.NodeID, tree.Remote, file.Content.ID); isFound {
+			return list, nil
+		}
 	}
-	state := api.FileState{FileID: file.FileID, Size: file.Content.Size, ContentID: file.Content.ID}
+	state := api.FileState{FileID: file.FileID, Size: file.Content.Size, ContentID: file.Content.ID, Blocks: file.ListedBlocks}
 	return m.Server.GetBlockList(ctx, m.Namespace, api.FileInfo{FileState: state, Revision: file.Revision})
 }
 
@@ -231,6 +233,9 @@ func (s *localSources) fillExtent(target extent) bool {
 	}
 	if target.offset < target.download.resumableSize && readBlock(target.download.output, target.offset) {
 		return true
+	}
+	if s.transfers.Database == nil {
+		return false
 	}
 	nodeID, offset, isFound := s.transfers.Database.LocateBlock(target.Ref)
 	if !isFound {

@@ -40,7 +40,8 @@ type Manager struct {
 	Namespace  api.NamespaceID
 	Chunking   block.Chunking
 	Filesystem localfs.Filesystem
-	Database   *statedb.Database
+	// Database may be nil for DownloadFiles, which then reuses no blocks of other local files.
+	Database *statedb.Database
 	// LookupPath returns the current path of a node's local file, or "".
 	LookupPath func(tree.NodeID) string
 
@@ -62,6 +63,8 @@ type File struct {
 	// FileID and Revision select the remote version of a download.
 	FileID   api.FileID
 	Revision api.Seq
+	// ListedBlocks is api.FileState.Blocks of that version, if the caller has it. It spares a request.
+	ListedBlocks block.List
 	// InheritedPath, if set, is where a download is to be created. DownloadFiles gives it the attributes that it inherits
 	// there, which spares the goroutine that installs all files. It clears InheritedPath if that fails.
 	InheritedPath string
@@ -140,7 +143,9 @@ func (m *Manager) recordBlocks(files []*File) {
 		}
 		file.blocks = nil
 	}
-	failFiles(files, m.Database.RecordLocalBlocks(lists))
+	if m.Database != nil {
+		failFiles(files, m.Database.RecordLocalBlocks(lists))
+	}
 }
 
 // failFiles sets err, which may be nil, on the files that have no error yet.
