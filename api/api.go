@@ -53,6 +53,8 @@ const (
 	MediaTypeWatch = "application/vnd.tessera.watch.v1"
 	// MediaTypeListing in an Accept header selects a wire.Listing from the children and tree endpoints.
 	MediaTypeListing = "application/vnd.tessera.listing.v1"
+	// MediaTypeZIP is the archive of a directory.
+	MediaTypeZIP = "application/zip"
 
 	// HeaderIdempotencyKey makes a retried request return the original result.
 	HeaderIdempotencyKey = "Idempotency-Key"

@@ -548,6 +548,28 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/archive:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    get:
+      operationId: getArchive
+      tags: [Files]
+      summary: Download a directory as a ZIP64 archive
+      description: "The entries are stored without compression, as of one `seq`, with paths relative to the directory. Without `path` or `file_id` it is the root."
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/file_id"
+        - $ref: "#/components/parameters/seq"
+      responses:
+        "200":
+          description: "The archive. A body that is shorter than `Content-Length` is incomplete."
+          content:
+            application/zip: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/deleted:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -1161,6 +1183,27 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Purged"}
         "416": {$ref: "#/components/responses/RangeNotSatisfiable"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/shared/{token}/archive:
+    parameters:
+      - $ref: "#/components/parameters/token"
+    get:
+      operationId: getSharedArchive
+      tags: [Share links]
+      summary: Download a shared directory as a ZIP64 archive
+      description: "`path` is relative to the shared directory. The archive omits symlinks, and the conflict copies that the listing omits."
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/path_query"
+        - $ref: "#/components/parameters/shared_file_id"
+      responses:
+        "200":
+          description: "The archive. A body that is shorter than `Content-Length` is incomplete."
+          content:
+            application/zip: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
         "default": {$ref: "#/components/responses/Failure"}
   /v1/audit:
     get:

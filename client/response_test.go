@@ -109,6 +109,7 @@ func callEveryMethod(ctx context.Context, sdk *Client) iter.Seq2[string, error] 
 	samples := []any{
 		ctx, "name", 1, api.NamespaceID(1), api.Seq(1), []byte("content"), list, []block.Block{content}, Children, Query{Path: "name"},
 		Location{Namespace: 1, Path: "name", Seq: 1}, bytes.NewReader(content.Data), io.Discard,
+		Snapshot{Namespace: 1, Seq: 1, Root: api.FileInfo{FileState: api.FileState{Kind: api.KindDirectory}}},
 		SaveRequest{Path: "name", Source: bytes.NewReader(content.Data), Size: int64(content.Size)},
 		api.FileInfo{FileState: api.FileState{Kind: api.KindFile, Path: "name", Size: int64(content.Size), ContentID: block.Sum(nil)}},
 		func(io.Reader) error { return nil }, func(int, []byte) error { return nil },

@@ -111,3 +111,6 @@ func (s *Service) ReserveBuffer(ctx context.Context, user string, size int64) er
 	}
 	return nil
 }
+
+// ReleaseBuffer returns size bytes that ReserveBuffer has reserved for user.
+func (s *Service) ReleaseBuffer(user string, size int64) { s.buffers.Release(user, size) }

@@ -4,7 +4,7 @@ import {commitOperations, createOperation, formatNamespaceURL, readListing, read
 import {recordBase} from './bases.js';
 import {planCompanionRestore} from './companions.js';
 import {openConfirmation, openDialog} from './dialogs.js';
-import {createBadge, createButton, createElement, createHint, createRow, showNotification} from './dom.js';
+import {createArchiveLink, createBadge, createButton, createElement, createHint, createRow, showNotification} from './dom.js';
 import {describeRevision, formatSize, formatTime, getBaseName} from './format.js';
 import {openShareForm} from './links.js';
 import {createUnlockButton} from './locks.js';
@@ -74,7 +74,10 @@ export async function openDetails(context, {file_id, lock}) {
   const dialog = openDialog(getBaseName(file.path), [
     file.kind === 'file' && createFilePreview(namespace, file),
     createHint(file.kind === 'symlink' ? `Symbolic link to ${file.target}` : describeRevision(file)),
-    createRow(file.kind === 'file' && createDownloadLink(namespace, file, true), canEdit && createEditorActions(namespace, file, closeDialog, commitAndClose)),
+    createRow(
+      file.kind === 'file' && createDownloadLink(namespace, file, true),
+      file.kind === 'directory' && createArchiveLink(formatNamespaceURL(namespace, 'archive', {file_id})),
+      canEdit && createEditorActions(namespace, file, closeDialog, commitAndClose)),
     createElement('h3', {}, 'History'),
     history.element,
   ], 'wide');

@@ -61,6 +61,9 @@ export const createRow = (...children) => createElement('div.row', {}, ...childr
 
 export const createToolbar = (...children) => createElement('div.row.split', {}, ...children);
 
+/** The server names the archive. */
+export const createArchiveLink = (href) => createElement('a.button', {href, download: ''}, 'ZIP download');
+
 export const createHint = (text) => createElement('p.muted', {}, text);
 
 export const createBadge = (text, variant = '') => createElement(`span.badge.${variant}`, {}, text);

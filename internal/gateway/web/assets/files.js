@@ -3,11 +3,11 @@
 
 /** @import {Conflict, DirectoryResolver, FileInfo, Namespace} from './types.js' */
 
-import {commitOperations, readNamespace} from './api.js';
+import {commitOperations, formatNamespaceURL, readNamespace} from './api.js';
 import {openDetails} from './details.js';
 import {openForm} from './dialogs.js';
 import {convertPickedFiles} from './directory-picker.js';
-import {createBadge, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createRow, createToolbar} from './dom.js';
+import {createArchiveLink, createBadge, createBreadcrumbs, createButton, createElement, createField, createFileLabel, createRow, createToolbar} from './dom.js';
 import {acceptDrops, enqueueEntry} from './drop.js';
 import {encodePath, formatSize, formatTime, getBaseName} from './format.js';
 import {readDirectory} from './listings.js';
@@ -42,6 +42,7 @@ function createEditorActions(namespace, resolveDirectory) {
 export function createFilesView({namespace, path, signal, canEdit, getConflicts}) {
   const rootRoute = `#/n/${namespace.id}/files`;
   const breadcrumbs = createBreadcrumbs(rootRoute, 'All files', path);
+  const archiveLink = createArchiveLink(formatNamespaceURL(namespace, 'archive', {path}));
   /** @type {number | undefined} */
   let directoryID;
   /** @type {DirectoryResolver} */
@@ -60,6 +61,7 @@ export function createFilesView({namespace, path, signal, canEdit, getConflicts}
     /** @param {number} count */
     async load(count) {
       const file_id = await resolveDirectory();
+      archiveLink.setAttribute('href', formatNamespaceURL(namespace, 'archive', {file_id}));
       /** @type {[{items: FileInfo[]}, {locks?: Lock[]}, FileInfo, {marks: Conflict[]}]} */
       const [listing, {locks}, directory, {marks}] = await Promise.all([
         readDirectory(count, (/** @type {object} */ paging) => readNamespace(namespace, 'children', {file_id, ...paging})),
@@ -92,5 +94,5 @@ export function createFilesView({namespace, path, signal, canEdit, getConflicts}
     },
   });
   if (canEdit) acceptDrops(namespace, resolveDirectory, signal);
-  return {content: [createToolbar(breadcrumbs, canEdit && createEditorActions(namespace, resolveDirectory)), table.element], refresh: table.refresh};
+  return {content: [createToolbar(breadcrumbs, createRow(archiveLink, canEdit && createEditorActions(namespace, resolveDirectory))), table.element], refresh: table.refresh};
 }

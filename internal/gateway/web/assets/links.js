@@ -2,7 +2,7 @@
 
 import {formatNamespaceURL, formatURL, readNamespace, sendRequest, session} from './api.js';
 import {openForm, showSecretLink} from './dialogs.js';
-import {createBadge, createBrand, createBreadcrumbs, createButton, createElement, createFileLabel, createHeading, createHint, createRow, createSelect} from './dom.js';
+import {createArchiveLink, createBadge, createBrand, createBreadcrumbs, createButton, createElement, createFileLabel, createHeading, createHint, createRow, createSelect} from './dom.js';
 import {encodePath, formatSize, formatTime, getBaseName, joinPath} from './format.js';
 import {readDirectory} from './listings.js';
 import {createPreview} from './preview.js';
@@ -91,6 +91,6 @@ export async function createSharedPage([token, ...names]) {
     ],
   });
   await table.refresh();
-  page.append(table.element);
+  page.append(createRow(createArchiveLink(formatURL(`${url}/archive`, {path, file_id: file.file_id}))), table.element);
   return page;
 }
