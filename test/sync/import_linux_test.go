@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/importer"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
@@ -53,6 +55,10 @@ func (d *device) countConflicts() int {
 	require.NoError(d.t, err)
 	return len(conflicts)
 }
+
+type writerFunc func(data []byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
 
 var importScenarios = map[string]scenario{
 	"import copies a tree and writes a manifest": func(t *testing.T, ana, ben *device) {
@@ -136,6 +142,26 @@ var importScenarios = map[string]scenario{
 			require.Equal(t, 4, ana.importRoot(1, "--manifest", manifestPath).FailedCount)
 			require.Equal(t, []string{"jobs/notes=r1"}, ana.readImportedFiles())
 			require.NoFileExists(t, manifestPath)
+		}
+	},
+	"import fails if its source changes behind the walk": func(t *testing.T, ana, _ *device) {
+		for index, script := range []string{"mv picks/notes picks/renamed", "echo r1 > picks/clip", "echo longer > picks/notes"} {
+			ana.runShell(fmt.Sprintf("rm -rf *; mkdir picks; echo notes%d > picks/notes", index))
+			source, err := localfs.OpenRoot(ana.root, false)
+			require.NoError(t, err)
+			defer source.Close()
+			// The manifest line of the only file is written after its commit.
+			changeSource := writerFunc(func(line []byte) (int, error) {
+				command := exec.Command("sh", "-c", script)
+				command.Dir = ana.root
+				return len(line), command.Run()
+			})
+			result, err := importer.Run(t.Context(), importer.Config{
+				Client: ana.Client, Namespace: ana.namespace, RemotePath: fmt.Sprint("in", index), Source: source, Manifest: changeSource,
+			})
+			require.NoError(t, err)
+			require.Equal(t, 1, result.CreatedCount, "script %q", script)
+			require.Equal(t, []string{"."}, listItemPaths(result.Failed), "script %q", script)
 		}
 	},
 	"read-only directory is imported by --once": func(t *testing.T, ana, _ *device) {

@@ -67,7 +67,8 @@ var conflictScenarios = map[string]scenario{
 		ana.writeFile("big.mov", "ana")
 		w.runFor(2 * time.Second)
 		ben.startClient()
-		require.Equal(t, snapshot{"big.mov": "ana", "big (recovered 1).mov": "ben"}, w.requireConvergence())
+		require.Equal(t, snapshot{"big.mov": "ana", formatCopyName("big", "ben", ".mov"): "ben"}, w.requireConvergence())
+		require.Len(t, w.listConflicts(), 1)
 	},
 	"repeated losing saves become revisions of one copy": func(t *testing.T, w *world) {
 		ana, ben := w.startWithFiles(snapshot{"auto.prproj": "r1"})

@@ -139,9 +139,17 @@ func (r *documentRun) runDatabaseOperation(current *device) {
 	require.NoError(r.t, current.disk.SyncDirectory("."))
 }
 
-func TestRandomTransactionsKeepEachDatabaseWithItsLog(t *testing.T) {
+func TestRandomTransactionsKeepEachDatabaseWithItsLog(t *testing.T) { runRandomTransactions(t, false) }
+
+// Without an exact probe, each delivery replaces the whole group.
+func TestRandomTransactionsWithoutAnExactProbe(t *testing.T) { runRandomTransactions(t, true) }
+
+func runRandomTransactions(t *testing.T, lacksExactProbe bool) {
 	runSeeds(t, func(random *randomRun) {
 		r := newDocumentRun(random)
+		for _, current := range r.devices {
+			current.disk.LacksExactProbe = lacksExactProbe
+		}
 		// A transaction takes longer than the few renames that update a group, and holds the database open meanwhile.
 		r.userOperation = func(current *device) {
 			if r.drawChance(0.3) {

@@ -373,7 +373,13 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 		node.Fingerprint.Stamp = 0 // It vouched for the previous synced content.
 	}
 	c.classifier.applyEffect(operation, node, effect.Synced, c.lostChanges.IsResubmitted(node))
-	node.SetFlag(tree.UnsentConflict|tree.OverwrittenByMove, false)
+	// A conflict copy whose original is unknown is listed through a link to itself, which needs its file ID.
+	needsOwnLink := node.HasFlag(tree.UnsentConflict) && node.ConflictOf == 0 && effect.Synced != nil
+	if needsOwnLink {
+		node.ConflictOf = result.FileID
+	}
+	node.SetFlag(tree.UnsentConflict, needsOwnLink)
+	node.SetFlag(tree.OverwrittenByMove, false)
 	node.SetFlag(tree.AuthoredHere, operation.Op == api.OpPut || node.HasFlag(tree.AuthoredHere))
 	c.jobs.forgetNode(node)
 	c.trees.SetSynced(node, effect.Synced)

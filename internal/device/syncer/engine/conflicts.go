@@ -335,5 +335,5 @@ func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.No
 	}
 	r.forgetLocalDeletions(members)
 	delete(r.downloads.versions, primary)
-	return r.downloads.installSupersededGroup(members, winner)
+	return r.downloads.installStagedGroup(members, winner)
 }

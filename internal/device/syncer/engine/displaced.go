@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -9,7 +10,9 @@ import (
 func (r *copyRegistry) getReplacementArea(node *tree.Node, successors map[string]versionedNode) staging.Area {
 	area := r.getStagingArea(node.Remote.Parent)
 	area.Origins = r.describeOrigins(node, successors)
-	area.KeepChangedEntry = func(displacedPath string) error { return r.keepDisplacedSave(node, displacedPath) }
+	if members := planner.FindGroup(r.trees, node); members == nil || members[0] == node { // A companion is of no use as a copy by itself.
+		area.KeepChangedEntry = func(displacedPath string) error { return r.keepDisplacedSave(node, displacedPath) }
+	}
 	return area
 }
 
@@ -30,11 +33,15 @@ func (u *usageMonitor) checkDisplaceable(root *tree.Node) error {
 
 // addConflictCopy moves the entry at displacedPath beside location, under a conflict name. The caller links the result to its original.
 func (r *copyRegistry) addConflictCopy(displacedPath string, location tree.Location) (*tree.Node, error) {
+	return r.addDisplacedEntry(displacedPath, r.findConflictLocation(location))
+}
+
+// addDisplacedEntry moves the entry at displacedPath to location, as a new node.
+func (r *copyRegistry) addDisplacedEntry(displacedPath string, location tree.Location) (*tree.Node, error) {
 	info, err := r.config.Filesystem.Stat(displacedPath)
 	if err != nil {
 		return nil, err
 	}
-	location = r.findConflictLocation(location)
 	r.RequestScan(location.GetPath(tree.Local), true)
 	if err := r.config.Filesystem.Rename(displacedPath, location.GetPath(tree.Local)); err != nil {
 		return nil, err

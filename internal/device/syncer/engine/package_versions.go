@@ -19,6 +19,8 @@ type packageVersion struct {
 	downloadCounts map[*tree.Node]int
 	// isCopied means that a hard link has failed, so the version is staged like a winner.
 	isCopied bool
+	// retainedMembers get a new inode even if they are unchanged; see selectRetainedMembers.
+	retainedMembers map[*tree.Node]bool
 }
 
 func (v packageVersion) isWinner() bool { return v.downloadCounts != nil }
@@ -34,22 +36,29 @@ func (d *packageDownloader) selectPackageVersion(root *tree.Node, members []*tre
 		}
 		return node.Remote == nil || node.Remote.Location != state.remote.Location || node.FileID != state.fileID || !node.Synced.Equal(state.synced)
 	}
-	if isStarted && version.isWinner() == isWinner && len(version.nodes) > 0 && !slices.ContainsFunc(version.nodes, isObsolete) {
-		return version
+	if !isStarted || version.isWinner() != isWinner || len(version.nodes) == 0 || slices.ContainsFunc(version.nodes, isObsolete) {
+		version = d.capturePackageVersion(members, isWinner)
 	}
-	version = packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]nodeState{}}
+	if !isWinner {
+		version.retainedMembers = d.selectRetainedMembers(version.nodes)
+	}
+	d.versions[root] = version
+	return version
+}
+
+func (d *packageDownloader) capturePackageVersion(members []*tree.Node, isWinner bool) packageVersion {
+	version := packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]nodeState{}}
 	if isWinner {
 		version.downloadCounts = map[*tree.Node]int{}
 	}
 	for _, node := range version.nodes {
 		version.states[node] = captureState(node)
 	}
-	d.versions[root] = version
 	return version
 }
 
 func (v packageVersion) needsDownload(node *tree.Node) bool {
-	return v.isWinner() || node.Local == nil || node.Local.Content != v.states[node].remote.Content
+	return v.isWinner() || v.retainedMembers[node] || node.Local == nil || node.Local.Content != v.states[node].remote.Content
 }
 
 // indexMembers returns members of the package root with their entries in v, by relative path.

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
@@ -42,7 +44,11 @@ func (d *syncedDirectory) describeOrigins(root *tree.Node, successors map[string
 	describeNode := func(node *tree.Node) retention.Origin {
 		origin := retention.Origin{NodeID: node.ID, FileID: node.FileID, HistoryKey: retention.GetHistoryKey(d.state.HistoryID)}
 		if node.Local != nil {
-			origin.ParentID = findDocumentParent(node).FileID
+			origin.ParentID = d.findRemainingParent(node).FileID
+			location := tree.Location{Parent: node.Local.Parent, Name: companions.GetPrimaryName(node.Local.Name)}
+			if primary := d.trees.FindChild(tree.Local, location); primary != nil && primary.Kind == localfs.KindFile {
+				origin.GroupKey = getGroupKey(primary)
+			}
 		}
 		return origin
 	}
@@ -64,6 +70,20 @@ func (d *syncedDirectory) describeOrigins(root *tree.Node, successors map[string
 		}
 	}
 	return origins
+}
+
+// getGroupKey is the same after the local file primary has become a conflict copy.
+func getGroupKey(primary *tree.Node) uint32 {
+	return retention.GetGroupKey(names.RemoveConflictLabels(primary.Local.Name), primary.Fingerprint.Identity)
+}
+
+// findRemainingParent returns the nearest local directory above the document of node that is neither deleted on the server nor excluded.
+func (d *syncedDirectory) findRemainingParent(node *tree.Node) *tree.Node {
+	parent := findDocumentParent(node)
+	for parent != d.trees.Root() && (parent.Remote == nil || d.isExcluded(parent)) {
+		parent = parent.Local.Parent
+	}
+	return parent
 }
 
 // findDocumentParent returns the local directory that holds the local entry of node, or its package.
@@ -105,54 +125,8 @@ func (e *Engine) examineRetainedFiles(ctx context.Context, maxIdleTime time.Dura
 	if e.state.IsRestoreCheckPending {
 		return maxIdleTime
 	}
-	e.retained.RunStep(ctx, e.transfers.Chunking, e.copies.recoverRetainedFile)
+	e.retained.RunStep(ctx, e.transfers.Chunking, e.copies.recoverRetainedGroup)
 	return e.retained.GetIdleTime(maxIdleTime)
-}
-
-// locateRetainedFile returns the node that file was a version of, if it is still on disk, and the location beside which its conflict copy belongs.
-// That of a member is outside its package, which the copy would change.
-func (d *syncedDirectory) locateRetainedFile(file retention.File) (original *tree.Node, location tree.Location) {
-	location = tree.Location{Parent: d.trees.Root(), Name: file.Name}
-	for volume := range d.mountPoints {
-		if volume.GetPath(tree.Local) == file.VolumePath {
-			location.Parent = volume
-		}
-	}
-	if file.HistoryKey != retention.GetHistoryKey(d.state.HistoryID) {
-		return nil, location
-	}
-	isOnVolume := func(directory *tree.Node) bool { return d.getStagingArea(directory).VolumePath == file.VolumePath }
-	if original = d.trees.FindByFileID(file.FileID); original != nil && original.Local != nil && isOnVolume(findDocumentParent(original)) {
-		return original, tree.Location{Parent: findDocumentParent(original), Name: original.Local.Name}
-	}
-	if parent := d.trees.FindByFileID(file.ParentID); parent != nil && parent.IsDirectory() && parent.Local != nil && isOnVolume(parent) {
-		location.Parent = parent
-	}
-	return nil, location
-}
-
-// recoverRetainedFile makes a conflict copy of a file that was written after, or unnoticed before, its replacement. It keeps the inode, which may still be open.
-func (r *copyRegistry) recoverRetainedFile(file retention.File) error {
-	original, location := r.locateRetainedFile(file)
-	if err := r.verifyDirectory(location.Parent); err != nil {
-		r.RequestScan(location.Parent.GetPath(tree.Local), true)
-		return err
-	}
-	conflictCopy, err := r.addConflictCopy(file.GetPath(), location)
-	if err != nil {
-		return err
-	}
-	if file.HistoryKey == retention.GetHistoryKey(r.state.HistoryID) {
-		conflictCopy.ConflictOf = file.FileID
-		conflictCopy.SetFlag(tree.UnsentConflict, file.FileID != 0)
-		r.trees.MarkChanged(conflictCopy)
-	}
-	if original != nil {
-		r.releaseOwnCopy(original)
-	}
-	r.reportConflictCopy(conflictCopy, conflictCopy.Local.Location, "was changed here when sync replaced or deleted it")
-	r.addNotice(location.GetPath(tree.Local), fmt.Sprintf("was changed here when sync replaced or deleted it; that version is %q", conflictCopy.Local.Name))
-	return nil
 }
 
 // reportRetainedFiles adds the files that may hold a change.

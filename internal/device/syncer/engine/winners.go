@@ -41,7 +41,7 @@ func (r *conflictResolver) stageWinner(ctx context.Context, root *tree.Node, mem
 	return version, r.downloads.stageMembers(ctx, version)
 }
 
-// isWinnerMember reports whether node, although it may be in sync, is staged for a winning version.
+// isWinnerMember reports whether node, although it may be in sync, is staged for a winning version or with its group.
 func (r *conflictResolver) isWinnerMember(node *tree.Node) bool {
 	if len(r.downloads.versions) == 0 {
 		return false
@@ -50,7 +50,8 @@ func (r *conflictResolver) isWinnerMember(node *tree.Node) bool {
 	if members := planner.FindGroup(r.trees, node); root == node && members != nil {
 		root = members[0]
 	}
-	return r.downloads.versions[root].isWinner() && len(r.downloads.versions[root].nodes) > 1
+	version := r.downloads.versions[root]
+	return version.isWinner() && len(version.nodes) > 1 || version.retainedMembers[node]
 }
 
 // saveWithoutDirectoryIdentities makes a scan after a crash match the directories of the package root by name.

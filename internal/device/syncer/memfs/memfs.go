@@ -3,6 +3,7 @@
 package memfs
 
 import (
+	"cmp"
 	"io/fs"
 	"math"
 	"path"
@@ -29,6 +30,10 @@ type Volume struct {
 	LacksExactProbe, LacksInexactProbe bool
 	// LacksExclusiveRename and LacksChangeTimes only change the result of ProbeCapabilities.
 	LacksExclusiveRename, LacksChangeTimes bool
+	// ReportsLinks makes Stat set HasOtherLinks, for which it visits every inode.
+	ReportsLinks bool
+	// FreeBytes is the result of GetFreeBytes, if it is positive.
+	FreeBytes int64
 	// BootKey is that of localfs.Volume.
 	BootKey uint64
 	// OnChange, if set, is called like a change notification.
@@ -177,7 +182,7 @@ func (v *Volume) ProbeCapabilities(string) (localfs.Capabilities, error) {
 }
 
 // GetFreeBytes always reports an unknown amount, so that writes meet CapacityBytes.
-func (v *Volume) GetFreeBytes(string) int64 { return math.MaxInt64 }
+func (v *Volume) GetFreeBytes(string) int64 { return cmp.Or(v.FreeBytes, math.MaxInt64) }
 
 // withSlot runs action on the resolved path, under the lock.
 func (f FS) withSlot(operation, entryPath string, action func(slot) error) (err error) {

@@ -12,7 +12,12 @@ import (
 
 // Stat implements localfs.Filesystem.
 func (f FS) Stat(entryPath string) (info localfs.Info, err error) {
-	err = f.withEntry("stat", entryPath, func(target slot) error { info = target.getInfo(); return nil })
+	err = f.withEntry("stat", entryPath, func(target slot) error {
+		if info = target.getInfo(); f.ReportsLinks {
+			info.HasOtherLinks = len(Descriptor{inode: target.inode}.listPathsLocked(f.root, ".")) > 1
+		}
+		return nil
+	})
 	return info, err
 }
 

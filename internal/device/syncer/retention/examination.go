@@ -40,6 +40,10 @@ type examination struct {
 	fingerprint localfs.Fingerprint
 	// isHashFinal means that the file was known to be closed before that hash, and at each probe since.
 	isHashFinal bool
+	// isChanged means that the file had other bytes when it had fingerprint.
+	isChanged bool
+	// isKeptForGroup means that only another file of its group prevents its release.
+	isKeptForGroup bool
 	// isEvictable lets an inexact probe release the file, because its volume needs the space.
 	isEvictable bool
 
@@ -55,45 +59,86 @@ type examiner struct {
 	bootKeys map[string]uint64 // By volume path.
 }
 
-// examineFile hashes the file if it may have changed, and unlinks it if nothing can change it any more.
-func (x examiner) examineFile(ctx context.Context, file *examination) (outcome, error) {
-	filePath := file.GetPath()
+// probe is the state of a file at the start of its examination.
+type probe struct {
+	info         localfs.Info
+	isClosed     bool
+	isReleasable bool
+}
+
+// examineGroup hashes each file that may have changed, and unlinks all files if nothing can change any of them.
+func (x examiner) examineGroup(ctx context.Context, files []examination) {
+	probes, isReleasable := make([]probe, len(files)), true
+	for index := range files {
+		file := &files[index]
+		if probes[index], file.err = x.probeFile(file); localfs.IsAbsent(file.err) {
+			file.outcome, file.err = released, nil
+		} else {
+			isReleasable = isReleasable && probes[index].isReleasable && !file.isChanged
+		}
+	}
+	for index := range files {
+		if file := &files[index]; file.outcome != released && file.err == nil {
+			file.outcome, file.err = x.hashFile(ctx, file, probes[index], isReleasable)
+			isReleasable = isReleasable && file.isHashed && file.err == nil
+		}
+	}
+	for _, file := range files[:len(files)-1] { // The hash of a later file may have taken long.
+		if isReleasable && file.outcome != released {
+			_, err := localfs.StatExpected(x.Filesystem, file.GetPath(), file.fingerprint)
+			isReleasable = err == nil
+		}
+	}
+	for index := range files {
+		file := &files[index]
+		if file.isKeptForGroup = probes[index].isReleasable && !isReleasable; isReleasable && file.outcome != released {
+			if file.err = x.Filesystem.RemoveFile(file.GetPath()); file.err == nil {
+				file.outcome = released
+			}
+		}
+	}
+}
+
+// probeFile also drops the results of a hash that a change has outdated.
+func (x examiner) probeFile(file *examination) (result probe, err error) {
 	bootKey := x.bootKeys[file.VolumePath]
-	isClosed := bootKey != 0 && file.bootKey != 0 && bootKey != file.bootKey || x.Filesystem.IsKnownClosed(filePath)
-	info, err := x.Filesystem.Stat(filePath) // A writer that closed before the probe has changed the fingerprint by now.
-	if localfs.IsAbsent(err) {
-		return released, nil
-	} else if err != nil {
+	result.isClosed = bootKey != 0 && file.bootKey != 0 && bootKey != file.bootKey || x.Filesystem.IsKnownClosed(file.GetPath())
+	// A writer that closed before the probe has changed the fingerprint by now.
+	if result.info, err = x.Filesystem.Stat(file.GetPath()); err != nil {
+		return probe{}, err
+	}
+	if file.size = result.info.Size; file.fingerprint != result.info.Fingerprint() {
+		file.isHashed, file.isChanged = false, false
+	}
+	file.isHashFinal = file.isHashFinal && file.isHashed && result.isClosed
+	result.isReleasable = x.isReleasable(file, result.isClosed)
+	return result, nil
+}
+
+// hashFile reads the file unless an earlier hash still applies. Before a release, only a final one does.
+func (x examiner) hashFile(ctx context.Context, file *examination, probed probe, precedesRelease bool) (outcome, error) {
+	if file.isChanged {
+		return changed, nil
+	} else if file.isHashed && (!precedesRelease || file.isHashFinal) {
+		return retained, nil
+	}
+	file.isHashed, file.isHashFinal, file.fingerprint = false, false, probed.info.Fingerprint()
+	isExpected, hashErr := x.hasExpectedBytes(ctx, file.File, probed.info.Size)
+	if file.isChanged = hashErr == nil && !isExpected; file.isChanged {
+		return changed, nil
+	}
+	if _, err := localfs.StatExpected(x.Filesystem, file.GetPath(), file.fingerprint); errors.Is(err, localfs.ErrChanged) {
+		return retained, nil // It is hashed again.
+	} else if err = cmp.Or(hashErr, err); err != nil {
 		return retained, err
 	}
-	isReleasable := x.isReleasable(file, info, isClosed)
-	file.size, file.isHashed = info.Size, file.isHashed && file.fingerprint == info.Fingerprint()
-	if file.isHashFinal = file.isHashFinal && file.isHashed && isClosed; !file.isHashed || isReleasable && !file.isHashFinal {
-		file.isHashed, file.isHashFinal = false, false
-		isExpected, hashErr := x.hasExpectedBytes(ctx, file.File, info.Size)
-		if hashErr == nil && !isExpected {
-			return changed, nil
-		}
-		if _, err := localfs.StatExpected(x.Filesystem, filePath, info.Fingerprint()); errors.Is(err, localfs.ErrChanged) {
-			return retained, nil // It is hashed again.
-		} else if err = cmp.Or(hashErr, err); err != nil {
-			return retained, err
-		}
-		file.isHashed, file.fingerprint, file.isHashFinal = true, info.Fingerprint(), isClosed
-	}
-	if isReleasable {
-		if err := x.Filesystem.RemoveFile(filePath); err != nil {
-			return retained, err
-		}
-		return released, nil
-	}
+	file.isHashed, file.isHashFinal = true, probed.isClosed
 	return retained, nil
 }
 
-func (x examiner) isReleasable(file *examination, info localfs.Info, isClosed bool) bool {
+// isReleasable ignores other hard links: their owner may remove them before the write.
+func (x examiner) isReleasable(file *examination, isClosed bool) bool {
 	switch age := file.getAge(x.now); {
-	case info.HasOtherLinks && !info.HasWeakIdentity: // Later writes reach the other name. A FUSE volume may report a cached link count.
-		return true
 	case age.Abs() < MinAge:
 		return false
 	case isClosed:

@@ -21,13 +21,18 @@ func (l *lane) scheduleEntry(current *entry, dueTime time.Time) {
 	heap.Push(&l.entries, current)
 }
 
+func (l *lane) removeEntry(removed *entry) {
+	heap.Remove(&l.entries, removed.heapIndex)
+	removed.lane = nil
+}
+
 // takeDueEntry returns nil if no entry is due at now.
 func (l *lane) takeDueEntry(now time.Time) *entry {
 	if l.getIdleTime(now, time.Nanosecond) > 0 {
 		return nil
 	}
-	due := heap.Pop(&l.entries).(*entry)
-	due.lane = nil
+	due := l.entries[0]
+	l.removeEntry(due)
 	return due
 }
 

@@ -3,6 +3,7 @@ package retention
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ type volume struct {
 	evictionTime time.Time
 }
 
-func (e *entry) isHeld() bool { return e.isHashed && !e.isHashFinal }
+func (e *entry) isHeld() bool { return e.isHashed && (!e.isHashFinal || e.isKeptForGroup) }
 
 // countEntry adds current to the totals, or subtracts it if sign is -1.
 func (v *volume) countEntry(current *entry, sign int64) {
@@ -91,11 +92,15 @@ func (s *Store) markEvictable(volumePath string, excessBytes int64) {
 }
 
 // CheckCapacity returns an error if the volume at volumePath has no room for another file that may be open.
+// Files that no probe releases, such as those of another owner, may exceed the bound while the volume has as much free space as they take.
 func (s *Store) CheckCapacity(volumePath string) error {
 	current := s.volumes[volumePath]
 	if current == nil || current.pinnedBytes <= current.TotalBytes/volumeShareDivisor {
 		return nil
 	}
-	return fmt.Errorf("replaced files that another program may still write take %s in %q, more than a tenth of the volume; close that program or restart the computer",
+	if freeBytes := s.config.Filesystem.GetFreeBytes(volumePath); freeBytes != math.MaxInt64 && current.pinnedBytes <= freeBytes {
+		return nil
+	}
+	return fmt.Errorf("replaced files that another program may still write take %s in %q, more than a tenth of the volume; free some space, close that program or restart the computer",
 		humanize.Bytes(uint64(current.pinnedBytes)), getDirectory(volumePath))
 }

@@ -7,7 +7,8 @@
 //  2. That hash starts after the file is known to be closed, by an exact probe or a reboot. Where no
 //     exact probe exists, MaxAge takes its place, and above the disk bound so does an inexact probe.
 //  3. A file with any other bytes is handed to the owner, which renames the inode to a conflict copy.
-//  4. The names in that directory are all the state that matters, so a crash at any step leaves nothing to repair.
+//  4. A primary file and its companions, such as a database and its log, are released or handed over together.
+//  5. The names in that directory are all the state that matters, so a crash at any step leaves nothing to repair.
 //
 // See journal/displaced-file-retention.md.
 package retention
@@ -24,7 +25,6 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -35,7 +35,7 @@ const (
 	errorRetryInterval  = 10 * time.Second
 	// Larger files have a lane of their own, so that the others never wait for a long hash.
 	maxSmallFileSize = 16 << 20
-	maxFilesPerJob   = 256
+	maxGroupsPerJob  = 256
 	maxBytesPerJob   = 64 << 20
 )
 
@@ -65,8 +65,8 @@ type entry struct {
 	// lane is nil while a job examines the entry.
 	lane      *lane
 	heapIndex int
-	// isResultOutdated means that the file has changed during its examination.
-	isResultOutdated bool
+	// listedFingerprint, unless it is zero, is the one that LoadVolume saw while a job examined the entry.
+	listedFingerprint localfs.Fingerprint
 	// hasRefusedEviction means that the last inexact probe did not show the file to be closed.
 	hasRefusedEviction bool
 }
@@ -75,6 +75,7 @@ type entry struct {
 type Store struct {
 	config  Config
 	entries map[File]*entry
+	groups  map[groupID][]*entry
 	// unsettled holds the entries that will be hashed, released or recovered without an outside event.
 	unsettled  map[*entry]struct{}
 	volumes    map[string]*volume // By path.
@@ -86,7 +87,7 @@ type Store struct {
 
 // NewStore returns an empty store. LoadVolume adds the files of an earlier run.
 func NewStore(config Config) *Store {
-	return &Store{config: config, entries: map[File]*entry{}, unsettled: map[*entry]struct{}{}, volumes: map[string]*volume{}}
+	return &Store{config: config, entries: map[File]*entry{}, groups: map[groupID][]*entry{}, unsettled: map[*entry]struct{}{}, volumes: map[string]*volume{}}
 }
 
 // RetainFile moves the file at filePath, which is on the volume at volumePath and was called name, into the store.
@@ -95,7 +96,7 @@ func (s *Store) RetainFile(volumePath, filePath, name string, origin Origin) err
 	if err != nil {
 		return err
 	}
-	file := File{Origin: origin, Name: names.TruncateName(name, MaxNameBytes), VolumePath: volumePath, bootKey: s.getVolume(volumePath).BootKey}
+	file := File{Origin: origin, Name: TruncateName(name), VolumePath: volumePath, bootKey: s.getVolume(volumePath).BootKey}
 	for err = fs.ErrExist; errors.Is(err, fs.ErrExist); {
 		if file.displacementTime = s.config.Now().UnixNano(); file.displacementTime <= s.lastDisplacementTime {
 			file.displacementTime = s.lastDisplacementTime + 1
@@ -123,18 +124,29 @@ func (s *Store) LoadVolume(volumePath string) error {
 		case known == nil:
 			hashed, _ := s.config.HashedFiles.FindRecord(file.displacementTime)
 			s.addEntry(examination{File: file, size: info.Size, isHashed: hashed == info.Fingerprint(), fingerprint: hashed})
-		case known.isHashed && known.fingerprint != info.Fingerprint():
-			s.updateEntry(known, func() { known.isHashed = false })
-			if s.unsettled[known], known.isResultOutdated = struct{}{}, known.lane == nil; known.lane != nil {
-				known.lane.scheduleEntry(known, time.Time{})
-			}
+		case known.lane == nil:
+			known.listedFingerprint = info.Fingerprint()
+			s.invalidateHash(known, info.Fingerprint())
+		case s.invalidateHash(known, info.Fingerprint()):
+			known.lane.scheduleEntry(known, time.Time{})
 		}
 	}
 	return err
 }
 
+// invalidateHash makes current pending if its hash is not that of fingerprint, and reports whether it did.
+func (s *Store) invalidateHash(current *entry, fingerprint localfs.Fingerprint) bool {
+	if !current.isHashed || current.fingerprint == fingerprint {
+		return false
+	}
+	s.updateEntry(current, func() { current.isHashed = false })
+	s.unsettled[current] = struct{}{}
+	return true
+}
+
 func (s *Store) addEntry(file examination) {
 	added := &entry{examination: file}
+	s.groups[file.getGroupID()] = append(s.groups[file.getGroupID()], added)
 	s.entries[file.File], s.unsettled[added] = added, struct{}{}
 	s.getVolume(file.VolumePath).countEntry(added, 1)
 	s.selectLane(added).scheduleEntry(added, time.Time{})
@@ -152,32 +164,29 @@ func (s *Store) removeEntry(removed *entry) {
 	delete(s.entries, removed.File)
 	s.config.HashedFiles.DeleteRecord(removed.displacementTime)
 	delete(s.unsettled, removed)
-}
-
-func (s *Store) selectLane(current *entry) *lane {
-	if current.size > maxSmallFileSize {
-		return &s.largeFiles
+	id := removed.getGroupID()
+	if s.groups[id] = slices.DeleteFunc(s.groups[id], func(member *entry) bool { return member == removed }); len(s.groups[id]) == 0 {
+		delete(s.groups, id)
 	}
-	return &s.smallFiles
 }
 
-// RunStep starts the examinations that are due. It calls recoverFile for each file that
-// has other bytes than expected. Unless that fails, the file has left the store.
-func (s *Store) RunStep(ctx context.Context, chunking block.Chunking, recoverFile func(File) error) {
+// RunStep starts the examinations that are due. It calls recoverFiles for each group in which a file has other bytes than
+// expected, to move the files out of the store. The primary file comes first, if it is retained, and changed companions last.
+func (s *Store) RunStep(ctx context.Context, chunking block.Chunking, recoverFiles func([]File) error) {
 	s.selectEvictions()
 	for _, current := range [...]*lane{&s.smallFiles, &s.largeFiles} {
-		var batch []*entry
-		for byteCount := int64(0); !current.isRunning && len(batch) < maxFilesPerJob && byteCount < maxBytesPerJob; {
-			due := current.takeDueEntry(s.config.Now())
-			if due == nil {
+		var batch [][]*entry
+		for byteCount := int64(0); !current.isRunning && len(batch) < maxGroupsPerJob && byteCount < maxBytesPerJob; {
+			members := s.takeDueGroup(current)
+			if members == nil {
 				break
-			} else if due.outcome != changed {
-				batch, byteCount = append(batch, due), byteCount+due.size
-			} else if due.err = recoverFile(due.File); due.err == nil {
-				s.removeEntry(due)
-			} else {
-				due.outcome = retained // The next examination finds out whether it is still there.
-				s.scheduleEntry(due)
+			} else if slices.ContainsFunc(members, func(member *entry) bool { return member.outcome == changed }) {
+				s.recoverGroup(members, recoverFiles)
+				continue
+			}
+			batch = append(batch, members)
+			for _, member := range members {
+				byteCount += member.size
 			}
 		}
 		if len(batch) > 0 {
@@ -186,21 +195,27 @@ func (s *Store) RunStep(ctx context.Context, chunking block.Chunking, recoverFil
 	}
 }
 
-func (s *Store) startExaminations(ctx context.Context, chunking block.Chunking, current *lane, batch []*entry) {
+func (s *Store) startExaminations(ctx context.Context, chunking block.Chunking, current *lane, batch [][]*entry) {
 	worker := examiner{Config: s.config, chunking: chunking, now: s.config.Now(), bootKeys: map[string]uint64{}}
-	results := make([]examination, len(batch))
-	for index, due := range batch {
-		results[index], worker.bootKeys[due.VolumePath] = due.examination, s.volumes[due.VolumePath].BootKey
+	results := make([][]examination, len(batch))
+	for groupIndex, members := range batch {
+		isEvictable := slices.ContainsFunc(members, func(member *entry) bool { return member.isEvictable })
+		for _, member := range members {
+			member.isEvictable, worker.bootKeys[member.VolumePath] = isEvictable, s.volumes[member.VolumePath].BootKey
+			results[groupIndex] = append(results[groupIndex], member.examination)
+		}
 	}
 	current.isRunning = true
 	s.config.StartJob(func() {
-		for index := range results {
-			results[index].outcome, results[index].err = worker.examineFile(ctx, &results[index])
+		for _, files := range results {
+			worker.examineGroup(ctx, files)
 		}
 	}, func() {
 		current.isRunning = false
-		for index, examined := range batch {
-			s.completeExamination(examined, results[index], worker.now)
+		for groupIndex, members := range batch {
+			for index, examined := range members {
+				s.completeExamination(examined, results[groupIndex][index], worker.now)
+			}
 		}
 	})
 }
@@ -210,7 +225,10 @@ func (s *Store) completeExamination(examined *entry, result examination, startTi
 		s.removeEntry(examined)
 		return
 	}
-	result.isHashed, examined.isResultOutdated = result.isHashed && !examined.isResultOutdated, false
+	if listed := examined.listedFingerprint; listed != (localfs.Fingerprint{}) && listed != result.fingerprint {
+		result.isHashed = false // The listing may be later than the hash.
+	}
+	examined.listedFingerprint = localfs.Fingerprint{}
 	if result.isHashed && !result.isHashFinal && (result.fingerprint != examined.fingerprint || examined.isHashFinal) {
 		s.config.HashedFiles.SetRecord(result.displacementTime, result.fingerprint)
 	}
@@ -231,7 +249,7 @@ func (s *Store) scheduleEntry(current *entry) {
 		dueTime = now.Add(max(errorRetryInterval, dueTime.Sub(now)))
 	case current.outcome == changed:
 		dueTime, isSettled = time.Time{}, false
-	case !current.isHashed || current.isHashFinal || current.isEvictable:
+	case !current.isHeld() || current.isEvictable:
 		dueTime, isSettled = now.Add(MinAge), false
 	}
 	if s.unsettled[current] = struct{}{}; isSettled {

@@ -36,6 +36,8 @@ type fixture struct {
 	// intercept, if set, is called before each operation of the store.
 	intercept    func(operation string)
 	changedNames []string
+	// groupKey is that of the files that retainFile adds.
+	groupKey uint32
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -70,14 +72,17 @@ func (f *fixture) retainFile(name string, parts ...string) memfs.Descriptor {
 	}
 	require.NoError(f.t, f.disk.WriteFile(name, []byte(strings.Join(parts, ""))))
 	descriptor, err := f.disk.OpenHidden(name)
-	require.NoError(f.t, errors.Join(err, f.RetainFile(".", name, name, Origin{ContentKeys: [2]uint64{contentKey}})))
+	require.NoError(f.t, errors.Join(err, f.RetainFile(".", name, name, Origin{ContentKeys: [2]uint64{contentKey}, GroupKey: f.groupKey})))
 	return descriptor
 }
 
 func (f *fixture) runStep() {
-	f.RunStep(f.t.Context(), block.Chunking{Chunker: block.Fixed, BlockSize: 128}, func(file File) error {
-		f.changedNames = append(f.changedNames, file.Name)
-		return f.disk.Rename(file.GetPath(), file.Name)
+	f.RunStep(f.t.Context(), block.Chunking{Chunker: block.Fixed, BlockSize: 128}, func(files []File) (err error) {
+		for _, file := range files {
+			f.changedNames = append(f.changedNames, file.Name)
+			err = errors.Join(err, f.disk.Rename(file.GetPath(), file.Name))
+		}
+		return err
 	})
 }
 
@@ -147,6 +152,45 @@ func TestRestartReadsOnlyChangedFiles(t *testing.T) {
 	require.Equal(t, 1, f.operationCounts["open"])
 }
 
+func TestListingDuringAnExaminationOutdatesItsResult(t *testing.T) {
+	f := newFixture(t)
+	descriptor := f.retainFile("take", "r1")
+	var completeJob func()
+	f.config.StartJob = func(work, complete func()) { work(); completeJob = complete }
+	f.runStep()
+	descriptor.Rewrite([]byte("r2"), false)
+	require.NoError(t, f.LoadVolume("."))
+	completeJob()
+	require.False(t, f.IsSettled())
+	require.Len(t, f.ListProblems(), 1)
+}
+
+func TestGroupAboveTheBoundIsReleasedOnlyAsAWhole(t *testing.T) {
+	f := newFixture(t)
+	f.disk.CapacityBytes, f.disk.LacksExactProbe, f.groupKey = 1000, true, 1
+	log, database := f.retainFile("catalog.db-wal", "log"), f.retainFile("catalog.db", strings.Repeat("d", 200))
+	database.Close()
+	f.runFor(time.Minute)
+	require.Equal(t, [2]int{2, 0}, [2]int{f.operationCounts["open"], f.operationCounts["unlink"]})
+	require.Error(t, f.CheckCapacity("."))
+	log.Close()
+	f.runFor(time.Minute)
+	require.Equal(t, 2, f.operationCounts["unlink"])
+	require.NoError(t, f.CheckCapacity("."))
+}
+
+func TestFilesWithoutAnyProbeBlockReplacementsOnlyAboveTheFreeSpace(t *testing.T) {
+	f := newFixture(t)
+	f.disk.CapacityBytes, f.disk.FreeBytes, f.disk.LacksExactProbe, f.disk.LacksInexactProbe = 1000, 700, true, true
+	f.retainFile("take", strings.Repeat("a", 300)).Close()
+	f.runFor(time.Minute)
+	require.NoError(t, f.CheckCapacity("."))
+	f.disk.FreeBytes = 299
+	f.runFor(time.Minute)
+	require.ErrorContains(t, f.CheckCapacity("."), "free some space")
+	require.Zero(t, f.operationCounts["unlink"])
+}
+
 func TestOldestFilesAreReleasedAboveTheBound(t *testing.T) {
 	f := newFixture(t)
 	f.disk.CapacityBytes, f.disk.LacksExactProbe = 1000, true
@@ -185,7 +229,7 @@ func TestBurstCostsAConstantNumberOfOperationsPerFile(t *testing.T) {
 }
 
 func TestLongestNameFitsWithTheStagingAffixes(t *testing.T) {
-	origin := Origin{[2]uint64{math.MaxUint64, math.MaxUint64}, math.MaxInt32, math.MaxUint64, math.MaxUint64, math.MaxUint32}
+	origin := Origin{[2]uint64{math.MaxUint64, math.MaxUint64}, math.MaxInt32, math.MaxUint64, math.MaxUint64, math.MaxUint32, math.MaxUint32}
 	name := origin.FormatName(strings.Repeat("n", MaxNameBytes))
 	require.LessOrEqual(t, len(fmt.Sprintf("swap-%x-%[1]x-%s.old.link", uint64(math.MaxUint64), name)), api.MaxNameBytes)
 }

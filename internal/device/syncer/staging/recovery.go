@@ -52,7 +52,7 @@ func (a Area) separateFromSuccessor(swapPath, originalPath string) {
 
 // replaceWithCopy retains the inode of the member at filePath, unless the successor has it.
 func (a Area) replaceWithCopy(filePath, relativePath string, info localfs.Info) {
-	copyPath, contentKey, err := a.stageCopy(filePath, info)
+	copyPath, contentKey, err := a.stageHashedCopy(filePath, info)
 	if err != nil {
 		return
 	}
@@ -104,8 +104,17 @@ func (a Area) renewDirectories(swapPath, originalPath string) error {
 	return errors.Join(err, a.removeRecursively(assemblyPath))
 }
 
-// stageCopy returns a durable copy of the file at sourcePath, and the content key of its bytes.
-func (a Area) stageCopy(sourcePath string, info localfs.Info) (copyPath string, contentKey uint64, err error) {
+// StageCopy returns the path of a durable copy of the file at sourcePath.
+func (a Area) StageCopy(sourcePath string) (copyPath string, err error) {
+	info, err := a.Filesystem.Stat(sourcePath)
+	if err == nil {
+		copyPath, _, err = a.stageHashedCopy(sourcePath, info)
+	}
+	return copyPath, err
+}
+
+// stageHashedCopy returns a durable copy of the file at sourcePath, and the content key of its bytes.
+func (a Area) stageHashedCopy(sourcePath string, info localfs.Info) (copyPath string, contentKey uint64, err error) {
 	if copyPath, err = a.prepareStagedPath("copy"); err != nil {
 		return "", 0, err
 	}
@@ -176,6 +185,9 @@ func (a Area) recoverEntry(displacedPath, originalPath string) (isKept bool, err
 		if info.Kind == localfs.KindFile && !a.manifest.isRedundant(relativePath, info) && a.Filesystem.IsOpen(path.Join(displacedPath, relativePath), localfs.OpenForWriting) {
 			isDisposable = false
 		}
+	}
+	if origin, _, _ := retention.ParseName(fields[3]); err == nil && snapshot["."].Kind == localfs.KindFile && origin.ContentKeys[0] != 0 {
+		isDisposable = true // Retention finds a change to a synced file, and returns it with its group.
 	}
 	if snapshot["."].Kind == localfs.KindDirectory && strings.HasSuffix(displacedPath, localfs.ExchangeSuffix) {
 		// The exchange has not ended, so no installed package may have the ignored files of this one.

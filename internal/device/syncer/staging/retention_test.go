@@ -48,8 +48,8 @@ func drainRetention(t *testing.T, area Area) {
 	store := newStore(area.Filesystem, func() time.Time { return time.Now().Add(time.Minute) })
 	require.NoError(t, store.LoadVolume("."))
 	for !store.IsSettled() {
-		store.RunStep(t.Context(), block.Chunking{Chunker: block.Fixed, BlockSize: 1024}, func(file retention.File) error {
-			return area.keepEntry(file.GetPath(), file.Name)
+		store.RunStep(t.Context(), block.Chunking{Chunker: block.Fixed, BlockSize: 1024}, func(files []retention.File) error {
+			return area.keepEntry(files[0].GetPath(), files[0].Name)
 		})
 	}
 }

@@ -87,7 +87,7 @@ func (a Area) GetDownloadPath(nodeID uint32, fileID api.FileID) string {
 
 // getSwapPath encodes the element of origins for a single file, if there is one.
 func (a Area) getSwapPath(targetPath string, current, staged Snapshot, origins map[string]retention.Origin) string {
-	name := names.TruncateName(path.Base(targetPath), retention.MaxNameBytes)
+	name := retention.TruncateName(path.Base(targetPath))
 	if origin, isFile := origins["."]; isFile {
 		name = origin.FormatName(name)
 	}
