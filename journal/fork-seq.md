@@ -60,7 +60,7 @@ Each cell gives the runs whose tree equals the one before the restore, and then 
 
 ## The conflict copies that remain
 
-- **A device that saw only part of the lost commits.** It has version 2, and another device has resubmitted version 3. The new journal is the same if a colleague made version 3 from version 1 after the restore, so both are kept. For the same reason, an entry that was created and then moved or deleted can return.
+- **A device that saw only part of the lost commits.** It has version 2, and another device has resubmitted version 3. The new journal is the same if a colleague made version 3 from version 1 after the restore, so both are kept. For the same reason, an entry that was created and then moved or deleted can return (T60).
 - **A staged package that two devices resubmit at once,** if an entry has moved across its boundary. The winner's upload has new file IDs, so the other device cannot see that it includes the move. One of 1,500 seeds made such a copy.
 
 ## Options

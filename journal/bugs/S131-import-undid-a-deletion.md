@@ -23,7 +23,7 @@ A backup that has no older file, but has one that was never committed, counts as
 **Fix.** Both are held. The new entries are uploaded meanwhile, and the deleted file does not return.
 
 **Test.** `TestAmbiguousChangeKeepsBothVersionsUntilAUserDecides/*/deletion_beside_an_uncommitted_file`. The test and the script of the import now confirm the deletion.
-The script without that confirmation is an expected failure of [S133](S133-render-taken-for-a-backup.md).
+[S133](S133-render-taken-for-a-backup.md) shows why no rule can do without that confirmation.
 
 **Rejected or failed.** Committing only the deletions of files that this device wrote passes both scripts, but a mirror then still deletes the user's own newer work.
 

@@ -113,7 +113,11 @@ func (d *device) startClient() {
 			return err
 		},
 		StoreOnlyPaths: func(onlyPaths []string) error { d.options.OnlyPaths = onlyPaths; return nil },
-		StartJob:       func(job func()) { d.jobs = append(d.jobs, job) },
+		StoreRootID: func(rootID api.FileID) error {
+			d.rootID = rootID
+			return d.interceptOperation("stored root", "")
+		},
+		StartJob: func(job func()) { d.jobs = append(d.jobs, job) },
 	}, inbox)
 	require.NoError(d.world.t, err)
 }

@@ -27,7 +27,7 @@ import (
 // directories and asks the server, because their processes may be stopped or suspended.
 type destinationFinder struct {
 	*process
-	source Binding
+	sourcePath string
 	// arrivals holds the uncommitted results of the last search, by the identity of their departure. They stay valid after an edit.
 	arrivals map[uint64]arrival
 }
@@ -35,8 +35,8 @@ type destinationFinder struct {
 // arrival is an entry of another synced directory that matches a departure.
 type arrival struct{ rootPath, entryPath string }
 
-func newDestinationFinder(shared *process, source Binding) *destinationFinder {
-	return &destinationFinder{process: shared, source: source}
+func newDestinationFinder(shared *process, sourcePath string) *destinationFinder {
+	return &destinationFinder{process: shared, sourcePath: sourcePath}
 }
 
 // findDestinations does not wait for its search after ctx has ended, because another directory may be on a volume that hangs.
@@ -87,9 +87,10 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 		return destinations
 	}
 	index := scanner.NewDepartureIndex(unlocated)
+	source, _ := ReadBinding(f.sourcePath) // Without it no directory is a replica, which only holds more deletions.
 	for rootPath, other := range others {
 		// A directory that syncs the same entries has a copy of each.
-		isReplica := other.Namespace == f.source.Namespace && (other.RootID == f.source.RootID || other.RootID == 0 || f.source.RootID == 0)
+		isReplica := other.Namespace == source.Namespace && (other.RootID == source.RootID || other.RootID == 0 || source.RootID == 0)
 		other.walkTree(".", 0, func(entryPath string, info localfs.Info, ancestorChangeTime int64) {
 			for departure := range index.ListMatches(info) {
 				isUnrelated := isReplica && departure.Identity != info.Identity || other.isIgnored(entryPath, info) && !departure.IsMove(info, ancestorChangeTime)

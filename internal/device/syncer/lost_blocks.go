@@ -74,8 +74,11 @@ func (s *supervisor) restoreLostBlocks(ctx context.Context, filesystem localfs.F
 }
 
 func (s *supervisor) uploadLostBlocks(ctx context.Context, filesystem localfs.Filesystem) error {
-	// The session changes the selection of s.directory meanwhile.
-	rootPath, err := Binding{Namespace: s.directory.Namespace, RootID: s.directory.RootID}.FindRemoteRoot(ctx, s.config.Client)
+	binding, err := ReadBinding(s.directory.Path) // The session changes s.directory.Binding meanwhile.
+	if err != nil {
+		return err
+	}
+	rootPath, err := binding.FindRemoteRoot(ctx, s.config.Client)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/localdb"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -64,7 +65,7 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 			s.logger.Warn("reads are not observed, so a save is based on the revision on disk", "error", err)
 		}
 	}
-	config.FindDestinations = newDestinationFinder(s.process, s.directory.Binding).findDestinations
+	config.FindDestinations = newDestinationFinder(s.process, s.directory.Path).findDestinations
 	config.StoreExclusions = func(excludedPaths []string) error {
 		s.directory.ExcludedPaths = slices.Compact(slices.Sorted(slices.Values(excludedPaths)))
 		return writeBinding(s.directory)
@@ -72,6 +73,15 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	config.StoreOnlyPaths = func(onlyPaths []string) error {
 		s.directory.OnlyPaths = onlyPaths
 		return writeBinding(s.directory)
+	}
+	config.StoreRootID = func(rootID api.FileID) error {
+		directory := s.directory
+		directory.RootID = rootID
+		err := writeBinding(directory)
+		if err == nil { // claimDirectory discards the state if the two differ.
+			s.directory.RootID = rootID
+		}
+		return err
 	}
 	config.IsConfirmed, s.hasStarted = config.IsConfirmed && !s.hasStarted, true
 	stateFS := &localdb.FailStopFS{FS: s.stateFS}

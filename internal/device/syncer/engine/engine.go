@@ -104,6 +104,8 @@ type Config struct {
 	StoreExclusions func(excludedPaths []string) error
 	// StoreOnlyPaths does the same for OnlyPaths.
 	StoreOnlyPaths func(onlyPaths []string) error
+	// StoreRootID does the same for RootID, when a restored server lacks that directory.
+	StoreRootID func(rootID api.FileID) error
 	// Siblings is shared by the engines of one process, or nil if there is one engine.
 	Siblings *Siblings
 	// FindDestinations, if set, runs in a job. It searches the directories that other processes sync with the

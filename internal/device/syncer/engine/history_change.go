@@ -81,7 +81,15 @@ func (f *journalFollower) adoptHistory(ctx context.Context) error {
 		return err
 	}
 	if precision != fork.Recorded || seq < max(f.state.Cursor, f.state.CommittedSeq) {
-		if err := f.rewindTrees(ctx, current.HistoryID, min(seq, f.state.Cursor), precision); err != nil {
+		seq = min(seq, f.state.Cursor)
+		rootRevision, err := f.replaceLostRoot(ctx, current)
+		if err != nil {
+			return err
+		}
+		if rootRevision != 0 && precision != fork.Unknown { // No base descends from that directory. Its journal shows what other devices have resubmitted.
+			seq, precision = max(seq, rootRevision), fork.Unknown
+		}
+		if err := f.rewindTrees(ctx, current.HistoryID, seq, precision); err != nil {
 			return err
 		}
 		f.addNotice(".", "the server's history changed; the saves and moves that it lacks are committed again, and deletions wait for your confirmation")
@@ -92,10 +100,10 @@ func (f *journalFollower) adoptHistory(ctx context.Context) error {
 	return f.saveStateDurably()
 }
 
-// rewindTrees applies the listing at seq of the history historyID. With fork.Unknown it ignores seq.
+// rewindTrees applies the listing at seq of the history historyID. With fork.Unknown, seq 0 is the end of the journal.
 func (f *journalFollower) rewindTrees(ctx context.Context, historyID string, seq api.Seq, precision fork.Precision) error {
 	if precision == fork.Unknown || seq == 0 && f.config.RootID != 0 {
-		seq, precision = 0, fork.Unknown
+		precision = fork.Unknown
 		if err := f.verifyRoot(ctx, historyID != f.state.HistoryID); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
@@ -33,6 +34,37 @@ func (f *journalFollower) verifyRoot(ctx context.Context, requiresSamePath bool)
 		f.state.RootPath, f.remote.isRootVerified = root.Path, true
 	}
 	return err
+}
+
+// replaceLostRoot binds the root to the directory at its path if the history of current has never had the synced
+// subdirectory. It creates that directory if it is absent, and returns its revision. It returns 0 if the root stays.
+func (f *journalFollower) replaceLostRoot(ctx context.Context, current api.ForkList) (api.Seq, error) {
+	if f.config.RootID == 0 || f.state.RootPath == "" || slices.Contains(current.PurgedFileIDs, f.config.RootID) {
+		return 0, nil
+	}
+	server, namespace := f.config.Server, f.config.Namespace
+	if _, err := server.ListPage(ctx, namespace, client.History, client.Query{FileID: f.config.RootID, Limit: 1}); api.GetCode(err) != api.CodeNotFound {
+		return 0, err
+	}
+	root, err := server.Stat(ctx, namespace, client.Query{Path: f.state.RootPath})
+	if api.GetCode(err) == api.CodeNotFound {
+		commit := client.Commit{Operations: []api.Operation{{Op: api.OpMkdir, Path: f.state.RootPath}}, HistoryID: current.HistoryID, IdempotencyKey: client.NewIdempotencyKey()}
+		if _, err = server.Commit(ctx, namespace, commit); err == nil {
+			root, err = server.Stat(ctx, namespace, client.Query{Path: f.state.RootPath})
+		}
+	}
+	if err == nil && root.Kind != api.KindDirectory {
+		err = fmt.Errorf("its path is a %s", root.Kind)
+	}
+	if err == nil { // After a crash here, the next start rewinds to the new root.
+		err = f.config.StoreRootID(root.FileID)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("create the synced directory %q, which the restored server lacks: %w", f.state.RootPath, err)
+	}
+	f.config.RootID = root.FileID
+	f.trees.SetRootFileID(root.FileID)
+	return root.Revision, nil
 }
 
 // convertChange returns change as the subdirectory sees it. Its Op is empty if it has no effect there.

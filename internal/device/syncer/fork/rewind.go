@@ -24,7 +24,7 @@ const (
 	// Estimated comes from the times of entries, and is too high if a clock went back. An entry
 	// is a base only if Hints show that the device has seen it.
 	Estimated
-	// Unknown is the end of the journal. An entry is a base only if it equals the former base.
+	// Unknown is a seq that may follow the fork, such as the end of the journal. An entry is a base only if it equals the former base.
 	Unknown
 )
 
@@ -89,7 +89,7 @@ func (r *Rewind) Apply() (changed []*tree.Node) {
 	onChange := r.trees.OnChange
 	r.trees.OnChange = nil // Until the end, the remote entries form no tree.
 	for node := range r.trees.All() {
-		if r.listedNodes[node.FileID] != node && (node.FileID != 0 || node.Synced != nil || node.ConflictOf != 0) {
+		if r.listedNodes[node.FileID] != node && (node.FileID != 0 || node.Remote != nil || node.Synced != nil || node.ConflictOf != 0) {
 			r.detachNode(node)
 			changed = append(changed, node)
 		}

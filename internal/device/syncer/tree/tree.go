@@ -27,8 +27,11 @@ func New() *Tree {
 	return &Tree{nodes: []*Node{root}, byFileID: map[api.FileID]NodeID{api.RootID: RootID}}
 }
 
-// SetRootFileID makes the root stand for a subdirectory of the namespace. It is not stored.
+// SetRootFileID makes the root stand for a subdirectory of the namespace. It is not stored. Another node loses fileID.
 func (t *Tree) SetRootFileID(fileID api.FileID) {
+	if owner := t.FindByFileID(fileID); owner != nil {
+		t.unbindFileID(owner)
+	}
 	t.unbindFileID(t.Root())
 	t.Root().FileID, t.byFileID[fileID] = fileID, RootID
 }
