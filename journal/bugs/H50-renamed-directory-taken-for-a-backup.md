@@ -22,3 +22,4 @@ The second fix of [S131](S131-import-undid-a-deletion.md) removed an exception f
 
 Seed 2003329 of `TestRandomOperationsOnStagedPackagesAreReproducedExactly` swapped two directories after the scan. The check then read the times of the other directory.
 It now verifies the identity of each directory, and runs again after a scan if one has changed. **Test.** `TestDirectorySwapBeforeTheRestoreCheckIsNotTakenForABackup`.
+Seed 4000390 of `TestRandomOperationsWithOmittedPathsLoseNoContent` failed with the same hold before that change (21a4e700), and passes with it.
