@@ -31,6 +31,15 @@ const (
 	Reverts
 )
 
+// Comparison is what the bytes of a save show about the change from a previous version to a revision.
+type Comparison struct {
+	Verdict Verdict
+	// HasTrace means that the revision changed something, and that the save has a part of that change.
+	HasTrace bool
+	// IsRelated means that a quarter of the windows of the save are in the other two contents, or the reverse.
+	IsRelated bool
+}
+
 // Version is a content with its block list.
 type Version struct {
 	Blocks block.List
@@ -56,25 +65,43 @@ const (
 )
 
 // CompareVersions reads at most maxReadSize bytes of blocks, or twice that if a container turns out to be damaged.
-func CompareVersions(previous, revision, save Version) (Verdict, error) {
-	verdict := Overlaps // Nothing precedes the change, so only an append contains it.
+func CompareVersions(previous, revision, save Version) (Comparison, error) {
+	result := Comparison{Verdict: Overlaps} // Nothing precedes the change, so only an append contains it.
 	if len(previous.Blocks) > 0 {
 		samples, err := sampleVersions([versionCount]Version{previous, revision, save})
 		if err != nil {
-			return Overlaps, err
+			return result, err
 		}
-		if verdict = compareSamples(samples); verdict != Overlaps {
-			return verdict, nil
+		if result = compareSamples(samples); result.Verdict != Overlaps {
+			return result, nil
 		}
 	}
 	if isAppend, err := HasPrefix(save, revision); !isAppend || err != nil {
-		return verdict, err
+		return result, err
 	}
 	// If the revision has only removed the end, a stale save starts with it too.
 	if isTruncation, err := HasPrefix(previous, revision); isTruncation && len(previous.Blocks) > 0 || err != nil {
-		return verdict, err
+		return result, err
 	}
-	return Contains, nil
+	return Comparison{Verdict: Contains, HasTrace: true, IsRelated: true}, nil
+}
+
+// CompareLaterSave takes a save that replaces current, a successor of revision. isStale means that the save has less of the
+// change than current, and may have been made from previous. A part of the change from revision to current shows that it was not,
+// unless the save reverts either change. journal/supersession-marks.md has the rates of other rules.
+func CompareLaterSave(previous, revision, current, save Version) (result Comparison, isStale bool, err error) {
+	if result, err = CompareVersions(previous, revision, save); err != nil || result.Verdict == Contains || !result.IsRelated && result.Verdict != Reverts {
+		return result, false, err
+	}
+	baseline, err := CompareVersions(previous, revision, current)
+	if err != nil || result.Verdict <= baseline.Verdict {
+		return result, false, err
+	}
+	if result.Verdict == Reverts {
+		return result, true, nil
+	}
+	own, err := CompareVersions(revision, current, save)
+	return result, !own.HasTrace || own.Verdict == Reverts, err
 }
 
 // HasPrefix reports whether version starts with the bytes of prefix. It reads only version, and only where the block lists differ.
@@ -111,7 +138,7 @@ type occurrence struct {
 
 func (o occurrence) isAnchor() bool { return o.counts == [versionCount]uint8{1, 1, 1} }
 
-func compareSamples(samples [versionCount][]sample) Verdict {
+func compareSamples(samples [versionCount][]sample) Comparison {
 	occurrences := make(map[uint64]occurrence, len(samples[revisionIndex]))
 	for versionIndex := range samples {
 		for index, current := range samples[versionIndex] {
@@ -120,8 +147,8 @@ func compareSamples(samples [versionCount][]sample) Verdict {
 			occurrences[current.window] = found
 		}
 	}
-	verdict := compareWindows(occurrences)
-	for starts, hasSegment := [versionCount]int32{}, true; hasSegment && verdict < Lacks; {
+	result := compareWindows(occurrences)
+	for starts, hasSegment := [versionCount]int32{}, true; hasSegment && result.Verdict < Lacks; {
 		var segments [versionCount][]sample // Each ends with an anchor, or with its content.
 		for versionIndex, start := range starts {
 			segment := samples[versionIndex][start:]
@@ -135,19 +162,22 @@ func compareSamples(samples [versionCount][]sample) Verdict {
 			last = occurrences[revised[len(revised)-1].window]
 		}
 		hasSegment = last.isAnchor()
-		verdict = max(verdict, compareSegments(segments, !hasSegment))
+		verdict := compareSegments(segments, !hasSegment)
+		result.Verdict = max(result.Verdict, verdict)
+		result.HasTrace = result.HasTrace || verdict == Contains && !slices.Equal(segments[previousIndex], segments[revisionIndex])
 		for versionIndex, index := range last.indexes {
 			starts[versionIndex] = index + 1
 		}
 	}
-	return verdict
+	return result
 }
 
 // compareWindows returns Contains if the save has no removed window.
-func compareWindows(occurrences map[uint64]occurrence) Verdict {
-	var addedCount, keptCount, removedCount, restoredCount int
+func compareWindows(occurrences map[uint64]occurrence) Comparison {
+	var addedCount, keptCount, removedCount, restoredCount, earlierCount, saveCount, sharedCount int
 	for window, found := range occurrences {
-		savedCount := int(min(1, found.counts[saveIndex]))
+		savedCount, formerCount := int(min(1, found.counts[saveIndex])), int(min(1, found.counts[previousIndex]+found.counts[revisionIndex]))
+		earlierCount, saveCount, sharedCount = earlierCount+formerCount, saveCount+savedCount, sharedCount+formerCount*savedCount
 		switch {
 		case window&partialWindowBit != 0:
 		case found.counts[previousIndex] == 0 && found.counts[revisionIndex] > 0:
@@ -156,13 +186,14 @@ func compareWindows(occurrences map[uint64]occurrence) Verdict {
 			removedCount, restoredCount = removedCount+1, restoredCount+savedCount
 		}
 	}
+	result := Comparison{Verdict: Lacks, HasTrace: keptCount > 0, IsRelated: sharedCount > 0 && 4*sharedCount >= min(earlierCount, saveCount)}
 	switch {
 	case restoredCount == 0:
-		return Contains
+		result.Verdict = Contains
 	case 2*restoredCount >= removedCount && 10*keptCount <= addedCount:
-		return Reverts
+		result.Verdict = Reverts
 	}
-	return Lacks
+	return result
 }
 
 // compareSegments lets a save append to the last segment of the revision.

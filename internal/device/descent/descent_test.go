@@ -31,9 +31,9 @@ func compareData(t testing.TB, chunking block.Chunking, previous, revision, save
 		require.NoError(t, err)
 		versions = append(versions, version)
 	}
-	verdict, err := CompareVersions(versions[0], versions[1], versions[2])
+	result, err := CompareVersions(versions[0], versions[1], versions[2])
 	require.NoError(t, err)
-	return verdict
+	return result.Verdict
 }
 
 func encodeGzip(data []byte) []byte {
@@ -245,9 +245,9 @@ func TestLargeFilesAreReadOnlyWhereTheyDiffer(t *testing.T) {
 			}
 			return version
 		}
-		verdict, err := CompareVersions(describe(previous), describe(current.revision), describe(current.save))
+		result, err := CompareVersions(describe(previous), describe(current.revision), describe(current.save))
 		require.NoError(t, err, name)
-		require.Equal(t, current.expected, verdict, name)
+		require.Equal(t, current.expected, result.Verdict, name)
 		require.LessOrEqual(t, readSize, current.maxReadSize, name)
 	}
 }
@@ -279,9 +279,9 @@ func TestFailedOrShortReadIsNoEvidence(t *testing.T) {
 		revision, _ := NewVersion([]byte("revision"), smallBlocks)
 		save, _ := NewVersion([]byte("save"), smallBlocks)
 		previous.Source, revision.Source = source, source
-		verdict, err := CompareVersions(previous, revision, save)
+		result, err := CompareVersions(previous, revision, save)
 		require.Error(t, err)
-		require.NotEqual(t, Contains, verdict)
+		require.NotEqual(t, Contains, result.Verdict)
 	}
 }
 

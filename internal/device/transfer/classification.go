@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,12 @@ type Classification struct {
 	Revision statedb.Revision
 	// The save must contain the change from each of Predecessors.
 	Predecessors []statedb.Predecessor
+	// Handover is an earlier revision by another device, or nil. The save must have as much of its change as Revision has.
+	Handover *statedb.Handover
 	// AcceptsAppend means that an append to Revision has passed before.
 	AcceptsAppend bool
+	// IsRenamed means that the save has another path than Revision, and may be an unrelated file.
+	IsRenamed bool
 	// Device is this device.
 	Device string
 
@@ -43,7 +48,14 @@ type Classification struct {
 	IsAppend, IsRewrite bool
 	// IsPastRevision is set with descent.Reverts if the history has the content of the save.
 	IsPastRevision bool
+	// IsRelated means that a comparison has found descent.Comparison.IsRelated.
+	IsRelated bool
+	// NextHandover is the newest revision by another device of whose change the save has a part, or nil.
+	NextHandover *statedb.Handover
 }
+
+// HasComparison reports whether the save can lack a change by another device.
+func (c *Classification) HasComparison() bool { return len(c.Predecessors) > 0 || c.Handover != nil }
 
 // ClassifyFiles completes the Classification of each hashed file. File.Err is set only if another attempt may succeed.
 func (m *Manager) ClassifyFiles(ctx context.Context, files []*File) {
@@ -56,7 +68,7 @@ func (m *Manager) ClassifyFiles(ctx context.Context, files []*File) {
 		file.Err = m.readUnchanged(file, func(source localfs.File, _ localfs.Info) error {
 			run := &classificationRun{
 				Classification: file.Classification, transfers: m, save: descent.Version{Blocks: list, Source: source},
-				histories: map[api.FileID][]api.FileInfo{}, cache: map[block.Ref][]byte{},
+				histories: map[api.FileID][]api.FileInfo{}, versions: map[block.Hash]descent.Version{}, cache: map[block.Ref][]byte{},
 			}
 			err := run.compareSave(ctx)
 			if isGone(err) || errors.Is(err, errVersionGone) || errors.Is(err, descent.ErrTooLarge) {
@@ -74,6 +86,7 @@ type classificationRun struct {
 	save      descent.Version
 
 	histories map[api.FileID][]api.FileInfo
+	versions  map[block.Hash]descent.Version
 	// savedOffsets locates the blocks that need no download.
 	savedOffsets            map[block.Ref]int64
 	cache                   map[block.Ref][]byte
@@ -86,6 +99,7 @@ func (r *classificationRun) compareSave(ctx context.Context) error {
 		return err
 	}
 	if r.IsAppend, err = descent.HasPrefix(r.save, revision); err != nil || r.IsAppend && r.AcceptsAppend {
+		r.NextHandover = r.Handover
 		return err
 	}
 	r.IsRewrite = !r.IsAppend
@@ -93,9 +107,23 @@ func (r *classificationRun) compareSave(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var traced []statedb.Predecessor
 	for _, predecessor := range required {
-		verdict, compareErr := r.compareWith(ctx, predecessor, revision)
-		r.Verdict, err = max(r.Verdict, verdict), errors.Join(err, compareErr)
+		result, compareErr := r.compareWith(ctx, predecessor, revision)
+		r.Verdict, err = max(r.Verdict, result.Verdict), errors.Join(err, compareErr)
+		r.IsRelated = r.IsRelated || result.IsRelated
+		if result.HasTrace && predecessor.FileID != 0 {
+			traced = append(traced, predecessor)
+		}
+		if r.Verdict == descent.Reverts || r.IsRenamed && !r.IsRelated {
+			break
+		}
+	}
+	if err == nil && r.Verdict == descent.Contains && r.Handover != nil {
+		err = r.compareWithHandover(ctx, revision)
+	}
+	if err == nil && len(traced) > 0 {
+		r.NextHandover = r.createHandover(ctx, revision, traced)
 	}
 	if r.Verdict == descent.Reverts {
 		contentID := r.save.Blocks.ContentID()
@@ -104,18 +132,19 @@ func (r *classificationRun) compareSave(ctx context.Context) error {
 	return err
 }
 
-func (r *classificationRun) compareWith(ctx context.Context, predecessor statedb.Predecessor, revision descent.Version) (_ descent.Verdict, err error) {
+func (r *classificationRun) compareWith(ctx context.Context, predecessor statedb.Predecessor, revision descent.Version) (_ descent.Comparison, err error) {
 	var previous descent.Version
 	if predecessor.FileID != 0 {
 		if previous, err = r.openVersion(ctx, predecessor.FileID, predecessor.ContentID); err != nil {
-			return descent.Overlaps, err
+			return descent.Comparison{Verdict: descent.Overlaps}, err
 		}
 	}
 	return descent.CompareVersions(previous, revision, r.save)
 }
 
 // resolvePredecessors replaces each predecessor without a content ID by the version
-// that precedes the revision, and by this device's last one. If this device saved the revision, other than by an append, there are none.
+// that precedes the revision, and by this device's last one. If this device saved the revision, other than by an append,
+// there are none, and the history supplies the Handover.
 func (r *classificationRun) resolvePredecessors(ctx context.Context, revision descent.Version) (resolved []statedb.Predecessor, _ error) {
 	for _, predecessor := range r.Predecessors {
 		if predecessor.FileID == 0 || !predecessor.ContentID.IsZero() {
@@ -145,6 +174,11 @@ func (r *classificationRun) resolvePredecessors(ctx context.Context, revision de
 		if isPending, err := descent.HasPrefix(revision, foreign); err != nil {
 			return nil, err
 		} else if !isPending {
+			past, previous := history[lastIndex], history[lastIndex-1]
+			r.Handover = cmp.Or(r.Handover, &statedb.Handover{
+				Revision: statedb.Revision{FileID: past.FileID, Seq: past.Revision, ContentID: past.ContentID},
+				Versions: []statedb.Predecessor{{FileID: previous.FileID, ContentID: previous.ContentID}},
+			})
 			continue
 		}
 		for index, past := range slices.Backward(history[:lastIndex]) {
@@ -172,6 +206,9 @@ func (r *classificationRun) listRevisions(ctx context.Context, fileID api.FileID
 }
 
 func (r *classificationRun) openVersion(ctx context.Context, fileID api.FileID, contentID block.Hash) (descent.Version, error) {
+	if version, isOpen := r.versions[contentID]; isOpen {
+		return version, nil
+	}
 	history, err := r.listRevisions(ctx, fileID)
 	if err != nil {
 		return descent.Version{}, err
@@ -181,8 +218,12 @@ func (r *classificationRun) openVersion(ctx context.Context, fileID api.FileID, 
 		return descent.Version{}, fmt.Errorf("content %s of file %d: %w", contentID, fileID, errVersionGone)
 	}
 	list, err := r.transfers.Server.GetBlockList(ctx, r.transfers.Namespace, history[index])
+	if err != nil {
+		return descent.Version{}, err
+	}
 	reader := &versionReader{blocks: list, offsets: listOffsets(list), readBlock: func(ref block.Ref) ([]byte, error) { return r.readBlock(ctx, ref) }}
-	return descent.Version{Blocks: list, Source: reader}, err
+	r.versions[contentID] = descent.Version{Blocks: list, Source: reader}
+	return r.versions[contentID], nil
 }
 
 // readBlock takes a block from the save if that has it.

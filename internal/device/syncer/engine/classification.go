@@ -63,6 +63,8 @@ type saveClassifier struct {
 
 	saves         map[*tree.Node]classifiedSave
 	failureCounts map[*tree.Node]int
+	// renamedSaves has the comparisons of a file with deleted files of other names.
+	renamedSaves map[*tree.Node]map[statedb.Revision]classifiedSave
 	// markedRevisions have had their mark acknowledged in this run, by an operation of its own.
 	markedRevisions    map[statedb.Revision]bool
 	clusterVersion     uint32
@@ -73,6 +75,7 @@ func newSaveClassifier(config *Config, trees *tree.Tree, remote *remoteState, pr
 	return &saveClassifier{
 		config: config, trees: trees, remote: remote, predecessors: predecessors, lostChanges: lostChanges,
 		saves: map[*tree.Node]classifiedSave{}, failureCounts: map[*tree.Node]int{}, markedRevisions: map[statedb.Revision]bool{},
+		renamedSaves: map[*tree.Node]map[statedb.Revision]classifiedSave{},
 	}
 }
 
@@ -85,6 +88,7 @@ func (c *saveClassifier) trackNode(node *tree.Node) {
 func (c *saveClassifier) forgetNode(node *tree.Node) {
 	delete(c.saves, node)
 	delete(c.failureCounts, node)
+	delete(c.renamedSaves, node)
 }
 
 // applyEffect runs when operation is acknowledged, before saved becomes the synced entry of node.
@@ -92,6 +96,7 @@ func (c *saveClassifier) forgetNode(node *tree.Node) {
 func (c *saveClassifier) applyEffect(operation api.Operation, node *tree.Node, saved *tree.Entry, isResubmitted bool) {
 	switch {
 	case operation.Op == api.OpPut:
+		c.forgetDeletedOriginal(node)
 		if c.forgetNode(node); !isResubmitted {
 			c.predecessors.recordSave(node, saved)
 		}
@@ -111,7 +116,7 @@ func (c *saveClassifier) requireEvidence(ctx context.Context, node *tree.Node, c
 	}
 	if c.failureCounts[node] >= maxFailedComparisonCount || node.NeedsHash() {
 		classification.Verdict = descent.Overlaps
-		c.saves[node] = classifiedSave{Classification: classification, contentID: node.Local.ID}
+		c.storeEvidence(node, node.Local.ID, classification)
 		return classification, nil
 	}
 	classification.Device = c.remote.identity.Device
@@ -127,17 +132,30 @@ func (c *saveClassifier) completeComparison(node *tree.Node, file *transfer.File
 	if err := file.Classification.Err; err != nil {
 		c.config.Logger.Info("cannot compare a save with the revision that it replaces", "path", file.Path, "error", err)
 	}
-	c.saves[node] = classifiedSave{Classification: file.Classification, contentID: file.Content.ID}
+	if !file.Classification.IsRenamed {
+		c.storeEvidence(node, file.Content.ID, file.Classification)
+		return
+	}
+	if c.renamedSaves[node] == nil {
+		c.renamedSaves[node] = map[statedb.Revision]classifiedSave{}
+	}
+	c.renamedSaves[node][file.Classification.Revision] = classifiedSave{Classification: file.Classification, contentID: file.Content.ID}
+}
+
+// storeEvidence makes the next handover durable with the pending commit, whose result may arrive only after a restart.
+func (c *saveClassifier) storeEvidence(node *tree.Node, contentID block.Hash, evidence *transfer.Classification) {
+	c.saves[node] = classifiedSave{Classification: evidence, contentID: contentID}
+	c.predecessors.setHandovers(node, statedb.Handovers{Current: evidence.Handover, Next: evidence.NextHandover, SaveID: contentID})
 }
 
 // classifySave takes a file with new content or attributes.
 func (c *saveClassifier) classifySave(ctx context.Context, node *tree.Node, reading readState) (outcome, error) {
 	classification, isUnread := c.predecessors.describeSave(node), reading == certainlyUnread
 	if c.isCoveredByReflog(node) {
-		classification.Predecessors = nil
+		classification.Predecessors, classification.Handover = nil, nil
 	}
 	hasPredecessor := len(classification.Predecessors) > 0
-	if !isRewritten(node) || !hasPredecessor && !isUnread {
+	if !isRewritten(node) || !classification.HasComparison() && !isUnread {
 		return cleanSave, nil
 	}
 	evidence, err := c.requireEvidence(ctx, node, classification)
@@ -146,8 +164,8 @@ func (c *saveClassifier) classifySave(ctx context.Context, node *tree.Node, read
 	}
 	result := markedSave
 	switch {
-	case hasPredecessor && evidence.Verdict == descent.Contains, !hasPredecessor && evidence.IsAppend:
-		if result = cleanSave; evidence.IsAppend {
+	case evidence.Verdict == descent.Contains && (hasPredecessor || !isUnread || evidence.IsAppend):
+		if result = cleanSave; evidence.IsAppend && (hasPredecessor || isUnread) {
 			c.predecessors.recordAppend(node, node.Local.ID)
 		}
 	case isUnread && evidence.IsRewrite, evidence.Verdict == descent.Reverts && !evidence.IsPastRevision && reading != certainlyRead && !c.mayRevertDeliberately(node):
@@ -164,9 +182,7 @@ func (c *saveClassifier) classifyReplacement(ctx context.Context, node *tree.Nod
 	superseded, result := c.predecessors.findDroppedRevision(node), markedSave
 	if superseded.Seq != 0 {
 		c.saves[node] = classifiedSave{Classification: &transfer.Classification{Revision: superseded}, contentID: node.Local.ID}
-	} else if classification := c.predecessors.describeReplacement(node); node.Kind != localfs.KindFile || classification == nil || len(classification.Predecessors) == 0 {
-		return cleanSave, nil
-	} else if evidence, err := c.requireEvidence(ctx, node, classification); err != nil {
+	} else if evidence, err := c.compareReplacement(ctx, node); evidence == nil {
 		return cleanSave, err
 	} else if superseded = evidence.Revision; evidence.Verdict == descent.Contains {
 		return c.setMark(ctx, node, cleanSave)
@@ -176,6 +192,18 @@ func (c *saveClassifier) classifyReplacement(ctx context.Context, node *tree.Nod
 		result = cleanSave
 	}
 	return c.setMark(ctx, node, result)
+}
+
+// compareReplacement returns the comparison of node with the file that had its path or that it was made from, or nil.
+func (c *saveClassifier) compareReplacement(ctx context.Context, node *tree.Node) (*transfer.Classification, error) {
+	if classification := c.predecessors.describeDeparture(node.GetPath(tree.Local)); node.Kind == localfs.KindFile && classification != nil && classification.Revision.FileID != node.FileID {
+		return c.requireEvidence(ctx, node, classification)
+	}
+	evidence, err := c.findDeletedOriginal(ctx, node)
+	if evidence != nil {
+		c.storeEvidence(node, node.Local.ID, evidence)
+	}
+	return evidence, err
 }
 
 // repeatMark marks superseded with the local content of node, without a comparison.

@@ -5,7 +5,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
@@ -22,17 +21,16 @@ import (
 // predecessorLog knows the earlier versions of each file that an application here may still have in memory. It needs no events.
 //
 // A version is recorded when the remote tree changes, so it is durable before the disk changes. It is recorded for
-// the file, which an application may follow through a move, and for the path, to which others save. A save ends both records.
+// the file, which an application may follow through a move, and for the path, to which others save. A save replaces both records by a handover.
 type predecessorLog struct {
 	database *statedb.Database
 	state    *statedb.State
-	now      func() time.Time
 
 	symlinks map[*tree.Node]struct{}
 }
 
 func newPredecessorLog(config Config, state *statedb.State) *predecessorLog {
-	log := &predecessorLog{database: config.Database, state: state, now: config.Now, symlinks: map[*tree.Node]struct{}{}}
+	log := &predecessorLog{database: config.Database, state: state, symlinks: map[*tree.Node]struct{}{}}
 	if !state.HasPredecessors {
 		for node := range state.Trees.All() {
 			if node.Kind == localfs.KindFile && node.Local != nil && node.Remote != nil {
@@ -206,9 +204,13 @@ func (l *predecessorLog) recordOwnDepartureFrom(root *tree.Node, rootPath string
 		}
 		byFile, _ := l.findFileRecord(node)
 		byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(formerPath))
-		byPath.Revision, byPath.DepartureTime, byPath.Members = statedb.Revision{}, time.Time{}, nil
-		if l.hasPredecessor(node) {
-			byPath.Revision, byPath.DepartureTime = byFile.Revision, l.now()
+		byPath.Revision, byPath.Members = statedb.Revision{}, nil
+		byPath.Handovers = statedb.Handovers{Current: l.findHandover(node.Remote.ID, statedb.NewPathKey(formerPath), statedb.NewFileKey(node.FileID))}
+		byPath.IsOwnRevision = !l.hasPredecessor(node) && byPath.Handovers.Current != nil
+		if byPath.IsOwnRevision {
+			byPath.Revision = byFile.Revision
+		} else if l.hasPredecessor(node) {
+			byPath.Revision = byFile.Revision
 			for _, version := range byFile.Versions {
 				byPath.AddVersion(version)
 			}
@@ -221,7 +223,7 @@ func (l *predecessorLog) recordOwnDepartureFrom(root *tree.Node, rootPath string
 	}
 	for packagePath, revisions := range members {
 		versions := []statedb.Predecessor{{IsPackage: true, IsTakenHere: true}}
-		l.database.SetPredecessors(statedb.NewPathKey(packagePath), statedb.Predecessors{Versions: versions, DepartureTime: l.now(), Members: revisions})
+		l.database.SetPredecessors(statedb.NewPathKey(packagePath), statedb.Predecessors{Versions: versions, Members: revisions})
 	}
 }
 
@@ -232,20 +234,11 @@ func isRemotelyBeneath(node, ancestor *tree.Node) bool {
 	return node == ancestor
 }
 
-// findRecentDeparture returns the record of what this device has just taken from the local path of node, or the zero value.
-func (l *predecessorLog) findRecentDeparture(node *tree.Node) statedb.Predecessors {
-	record, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
-	if l.now().Sub(record.DepartureTime).Abs() > maxRecreationDelay {
-		return statedb.Predecessors{}
-	}
-	return record
-}
-
-// findDroppedRevision takes an entry that is new at the path of a document that this device has just deleted or moved.
+// findDroppedRevision takes an entry that is new at the path of a document that this device has deleted or moved, however long ago.
 // It returns the first of that document's other devices' revisions for which node has no file to compare, or the zero value.
 func (l *predecessorLog) findDroppedRevision(node *tree.Node) statedb.Revision {
-	record := l.findRecentDeparture(node)
-	if node.Kind != localfs.KindFile && record.Revision.HistoryID == l.state.HistoryID {
+	record, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local)))
+	if node.Kind != localfs.KindFile && !record.IsOwnRevision && record.Revision.HistoryID == l.state.HistoryID {
 		return record.Revision
 	}
 	for _, relativePath := range slices.Sorted(maps.Keys(record.Members)) {
@@ -299,16 +292,19 @@ func (l *predecessorLog) hasPredecessor(node *tree.Node) bool {
 		slices.ContainsFunc(record.Versions, func(version statedb.Predecessor) bool { return version.ContentID != record.Revision.ContentID })
 }
 
-// describeReplacement returns the comparison for a file that takes the path of one that this device has just deleted or moved, or nil.
-func (l *predecessorLog) describeReplacement(node *tree.Node) *transfer.Classification {
-	record := l.findRecentDeparture(node)
-	if record.Revision.Seq == 0 || record.Revision.HistoryID != l.state.HistoryID || record.Revision.FileID == node.FileID {
+// describeDeparture returns the comparison for a successor of the file that this device has deleted or moved from formerPath, or nil.
+func (l *predecessorLog) describeDeparture(formerPath string) *transfer.Classification {
+	record, _ := l.database.FindPredecessors(statedb.NewPathKey(formerPath))
+	if record.Revision.Seq == 0 || record.Revision.HistoryID != l.state.HistoryID {
 		return nil
 	}
-	classification := &transfer.Classification{Revision: record.Revision}
+	classification := &transfer.Classification{Revision: record.Revision, Handover: record.Handovers.Current}
 	addComparisons(classification, slices.DeleteFunc(record.Versions, func(version statedb.Predecessor) bool {
-		return version.IsTakenHere && version.FileID == record.Revision.FileID
+		return record.IsOwnRevision || version.IsTakenHere && version.FileID == record.Revision.FileID
 	}))
+	if !classification.HasComparison() {
+		return nil
+	}
 	return classification
 }
 
@@ -317,6 +313,7 @@ func (l *predecessorLog) describeReplacement(node *tree.Node) *transfer.Classifi
 func (l *predecessorLog) describeSave(node *tree.Node) *transfer.Classification {
 	record, _ := l.findFileRecord(node)
 	classification := &transfer.Classification{Revision: record.Revision, AcceptsAppend: !record.AppendedID.IsZero()}
+	classification.Handover = l.findHandover(node.Remote.ID, l.listKeys(node)...)
 	if record.OwnID == node.Remote.ID {
 		return classification
 	}
@@ -395,7 +392,9 @@ func (l *predecessorLog) recordSave(node *tree.Node, saved *tree.Entry) {
 			l.database.DeletePredecessors(statedb.NewPathKey(root.GetPath(tree.Local)))
 		}
 	}
+	handover := l.findHandover(saved.ID, l.listKeys(node)...)
 	l.forgetVersions(node)
+	l.setHandovers(node, statedb.Handovers{Current: handover})
 }
 
 func (l *predecessorLog) forgetVersions(node *tree.Node) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"path"
 	"slices"
 
 	"github.com/tessera-drive/tessera/api"
@@ -49,17 +50,28 @@ func (x *executor) markMovedDocuments(root *tree.Node) error {
 }
 
 // markSuccessors precedes the deletion of the subtree root. It returns errPostponed until
-// each document that has taken the path of one of its files, and may lack that file's change, is marked.
+// each document that has taken the path of one of its files or was made from one, and may lack that file's change, is marked.
 func (x *executor) markSuccessors(ctx context.Context, root *tree.Node) error {
 	x.recordEditedBackup(root)
 	var supersessions []supersession
+	var postponement error
 	for _, node := range x.trees.ListSubtree(tree.Remote, root) {
 		if node.Kind != localfs.KindFile {
 			continue
 		}
 		record, _ := x.predecessors.findFileRecord(node)
 		successor := x.trees.FindByID(record.SuccessorID)
-		if successor == nil || successor.ID == tree.RootID || !isBeneath(successor, x.trees.Root()) || findDocument(successor).ConflictOf != 0 {
+		if successor != nil && (successor.ID == tree.RootID || !isBeneath(successor, x.trees.Root())) {
+			successor = nil
+		}
+		if successor == nil && root.Remote.Parent.Local != nil {
+			var err error
+			if successor, err = x.findRenamedSuccessor(ctx, node, path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, node))); err != nil {
+				postponement = err // The jobs of the other files run meanwhile.
+				continue
+			}
+		}
+		if successor == nil || findDocument(successor).ConflictOf != 0 {
 			continue
 		}
 		document := findDocument(successor)
@@ -77,6 +89,9 @@ func (x *executor) markSuccessors(ctx context.Context, root *tree.Node) error {
 		default:
 			supersessions = append(supersessions, supersession{document, record.Revision})
 		}
+	}
+	if postponement != nil {
+		return postponement
 	}
 	return x.batchMarks(root, supersessions)
 }

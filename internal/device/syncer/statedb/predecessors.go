@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,7 +13,7 @@ import (
 )
 
 // maxPredecessorCount bounds the comparisons of one save.
-const maxPredecessorCount = 8
+const maxPredecessorCount = 64
 
 // Predecessor is an earlier version of a file, which an application on this device may still have in memory.
 // Without ContentID it is the version of FileID that precedes the revision. The zero value is unrelated to the revision.
@@ -35,6 +34,28 @@ type Revision struct {
 	ContentID block.Hash `json:"content_id"`
 }
 
+// Handover is the change of another device's revision, which saves on this device have a part of.
+type Handover struct {
+	Revision Revision `json:"revision"`
+	// Versions precede Revision.
+	Versions []Predecessor `json:"versions"`
+}
+
+// Handovers has the Handover of a file before and after the commit of the content SaveID. Either may be nil.
+type Handovers struct {
+	Current *Handover  `json:"current,omitempty"`
+	Next    *Handover  `json:"next,omitempty"`
+	SaveID  block.Hash `json:"save_id,omitzero"`
+}
+
+// Select returns the Handover of a file that has the content contentID.
+func (h Handovers) Select(contentID block.Hash) *Handover {
+	if contentID == h.SaveID {
+		return h.Next
+	}
+	return h.Current
+}
+
 // Predecessors is what the next save of a file or path is compared with.
 type Predecessors struct {
 	// Versions has the oldest first.
@@ -45,15 +66,18 @@ type Predecessors struct {
 	AppendedID block.Hash `json:"appended_id,omitzero"`
 	// OwnID is a losing save of this device that a resolution has made the file's content.
 	OwnID block.Hash `json:"own_id,omitzero"`
-	// DepartureTime is when this device deleted Revision, or moved it from the path.
-	DepartureTime time.Time `json:"departure_time,omitzero"`
+	// Handovers outlast a save, unlike the other fields.
+	Handovers Handovers `json:"handovers,omitzero"`
+	// IsOwnRevision means that this device saved the Revision that it took from the path, so only Handovers apply.
+	IsOwnRevision bool `json:"own_revision,omitempty"`
 	// Members replaces Revision for a package. It has the other devices' revisions by relative path.
 	Members map[string]Revision `json:"members,omitempty"`
 	// SuccessorID has taken the path of the file, and is not known to contain Revision.
 	SuccessorID tree.NodeID `json:"successor_id,omitempty"`
 }
 
-// AddVersion makes version the newest. It keeps the oldest one whatever the limit, and reports whether p has changed.
+// AddVersion makes version the newest. It reports whether p has changed.
+// Beyond maxPredecessorCount, an unrelated version stands for those that are dropped, so the next save gets a mark.
 func (p *Predecessors) AddVersion(version Predecessor) bool {
 	index := slices.IndexFunc(p.Versions, func(known Predecessor) bool {
 		return known == version || !known.ContentID.IsZero() && known.ContentID == version.ContentID
@@ -66,7 +90,7 @@ func (p *Predecessors) AddVersion(version Predecessor) bool {
 		version.IsTakenHere = version.IsTakenHere && p.Versions[index].IsTakenHere
 		p.Versions = slices.Delete(p.Versions, index, index+1)
 	case len(p.Versions) >= maxPredecessorCount:
-		p.Versions = slices.Delete(p.Versions, 1, 2)
+		p.Versions = slices.Replace(p.Versions, 1, 3, Predecessor{IsTakenHere: p.Versions[1].IsTakenHere && p.Versions[2].IsTakenHere})
 	}
 	p.Versions = append(p.Versions, version)
 	return true
@@ -96,9 +120,7 @@ func (d *Database) FindPredecessors(key PredecessorKey) (predecessors Predecesso
 
 // SetPredecessors is durable with the next durable Save, which also reports a failure of the store.
 func (d *Database) SetPredecessors(key PredecessorKey, predecessors Predecessors) {
-	if encoded, err := json.Marshal(predecessors); err == nil { // Only a time beyond the year 9999 fails.
-		_ = d.store.Set(key, encoded, pebble.NoSync)
-	}
+	d.setRecord(key, predecessors)
 }
 
 // DeletePredecessors is durable like SetPredecessors.
