@@ -106,6 +106,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Sync
 
 - [A save is silent only if its bytes contain the colleague's change](supersession-marks.md)
+- [Later stale saves: a second buffer, a late recreation, another name](later-stale-saves.md)
 - [Supersession marks on the server](supersession-marks-on-the-server.md)
 - [Retention of displaced files](displaced-file-retention.md)
 - [The fork seq: merging after a cluster restore](fork-seq.md)

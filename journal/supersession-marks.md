@@ -62,13 +62,13 @@ A failed download is tried three times before it gives a mark. The first version
 ## Which versions a save is compared with
 
 `engine/predecessors.go` records the synced version of a file when another device's change reaches the remote tree. That state is durable before the disk changes, so crashes and stops need no rule.
-It is recorded by file ID, for an application that follows a rename, and by path, for a colleague who deletes, moves or swaps the file. A save ends both records, unless it is an append.
+It is recorded by file ID, for an application that follows a rename, and by path, for a colleague who deletes, moves or swaps the file. A save replaces both records by a [handover](later-stale-saves.md), unless it is an append.
 
-- The save must contain the whole change from each recorded version: the oldest and the seven newest. The first version required that only of the last one and of the one saved here, and of the others only that no trace was left.
+- The save must contain the whole change from each recorded version, of which there are up to 64. The first version required that only of the last one and of the one saved here, and of the others only that no trace was left.
   That gave fewer marks, and was wrong: if the colleague's last revision adds nothing, as after an undo, a stale edit of the passage that they had changed earlier was clean (T1).
 - A file without a record is the first version here, and its save is clean. After a lost state or an upgrade, the server's history stands in for the record.
 - A file that a colleague adds to a package or database gets a record, so a save that drops it is marked.
-- A slow save deletes the file, or renames it to a backup, in an earlier commit. For 10 minutes a new document at that path is compared with it, and gets the mark once the old file is deleted, whenever and wherever that happens.
+- A slow save deletes the file, or renames it to a backup, in an earlier commit. A new document at that path is compared with it, and gets the mark once the old file is deleted, whenever and wherever that happens.
   A file in place of a package, or the reverse, cannot be compared, and is marked. The first version put the mark on the last move or deletion, so a replaced directory got one mark for all its files (T2, T9, T10). Each document now gets its own, in a commit before that step.
 - A version that a user here takes from a path stays recorded there, because a colleague's revision may arrive at that path (T6).
 - A save that returns a member which a colleague has deleted from a package is listed as an edit against a deletion, because a deletion has no revision to mark (T4).
@@ -85,10 +85,7 @@ The rules for atimes, rsync, GIO, `touch`, truncations, symlink targets, created
 
 ## What stays silent
 
-- A second stale buffer on one device, after a save there that contained the change or was marked. It replaces that device's own revision.
-- A file that is deleted, and created again after more than 10 minutes or under another name. That is also how a user deletes one file and creates another.
-- A buffer of a version between the oldest and the seven newest, if it contains the change from each of those.
-- A path through a symlink whose last link lies outside the synced directory.
+[Later stale saves](later-stale-saves.md) closes most cases that this design first left silent, and proves the limits that remain.
 
 ## Tests
 
