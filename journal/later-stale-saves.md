@@ -69,8 +69,8 @@ The second of each pair is ordinary work, which would get a mark at each step. T
 
 | Stale | Ordinary |
 |---|---|
-| A second buffer writes S, which has a part of the change from R to C and reverts neither change, or which shares nothing with P and R, as after an encoder | The application that saved C is used to edit it into S |
-| A buffer is saved under another name as S, which shares nothing with P and R, and the original is deleted | The user deletes the file, and creates the new document S |
+| A second buffer writes S. Its verdict is no worse than that of C, or it has a part of the change from R to C and reverts neither change, or it is unrelated to P and R, as after an encoder | The application that saved C is used to edit it into S |
+| A buffer is saved under another name as S, which is unrelated to P and R, and the original is deleted | The user deletes the file, and creates the new document S |
 | A symlink outside the synced directory is pointed at a colleague's new file, and a buffer is saved through it | The user opens that file, and edits it into the same bytes |
 
 ## Still open
