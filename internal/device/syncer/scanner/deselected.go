@@ -7,14 +7,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
 // Deselections records where synced files remained on disk when the selection stopped covering them. A key is the path of
-// a directory, or that path with a trailing slash for single files in it. The value is the ctime of the newest file that
-// was in sync then, so that no clock but the volume's is involved.
-type Deselections map[string]int64
+// a directory, or that path with a trailing slash for single files in it.
+type Deselections map[string]tree.Deselection
 
 // DeselectedEdit is a file that was written after it, or its directory, was deselected.
 type DeselectedEdit struct {
@@ -37,7 +37,7 @@ func (s *Scanner) recordDeselection(root *tree.Node) {
 	if !root.IsDirectory() {
 		key = path.Dir(key) + "/"
 	}
-	newestSyncedTime, oldestEditTime := s.Deselections[key], int64(math.MaxInt64)
+	newestSyncedTime, oldestEditTime := s.Deselections[key].ChangeTime, int64(math.MaxInt64)
 	for _, node := range s.trees.ListSubtree(tree.Local, root) {
 		switch info, err := s.filesystem.Stat(node.GetPath(tree.Local)); {
 		case err != nil || node.IsDirectory():
@@ -47,11 +47,49 @@ func (s *Scanner) recordDeselection(root *tree.Node) {
 			oldestEditTime = min(oldestEditTime, info.ChangeTime)
 		}
 	}
-	s.Deselections[key] = min(newestSyncedTime, oldestEditTime-1)
+	s.Deselections[key] = tree.Deselection{ChangeTime: min(newestSyncedTime, oldestEditTime-1)} // The end of the scan sets its ancestor.
+}
+
+// updateDeselectionPaths moves each record to the current path of its directory, and stores its nearest ancestor.
+// A record whose ancestor has left the local tree keeps its path. Of two records with one path, the older one remains.
+func (s *Scanner) updateDeselectionPaths() {
+	if len(s.Deselections) == 0 {
+		return
+	}
+	previous := maps.Clone(s.Deselections)
+	clear(s.Deselections)
+	for key, record := range previous {
+		directoryPath, hasSingleFiles := strings.CutSuffix(key, "/")
+		if ancestor := s.trees.FindByFileID(record.AncestorID); record.AncestorID != 0 && ancestor != nil && ancestor.Local != nil {
+			directoryPath = path.Join(ancestor.GetPath(tree.Local), record.RelativePath)
+		}
+		record.AncestorID, record.RelativePath = s.findLocalAncestor(directoryPath)
+		if key = directoryPath; hasSingleFiles {
+			key += "/"
+		}
+		if other, isFound := s.Deselections[key]; !isFound || record.ChangeTime < other.ChangeTime {
+			s.Deselections[key] = record
+		}
+	}
+}
+
+// findLocalAncestor returns the AncestorID and RelativePath of a tree.Deselection for directoryPath.
+func (s *Scanner) findLocalAncestor(directoryPath string) (ancestorID api.FileID, relativePath string) {
+	node, components := s.trees.Root(), strings.Split(directoryPath, "/")
+	for index, name := range components {
+		if node = s.trees.FindChild(tree.Local, tree.Location{Parent: node, Name: name}); node == nil || !node.IsDirectory() {
+			break
+		}
+		if node.FileID != 0 {
+			ancestorID, relativePath = node.FileID, path.Join(components[index+1:]...)
+		}
+	}
+	return ancestorID, relativePath
 }
 
 // ListDeselectedEdits walks the entries of Deselections, and forgets those that are gone or selected again.
 func (s *Scanner) ListDeselectedEdits() (edits []DeselectedEdit) {
+	s.updateDeselectionPaths()
 	exclusions := s.Rules.WithOnlyPaths(nil)
 	for _, key := range slices.Sorted(maps.Keys(s.Deselections)) {
 		directoryPath, hasSingleFiles := strings.CutSuffix(key, "/")
@@ -62,7 +100,7 @@ func (s *Scanner) ListDeselectedEdits() (edits []DeselectedEdit) {
 			}
 			hasDeselectedEntry = true
 			isOnServer := remote != nil && remote.Remote.Size == info.Size && remote.Remote.ModifiedTime == info.ModifiedTime
-			if info.ChangeTime > s.Deselections[key] && !isOnServer {
+			if info.ChangeTime > s.Deselections[key].ChangeTime && !isOnServer {
 				edits = append(edits, DeselectedEdit{filePath, exclusions.IsIgnored(filePath, false)})
 			}
 		})

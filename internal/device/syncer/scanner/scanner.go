@@ -109,11 +109,13 @@ func (s *Scanner) ScanChanges(changes *Changes) (Result, error) {
 	s.result = Result{}
 	s.trees.Root().Fingerprint = info.Fingerprint()
 	s.verifiedMounts[s.trees.Root()] = mount{info.Device, info.MountID}
+	s.updateDeselectionPaths() // The engine may have moved directories.
 	s.indexUncommittedAncestors()
 	s.scanDirectory(directory{s.trees.Root(), ".", info.Device}, changes)
 	s.followDirectoryMoves()
 	s.attachArrivals()
 	s.flagOverwrittenFiles()
+	s.updateDeselectionPaths()
 	s.hasScanned = true
 	return s.result, nil
 }

@@ -107,7 +107,7 @@ type Metadata struct {
 	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
 	CopyChecksums map[tree.NodeID]uint64 `json:"copy_checksums,omitempty"`
 	// Deselections is scanner.Deselections.
-	Deselections map[string]int64 `json:"deselections,omitempty"`
+	Deselections map[string]tree.Deselection `json:"deselected_paths,omitempty"`
 	// GroupRename is set while the files of a group are renamed one by one.
 	GroupRename *GroupRename `json:"group_rename,omitempty"`
 	// PendingRename is set while the client moves an entry aside for another.
