@@ -142,7 +142,8 @@ func (r *conflictResolver) transferToCopy(node, conflictCopy *tree.Node, locatio
 // of an existing copy, it removes the copy's committed version from disk and returns its node.
 func (r *conflictResolver) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Location, error) {
 	ownCopy := r.copies.findOwnCopy(node)
-	if ownCopy == nil || r.queue.isDelayed(ownCopy) && r.queue.delays[ownCopy].class != delayBrief {
+	// Without an exclusive rename, reusing the name of ownCopy could destroy a save of that copy.
+	if ownCopy == nil || r.queue.isDelayed(ownCopy) && r.queue.delays[ownCopy].class != delayBrief || r.checkExclusiveRename(ownCopy) != nil {
 		return nil, r.copies.findConflictLocation(node.Local.Location), nil
 	}
 	if !ownCopy.IsInSync() || r.isBusy(ownCopy) {

@@ -169,7 +169,9 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	if err := x.jobs.compareVersions(ctx, action); err != nil {
 		return err
 	}
-	if err := x.checkRenamesAreSafe(action); err != nil {
+	if err := x.checkRenamesAreSafe(action); errors.Is(err, errUnsafeRenames) && action.Kind == planner.MoveLocal && x.isEditedPackage(action.Node) {
+		return x.conflicts.makeConflictCopy(ctx, action.Node) // Its save would wait for the move.
+	} else if err != nil {
 		return err
 	}
 	switch node := action.Node; action.Kind {

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -21,6 +22,11 @@ const maxWinnerDownloadCount = 6
 func (r *conflictResolver) stageWinner(ctx context.Context, root *tree.Node, members []*tree.Node) (packageVersion, error) {
 	if root.Local == nil || root.Remote == nil || root.Local.Location != root.Remote.Location {
 		return packageVersion{}, nil
+	}
+	if err := r.checkExclusiveRename(root); errors.Is(err, errUnsafeRenames) {
+		return packageVersion{}, nil
+	} else if err != nil {
+		return packageVersion{}, err
 	}
 	members = slices.DeleteFunc(slices.Clone(members), func(member *tree.Node) bool {
 		return !root.IsDirectory() && (member.Remote == nil || member.Remote.Parent != root.Remote.Parent)
