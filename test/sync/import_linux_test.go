@@ -172,6 +172,14 @@ var importScenarios = map[string]scenario{
 		}
 		require.ElementsMatch(t, []string{"cut=r1", "cut(copy)=r2"}, ana.readImportedFiles())
 	},
+	"--once names import if the state has become read-only": func(t *testing.T, ana, _ *device) {
+		ana.dropPrivileges()
+		ana.runCLI(0, "sync", "--once", ana.getImportPath(), ana.root)
+		ana.runShell("echo r1 > cut; chmod -R a-w .")
+		require.Contains(t, ana.runCLI(1, "sync", "--once", ana.getImportPath(), ana.root), "tessera import")
+		ana.runCLI(0, "import", ana.root, ana.getImportPath())
+		require.Equal(t, []string{"cut=r1"}, ana.readImportedFiles())
+	},
 	"concurrent imports of random trees store every file": func(t *testing.T, ana, ben *device) {
 		random, expected := rand.New(rand.NewPCG(1, 2)), []string{}
 		pathNames := []string{"a", "A", "b", "b-wal", "é", "e\u0301"}

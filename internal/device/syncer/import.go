@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -22,6 +24,23 @@ func GetLedgerDirectory() string {
 		return ""
 	}
 	return filepath.Join(cache, "tessera", "imports")
+}
+
+func isReadOnlyError(err error) bool {
+	return errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)
+}
+
+// checkStateWritable names the import command if the existing state directory has become read-only. The user has to
+// choose that: an import ignores the state, so it uploads again what other devices have since changed, moved or deleted.
+func (s *supervisor) checkStateWritable() error {
+	file, err := os.OpenFile(s.directory.getStatePath(processLockName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		return file.Close()
+	}
+	if isReadOnlyError(err) {
+		return fmt.Errorf("the sync state is read-only: %w; make the directory writable, or upload its files with \"tessera import DIRECTORY NAMESPACE:PATH\"", err)
+	}
+	return err
 }
 
 // importDirectory serves --once in a directory that cannot hold a state, for the reason stateError.

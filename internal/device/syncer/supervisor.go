@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"reflect"
@@ -79,9 +78,12 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	if err := atomicfile.CreateDirectory(s.directory.Path, 0o777); err != nil {
 		return err
 	}
-	if err := atomicfile.CreateDirectory(s.directory.getStatePath(""), 0o700); errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
+	if err := atomicfile.CreateDirectory(s.directory.getStatePath(""), 0o700); isReadOnlyError(err) {
 		return s.importDirectory(ctx, err)
 	} else if err != nil {
+		return err
+	}
+	if err := s.checkStateWritable(); err != nil {
 		return err
 	}
 	lock, err := s.claimDirectory()
