@@ -37,7 +37,6 @@ func TestVolumeWithoutAnExclusiveRenameOnlyUploads(t *testing.T) {
 }
 
 func TestConflictingSaveOnAVolumeWithoutAnExclusiveRenameIsUploaded(t *testing.T) {
-	const header = "SQLite format 3\x00"
 	writeFiles := func(files snapshot) func(*device) { return func(ana *device) { ana.writeFiles(files) } }
 	moveEntry := func(oldPath, newPath string) func(*device) {
 		return func(ana *device) { ana.moveEntry(oldPath, newPath) }
@@ -52,7 +51,7 @@ func TestConflictingSaveOnAVolumeWithoutAnExclusiveRenameIsUploaded(t *testing.T
 		"new file":          {writeFiles(snapshot{"new": "ana"}), "new", true},
 		"name collision":    {writeFiles(snapshot{"new/cut": "ana"}), "new", true},
 		"edited package":    {writeFiles(snapshot{"deck.key/notes": "ana"}), "deck.key/index", true},
-		"edited database":   {writeFiles(snapshot{"log.db": header + "ana"}), "log.db-wal", true},
+		"edited database":   {writeFiles(snapshot{"log.db": formatDatabase("ana"), "log.db-wal": "ana"}), "log.db-wal", true},
 		"moved package":     {moveEntry("deck.key", "final.key"), "deck.key/index", true},
 		"moved database":    {func(ana *device) { ana.moveEntry("log.db", "final.db"); ana.moveEntry("log.db-wal", "final.db-wal") }, "log.db-wal", true},
 		"deleted package":   {removeEntry("deck.key"), "deck.key/index", true},
@@ -64,14 +63,15 @@ func TestConflictingSaveOnAVolumeWithoutAnExclusiveRenameIsUploaded(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			w, _ := newSimulatedWorld(t, 2)
 			w.devices[1].disk.LacksExclusiveRename = true
-			w.devices[1].writeFiles(snapshot{"job/cut": "r1", "deck.key/index": "r1", "deck.key/notes": "r1", "log.db": header + "r1", "log.db-wal": "r1"})
+			w.devices[1].writeFiles(snapshot{"job/cut": "r1", "deck.key/index": "r1", "deck.key/notes": "r1", "log.db": formatDatabase("r1"), "log.db-wal": "r1"})
 			ana, ben := w.startWithFiles(nil)
 			testCase.changeRemotely(ana)
 			w.runFor(time.Minute)
 			remoteFiles := w.readServer()
+			require.Equal(t, ana.takeSnapshot("."), remoteFiles)
 			for _, content := range []string{"first save by ben", "second save by ben"} {
 				ben.writeFile(testCase.savedPath, content)
-				w.runFor(5 * time.Minute)
+				w.runFor(time.Minute)
 				requireContent(t, w.readServer(), content)
 				requireContent(t, ben.takeSnapshot("."), content)
 				require.NotContains(t, slices.Collect(maps.Values(ben.takeSnapshot("."))), "ana", "a download has reached the volume")
