@@ -44,7 +44,7 @@ A later save only gets a mark, except before the cluster has version 4. A file t
 - The mark is on C, so one action brings back both the colleague's change and the first save.
 - A handover keeps the newest and the oldest P. It keeps another version, also of the previous handover, only if a save of that version would pass both. That happens after an undo.
 - After a lost state, the history supplies the handover. One that is older than the newest 1,000 revisions ends.
-- **Cost.** While a handover lasts, each save lists the history, and fetches the block lists and the differing blocks of P and R, within the limits of one comparison. That applied to 5,580 of the 6,025 later saves. Its latency was not measured.
+- **Cost.** While a handover lasts, each save lists the history, and fetches the block lists and the differing blocks of P and R, within the limits of one comparison. That applied to 5,580 of the 6,025 later saves. Its latency was not measured. If a comparison fails three times, the save gets a mark and the handover ends.
   A local sample of windows would avoid the downloads. It was not built, because sets of windows miss a flipped flag, and it would read all of each save.
 
 ## A late recreation (T61)
