@@ -96,6 +96,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Transfers on slow links](slow-links.md)
 - [Resuming a move between namespaces](resumable-tree-moves.md)
 - [One-way import](import.md)
+- [Downloading a tree: `get -r` and ZIP archives](tree-downloads.md)
 - [Web interface, sign-in and share links](web-interface.md)
 - [Browser actions apply to what was shown](browser-shown-state.md)
 - [Only a gateway's response settles a request](foreign-responses.md)
