@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"encoding/json"
+	"time"
+)
 
 // MediaTypeBackup is the type of the response to GET /v1/cluster/backup: a file for "tessera cluster restore".
 const MediaTypeBackup = "application/vnd.tessera.backup.v1"
@@ -16,4 +19,9 @@ type BackupPlan struct {
 	GroupCount int `json:"group_count"`
 	// ParallelCount is the number of downloads that keeps every metadata node busy.
 	ParallelCount int `json:"parallel_count"`
+}
+
+// BackupRevocations holds the revocations and purges that a restore repeats. Each element is opaque.
+type BackupRevocations struct {
+	Revocations []json.RawMessage `json:"revocations"`
 }

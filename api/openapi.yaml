@@ -1440,6 +1440,47 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/backup/blocks:
+    post:
+      operationId: fetchBackupBlocks
+      tags: [Operation]
+      summary: Download blocks of any namespace for a backup, as background traffic
+      description: >-
+        Administrators and their backup devices only. `history_id` is required, and is that of the plan. Returns block frames in request order.
+        A frame has size 0 if the block was collected and no namespace references it. Needs cluster version 4.
+      parameters:
+        - $ref: "#/components/parameters/history_id"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/BlockQuery"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/vnd.tessera.blocks.v1: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/backup/revocations:
+    get:
+      operationId: listBackupRevocations
+      tags: [Operation]
+      summary: Download the revocations and purges that a restore repeats
+      description: Administrators and their backup devices only. `history_id` is required, and is that of the plan. Needs cluster version 4.
+      parameters:
+        - $ref: "#/components/parameters/history_id"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/BackupRevocations"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/gc/runs:
     post:
       operationId: runGC
@@ -2717,12 +2758,19 @@ components:
       properties:
         users: {type: array, items: {$ref: "#/components/schemas/User"}}
         has_more: {type: boolean}
+    BackupRevocations:
+      description: The revocations and purges that a restore repeats. Each element is opaque.
+      type: object
+      required: [revocations]
+      properties:
+        revocations: {type: array, items: {type: object}}
     CreateDeviceRequest:
       description: "The body of POST /v1/users/{name}/devices."
       type: object
       required: [name]
       properties:
         name: {type: string}
+        backup: {type: boolean, description: Restricts the device of an administrator to the endpoints under /v1/cluster/backup. Needs cluster version 4.}
     Device:
       description: A client with its own revocable token.
       type: object
@@ -2730,6 +2778,7 @@ components:
       properties:
         id: {type: string}
         expires_at: {type: string, format: date-time, description: Present for a browser session.}
+        backup: {type: boolean, description: Present for a device that can only read backups.}
         user: {type: string}
         name: {type: string}
         created_at: {type: string, format: date-time}

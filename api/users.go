@@ -42,6 +42,8 @@ type UserList struct {
 // CreateDeviceRequest is the body of POST /v1/users/{name}/devices.
 type CreateDeviceRequest struct {
 	Name string `json:"name"`
+	// IsBackup restricts the device of an administrator to reading backups.
+	IsBackup bool `json:"backup,omitempty"`
 }
 
 // Device is a client with its own revocable token.
@@ -52,6 +54,8 @@ type Device struct {
 	CreatedAt time.Time `json:"created_at"`
 	// ExpiresAt is present for a browser session.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// IsBackup marks a device that can only read backups.
+	IsBackup bool `json:"backup,omitempty"`
 	// Token is present only in the reply that creates the device.
 	Token string `json:"token,omitempty"`
 }

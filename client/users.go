@@ -48,6 +48,11 @@ func (c *Client) CreateDevice(ctx context.Context, user, name string) (api.Devic
 	return callJSON[api.Device](ctx, c, request{method: http.MethodPost, path: getDevicesPath(user)}, api.CreateDeviceRequest{Name: name})
 }
 
+// CreateBackupDevice is CreateDevice for a device that can only read backups. user must be an administrator.
+func (c *Client) CreateBackupDevice(ctx context.Context, user, name string) (api.Device, error) {
+	return callJSON[api.Device](ctx, c, request{method: http.MethodPost, path: getDevicesPath(user)}, api.CreateDeviceRequest{Name: name, IsBackup: true})
+}
+
 // ListDevices returns the devices of user that are not revoked, oldest first.
 func (c *Client) ListDevices(ctx context.Context, user string) ([]api.Device, error) {
 	list, err := callJSON[api.DeviceList](ctx, c, request{method: http.MethodGet, path: getDevicesPath(user)}, nil)

@@ -24,8 +24,16 @@ func init() {
 			return run(command.Context(), sdk, user, arguments)
 		})
 	}
+	var isBackup bool
+	createCommand := &cobra.Command{
+		Use: "create NAME", Short: "Create a device and print its token once", Args: cobra.ExactArgs(1),
+		RunE: withUser(func(ctx context.Context, sdk *client.Client, user string, arguments []string) error {
+			return createDevice(ctx, sdk, user, arguments[0], isBackup)
+		}),
+	}
+	createCommand.Flags().BoolVar(&isBackup, "backup", false, "make a read-only token for \"tessera backup run\" (administrators only)")
 	command := newParentCommand("device", "Issue, list and revoke device tokens", groupSharing,
-		&cobra.Command{Use: "create NAME", Short: "Create a device and print its token once", Args: cobra.ExactArgs(1), RunE: withUser(createDevice)},
+		createCommand,
 		&cobra.Command{Use: "list", Short: "List devices", Args: cobra.NoArgs, RunE: withUser(printDevices)},
 		&cobra.Command{Use: "revoke ID", Short: "End a device's access within 5 seconds, with the links and devices that it created", Args: cobra.ExactArgs(1), RunE: withUser(revokeDevice)},
 	)
@@ -33,8 +41,12 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func createDevice(ctx context.Context, sdk *client.Client, user string, arguments []string) error {
-	device, err := sdk.CreateDevice(ctx, user, arguments[0])
+func createDevice(ctx context.Context, sdk *client.Client, user, name string, isBackup bool) error {
+	create := sdk.CreateDevice
+	if isBackup {
+		create = sdk.CreateBackupDevice
+	}
+	device, err := create(ctx, user, name)
 	if err != nil {
 		return err
 	}

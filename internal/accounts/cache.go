@@ -86,7 +86,8 @@ func (a *accountCache) findIdentity(tokenHash [sha256.Size]byte) (Identity, bool
 	}
 	isAdministrator := user.IsAdministrator && !a.isRevocationPendingLocked(newAdministratorGrant(user))
 	return Identity{
-		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: isAdministrator, IsOperator: a.isOperatorLocked(device.Id),
+		User: user.Name, DeviceID: device.Id, DeviceName: device.Name, IsAdministrator: isAdministrator && !device.IsBackup, IsOperator: a.isOperatorLocked(device.Id),
+		IsBackup: device.IsBackup, CanBackUp: isAdministrator,
 		ExpiresUnixMs: device.ExpiresUnixMs, IsReplayPending: a.isReplayPendingLocked(),
 	}, true
 }

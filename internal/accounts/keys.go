@@ -7,9 +7,9 @@ const (
 	prefixUser         = "au" // name: User
 	prefixDevice       = "ad" // device ID: Device
 	prefixChange       = "ac" // changed_at: AccountChange
-	prefixDeviceCount  = "an" // user name: number of devices that are neither revoked nor browser sessions
+	prefixDeviceCount  = "an" // user name: number of devices that are not revoked, browser sessions or backup devices
 	prefixActiveAdmin  = "aa" // name of an enabled administrator with a device: empty
-	prefixSessionCount = "as" // user name: number of browser sessions that are not revoked
+	prefixSessionCount = "as" // user name: number of browser sessions and backup devices that are not revoked
 	prefixInvitation   = "ai" // user name: Invitation
 	prefixShareLink    = "sl" // namespace ID and link ID: ShareLink
 	keyAuditSeq        = "lv" // counter

@@ -225,10 +225,10 @@ func (w *accountWriter) revokeDevice(user, deviceID string) error {
 	return err
 }
 
-// formatCountKey returns the key of the counter that includes device. Sessions are counted
-// separately: they expire, so they cannot guarantee an administrator's access.
+// formatCountKey returns the key of the counter that includes device. Sessions and backup devices are counted
+// separately: they cannot guarantee an administrator's access.
 func formatCountKey(device *Device) string {
-	if device.ExpiresUnixMs != 0 {
+	if device.ExpiresUnixMs != 0 || device.IsBackup {
 		return prefixSessionCount + device.User
 	}
 	return prefixDeviceCount + device.User
@@ -266,7 +266,7 @@ func (w *accountWriter) writeDevice(device *Device, deviceCount uint64) error {
 	if err != nil {
 		return err
 	}
-	if device.ExpiresUnixMs == 0 {
+	if device.ExpiresUnixMs == 0 && !device.IsBackup {
 		if err := w.updateAdministratorIndex(user, deviceCount); err != nil {
 			return err
 		}

@@ -31,6 +31,10 @@ type Identity struct {
 	DeviceID        string
 	DeviceName      string
 	IsAdministrator bool
+	// IsBackup marks a device that has no right of its user, except CanBackUp.
+	IsBackup bool
+	// CanBackUp is set for every device of an administrator.
+	CanBackUp bool
 	// IsOperator marks the device that the bootstrap created. Only it administers the cluster without a quorum of the control group.
 	IsOperator bool
 	// IsReplayPending is set in a new history until MarkRepeated. An earlier history may have revoked the device.
@@ -182,15 +186,37 @@ func (c *Client) executeUserUpdate(ctx context.Context, command *controlpb.Comma
 // With a non-empty retrySecret the token is derived from the arguments, so a repeated call returns
 // the same device; retrySecret must then have at least 128 bits that no server stores.
 func (c *Client) CreateDevice(ctx context.Context, actor Identity, user, name, retrySecret string) (*Device, string, error) {
-	secret, salt := c.deriveSecret(retrySecret, "device token", user, name), rand.Text()
+	return c.createDevice(ctx, actor, user, name, retrySecret, false)
+}
+
+// CreateBackupDevice is CreateDevice for a device that can only read backups. user must be an administrator.
+func (c *Client) CreateBackupDevice(ctx context.Context, actor Identity, user, name, retrySecret string) (*Device, string, error) {
+	if err := api.CheckClusterVersion(c.control.Map().GetClusterVersion(), 4, "a backup device"); err != nil {
+		return nil, "", err
+	}
+	if owner, err := c.GetUser(ctx, user); err != nil {
+		return nil, "", err
+	} else if !owner.IsAdministrator {
+		return nil, "", api.NewProblem(api.CodeForbidden, "user %q is not an administrator, so it cannot have a backup device", user)
+	}
+	return c.createDevice(ctx, actor, user, name, retrySecret, true)
+}
+
+func (c *Client) createDevice(ctx context.Context, actor Identity, user, name, retrySecret string, isBackup bool) (*Device, string, error) {
+	label, detail := "device token", name
+	if isBackup {
+		label, detail = "backup device token", name+" backup=true"
+	}
+	secret, salt := c.deriveSecret(retrySecret, label, user, name), rand.Text()
 	device := NewDevice(user, name, tokenPrefix+c.applySalt(secret, salt))
+	device.IsBackup = isBackup
 	receipt, err := c.executeCommand(ctx, &controlpb.Command{
 		RequestId: c.deriveSecret(retrySecret, "create device"), RequestDigest: computeSecretID(tokenPrefix + secret), Salt: salt,
-		CreateDevice: device, AuditEvent: actor.NewEvent("device.create", user+"/"+device.Id, name),
+		CreateDevice: device, AuditEvent: actor.NewEvent("device.create", user+"/"+device.Id, detail),
 	})
 	token := tokenPrefix + c.applySalt(secret, receipt.Salt)
 	device = NewDevice(user, name, token)
-	device.CreatedUnixMs = receipt.UnixMs
+	device.CreatedUnixMs, device.IsBackup = receipt.UnixMs, isBackup
 	return device, token, err
 }
 

@@ -54,7 +54,7 @@ func (r Relay) WriteFile(ctx context.Context, output io.Writer, plan api.BackupP
 // WriteGroup writes the frame of group to output, from one linearizable snapshot of any voter, so
 // a change of leader does not affect it. It fails unless the history is historyID before and after the snapshot is taken.
 func (r Relay) WriteGroup(ctx context.Context, output io.Writer, historyID string, group uint32) error {
-	current, err := r.readMap(ctx, historyID)
+	current, err := r.ReadMap(ctx, historyID)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (r Relay) WriteGroup(ctx context.Context, output io.Writer, historyID strin
 		hasBegun := false
 		err := rpc.Stream(ctx, r.Pool, current.Nodes[nodeID].Address, methodExport, &backuppb.ExportRequest{Group: group}, func(piece *rpc.Bytes) error {
 			if !hasBegun {
-				if _, err := r.readMap(ctx, historyID); err != nil {
+				if _, err := r.ReadMap(ctx, historyID); err != nil {
 					return err
 				}
 			}
@@ -84,7 +84,8 @@ func (r Relay) WriteGroup(ctx context.Context, output io.Writer, historyID strin
 	return rpc.Errorf(rpc.Unavailable, "no voter of group %d began its export: %v", group, failures)
 }
 
-func (r Relay) readMap(ctx context.Context, historyID string) (*clustermap.Map, error) {
+// ReadMap returns the current map, unless its history differs from historyID.
+func (r Relay) ReadMap(ctx context.Context, historyID string) (*clustermap.Map, error) {
 	current, err := r.Control.Refresh(ctx)
 	if err == nil && current.HistoryID != historyID {
 		return nil, api.NewProblem(api.CodeHistoryMismatch, "the backup belongs to history %q, and the current history is %q; begin another", historyID, current.HistoryID)

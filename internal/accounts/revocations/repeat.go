@@ -51,6 +51,9 @@ func (l *Log) repeatRevocations(ctx context.Context, current *clustermap.Map) {
 		l.addRecord(record{RepeatedHistoryID: historyID})
 		return
 	}
+	if l.waitForRestore(ctx, current) != nil {
+		return
+	}
 	holders := newCollection(l)
 	defer holders.tasks.Wait()
 	if historyID == repeatedHistoryID {

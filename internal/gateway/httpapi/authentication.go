@@ -39,7 +39,12 @@ func (h *Handler) authenticate(ctx context.Context, request *http.Request) (acco
 
 // isClusterRequest includes the requests with which a command connects.
 func isClusterRequest(request *http.Request) bool {
-	return strings.HasPrefix(request.URL.Path, "/v1/cluster") || request.URL.Path == "/v1/me" || request.URL.Path == devicewire.Path
+	return strings.HasPrefix(request.URL.Path, "/v1/cluster") || isConnectionRequest(request)
+}
+
+// isConnectionRequest selects the requests with which a command connects.
+func isConnectionRequest(request *http.Request) bool {
+	return request.URL.Path == "/v1/me" || request.URL.Path == devicewire.Path
 }
 
 func (h *Handler) identifyCaller(ctx context.Context, request *http.Request) (accounts.Identity, error) {

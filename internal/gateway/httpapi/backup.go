@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +19,11 @@ import (
 const backupWriteTimeout = time.Minute
 
 func init() {
-	registerEndpoint(endpoint{pattern: "GET /v1/cluster/backup", access: accessAdministrator, isLongRunning: true, handle: bindHandler(clusterEndpoints.downloadBackup)})
-	registerEndpoint(endpoint{pattern: "GET /v1/cluster/backup/plan", access: accessAdministrator, handle: bindHandler(clusterEndpoints.planBackup)})
+	registerEndpoint(endpoint{pattern: "GET /v1/cluster/backup", access: accessBackup, isLongRunning: true, handle: bindHandler(clusterEndpoints.downloadBackup)})
+	registerEndpoint(endpoint{pattern: "GET /v1/cluster/backup/plan", access: accessBackup, handle: bindHandler(clusterEndpoints.planBackup)})
 	registerEndpoint(endpoint{
 		pattern: "GET /v1/cluster/backup/groups/{group}", parameters: []string{"history_id"},
-		access: accessAdministrator, isLongRunning: true, handle: bindHandler(clusterEndpoints.downloadBackupGroup),
+		access: accessBackup, isLongRunning: true, handle: bindHandler(clusterEndpoints.downloadBackupGroup),
 	})
 }
 
@@ -33,6 +34,8 @@ const maxBackupStreams = 2 * backup.MaxParallelCount
 type maintenance struct {
 	pool        *rpc.Pool
 	backupCount atomic.Int32
+	// contentAuditTimes holds, by device ID, when the audit log last recorded a backup of content.
+	contentAuditTimes sync.Map
 }
 
 // backupWriter starts the response at the first write, so that an earlier failure is reported as a problem.

@@ -21,6 +21,8 @@ type access int
 const (
 	accessDevice access = iota
 	accessAdministrator
+	// accessBackup admits every device of an administrator, including a backup device.
+	accessBackup
 	accessPublic
 )
 

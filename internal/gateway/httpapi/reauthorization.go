@@ -38,7 +38,10 @@ func (c *call) authorize(ctx context.Context) (identity accounts.Identity, err e
 		}
 		identity, err = c.handler.authenticate(ctx, c.request)
 	}
-	if err == nil && c.access == accessAdministrator && !identity.IsAdministrator {
+	if err == nil && identity.IsBackup && c.access != accessBackup && !isConnectionRequest(c.request) {
+		return identity, api.NewProblem(api.CodeForbidden, "device %q is a backup device, which can only read backups", identity.DeviceName)
+	}
+	if err == nil && (c.access == accessAdministrator && !identity.IsAdministrator || c.access == accessBackup && !identity.CanBackUp) {
 		err = api.NewProblem(api.CodeForbidden, "user %q is not an administrator", identity.User)
 	}
 	return identity, err

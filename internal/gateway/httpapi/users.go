@@ -106,7 +106,11 @@ func (h accountEndpoints) createDevice(ctx context.Context, call *call) error {
 	if err := api.ValidateAccountName(request.Name); err != nil {
 		return err
 	}
-	device, token, err := h.accounts.CreateDevice(ctx, call.identity, user, request.Name, call.getRetrySecret())
+	create := h.accounts.CreateDevice
+	if request.IsBackup {
+		create = h.accounts.CreateBackupDevice
+	}
+	device, token, err := create(ctx, call.identity, user, request.Name, call.getRetrySecret())
 	if err != nil {
 		return err
 	}
@@ -182,7 +186,7 @@ func convertUser(user *accounts.User) api.User {
 }
 
 func convertDevice(device *accounts.Device) api.Device {
-	converted := api.Device{ID: device.Id, User: device.User, Name: device.Name, CreatedAt: time.UnixMilli(device.CreatedUnixMs).UTC()}
+	converted := api.Device{ID: device.Id, User: device.User, Name: device.Name, IsBackup: device.IsBackup, CreatedAt: time.UnixMilli(device.CreatedUnixMs).UTC()}
 	if device.ExpiresUnixMs != 0 {
 		converted.ExpiresAt = time.UnixMilli(device.ExpiresUnixMs).UTC()
 	}

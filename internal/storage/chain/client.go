@@ -49,6 +49,7 @@ type Client struct {
 	health   sync.Map // Node ID to *nodeHealth.
 
 	smallWrites, bulkWrites, pins, reads lane
+	backgroundPool                       *rpc.Pool
 	bulkWriteBudget                      *semaphore.Weighted
 	readHedges                           readHedgeLimiter
 
@@ -65,7 +66,7 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 	return &Client{
 		nodeID: runtime.NodeID, site: runtime.Site, cluster: cluster, settings: runtime.Settings,
 		smallWrites: lane{pool: latencyPool}, pins: lane{pool: latencyPool},
-		bulkWrites: lane{pool: runtime.NewPool()}, reads: lane{pool: runtime.NewPool()},
+		bulkWrites: lane{pool: runtime.NewPool()}, reads: lane{pool: runtime.NewPool()}, backgroundPool: runtime.NewPool(),
 		bulkWriteBudget: semaphore.NewWeighted(maxBulkBytesInFlight),
 		readHedges:      readHedgeLimiter{budget: byteBudget{limit: maxHedgedReadBytes}},
 		hedgeCount: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -91,6 +92,7 @@ func (c *Client) Close() {
 	c.smallWrites.pool.Close()
 	c.bulkWrites.pool.Close()
 	c.reads.pool.Close()
+	c.backgroundPool.Close()
 }
 
 func (c *Client) getView() *clusterView {

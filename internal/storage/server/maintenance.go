@@ -91,6 +91,9 @@ func (m *maintenance) runTasks(ctx context.Context, store *segment.Store, guard 
 	})
 	probe := repair.NewDelayProbe(m.runtime, m.control.Map)
 	fsck.Inspector{Store: store, Replica: service.Replica}.Register(m.runtime.Server)
+	chain.HandleBackgroundReads(m.runtime.Server, store, func(ctx context.Context, byteCount int) error {
+		return m.scheduler.Acquire(ctx, throttle.Maintenance, max(byteCount, repair.MinBlockCost))
+	})
 	m.onDamage.Store(new(func(hash block.Hash) {
 		sweeper.ReportDamage(hash)
 		service.ReportDamage(hash)

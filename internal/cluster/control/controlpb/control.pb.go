@@ -1242,6 +1242,8 @@ type Device struct {
 	CreatedUnixMs int64  `protobuf:"varint,7,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// Set for a browser session only.
 	ExpiresUnixMs int64 `protobuf:"varint,8,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
+	// Added in version 4. The device can only read backups, and only while its user is an administrator.
+	IsBackup      bool `protobuf:"varint,9,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,6 +1332,13 @@ func (x *Device) GetExpiresUnixMs() int64 {
 		return x.ExpiresUnixMs
 	}
 	return 0
+}
+
+func (x *Device) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
+	}
+	return false
 }
 
 // Invitation lets the holder of a code create one device. A user has at most one.
@@ -4684,7 +4693,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0elinked_unix_ms\x18\v \x01(\x03R\flinkedUnixMs\"@\n" +
 	"\fOIDCIdentity\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\xed\x01\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\x8a\x02\n" +
 	"\x06Device\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -4696,7 +4705,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"is_revoked\x18\x06 \x01(\bR\tisRevoked\x12&\n" +
 	"\x0fcreated_unix_ms\x18\a \x01(\x03R\rcreatedUnixMs\x12&\n" +
-	"\x0fexpires_unix_ms\x18\b \x01(\x03R\rexpiresUnixMs\"\xf1\x01\n" +
+	"\x0fexpires_unix_ms\x18\b \x01(\x03R\rexpiresUnixMs\x12\x1b\n" +
+	"\tis_backup\x18\t \x01(\bR\bisBackup\"\xf1\x01\n" +
 	"\n" +
 	"Invitation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1b\n" +

@@ -1,0 +1,58 @@
+package revocations
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// CollectGrants returns the revoked grants of this gateway and of the others that answer, for a restore point.
+func (l *Log) CollectGrants(ctx context.Context) ([]accounts.Grant, error) {
+	if err := l.WaitForAccounts(ctx); err != nil {
+		return nil, err
+	}
+	for _, gateway := range l.listPeers() {
+		if grants, _, err := l.fetchGrants(ctx, gateway.Address, grantCursor{}); err == nil {
+			l.addFetchedGrants(grants)
+		}
+	}
+	grants, _ := l.store.listGrants()
+	return grants, nil
+}
+
+// RestoreGrants stores the result of CollectGrants on the storage holders of current, from which gateways collect and repeat them.
+func RestoreGrants(ctx context.Context, pool *rpc.Pool, current *clustermap.Map, grants []accounts.Grant) error {
+	holders := selectStorageHolders(current)
+	if count := countStorageDomains(holders); count < requiredDomainCount {
+		return fmt.Errorf("storage nodes are up in %d failure domains, expected at least %d", count, requiredDomainCount)
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, holder := range holders {
+		calls.Go(func() error {
+			for page := range slices.Chunk(grants, grantPageLength) {
+				if _, err := callJSON[uint64](ctx, pool, holder.Address, methodStoreGrants, storeRequest{Grants: page}); err != nil {
+					return fmt.Errorf("store revocations on node %s: %w", holder.ID, err)
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// waitForRestore returns nil once no restore from a repository is pending. Until then the cluster lacks blocks and revocations.
+func (l *Log) waitForRestore(ctx context.Context, current *clustermap.Map) (err error) {
+	if pointID := current.GetPendingRestore(); pointID != "" {
+		l.logger.Warn("the cluster is not served until its restore from a repository has finished", "point", pointID)
+	}
+	for err == nil && current.GetPendingRestore() != "" {
+		current, err = l.control.WaitForChange(ctx, current.Version)
+	}
+	return err
+}

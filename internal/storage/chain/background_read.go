@@ -1,0 +1,56 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/storage/segment"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// methodReadInBackground is methodReadForPin through the disk's background scheduler. It needs cluster version 4.
+const methodReadInBackground rpc.Method = 420
+
+// HandleBackgroundReads serves Client.ReadInBackground from store. admit blocks until the disk may read byteCount bytes.
+func HandleBackgroundReads(server *rpc.Server, store *segment.Store, admit func(ctx context.Context, byteCount int) error) {
+	rpc.HandleUnary(server, methodReadInBackground, func(ctx context.Context, request *rpc.Bytes) (rpc.Bytes, error) {
+		refs, err := block.UnpackList(*request)
+		if err != nil || len(refs) != 1 {
+			return nil, rpc.Errorf(rpc.InvalidArgument, "request of %d bytes is not one valid block reference", len(*request))
+		}
+		if err := admit(ctx, int(refs[0].Size)); err != nil {
+			return nil, err
+		}
+		data, err := store.Read(refs[0].Hash)
+		if err != nil && !errors.Is(err, segment.ErrUnreadable) && store.GetIndexError() == nil {
+			return nil, rpc.Errorf(rpc.NotFound, "%v", err)
+		}
+		return data, err
+	})
+}
+
+// ReadInBackground is Read at the priority of maintenance. It asks one holder at a time, does not affect the latency
+// history of other reads, and leaves a block in the trash. ErrNotFound is the result of one pass under the cached map.
+func (c *Client) ReadInBackground(ctx context.Context, ref block.Ref) (data []byte, err error) {
+	request := rpc.Bytes(ref.AppendPacked(nil))
+	err = c.runWithRetries(ctx, func(view *clusterView, _ time.Time) error {
+		failure := fmt.Errorf("%w: hash %s, size %d", ErrNotFound, ref.Hash, ref.Size)
+		for _, source := range view.locateHolders(ref.Hash).orderForRead(ref.Hash, true) {
+			var body rpc.Bytes
+			callContext, cancel := context.WithTimeout(ctx, RequestTimeout.Get(c.settings))
+			err := c.backgroundPool.Call(callContext, source.Address, methodReadInBackground, request, &body)
+			if cancel(); c.verifyReply(ref, request, readReply{source: source, data: body, err: err}) {
+				data = body
+				return nil
+			}
+			if err != nil && rpc.GetCode(err) != rpc.NotFound {
+				failure = err
+			}
+		}
+		return failure
+	})
+	return data, err
+}
