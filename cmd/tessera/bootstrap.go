@@ -43,18 +43,26 @@ func init() {
 	clusterCommand.AddCommand(command)
 }
 
-func bootstrapCluster(ctx context.Context, pool *rpc.Pool, directory string, seeds []string) error {
-	var plan bootstrapPlan
-	planPath := filepath.Join(directory, planFileName)
+// readBootstrapPlan returns what init has written to directory.
+func readBootstrapPlan(directory string) (plan bootstrapPlan, administratorToken string, err error) {
 	token, err := os.ReadFile(filepath.Join(directory, adminTokenFileName))
-	if err := errors.Join(err, atomicfile.ReadVersionedJSON(planPath, planFormatVersion, &plan)); err != nil {
+	err = errors.Join(err, atomicfile.ReadVersionedJSON(filepath.Join(directory, planFileName), planFormatVersion, &plan))
+	return plan, strings.TrimSpace(string(token)), err
+}
+
+func bootstrapCluster(ctx context.Context, pool *rpc.Pool, directory string, seeds []string) error {
+	plan, token, err := readBootstrapPlan(directory)
+	if err != nil {
 		return err
+	}
+	if plan.IsForRestore {
+		return fmt.Errorf("%s was created with --restore; run \"tessera backup restore\" instead", directory)
 	}
 	// A second bootstrap onto emptied metadata nodes would make every stored block garbage.
 	if plan.IsBootstrapped {
 		return fmt.Errorf("the cluster in %s is already bootstrapped", directory)
 	}
-	spec := plan.buildSpec(strings.TrimSpace(string(token)))
+	spec := plan.buildSpec(token)
 	if spec.Nodes, err = describeMetadataNodes(ctx, pool, seeds); err != nil {
 		return err
 	}
@@ -62,7 +70,7 @@ func bootstrapCluster(ctx context.Context, pool *rpc.Pool, directory string, see
 		return err
 	}
 	plan.IsBootstrapped = true
-	if err := atomicfile.WriteJSON(planPath, plan); err != nil {
+	if err := atomicfile.WriteJSON(filepath.Join(directory, planFileName), plan); err != nil {
 		return err
 	}
 	return printResult(plan, "Bootstrapped %d metadata nodes. Saves start once %d storage nodes and a gateway have joined.", len(seeds), plan.StorageNodeCount)

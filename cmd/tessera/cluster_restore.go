@@ -33,13 +33,17 @@ garbage collection is suspended until "tessera gc resume".`,
 			return options.restoreCluster(command.Context(), arguments[0], arguments[1])
 		},
 	}
-	command.Flags().StringSliceVar(&options.seeds, "seeds", nil, "HOST:PORT `addresses` of all metadata nodes")
-	command.Flags().BoolVar(&options.isPlaintext, "plaintext", false, "connect to nodes that run with --plaintext")
-	cobra.CheckErr(command.MarkFlagRequired("seeds"))
+	options.addFlags(command)
 	clusterCommand.AddCommand(command)
 }
 
-func (o clusterRestoreOptions) restoreCluster(ctx context.Context, directory, path string) error {
+func (o *clusterRestoreOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringSliceVar(&o.seeds, "seeds", nil, "HOST:PORT `addresses` of all metadata nodes")
+	command.Flags().BoolVar(&o.isPlaintext, "plaintext", false, "connect to nodes that run with --plaintext")
+	cobra.CheckErr(command.MarkFlagRequired("seeds"))
+}
+
+func (o *clusterRestoreOptions) restoreCluster(ctx context.Context, directory, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

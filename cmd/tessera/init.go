@@ -38,6 +38,8 @@ type bootstrapPlan struct {
 	PartitionCount   int               `json:"partitions"`
 	Settings         map[string]string `json:"settings"`
 	IsBootstrapped   bool              `json:"bootstrapped"`
+	// IsForRestore is set from "init --restore" until the restore has finished. A bootstrap would make an empty cluster with that ID.
+	IsForRestore bool `json:"for_restore,omitempty"`
 }
 
 // buildSpec returns the specification of the cluster without its nodes.
@@ -51,6 +53,7 @@ func (p bootstrapPlan) buildSpec(administratorToken string) metadata.BootstrapSp
 func init() {
 	plan := bootstrapPlan{FormatVersion: planFormatVersion}
 	var assignments, gatewayHosts []string
+	var repositoryLocation string
 	command := &cobra.Command{
 		Use:     "init DIRECTORY",
 		Short:   "Create the certificate authority, ID, tokens and settings of a new cluster",
@@ -69,7 +72,12 @@ func init() {
 			if plan.StorageNodeCount < 3 {
 				return newUsageError("--storage-nodes is %d, expected at least 3", plan.StorageNodeCount)
 			}
-			return initializeCluster(arguments[0], plan, gatewayHosts)
+			clusterID, err := readRepositoryClusterID(command.Context(), repositoryLocation)
+			if err != nil {
+				return err
+			}
+			plan.IsForRestore = clusterID != ""
+			return initializeCluster(arguments[0], clusterID, plan, gatewayHosts)
 		},
 	}
 	flags := command.Flags()
@@ -78,6 +86,7 @@ func init() {
 	flags.IntVar(&plan.VoterCount, "voters", 5, "voters in each metadata group: 5, or 3 to tolerate only one failure")
 	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions; permanent. Choose 32768 for 1024 or more eventual storage nodes; that is the default if --storage-nodes has so many")
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
+	flags.StringVar(&repositoryLocation, "restore", "", "take the cluster ID from this backup `repository`, for \"tessera backup restore\"")
 	addGatewayHostFlag(command, &gatewayHosts)
 	rootCommand.AddCommand(command, newJoinTokenCommand())
 }
@@ -92,12 +101,13 @@ func addGatewayHostFlag(command *cobra.Command, gatewayHosts *[]string) {
 	}
 }
 
-func initializeCluster(directory string, plan bootstrapPlan, gatewayHosts []string) error {
+// initializeCluster generates the cluster ID if clusterID is empty.
+func initializeCluster(directory, clusterID string, plan bootstrapPlan, gatewayHosts []string) error {
 	administratorToken := accounts.NewToken()
 	if err := plan.buildSpec(administratorToken).Validate(); err != nil {
 		return exitError{err, exitUsage}
 	}
-	if err := pki.CreateAuthority(directory); err != nil {
+	if err := pki.CreateAuthorityForCluster(directory, clusterID); err != nil {
 		return err
 	}
 	authority, err := pki.LoadAuthority(directory)
@@ -122,7 +132,11 @@ func initializeCluster(directory string, plan bootstrapPlan, gatewayHosts []stri
 		writeRow(output, "", joinTokenFileName, "secret; storage nodes, and gateways at a --gateway-host, can join with it for 24 hours")
 		writeRow(output, "", adminTokenFileName, "secret; the administrator's token")
 		writeRow(output, "", pki.AuthorityFileName, "public; devices verify gateways with it")
-		fmt.Fprintf(output, "Start the metadata nodes, then run: tessera cluster bootstrap %s --seeds HOST:PORT,...\n", directory)
+		if plan.IsForRestore {
+			fmt.Fprintf(output, "Start the metadata and storage nodes, then run: tessera backup restore REPOSITORY %s --seeds HOST:PORT,...\n", directory)
+		} else {
+			fmt.Fprintf(output, "Start the metadata nodes, then run: tessera cluster bootstrap %s --seeds HOST:PORT,...\n", directory)
+		}
 	})
 }
 

@@ -21,6 +21,7 @@ func init() {
 	var options localcluster.Options
 	var assignments []string
 	var isDemo bool
+	var restoreOptions repositoryRestoreOptions
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -46,6 +47,9 @@ node count adds nodes, and --sites gives sites to a cluster that has none.`,
 			if !command.Flags().Changed("port") && localcluster.Exists(options.Directory) {
 				options.Port = 0
 			}
+			if err := restoreOptions.planLocalRestore(command, &options); err != nil {
+				return err
+			}
 			return runLocalCluster(command.Context(), options, isDemo)
 		},
 	}
@@ -60,6 +64,7 @@ node count adds nodes, and --sites gives sites to a cluster that has none.`,
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
 	flags.BoolVar(&options.IsPlaintext, "plaintext", false, "disable TLS")
 	flags.BoolVar(&isDemo, "demo", false, "create two users who share a namespace, and sync it to two directories")
+	restoreOptions.addUpFlags(command)
 	rootCommand.AddCommand(command)
 }
 

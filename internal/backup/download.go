@@ -12,14 +12,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 )
-
-// maxGroupAttemptCount bounds the downloads of a group that fail after they have begun. Each can take minutes.
-const maxGroupAttemptCount = 5
 
 const joinedFileName = "groups.joined"
 
@@ -73,24 +68,14 @@ func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
 	}
 	d.GroupCount.Store(int64(plan.GroupCount))
 	var stateBytes atomic.Uint64
-	saveGroup := func(ctx context.Context, group int) error {
+	if err := ForEachGroup(ctx, plan, func(ctx context.Context, group int) error {
 		byteCount, err := d.saveGroup(ctx, plan, group)
-		if err != nil {
-			return fmt.Errorf("back up group %d: %w", group, err)
+		if err == nil {
+			stateBytes.Add(byteCount)
+			d.DoneGroupCount.Add(1)
 		}
-		stateBytes.Add(byteCount)
-		d.DoneGroupCount.Add(1)
-		return nil
-	}
-	shards, shardContext := errgroup.WithContext(ctx)
-	shards.SetLimit(max(plan.ParallelCount, 1))
-	for group := 1; group < plan.GroupCount; group++ {
-		shards.Go(func() error { return saveGroup(shardContext, group) })
-	}
-	if err := shards.Wait(); err != nil {
-		return Summary{}, err
-	}
-	if err := saveGroup(ctx, 0); err != nil {
+		return err
+	}); err != nil {
 		return Summary{}, err
 	}
 	// A crash during the join leaves its temporary file in the checkpoint, which the next Run deletes.
@@ -153,19 +138,13 @@ func (d *Download) saveGroup(ctx context.Context, plan api.BackupPlan, group int
 	if err := os.Remove(d.getGroupPath(plan, 0)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	for attemptCount := 1; ; attemptCount++ {
-		hasBegun := false
-		err = d.Source.DownloadBackupGroup(ctx, plan.HistoryID, group, func(body io.Reader) error {
-			hasBegun = true
-			return atomicfile.Write(path, 0o600, func(file *os.File) (err error) {
-				stateBytes, err = verifyGroup(io.TeeReader(body, countingWriter{file, &d.ReceivedBytes}), uint32(group))
-				return err
-			})
+	err = DownloadGroup(ctx, d.Source, plan, group, func(body io.Reader) error {
+		return atomicfile.Write(path, 0o600, func(file *os.File) (err error) {
+			stateBytes, err = verifyGroup(io.TeeReader(body, countingWriter{file, &d.ReceivedBytes}), uint32(group))
+			return err
 		})
-		if _, isLocal := errors.AsType[*fs.PathError](err); err == nil || isLocal || !hasBegun || attemptCount == maxGroupAttemptCount {
-			return stateBytes, err
-		}
-	}
+	})
+	return stateBytes, err
 }
 
 func (d *Download) joinGroups(output *os.File, plan api.BackupPlan) error {

@@ -54,6 +54,8 @@ type Options struct {
 	ShardCount, VoterCount, PartitionCount int
 	// ClusterVersion applies to a new cluster only, and defaults to the highest that Executable supports.
 	ClusterVersion uint32
+	// Restore, unless it is nil, fills a new cluster from a backup.
+	Restore *Restore
 
 	Settings    map[string]string
 	IsPlaintext bool
@@ -83,8 +85,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		cluster.releaseResources()
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
+	if options.Restore == nil { // The duration of a restore depends on its size.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, startTimeout)
+		defer cancel()
+	}
 	if err := cluster.startNodes(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Kill())
 	}
@@ -115,7 +120,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 		if c.lock, err = node.LockDirectory(c.Directory); err != nil {
 			return err
 		}
-		if err := pki.CreateAuthority(c.getCredentialsDirectory()); err != nil && !errors.Is(err, os.ErrExist) {
+		if err := pki.CreateAuthorityForCluster(c.getCredentialsDirectory(), c.options.Restore.getClusterID()); err != nil && !errors.Is(err, os.ErrExist) {
 			return err
 		}
 	}
@@ -163,6 +168,9 @@ func (c *Cluster) bootstrap(ctx context.Context) error {
 	maps.Copy(spec.Settings, c.options.Settings)
 	for _, member := range c.ListNodes(node.RoleMetadata) {
 		spec.Nodes = append(spec.Nodes, metadata.BootstrapNode{ID: member.ID, Address: member.Address, Domain: member.Domain, Site: member.Site})
+	}
+	if c.options.Restore != nil {
+		return c.restoreFromPoint(ctx, spec)
 	}
 	pool, err := c.NewPool()
 	if err != nil {

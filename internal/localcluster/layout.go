@@ -31,6 +31,8 @@ type layout struct {
 	SiteCount      int           `json:"site_count,omitempty"`
 	Ports          PortAllocator `json:"ports"`
 	IsBootstrapped bool          `json:"bootstrapped"`
+	// RestorePointID is set until a restore has finished.
+	RestorePointID string `json:"restore_point,omitempty"`
 	// RemovedCounts keeps the IDs of new nodes distinct from those of removed ones.
 	RemovedCounts map[node.Role]int `json:"removed_counts,omitempty"`
 }
@@ -48,6 +50,9 @@ func (c *Cluster) planLayout() error {
 		c.options.applySiteDefaults()
 		c.FormatVersion, c.AdminToken, c.DomainCount = layoutFormatVersion, accounts.NewToken(), cmp.Or(c.options.DomainCount, DefaultDomainCount)
 	} else if err != nil {
+		return err
+	}
+	if err := c.planRestore(); err != nil {
 		return err
 	}
 	switch {

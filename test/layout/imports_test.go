@@ -46,12 +46,15 @@ var allowedImports = map[string][]string{
 		"internal/storage/chain", "internal/storage/gc", "internal/storage/fsck",
 		"internal/device/names", // A resolution recognizes packages and names copies as sync does.
 	},
+	"internal/repository": {
+		"internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/metadata", "internal/raft/kv", "internal/storage/chain",
+	},
 	"internal/device":       {"client"},
 	"internal/localcluster": {"client", "internal/transport", "internal/cluster", "internal/accounts", "internal/gateway", "internal/metadata/server", "internal/storage/server"},
 	"internal/bench":        {"client", "workloads", "internal/localcluster", "internal/cluster/node", "internal/storage/segment", "internal/device"},
 	"internal/testing":      {"client", "internal/localcluster", "internal/accounts/openid"},
 	"cmd/tessera": {
-		"client", "internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/device", "internal/localcluster",
+		"client", "internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/repository", "internal/device", "internal/localcluster",
 		"internal/gateway", "internal/metadata/server", "internal/storage/server",
 	},
 	"cmd/tessera-bench": {"client", "internal/bench", "internal/localcluster"},
@@ -71,7 +74,7 @@ var allowedImporters = map[string][]string{
 		controlDirectory + "/admin", controlDirectory + "/controltest",
 		"cmd/tessera", "internal/gateway", "internal/gateway/httpapi", "internal/metadata/server", "internal/storage/server",
 	},
-	controlDirectory + "/admin":       {controlDirectory + "/controltest", "cmd/tessera", "internal/gateway/httpapi", "internal/metadata/server"},
+	controlDirectory + "/admin":       {controlDirectory + "/controltest", "cmd/tessera", "internal/gateway/httpapi", "internal/metadata/server", "internal/repository/restore"},
 	controlDirectory + "/controltest": {},
 	controlDirectory: {
 		controlDirectory + "/statemachine", controlDirectory + "/mapedit", controlDirectory + "/leader", controlDirectory + "/clusterstatus",

@@ -83,6 +83,15 @@ func enroll(ctx context.Context, config *Config, logger *slog.Logger) (*pki.Cred
 // OpenAdministrativePool returns a pool for a process that is not a node, using
 // the authority in credentialsDirectory. The caller closes it.
 func OpenAdministrativePool(credentialsDirectory string, isPlaintext bool) (*rpc.Pool, error) {
+	newPool, err := LoadAdministrativeDialer(credentialsDirectory, isPlaintext)
+	if err != nil {
+		return nil, err
+	}
+	return newPool(), nil
+}
+
+// LoadAdministrativeDialer is OpenAdministrativePool for a caller that needs several pools.
+func LoadAdministrativeDialer(credentialsDirectory string, isPlaintext bool) (newPool func() *rpc.Pool, err error) {
 	authority, err := pki.LoadAuthority(credentialsDirectory)
 	if err != nil {
 		return nil, err
@@ -95,7 +104,7 @@ func OpenAdministrativePool(credentialsDirectory string, isPlaintext bool) (*rpc
 	if !isPlaintext {
 		options.TLS = credentials.NewPeerTLSConfig()
 	}
-	return rpc.NewPool(options), nil
+	return func() *rpc.Pool { return rpc.NewPool(options) }, nil
 }
 
 // registerHandlers serves Describe, and enrollment if authority is not nil.

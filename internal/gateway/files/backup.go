@@ -20,13 +20,13 @@ const maxParallelBackupReads = 32
 // An element is nil only if no shard references that block. The caller has reserved the memory.
 func (s *Service) ReadBlocksForBackup(ctx context.Context, refs block.List) ([][]byte, error) {
 	blocks, readErrors := make([][]byte, len(refs)), make([]error, len(refs))
-	readBlocks := func(isSelected func(block.Ref) bool) (failed block.List) {
+	readBlocks := func(shouldAskDownNodes bool, isSelected func(block.Ref) bool) (failed block.List) {
 		var reads errgroup.Group
 		reads.SetLimit(maxParallelBackupReads)
 		for index, ref := range refs {
 			if readErrors[index] = nil; isSelected(ref) {
 				reads.Go(func() error {
-					blocks[index], readErrors[index] = s.blocks.ReadInBackground(ctx, ref)
+					blocks[index], readErrors[index] = s.blocks.ReadInBackground(ctx, ref, shouldAskDownNodes)
 					return nil
 				})
 			}
@@ -39,7 +39,7 @@ func (s *Service) ReadBlocksForBackup(ctx context.Context, refs block.List) ([][
 		}
 		return failed
 	}
-	failed := readBlocks(func(block.Ref) bool { return true })
+	failed := readBlocks(false, func(block.Ref) bool { return true })
 	if len(failed) == 0 {
 		return blocks, nil
 	}
@@ -51,7 +51,7 @@ func (s *Service) ReadBlocksForBackup(ctx context.Context, refs block.List) ([][
 		return nil, err
 	}
 	// A rebalance may have moved a block during the first read, or a device may have uploaded it again since.
-	if failed = readBlocks(func(ref block.Ref) bool { return isReferenced[ref] }); len(failed) == 0 {
+	if failed = readBlocks(true, func(ref block.Ref) bool { return isReferenced[ref] }); len(failed) == 0 {
 		return blocks, nil
 	}
 	readError := readErrors[slices.Index(refs, failed[0])]

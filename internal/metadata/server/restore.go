@@ -52,33 +52,44 @@ func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nod
 		return RestoreResult{}, fmt.Errorf("the backup belongs to cluster %s, and the credentials to cluster %s", summary.ClusterID, clusterID)
 	}
 	// Only the nodes and groups of this map are used, so the token is never stored.
-	spec := BootstrapSpec{
-		Nodes: nodes, ShardCount: backedUp.ShardCount(), VoterCount: len(backedUp.Groups[control.GroupID].Voters),
-		AdministratorToken: accounts.NewToken(), ClusterVersion: max(backedUp.TargetVersion, backedUp.GetClusterVersion()),
-	}
-	planned, err := spec.buildMap()
+	planned, err := planRestoredGroups(BootstrapSpec{Nodes: nodes, VoterCount: len(backedUp.Groups[control.GroupID].Voters), AdministratorToken: accounts.NewToken()}, backedUp)
 	if err != nil {
-		return RestoreResult{}, fmt.Errorf("the metadata nodes cannot host the backup's groups: %w", err)
+		return RestoreResult{}, err
 	}
 	if err := checkNodesAreStopped(ctx, pool, backedUp); err != nil {
 		return RestoreResult{}, err
 	}
-	backupLineage := multiraft.Lineage(backedUp.Lineage)
-	isResumable := func(lineage multiraft.Lineage) bool { return lineage.Supersedes(backupLineage) }
-	router, err := createEmptyGroups(ctx, pool, nodes, &planned, newLineage(backupLineage), isResumable)
-	if err != nil {
-		return RestoreResult{}, fmt.Errorf("a restore requires running metadata nodes with empty data directories: %w", err)
-	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return RestoreResult{}, err
 	}
+	historyID, err := importBackup(ctx, pool, nodes, file, summary, backedUp, &planned, newLineage(multiraft.Lineage(backedUp.Lineage)))
+	return RestoreResult{Backup: summary, HistoryID: historyID}, err
+}
+
+// planRestoredGroups returns the first map of spec, with the shard count and the version of backedUp.
+func planRestoredGroups(spec BootstrapSpec, backedUp *clustermap.Map) (clustermap.Map, error) {
+	spec.ShardCount, spec.ClusterVersion = backedUp.ShardCount(), max(backedUp.TargetVersion, backedUp.GetClusterVersion())
+	planned, err := spec.buildMap()
+	if err != nil {
+		return planned, fmt.Errorf("the metadata nodes cannot host the backup's groups: %w", err)
+	}
+	return planned, nil
+}
+
+// importBackup creates the groups of planned in lineage, unless it resumes another, fills them from file, and commits the first map.
+func importBackup(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, file io.Reader, summary backup.Summary,
+	backedUp, planned *clustermap.Map, lineage multiraft.Lineage) (historyID string, err error) {
+	isResumable := func(existing multiraft.Lineage) bool { return existing.Supersedes(multiraft.Lineage(backedUp.Lineage)) }
+	router, err := createEmptyGroups(ctx, pool, nodes, planned, lineage, isResumable)
+	if err != nil {
+		return "", fmt.Errorf("a restore requires running metadata nodes with empty data directories: %w", err)
+	}
 	if err := backup.Import(ctx, router, file, summary, isReplacedKey); err != nil {
-		return RestoreResult{}, err
+		return "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
 	defer cancel()
-	historyID, err := admin.InitializeFromBackup(ctx, router, backedUp, &planned, summary.BackupID)
-	return RestoreResult{Backup: summary, HistoryID: historyID}, err
+	return admin.InitializeFromBackup(ctx, router, backedUp, planned, summary.BackupID)
 }
 
 // isReplacedKey selects the keys that name the history of the backup. The restored cluster writes them again.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
@@ -32,25 +31,21 @@ func HandleBackgroundReads(server *rpc.Server, store *segment.Store, admit func(
 	})
 }
 
-// ReadInBackground is Read at the priority of maintenance. It asks one holder at a time, does not affect the latency
-// history of other reads, and leaves a block in the trash. ErrNotFound is the result of one pass under the cached map.
-func (c *Client) ReadInBackground(ctx context.Context, ref block.Ref) (data []byte, err error) {
+// ReadInBackground is Read at the priority of maintenance. It asks each holder of the cached map once, one at a time, so
+// the caller decides whether to retry. It does not affect the latency history of other reads, and leaves a block in the trash.
+func (c *Client) ReadInBackground(ctx context.Context, ref block.Ref, shouldAskDownNodes bool) ([]byte, error) {
 	request := rpc.Bytes(ref.AppendPacked(nil))
-	err = c.runWithRetries(ctx, func(view *clusterView, _ time.Time) error {
-		failure := fmt.Errorf("%w: hash %s, size %d", ErrNotFound, ref.Hash, ref.Size)
-		for _, source := range view.locateHolders(ref.Hash).orderForRead(ref.Hash, true) {
-			var body rpc.Bytes
-			callContext, cancel := context.WithTimeout(ctx, RequestTimeout.Get(c.settings))
-			err := c.backgroundPool.Call(callContext, source.Address, methodReadInBackground, request, &body)
-			if cancel(); c.verifyReply(ref, request, readReply{source: source, data: body, err: err}) {
-				data = body
-				return nil
-			}
-			if err != nil && rpc.GetCode(err) != rpc.NotFound {
-				failure = err
-			}
+	failure := fmt.Errorf("%w: hash %s, size %d", ErrNotFound, ref.Hash, ref.Size)
+	for _, source := range c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes) {
+		var data rpc.Bytes
+		callContext, cancel := context.WithTimeout(ctx, RequestTimeout.Get(c.settings))
+		err := c.backgroundPool.Call(callContext, source.Address, methodReadInBackground, request, &data)
+		if cancel(); c.verifyReply(ref, request, readReply{source: source, data: data, err: err}) {
+			return data, nil
 		}
-		return failure
-	})
-	return data, err
+		if err != nil && rpc.GetCode(err) != rpc.NotFound {
+			failure = fmt.Errorf("%w: read block %s from node %s: %w", ErrUnavailable, ref.Hash, source.ID, err)
+		}
+	}
+	return nil, failure
 }

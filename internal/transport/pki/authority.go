@@ -3,6 +3,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -31,13 +32,16 @@ var (
 func GenerateKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
 // NewAuthority returns the credentials of a new cluster's certificate authority.
-func NewAuthority() (*Credentials, error) {
+func NewAuthority() (*Credentials, error) { return newAuthority("") }
+
+// newAuthority generates the cluster ID if clusterID is empty.
+func newAuthority(clusterID string) (*Credentials, error) {
 	key, err := GenerateKey()
 	if err != nil {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:  pkix.Name{Organization: []string{"Tessera Drive"}, CommonName: strings.ToLower(rand.Text())},
+		Subject:  pkix.Name{Organization: []string{"Tessera Drive"}, CommonName: cmp.Or(clusterID, strings.ToLower(rand.Text()))},
 		NotAfter: validUntil, KeyUsage: x509.KeyUsageCertSign,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}

@@ -133,11 +133,14 @@ func Load(directory string) (*Credentials, error) {
 }
 
 // CreateAuthority saves a new authority in directory. The error wraps os.ErrExist if it already holds credentials.
-func CreateAuthority(directory string) error {
+func CreateAuthority(directory string) error { return CreateAuthorityForCluster(directory, "") }
+
+// CreateAuthorityForCluster is CreateAuthority with a new key for the cluster with clusterID, or for a new cluster if that is empty.
+func CreateAuthorityForCluster(directory, clusterID string) error {
 	if _, err := os.Stat(filepath.Join(directory, SecretFileName)); err == nil {
 		return fmt.Errorf("%s already holds the credentials of a cluster: %w", directory, os.ErrExist)
 	}
-	authority, err := NewAuthority()
+	authority, err := newAuthority(clusterID)
 	if err != nil {
 		return err
 	}

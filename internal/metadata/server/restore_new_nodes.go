@@ -1,0 +1,54 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+// RestoreSource is the metadata of a restore point.
+type RestoreSource struct {
+	PointID string
+	// OpenFile returns a reader of the metadata as a backup file, from its start.
+	OpenFile func() io.Reader
+}
+
+// RestoreOntoNewNodes is Restore for a cluster that has lost its storage nodes too. The first map has only the nodes of spec, no
+// partition table, and the point as its pending restore. spec.Settings override the stored ones. The shard count and the version are the backup's.
+// hasNewAuthority says that no former node can connect.
+func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec, source RestoreSource, hasNewAuthority bool) error {
+	summary, backedUp, err := readBackupMap(source.OpenFile())
+	if err != nil {
+		return err
+	}
+	planned, err := planRestoredGroups(spec, backedUp)
+	if err != nil {
+		return err
+	}
+	if !hasNewAuthority { // New storage nodes may run already, at the former addresses.
+		gateways := &clustermap.Map{Nodes: maps.Clone(backedUp.Nodes)}
+		maps.DeleteFunc(gateways.Nodes, func(_ string, member *clustermap.Node) bool { return member.Role != clustermap.RoleGateway })
+		if err := checkNodesAreStopped(ctx, pool, gateways); err != nil {
+			return fmt.Errorf("start the gateways after the restore: %w", err)
+		}
+	}
+	first := *backedUp
+	first.Nodes, first.Table, first.Losses.Suspects = map[string]*clustermap.Node{}, nil, nil
+	first.ExpectedStorageNodes, first.PartitionCount = planned.ExpectedStorageNodes, planned.PartitionCount
+	first.PartitionsPerCopyset = placement.ChoosePartitionsPerCopyset(first.PartitionCount)
+	first.Settings = map[string]string{}
+	maps.Copy(first.Settings, backedUp.Settings)
+	maps.Copy(first.Settings, spec.Settings)
+	first.Settings[clustermap.PendingRestore.Key] = source.PointID
+	lineage := multiraft.Lineage(backedUp.Lineage).NewSuccessor(time.Now(), rand.Uint32())
+	_, err = importBackup(ctx, pool, spec.Nodes, source.OpenFile(), summary, &first, &planned, lineage)
+	return err
+}

@@ -1,0 +1,242 @@
+// Package restore forms a cluster on new machines from a restore point.
+//
+//  1. The metadata goes into empty groups. The first map has no storage node, and names the point as pending.
+//  2. The storage nodes register, which creates the partition table.
+//  3. The blocks are written as a gateway writes them, and the revocations go to the storage nodes.
+//  4. The point stops being pending. Gateways then repeat the revocations, and serve.
+//
+// The cluster holds all progress, so any step can be repeated.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/accounts/revocations"
+	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
+	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	metadata "github.com/tessera-drive/tessera/internal/metadata/server"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/repository"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	// stepTimeout bounds each request to the cluster, with its retries.
+	stepTimeout = 2 * time.Minute
+	retryDelay  = 200 * time.Millisecond
+)
+
+// ErrDamaged means that the point lacks blocks. Job.AllowsDamage restores it all the same.
+var ErrDamaged = errors.New("the restore point is damaged")
+
+// Job restores one point. Prepare must precede Run, and Close must follow it.
+type Job struct {
+	Point *repository.Point
+	// AllowsDamage lets the cluster serve without the blocks that have no intact copy.
+	AllowsDamage bool
+	// ReportStep receives a sentence at the start of each step.
+	ReportStep func(text string)
+	Progress   repository.Progress
+
+	content *repository.Content
+}
+
+// Target is the running, empty nodes of the new cluster.
+type Target struct {
+	// Spec describes them as for a bootstrap. The shard count and the cluster version are those of the point.
+	Spec metadata.BootstrapSpec
+	// NewPool returns a pool with the rights of the authority, which the job closes.
+	NewPool func() *rpc.Pool
+	// HasNewAuthority is set if no node of the former cluster can connect to them.
+	HasNewAuthority bool
+}
+
+// Result describes a completed restore.
+type Result struct {
+	Point repository.Summary `json:"point"`
+	// HistoryID is the cluster's new history ID.
+	HistoryID string `json:"history_id"`
+	// MissingBlockCount is 0 without AllowsDamage.
+	MissingBlockCount int64 `json:"missing_block_count"`
+}
+
+// Prepare authenticates the point's metadata and locates its blocks. It needs no cluster.
+func (j *Job) Prepare(ctx context.Context) (err error) {
+	if j.content, err = j.Point.OpenContent(ctx); err != nil {
+		return err
+	}
+	if _, err = j.Point.ListRevocations(ctx); err == nil && j.content.MissingBlockCount > 0 && !j.AllowsDamage {
+		err = fmt.Errorf("%w: the packs of %d blocks are missing", ErrDamaged, j.content.MissingBlockCount)
+	}
+	return err
+}
+
+// Close releases the temporary files.
+func (j *Job) Close() {
+	if j.content != nil {
+		j.content.Close()
+	}
+}
+
+// Run resumes an interrupted restore of the same point. It returns metadata.ErrAlreadyBootstrapped for a cluster that serves.
+func (j *Job) Run(ctx context.Context, target Target) (Result, error) {
+	pool := target.NewPool()
+	defer pool.Close()
+	var seeds []string
+	for _, member := range target.Spec.Nodes {
+		seeds = append(seeds, member.Address)
+	}
+	cluster := admin.NewOperator(pool, seeds)
+	isResumed, err := j.restoreMetadata(ctx, pool, cluster, target)
+	if err != nil {
+		return Result{}, err
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { cluster.FollowMap(ctx) })
+	if len(cluster.Map().Table) == 0 {
+		j.ReportStep(fmt.Sprintf("Waiting for %d storage nodes in at least 3 failure domains.", cluster.Map().ExpectedStorageNodes))
+	}
+	if err := cluster.WaitForPartitionTable(ctx); err != nil {
+		return Result{}, err
+	}
+	j.ReportStep("Restoring the content.")
+	result := Result{Point: j.Point.Summary, HistoryID: cluster.Map().HistoryID}
+	if result.MissingBlockCount, err = j.restoreBlocks(ctx, cluster, target, isResumed); err != nil {
+		return Result{}, err
+	}
+	return result, j.finishRestore(ctx, pool, cluster, target.Spec.AdministratorToken)
+}
+
+func (j *Job) restoreMetadata(ctx context.Context, pool *rpc.Pool, cluster *admin.Operator, target Target) (isResumed bool, err error) {
+	stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if isResumed, err = cluster.IsInitialized(stepContext); err != nil {
+		return false, err
+	}
+	if !isResumed {
+		j.ReportStep("Restoring the metadata.")
+		source := metadata.RestoreSource{PointID: j.Point.ID, OpenFile: func() io.Reader { return j.Point.OpenMetadata(ctx) }}
+		if err := metadata.RestoreOntoNewNodes(ctx, pool, target.Spec, source, target.HasNewAuthority); err != nil {
+			return false, err
+		}
+	}
+	stepContext, cancel = context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	switch current, err := cluster.Refresh(stepContext); {
+	case err != nil:
+		return false, err
+	case current.GetPendingRestore() == "":
+		return false, fmt.Errorf("a restore requires metadata nodes with empty data directories: %w", metadata.ErrAlreadyBootstrapped)
+	case current.GetPendingRestore() != j.Point.ID:
+		return false, fmt.Errorf("these nodes are being restored from point %s, and not %s; select that point, or empty their data directories", current.GetPendingRestore(), j.Point.ID)
+	}
+	return isResumed, nil
+}
+
+func (j *Job) restoreBlocks(ctx context.Context, cluster *admin.Operator, target Target, isResumed bool) (missingCount int64, err error) {
+	runtime := &node.Runtime{NewPool: target.NewPool, Settings: new(settings.Store), Metrics: prometheus.NewRegistry()}
+	// The restore host's link carries each block once.
+	if err := runtime.Settings.Replace(map[string]string{chain.WriteTopology.Key: string(chain.TopologyChain)}); err != nil {
+		return 0, err
+	}
+	blocks := chain.NewClient(runtime, cluster)
+	defer blocks.Close()
+	damagedCount, damage, err := j.content.CopyBlocks(ctx, storageDestination{blocks, isResumed}, &j.Progress)
+	if err == nil && damagedCount > 0 && !j.AllowsDamage {
+		err = fmt.Errorf("%w: %d blocks were not restored; %w", ErrDamaged, damagedCount, damage)
+	}
+	return j.content.MissingBlockCount + damagedCount, err
+}
+
+func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.Operator, administratorToken string) error {
+	grants, err := j.Point.ListRevocations(ctx)
+	if err != nil {
+		return err
+	}
+	if err := retryStep(ctx, func(error) bool { return true }, func(ctx context.Context) error {
+		return revocations.RestoreGrants(ctx, pool, cluster.Map(), grants)
+	}); err != nil {
+		return err
+	}
+	if j.Point.PurgedBlockCount > 0 { // Some of them may belong to unfinished uploads, which no revocation names.
+		current := cluster.Map()
+		shards := shard.NewClient(pool, cluster.Router(), func() shard.Cluster {
+			return shard.Cluster{ShardCount: current.ShardCount(), HistoryID: current.HistoryID, Version: current.GetClusterVersion()}
+		})
+		for shardIndex := range current.ShardCount() {
+			if err := shards.ExpirePages(ctx, shardIndex, j.Point.StartTime.AddDate(100, 0, 0)); err != nil {
+				return fmt.Errorf("discard the unfinished uploads of shard %d: %w", shardIndex, err)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if err := cluster.AddOperatorToken(ctx, administratorToken); err != nil {
+		return fmt.Errorf("add the administrator's token: %w", err)
+	}
+	return cluster.FinishRestore(ctx)
+}
+
+func retryStep(ctx context.Context, isRetryable func(error) bool, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return retry.Do(ctx, retryDelay, isRetryable, func() error { return step(ctx) })
+}
+
+// storageDestination implements repository.Destination.
+type storageDestination struct {
+	blocks    *chain.Client
+	isResumed bool
+}
+
+func isTransient(err error) bool {
+	return errors.Is(err, chain.ErrUnavailable) || errors.Is(err, chain.ErrOverloaded)
+}
+
+func (d storageDestination) FindMissingBlocks(ctx context.Context, refs block.List) (map[block.Hash]bool, error) {
+	isMissing := map[block.Hash]bool{}
+	if !d.isResumed {
+		for _, ref := range refs {
+			isMissing[ref.Hash] = true
+		}
+		return isMissing, nil
+	}
+	return isMissing, retryStep(ctx, isTransient, func(ctx context.Context) error {
+		result, err := d.blocks.Pin(ctx, refs, chain.PinFromMemory)
+		for _, hash := range result.Missing {
+			isMissing[hash] = true
+		}
+		return err
+	})
+}
+
+func (d storageDestination) WriteBlocks(ctx context.Context, blocks []block.Block) error {
+	checked := make([]chain.Block, len(blocks))
+	for index, restored := range blocks {
+		if checked[index] = chain.NewBlock(restored.Data); checked[index].Hash != restored.Hash {
+			return fmt.Errorf("block %s of the repository has hash %s", restored.Hash, checked[index].Hash)
+		}
+	}
+	err := retryStep(ctx, isTransient, func(ctx context.Context) error {
+		_, err := d.blocks.Write(ctx, checked)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("write blocks to the storage nodes: %w", err)
+	}
+	return nil
+}
