@@ -89,7 +89,9 @@ func (o *repositoryRestoreOptions) planLocalRestore(command *cobra.Command, opti
 		Run: func(ctx context.Context, spec metadata.BootstrapSpec, newPool func() *rpc.Pool) error {
 			defer job.Close()
 			result, err := runRestoreJob(ctx, job, restore.Target{Spec: spec, NewPool: newPool, HasNewAuthority: true})
-			if err == nil {
+			if errors.Is(err, restore.ErrNotEmpty) {
+				return nil // An earlier process finished this restore, and ended before it recorded that in the directory.
+			} else if err == nil {
 				fmt.Println(describeRestore(result))
 			}
 			return err

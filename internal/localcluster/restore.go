@@ -2,7 +2,6 @@ package localcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -48,8 +47,7 @@ func (c *Cluster) restoreFromPoint(ctx context.Context, spec metadata.BootstrapS
 		return err
 	}
 	spec.Settings = c.options.Settings // The point has the others.
-	// ErrAlreadyBootstrapped means that an earlier process finished this restore, and ended before it saved the layout.
-	if err := c.options.Restore.Run(ctx, spec, newPool); err != nil && !errors.Is(err, metadata.ErrAlreadyBootstrapped) {
+	if err := c.options.Restore.Run(ctx, spec, newPool); err != nil {
 		return fmt.Errorf("restore: %w", err)
 	}
 	c.IsBootstrapped, c.RestorePointID = true, ""

@@ -40,6 +40,9 @@ const (
 // ErrDamaged means that the point lacks blocks. Job.AllowsDamage restores it all the same.
 var ErrDamaged = errors.New("the restore point is damaged")
 
+// ErrNotEmpty means that the nodes form a cluster, which has no pending restore.
+var ErrNotEmpty = errors.New("the nodes already form a cluster; a restore requires empty data directories")
+
 // Job restores one point. Prepare must precede Run, and Close must follow it.
 type Job struct {
 	Point *repository.Point
@@ -89,7 +92,7 @@ func (j *Job) Close() {
 	}
 }
 
-// Run resumes an interrupted restore of the same point. It returns metadata.ErrAlreadyBootstrapped for a cluster that serves.
+// Run resumes an interrupted restore of the same point.
 func (j *Job) Run(ctx context.Context, target Target) (Result, error) {
 	pool := target.NewPool()
 	defer pool.Close()
@@ -130,7 +133,9 @@ func (j *Job) restoreMetadata(ctx context.Context, pool *rpc.Pool, cluster *admi
 	if !isResumed {
 		j.ReportStep("Restoring the metadata.")
 		source := metadata.RestoreSource{PointID: j.Point.ID, OpenFile: func() io.Reader { return j.Point.OpenMetadata(ctx) }}
-		if err := metadata.RestoreOntoNewNodes(ctx, pool, target.Spec, source, target.HasNewAuthority); err != nil {
+		err := metadata.RestoreOntoNewNodes(ctx, pool, target.Spec, source, target.HasNewAuthority)
+		// A restarted node shows its map only once it has applied its log.
+		if isResumed = rpc.GetCode(err) == rpc.GetCode(metadata.ErrAlreadyBootstrapped); err != nil && !isResumed {
 			return false, err
 		}
 	}
@@ -140,7 +145,7 @@ func (j *Job) restoreMetadata(ctx context.Context, pool *rpc.Pool, cluster *admi
 	case err != nil:
 		return false, err
 	case current.GetPendingRestore() == "":
-		return false, fmt.Errorf("a restore requires metadata nodes with empty data directories: %w", metadata.ErrAlreadyBootstrapped)
+		return false, ErrNotEmpty
 	case current.GetPendingRestore() != j.Point.ID:
 		return false, fmt.Errorf("these nodes are being restored from point %s, and not %s; select that point, or empty their data directories", current.GetPendingRestore(), j.Point.ID)
 	}

@@ -48,7 +48,7 @@ func (o *Operator) Router() *route.Router { return o.router }
 // Map returns the cached map.
 func (o *Operator) Map() *clustermap.Map { return o.current.Load() }
 
-// IsInitialized reports whether any seed has a cluster map. It waits for every seed to answer.
+// IsInitialized reports whether any seed has applied a cluster map. It waits for every seed to answer.
 func (o *Operator) IsInitialized(ctx context.Context) (bool, error) {
 	for _, address := range o.seeds {
 		var changes controlpb.Changes
