@@ -3,6 +3,7 @@ package syncsim
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -63,7 +64,17 @@ func (d *device) traceEvent(format string, arguments ...any) {
 	d.world.traceEvent(d.name+": "+format, arguments...)
 }
 
+// traceDetail is traceEvent for what only a comparison of traces needs.
+func (d *device) traceDetail(format string, arguments ...any) {
+	if *traceDirectory != "" {
+		d.traceEvent(format, arguments...)
+	}
+}
+
 func (d *device) interceptOperation(operation, entryPath string) (err error) {
+	if !strings.HasSuffix(entryPath, ".partial") { // A job finishes its downloads concurrently.
+		d.traceDetail("%s %s", operation, entryPath)
+	}
 	if d.intercept != nil && !d.hasCrashed.Load() {
 		err = d.intercept(operation, entryPath)
 	}
@@ -80,9 +91,17 @@ func (d *device) interceptRequest(request string) error {
 	return d.interceptOperation(request, "")
 }
 
+// omitTime drops the real time from a log record.
+func omitTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return attribute
+}
+
 func (d *device) startClient() {
 	d.traceEvent("start")
-	logger := slog.New(slog.NewTextHandler(&d.world.trace, nil)).With("device", d.name)
+	logger := slog.New(slog.NewTextHandler(&d.world.trace, &slog.HandlerOptions{ReplaceAttr: omitTime})).With("device", d.name)
 	var err error
 	d.database, err = statedb.Open(d.stateFS, "", logger)
 	require.NoError(d.world.t, err)
@@ -158,7 +177,8 @@ func (d *device) runStep() {
 }
 
 func (d *device) runStepWithoutPush() {
-	if _, err := d.engine.RunStep(d.world.t.Context()); d.hasCrashed.Load() {
+	idleTime, err := d.engine.RunStep(d.world.t.Context())
+	if d.traceDetail("idle for %s with %d jobs", idleTime, len(d.jobs)); d.hasCrashed.Load() {
 		d.stopClient()
 	} else {
 		require.NoError(d.world.t, err)
@@ -177,8 +197,8 @@ func (d *device) writeFile(filePath, data string) {
 }
 
 func (d *device) writeFiles(files snapshot) {
-	for filePath, data := range files {
-		if data != directoryMarker {
+	for _, filePath := range slices.Sorted(maps.Keys(files)) {
+		if data := files[filePath]; data != directoryMarker {
 			d.writeFile(filePath, data)
 		}
 	}

@@ -42,6 +42,7 @@ func (s interceptedServer) Commit(ctx context.Context, namespace api.NamespaceID
 	}
 	for _, step := range commit.Operations {
 		s.device.traceEvent("  %s id=%d %d/%s -> %d/%s", step.Op, step.FileID, step.ParentID, step.Path, step.DestinationParentID, step.Destination)
+		s.device.traceDetail("  %v", step)
 	}
 	result, err := s.Server.Commit(ctx, namespace, commit)
 	s.device.world.committedSeq = max(s.device.world.committedSeq, result.Seq)

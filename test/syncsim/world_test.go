@@ -2,8 +2,14 @@ package syncsim
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
+	"hash/crc32"
 	"maps"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +30,8 @@ const (
 	convergenceTimeout = 2 * time.Minute
 )
 
+var traceDirectory = flag.String("trace-directory", "", "existing directory that receives each test's trace, with every disk operation and request")
+
 type world struct {
 	t         *testing.T
 	now       time.Time
@@ -31,6 +39,8 @@ type world struct {
 	observer  serverAPI
 	devices   []*device
 	trace     bytes.Buffer
+	// traceMutex orders the goroutines of one job.
+	traceMutex sync.Mutex
 	// committedSeq is the largest Seq that a device has committed.
 	committedSeq api.Seq
 }
@@ -55,6 +65,10 @@ func newWorld(t *testing.T, namespace api.NamespaceID, deviceCount int, connect 
 		})
 	}
 	t.Cleanup(func() {
+		if *traceDirectory != "" {
+			fileName := fmt.Sprintf("%.200s.%08x", url.PathEscape(t.Name()), crc32.ChecksumIEEE([]byte(t.Name())))
+			require.NoError(t, os.WriteFile(filepath.Join(*traceDirectory, fileName), w.trace.Bytes(), 0o644))
+		}
 		if t.Failed() {
 			t.Log(w.trace.String()[:min(w.trace.Len(), 100_000)])
 		}
@@ -91,6 +105,8 @@ func (w *world) editOffline(edit func(), devices ...*device) {
 func (w *world) getTime() time.Time { return w.now }
 
 func (w *world) traceEvent(format string, arguments ...any) {
+	w.traceMutex.Lock()
+	defer w.traceMutex.Unlock()
 	fmt.Fprintf(&w.trace, format+"\n", arguments...)
 }
 
@@ -118,7 +134,8 @@ func (w *world) runUntilSynced() {
 		w.runFor(4 * roundDuration)
 		isSynced = true
 		for _, current := range w.devices {
-			if report := current.engine.BuildReport(); report.State != status.Synced || report.Cursor != w.getSeq() || !current.engine.IsSettled() {
+			report := current.engine.BuildReport()
+			if current.traceDetail("status %v", report); report.State != status.Synced || report.Cursor != w.getSeq() || !current.engine.IsSettled() {
 				require.True(w.t, w.now.Before(deadline), "%s does not converge: %s %s %+v %+v", current.name, report.State, report.Reason, report.Pending, report.Blocked)
 				isSynced = false
 			}
