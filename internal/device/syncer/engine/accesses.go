@@ -6,7 +6,6 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -25,7 +24,7 @@ type accessLog struct {
 
 	directories map[uint64]*tree.Node // By watch key.
 	// overwritten holds the pinned files that have an uncommitted write.
-	overwritten map[*tree.Node]struct{}
+	overwritten tree.Set
 	// isRead has the files that another device's revision has replaced. The value is true once that was opened.
 	isRead map[*tree.Node]bool
 	// changes holds the files that were written or got new attributes, until they are hashed.
@@ -45,21 +44,8 @@ type accessLog struct {
 func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 	return &accessLog{
 		source: config.Accesses, trees: trees, filesystem: config.Filesystem, isWatched: config.IsWatched, database: config.Database,
-		isRead: map[*tree.Node]bool{}, directories: map[uint64]*tree.Node{}, overwritten: map[*tree.Node]struct{}{}, changes: map[*tree.Node]explainedChange{}, movedDocuments: map[string]*tree.Node{},
+		isRead: map[*tree.Node]bool{}, directories: map[uint64]*tree.Node{}, overwritten: tree.Set{}, changes: map[*tree.Node]explainedChange{}, movedDocuments: map[string]*tree.Node{},
 	}
-}
-
-func findDocument(node *tree.Node) *tree.Node {
-	for _, side := range [...]tree.Side{tree.Local, tree.Remote} {
-		if root := planner.FindPackage(side, node); root != nil {
-			return root
-		}
-	}
-	return node
-}
-
-func hasSyncedMetadata(node *tree.Node, size, modifiedTime int64) bool {
-	return node.Synced != nil && size == node.Synced.Size && (modifiedTime == node.Synced.ModifiedTime || isRoundedTime(modifiedTime, node.Synced.ModifiedTime))
 }
 
 func (l *accessLog) isObserving() bool { return l.source != nil && l.source.IsComplete() }
@@ -153,7 +139,7 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 		case event.Kind != readbase.Written:
 			l.onDescriptorEvent(node, event.Kind)
 		case node.Base.IsPinned():
-			setMembership(l.overwritten, node, event.IsInPlace || !l.isSyncedOnDisk(node)) // A rename causes this event too.
+			l.overwritten.SetMembership(node, event.IsInPlace || !l.isSyncedOnDisk(node)) // A rename causes this event too.
 		}
 	}
 	if hasLostEvents {
@@ -164,7 +150,7 @@ func (l *accessLog) applyEvents(events []readbase.Event) (unresolved []readbase.
 
 // recordRead makes the revision on disk the base of later writes.
 func (l *accessLog) recordRead(node *tree.Node) {
-	document := findDocument(node)
+	document := node.FindDocument()
 	if _, isReplaced := l.isRead[node]; isReplaced {
 		l.isRead[node] = true
 	}
@@ -177,7 +163,7 @@ func (l *accessLog) isSyncedOnDisk(node *tree.Node) bool {
 		return false
 	}
 	info, err := l.filesystem.Stat(node.GetPath(tree.Local))
-	return err == nil && hasSyncedMetadata(node, info.Size, info.ModifiedTime)
+	return err == nil && node.HasSyncedMetadata(info.Size, info.ModifiedTime)
 }
 
 func (l *accessLog) setBase(document *tree.Node, base readbase.Base) {
@@ -211,7 +197,7 @@ func (l *accessLog) restoreBases() {
 
 // recordUse notes that an application has node open, which it may have read before the client started.
 func (l *accessLog) recordUse(node *tree.Node) {
-	if document := findDocument(node); document.Base == readbase.Unused {
+	if document := node.FindDocument(); document.Base == readbase.Unused {
 		l.setBase(document, readbase.Current)
 	}
 }
@@ -219,7 +205,7 @@ func (l *accessLog) recordUse(node *tree.Node) {
 // recordLocalMove gives a base to a package that has received used files, as by the rename of a temporary directory.
 func (l *accessLog) recordLocalMove(node *tree.Node) {
 	isUsed := func(member *tree.Node) bool { return member.Base != readbase.Unused }
-	if root := planner.FindPackage(tree.Local, node); root != nil && root.Base == readbase.Unused && slices.ContainsFunc(l.trees.ListSubtree(tree.Local, node), isUsed) {
+	if root := tree.FindPackage(tree.Local, node); root != nil && root.Base == readbase.Unused && slices.ContainsFunc(l.trees.ListSubtree(tree.Local, node), isUsed) {
 		l.recordUse(root)
 	}
 }
@@ -228,10 +214,10 @@ func (l *accessLog) recordLocalMove(node *tree.Node) {
 // The events of the previous revision must have been applied, and none of the new one.
 func (l *accessLog) recordReplacement(node *tree.Node) {
 	delete(l.changes, node)
-	if l.isObserving() && node.Kind == localfs.KindFile && (node.Local != nil || findDocument(node) != node) {
+	if l.isObserving() && node.Kind == localfs.KindFile && (node.Local != nil || node.FindDocument() != node) {
 		l.isRead[node] = false
 	}
-	if document := findDocument(node); document != node {
+	if document := node.FindDocument(); document != node {
 		l.setBase(document, document.Base.ApplyReplacement(block.Hash{}))
 	} else if node.Local != nil {
 		l.setBase(node, node.Base.ApplyReplacement(node.Local.ID))
@@ -268,13 +254,13 @@ func (l *accessLog) recordMove(node *tree.Node, location tree.Location) {
 	l.recordDeparture(node)
 	l.recordReadPaths(node, node.GetPath(tree.Local))
 	for _, directory := range [...]*tree.Node{node.Local.Parent, location.Parent} {
-		if root := planner.FindPackage(tree.Local, directory); root != nil {
+		if root := tree.FindPackage(tree.Local, directory); root != nil {
 			l.setBase(root, root.Base.ApplyReplacement(block.Hash{}))
 		}
 	}
 	oldPath, newPath := node.GetPath(tree.Local), location.GetPath(tree.Local)
 	for _, moved := range l.trees.ListSubtree(tree.Local, node) {
-		if moved == node || findDocument(moved) == moved {
+		if moved == node || moved.FindDocument() == moved {
 			l.inheritBase(moved, newPath+moved.GetPath(tree.Local)[len(oldPath):])
 		}
 	}

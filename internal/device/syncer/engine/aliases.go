@@ -20,10 +20,10 @@ type aliasTable struct {
 // depends only on the name, so an import that keeps no state finds its earlier upload.
 func (t *aliasTable) aliasCollision(node, occupant *tree.Node) error {
 	location := tree.Location{Parent: node.Local.Parent, Name: names.FormatSpellingAlias(node.Local.Name)}
-	if _, err := t.config.Filesystem.Stat(location.GetPath(tree.Local)); !localfs.IsAbsent(err) || t.isOccupied(tree.Local, location) {
-		return fmt.Errorf("the name collides with %q on the server, and %q is taken too; rename one of them", getDisplayPath(occupant), location.Name)
+	if _, err := t.config.Filesystem.Stat(location.GetPath(tree.Local)); !localfs.IsAbsent(err) || t.trees.IsOccupied(tree.Local, location) {
+		return fmt.Errorf("the name collides with %q on the server, and %q is taken too; rename one of them", occupant.GetDisplayPath(), location.Name)
 	}
-	if !t.isOccupied(tree.Remote, location) {
+	if !t.trees.IsOccupied(tree.Remote, location) {
 		t.copies.reportConflictCopy(node, location, "has a name that another entry uses, and keeps it on this device")
 		t.copies.linkConflict(node, occupant)
 	}
@@ -39,7 +39,7 @@ func (t *aliasTable) addAlias(node *tree.Node, location tree.Location) {
 
 // adoptAlias precedes the download of node. It reports whether a new local entry has taken the name of node as its alias.
 func (t *aliasTable) adoptAlias(node *tree.Node) bool {
-	if t.filesystem == nil || node.Local != nil || node.Remote == nil || !names.IsSpellingAlias(node.Remote.Name) || t.isOccupied(tree.Local, node.Remote.Location) {
+	if t.filesystem == nil || node.Local != nil || node.Remote == nil || !names.IsSpellingAlias(node.Remote.Name) || t.trees.IsOccupied(tree.Local, node.Remote.Location) {
 		return false
 	}
 	for _, sibling := range t.trees.ListChildren(tree.Local, node.Remote.Parent) {

@@ -37,7 +37,7 @@ func (r *copyRegistry) relinkConflict(node *tree.Node) error {
 	}
 	original := r.trees.FindChild(tree.Local, tree.Location{Parent: node.Local.Parent, Name: names.RemoveConflictLabels(node.Local.Name)})
 	switch {
-	case original == nil || original == node || findDocument(node) != node:
+	case original == nil || original == node || node.FindDocument() != node:
 	case original.Remote != nil:
 		r.linkConflict(node, original)
 	case original.Synced == nil && r.queue.delays[original].isTransient():

@@ -40,7 +40,7 @@ func (l *accessLog) recordChangeCause(node *tree.Node, kind readbase.EventKind) 
 		l.changes[node] = explainedChange{attributesOrMapping, change.fingerprint}
 	case kind == readbase.Written && (isRecorded || node.NeedsHash()):
 		l.changes[node] = explainedChange{}
-	case kind == readbase.Written || kind == readbase.AttributesChanged && (isRecorded || hasSyncedData(node)):
+	case kind == readbase.Written || kind == readbase.AttributesChanged && (isRecorded || node.HasSyncedData()):
 		info, err := l.filesystem.Stat(node.GetPath(tree.Local))
 		if err == nil && info.Fingerprint() == node.Fingerprint {
 			return // The event precedes the scan or the installation.

@@ -16,8 +16,8 @@ import (
 
 // recordRenamedContents precedes the move of document.
 func (x *executor) recordRenamedContents(document *tree.Node) {
-	if !document.IsMoved(tree.Local) || document.Remote.Parent.Local == nil || findDocument(document) != document ||
-		document.IsDirectory() && findPackagePath(tree.Remote, document) == "" {
+	if !document.IsMoved(tree.Local) || document.Remote.Parent.Local == nil || document.FindDocument() != document ||
+		document.IsDirectory() && tree.FindPackage(tree.Remote, document) == nil {
 		return
 	}
 	rename := statedb.BackupRename{FormerPath: document.Remote.GetPath(tree.Local), Time: x.config.Now(), ContentIDs: map[block.Hash]bool{}}
@@ -33,13 +33,13 @@ func (x *executor) recordRenamedContents(document *tree.Node) {
 // restoreEditedBackup precedes the deletion of document. It reports whether it has canceled that, and listed document as a conflict.
 func (x *executor) restoreEditedBackup(document *tree.Node) bool {
 	rename, isRenamed := x.state.BackupRenames.FindRecord(document.FileID)
-	if !isRenamed || x.saves.isExpiredStep(rename.Time) || x.findByPath(tree.Local, rename.FormerPath) == nil {
+	if !isRenamed || x.saves.isExpiredStep(rename.Time) || x.trees.FindByPath(tree.Local, rename.FormerPath) == nil {
 		return false
 	}
 	members := x.trees.ListSubtree(tree.Remote, document)
 	if !slices.ContainsFunc(members, func(member *tree.Node) bool {
 		return member.Kind == localfs.KindFile && !rename.ContentIDs[member.Remote.ID] && !member.HasFlag(tree.AuthoredHere) &&
-			!x.isExcluded(member) && findDocument(member).Base != readbase.Current
+			!x.isExcluded(member) && member.FindDocument().Base != readbase.Current
 	}) {
 		return false
 	}
@@ -61,7 +61,7 @@ func (x *executor) recordEditedBackup(document *tree.Node) {
 	isEdited := false
 	for _, member := range x.trees.ListSubtree(tree.Remote, document) {
 		if x.predecessors.hasPredecessor(member) && !rename.ContentIDs[member.Remote.ID] {
-			if successor := x.findByPath(tree.Local, rename.FormerPath); successor != nil {
+			if successor := x.trees.FindByPath(tree.Local, rename.FormerPath); successor != nil {
 				x.predecessors.recordSuccessor(member.FileID, successor)
 			}
 			isEdited = true

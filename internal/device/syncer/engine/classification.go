@@ -11,7 +11,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -155,7 +154,7 @@ func (c *saveClassifier) classifySave(ctx context.Context, node *tree.Node, read
 		classification.Predecessors, classification.Handover = nil, nil
 	}
 	hasPredecessor := len(classification.Predecessors) > 0
-	if !isRewritten(node) || !classification.HasComparison() && !isUnread {
+	if !node.IsRewritten() || !classification.HasComparison() && !isUnread {
 		return cleanSave, nil
 	}
 	evidence, err := c.requireEvidence(ctx, node, classification)
@@ -290,7 +289,7 @@ func (c *saveClassifier) findDocumentMark(members []*tree.Node) statedb.Revision
 	if superseded := c.findLostMark(members...); superseded.Seq != 0 || c.lostChanges.AreResubmitted(members) {
 		return superseded
 	}
-	if !slices.ContainsFunc(members, isWrittenFile) {
+	if !slices.ContainsFunc(members, (*tree.Node).IsWrittenFile) {
 		return statedb.Revision{}
 	}
 	return c.findDeletedRevision(members)
@@ -336,6 +335,6 @@ func (c *saveClassifier) isCoveredByReflog(node *tree.Node) bool {
 	if node.Local == nil {
 		side = tree.Remote
 	}
-	root := planner.FindPackage(side, node)
+	root := tree.FindPackage(side, node)
 	return root != nil && names.IsRewrittenByGit(node.GetPath(side)) && c.trees.FindChild(tree.Remote, tree.Location{Parent: root, Name: names.ReflogDirectory}) != nil
 }

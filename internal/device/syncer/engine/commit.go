@@ -201,7 +201,7 @@ func (c *committer) moveDeletedCompanions(primary *tree.Node) (err error) {
 			continue
 		}
 		destination := tree.Location{Parent: primary.Local.Parent, Name: companions.RenameCompanion(name, primary.Local.Name)}
-		if companions.GetPrimaryName(destination.Name) == primary.Local.Name && !c.isOccupied(tree.Remote, destination) {
+		if companions.GetPrimaryName(destination.Name) == primary.Local.Name && !c.trees.IsOccupied(tree.Remote, destination) {
 			err = cmp.Or(err, c.batchMove(planner.VacateRemote, companion, destination))
 		}
 	}
@@ -221,7 +221,7 @@ func (c *committer) batchDeletion(node *tree.Node) error {
 		path := location.GetPath(tree.Local)
 		if info, err := c.config.Filesystem.Stat(path); err != nil && !localfs.IsAbsent(err) {
 			return err
-		} else if err == nil && c.scanner.IsSyncable(path, info) && !c.isOccupied(tree.Local, location) {
+		} else if err == nil && c.scanner.IsSyncable(path, info) && !c.trees.IsOccupied(tree.Local, location) {
 			return localfs.ErrChanged
 		}
 	}
@@ -423,12 +423,12 @@ func (c *committer) batchSupersededUpload(node *tree.Node) bool {
 	}
 	delete(c.jobs.standaloneUploads, node)
 	start := uploaded.startState
-	isRewritten := node.Local.Size != start.local.Size || node.Local.ModifiedTime != start.local.ModifiedTime
-	if !isRewritten || node.Local.Location != start.local.Location || !node.Synced.Equal(start.synced) || node.Revision != start.revision {
+	isRewritten := node.Local.Size != start.Local.Size || node.Local.ModifiedTime != start.Local.ModifiedTime
+	if !isRewritten || node.Local.Location != start.Local.Location || !node.Synced.Equal(start.Synced) || node.Revision != start.Revision {
 		return false
 	}
-	if node.Remote == nil && (node.Synced != nil || node.Local.Parent.Remote == nil || c.isOccupied(tree.Remote, node.Local.Location)) {
+	if node.Remote == nil && (node.Synced != nil || node.Local.Parent.Remote == nil || c.trees.IsOccupied(tree.Remote, node.Local.Location)) {
 		return false
 	}
-	return c.batchPut(node, start.local, uploaded) == nil
+	return c.batchPut(node, start.Local, uploaded) == nil
 }

@@ -113,7 +113,7 @@ func (r *conflictResolver) transferToCopy(node, conflictCopy *tree.Node, locatio
 	if node.Synced != nil {
 		previousID = node.Synced.ID
 	}
-	if r.predecessors.recordDeparture(node); findDocument(node) == node {
+	if r.predecessors.recordDeparture(node); node.FindDocument() == node {
 		r.accesses.setBase(node, node.Base.ApplyConflict(previousID))
 		r.accesses.recordDeparture(node) // The server may give its path to another entry before it is downloaded.
 		if node.Remote != nil && node.Remote.Location != node.Local.Location {
@@ -210,7 +210,7 @@ func (r *conflictResolver) giveConflictName(node *tree.Node, cause string) error
 
 // renameRestoredEntry precedes the upload of an entry that came from a backup. It may be in no revision, so it is kept.
 func (r *conflictResolver) renameRestoredEntry(ctx context.Context, node *tree.Node) (err error) {
-	if members := planner.FindGroup(r.trees, node); members != nil {
+	if members := r.trees.FindGroup(node); members != nil {
 		err = r.makeGroupCopy(ctx, members)
 	} else if node.Remote != nil { // A package with such a member.
 		err = r.makeConflictCopy(ctx, node)
@@ -243,7 +243,7 @@ func (r *conflictResolver) keepRemote(node *tree.Node, members []*tree.Node) {
 	if r.splitPackageSuccessor(node) {
 		return
 	}
-	if node.IsMoved(tree.Remote) && isBeneath(node.Synced.Parent, r.trees.Root()) {
+	if node.IsMoved(tree.Remote) && node.Synced.Parent.IsInLocalTree() {
 		r.accesses.recordReadPath(node, node.Synced.GetPath(tree.Local)) // The deletion may be part of a save.
 	}
 	if !node.IsDirectory() || node.Remote.Parent.Local != nil {
@@ -292,7 +292,7 @@ func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.No
 	onDisk := slices.DeleteFunc(slices.Clone(members), func(member *tree.Node) bool { return member.Local == nil })
 	current := tree.Location{Parent: onDisk[0].Local.Parent, Name: companions.GetPrimaryName(onDisk[0].Local.Name)}
 	copyLocation := current // After a crash, the primary file may have its conflict name already.
-	if primary.Local == nil || r.isOccupied(tree.Remote, current) || !names.IsConflictName(current.Name, r.copies.getAuthor()) {
+	if primary.Local == nil || r.trees.IsOccupied(tree.Remote, current) || !names.IsConflictName(current.Name, r.copies.getAuthor()) {
 		copyLocation = r.copies.findConflictLocation(current)
 	}
 	r.state.GroupRename = &statedb.GroupRename{OldPath: current.GetPath(tree.Local), NewPath: copyLocation.GetPath(tree.Local)}
@@ -320,7 +320,7 @@ func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.No
 			location.Name = companions.RenameCompanion(member.Local.Name, copyLocation.Name)
 		}
 		if location != member.Local.Location {
-			if !r.isFree(location) { // The primary file moved, and has this companion under both names.
+			if !r.trees.IsFree(location) { // The primary file moved, and has this companion under both names.
 				location = r.copies.findConflictLocation(member.Local.Location)
 			}
 			if err := r.disk.renameEntry(member, location); err != nil {

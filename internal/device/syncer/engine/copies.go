@@ -18,7 +18,7 @@ type copyRegistry struct {
 	usage *usageMonitor
 
 	// linkedNodes have a conflict link.
-	linkedNodes map[*tree.Node]struct{}
+	linkedNodes tree.Set
 	// committedCopies holds the unresolved copies on the server.
 	committedCopies map[*tree.Node]committedCopy
 	createdCount    int
@@ -37,13 +37,13 @@ type committedCopy struct {
 func newCopyRegistry(directory *syncedDirectory, usage *usageMonitor) *copyRegistry {
 	return &copyRegistry{
 		syncedDirectory: directory, usage: usage,
-		linkedNodes: map[*tree.Node]struct{}{}, committedCopies: map[*tree.Node]committedCopy{},
+		linkedNodes: tree.Set{}, committedCopies: map[*tree.Node]committedCopy{},
 	}
 }
 
 // trackConflict resets the base of a document when this user resolves the conflict of this device's copy, or anyone keeps that copy.
 func (r *copyRegistry) trackConflict(node *tree.Node) {
-	setMembership(r.linkedNodes, node, node.ConflictOf != 0 && (node.Local != nil || node.Remote != nil))
+	r.linkedNodes.SetMembership(node, node.ConflictOf != 0 && (node.Local != nil || node.Remote != nil))
 	if node == r.resolvedPackage && node.Remote == nil && r.state.Cursor == r.resolutionCursor {
 		r.resolvedPackage = nil
 		r.accesses.setBase(node, readbase.Unused) // The kept copy takes its path, and has its own base.
@@ -117,7 +117,7 @@ func (r *copyRegistry) releaseOwnCopy(original *tree.Node) {
 func (r *copyRegistry) getAuthor() names.Author { return conflict.GetAuthor(r.remote.identity) }
 
 func (r *copyRegistry) findConflictLocation(current tree.Location) tree.Location {
-	isTaken := func(name string) bool { return !r.isFree(tree.Location{Parent: current.Parent, Name: name}) }
+	isTaken := func(name string) bool { return !r.trees.IsFree(tree.Location{Parent: current.Parent, Name: name}) }
 	return tree.Location{Parent: current.Parent, Name: conflict.FindCopyName(current.Name, r.remote.identity, r.config.Now(), isTaken)}
 }
 

@@ -21,7 +21,7 @@ func (r *conflictResolver) supersedesCopy(ctx context.Context, document, ownCopy
 		if copied.IsDirectory() {
 			return false
 		}
-		member := r.findByPath(tree.Local, path.Join(document.GetPath(tree.Local), getRelativePath(tree.Local, ownCopy, copied)))
+		member := r.trees.FindByPath(tree.Local, path.Join(document.GetPath(tree.Local), tree.GetRelativePath(tree.Local, ownCopy, copied)))
 		switch {
 		case member == nil:
 			return true

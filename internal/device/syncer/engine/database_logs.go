@@ -43,7 +43,7 @@ func (c *saveChecker) checkLogs(database *tree.Node, members []*tree.Node) error
 		case log == database || database.Kind != localfs.KindFile || database.Local == nil:
 		case log.Local != nil && log.Local.DiffersFrom(log.Synced) && names.IsDatabaseLog(log.Local.Name) && c.state.StaleEditors[database.GetPath(tree.Local)].CopyPath != "":
 			return fmt.Errorf("%q may belong to the conflict copy, which is %w", log.Local.Name, staging.ErrInUse)
-		case log.Local == nil && c.isExcluded(log) && log.Remote.Size > 0 && isRewritten(database) && c.isLocalDatabase(database) &&
+		case log.Local == nil && c.isExcluded(log) && log.Remote.Size > 0 && database.IsRewritten() && c.isLocalDatabase(database) &&
 			!c.scanner.Rules.WithExclusions(nil).WithOnlyPaths(nil).IsIgnored(log.GetPath(tree.Remote), false): // No device syncs an ignored log.
 			return fmt.Errorf("the server has transactions in %q, which is excluded here; include it", log.GetPath(tree.Remote))
 		}

@@ -8,8 +8,8 @@ import (
 
 // recordUnreadMembers is recordUnreadDeparture for the deletion of root from a package, whose base applies to its members.
 func (c *saveChecker) recordUnreadMembers(root *tree.Node) {
-	document := findDocument(root)
-	if document == root || root.Remote.Parent.Local == nil || !hasUnreadRevision(document) {
+	document := root.FindDocument()
+	if document == root || root.Remote.Parent.Local == nil || !document.HasUnreadRevision() {
 		return
 	}
 	isForeign := func(member *tree.Node) bool { return !member.IsDirectory() && !member.HasFlag(tree.AuthoredHere) }
@@ -20,7 +20,7 @@ func (c *saveChecker) recordUnreadMembers(root *tree.Node) {
 
 // releaseMemberPath precedes the commit of node. A member that is created after its package was read is no stale save.
 func (c *saveChecker) releaseMemberPath(node *tree.Node) {
-	if document := findDocument(node); document != node && node.Local != nil && !hasUnreadRevision(document) {
+	if document := node.FindDocument(); document != node && node.Local != nil && !document.HasUnreadRevision() {
 		c.state.UnreadDepartures.DeleteRecord(node.GetPath(tree.Local))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -75,7 +74,7 @@ func (r *removalState) trackWrite(node *tree.Node) {
 		}
 	}
 	if hasUncommittedContent(node) {
-		if root := planner.FindPackage(tree.Local, node); root != nil {
+		if root := tree.FindPackage(tree.Local, node); root != nil {
 			r.packageByWrittenFile[node] = root
 			r.writtenCounts[root]++
 		}
@@ -84,7 +83,7 @@ func (r *removalState) trackWrite(node *tree.Node) {
 
 // isPartOfSave reports whether the package or group of deleted has new content, which is committed only with that deletion.
 func (g *changeGuard) isPartOfSave(deleted *tree.Node) bool {
-	return g.removals.writtenCounts[planner.FindPackage(tree.Remote, deleted)] > 0 || slices.ContainsFunc(planner.FindGroup(g.trees, deleted), hasUncommittedContent)
+	return g.removals.writtenCounts[tree.FindPackage(tree.Remote, deleted)] > 0 || slices.ContainsFunc(g.trees.FindGroup(deleted), hasUncommittedContent)
 }
 
 // getRemovalEndTime returns the time at which the removal of node has waited long enough.

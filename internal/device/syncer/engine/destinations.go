@@ -45,7 +45,7 @@ func (pendingMoveError) Unwrap() error   { return staging.ErrInUse }
 // requestSearch returns errPostponed until the other directories have been searched for the locally deleted ones among nodes.
 func (t *destinationTracker) requestSearch(nodes []*tree.Node) (err error) {
 	for _, node := range nodes {
-		if _, isConfirmed := t.holds.confirmed[node]; t.config.FindDestinations == nil || !node.IsDeletedLocally() || isConfirmed && t.config.IsConfirmed {
+		if t.config.FindDestinations == nil || !node.IsDeletedLocally() || t.holds.confirmed.Contains(node) && t.config.IsConfirmed {
 			continue
 		}
 		if t.searches[node] == nil {

@@ -45,15 +45,15 @@ type syncedDirectory struct {
 	isBatched      func(node *tree.Node) bool
 	advanceMembers func(ctx context.Context, members []*tree.Node)
 
-	mountPoints  map[*tree.Node]struct{}
+	mountPoints  tree.Set
 	capabilities capabilityCache
 	// trackingStartTime is when the engine started, or last rewound the synced tree.
 	trackingStartTime time.Time
 	durableCursor     api.Seq
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
-	unsyncedDirectories map[*tree.Node]struct{}
+	unsyncedDirectories tree.Set
 	// editedDirectories have entries that an application changed, and may not have fsynced.
-	editedDirectories  map[*tree.Node]struct{}
+	editedDirectories  tree.Set
 	isDirectorySyncDue bool
 	saveError          error // Of saveScanProgress and addExclusion.
 }
@@ -88,7 +88,7 @@ func (d *syncedDirectory) saveState() error {
 		return err
 	}
 	isDurable := len(d.unsyncedDirectories) > 0 || d.state.Commit != nil || d.state.Cursor != d.durableCursor
-	directories := listSortedNodes(d.unsyncedDirectories)
+	directories := tree.ListSortedNodes(d.unsyncedDirectories)
 	for index, err := range d.syncDirectories(directories) {
 		directory := directories[index]
 		switch {
@@ -141,30 +141,6 @@ func (d *syncedDirectory) addNotice(path, message string) {
 	d.state.Notices = notices[max(0, len(notices)-status.MaxItemCount):]
 }
 
-// findFreeLocation returns the first name from formatName that neither tree uses in parent.
-func (d *syncedDirectory) findFreeLocation(parent *tree.Node, formatName func(attempt int) string) tree.Location {
-	for attempt := 1; ; attempt++ {
-		if location := (tree.Location{Parent: parent, Name: formatName(attempt)}); d.isFree(location) {
-			return location
-		}
-	}
-}
-
-func (d *syncedDirectory) findTemporaryLocation(current tree.Location) tree.Location {
-	return d.findFreeLocation(current.Parent, func(attempt int) string { return names.FormatTemporaryName(current.Name, attempt) })
-}
-
-func (d *syncedDirectory) isFree(location tree.Location) bool {
-	return !d.isOccupied(tree.Local, location) && !d.isOccupied(tree.Remote, location)
-}
-
-func (d *syncedDirectory) isOccupied(side tree.Side, location tree.Location) bool {
-	for range d.trees.FindOccupants(side, location) {
-		return true
-	}
-	return false
-}
-
 // findVolume returns the root of the volume of the local directory parent, or of its nearest local ancestor.
 func (d *syncedDirectory) findVolume(parent *tree.Node) *tree.Node {
 	for parent.Local == nil {
@@ -182,7 +158,7 @@ func (d *syncedDirectory) getStagingArea(parent *tree.Node) staging.Area {
 }
 
 func (d *syncedDirectory) listStagingAreas() (areas []staging.Area) {
-	for _, volume := range append(listSortedNodes(d.mountPoints), d.trees.Root()) {
+	for _, volume := range append(tree.ListSortedNodes(d.mountPoints), d.trees.Root()) {
 		areas = append(areas, d.getStagingArea(volume))
 	}
 	return areas
@@ -215,7 +191,7 @@ func (d *syncedDirectory) handleFailure(node *tree.Node, err error) {
 	case errors.Is(err, staging.ErrInUse), errors.Is(err, transfer.ErrBeingWritten):
 		class = delayInUse
 	case d.queue.delays[node] == nil && len(d.queue.delays) < maxLoggedFailures && !errors.Is(err, context.Canceled):
-		d.config.Logger.Warn("entry is blocked and will be retried", "path", getDisplayPath(node), "error", err)
+		d.config.Logger.Warn("entry is blocked and will be retried", "path", node.GetDisplayPath(), "error", err)
 	}
 	d.queue.delayNode(node, class, err.Error(), d.config.Now())
 	if isUnsettled {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -10,7 +9,7 @@ import (
 func (r *copyRegistry) getReplacementArea(node *tree.Node, successors map[string]versionedNode) staging.Area {
 	area := r.getStagingArea(node.Remote.Parent)
 	area.Origins = r.describeOrigins(node, successors)
-	if members := planner.FindGroup(r.trees, node); members == nil || members[0] == node { // A companion is of no use as a copy by itself.
+	if members := r.trees.FindGroup(node); members == nil || members[0] == node { // A companion is of no use as a copy by itself.
 		area.KeepChangedEntry = func(displacedPath string) error { return r.keepDisplacedSave(node, displacedPath) }
 	}
 	return area
@@ -63,7 +62,7 @@ func (r *copyRegistry) keepDisplacedSave(node *tree.Node, displacedPath string) 
 	r.reportConflictCopy(node, conflictCopy.Local.Location, "was changed here and on another device")
 	// No event says which version a read has seen, so the installed one counts as unread.
 	r.accesses.applyEventsBeforeScan()
-	document := findDocument(node)
+	document := node.FindDocument()
 	r.accesses.setBase(document, document.Base.ApplyConflict(document.Local.ID))
 	r.releaseOwnCopy(node)
 	r.linkConflict(conflictCopy, node)

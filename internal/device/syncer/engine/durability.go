@@ -27,7 +27,7 @@ func (d *syncedDirectory) runFsyncs(count int, fsync func(index int)) {
 func (d *syncedDirectory) syncDirectories(directories []*tree.Node) []error {
 	results := make([]error, len(directories))
 	d.runFsyncs(len(directories), func(index int) {
-		if isBeneath(directories[index], d.trees.Root()) {
+		if directories[index].IsInLocalTree() {
 			results[index] = d.config.Filesystem.SyncDirectory(directories[index].GetPath(tree.Local))
 		}
 	})
@@ -71,7 +71,7 @@ func (d *syncedDirectory) syncEditedDirectories() error {
 		return nil
 	}
 	d.isDirectorySyncDue = false
-	directories := listSortedNodes(d.editedDirectories)
+	directories := tree.ListSortedNodes(d.editedDirectories)
 	for index, err := range d.syncDirectories(directories) {
 		if localfs.IsAbsent(err) {
 			continue // It is retried at the path where a scan finds it.

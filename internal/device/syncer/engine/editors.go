@@ -4,7 +4,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
@@ -31,7 +30,7 @@ func (u *usageMonitor) recordStaleLock(location tree.Location) {
 // recordPotentialEditors takes the locations that files have left in a scan.
 func (u *usageMonitor) recordPotentialEditors(locations []tree.Location) {
 	for _, location := range locations {
-		if !isBeneath(location.Parent, u.trees.Root()) {
+		if !location.Parent.IsInLocalTree() {
 			continue
 		}
 		if lock, isLocked := u.findScannedLock(location); isLocked && !u.state.StaleEditors[location.GetPath(tree.Local)].IsStale() {
@@ -77,7 +76,7 @@ func (u *usageMonitor) setStaleEditor(location tree.Location, editor statedb.Sta
 }
 
 func (u *usageMonitor) hasStaleEditor(node *tree.Node) bool {
-	return len(u.state.StaleEditors) > 0 && isBeneath(node, u.trees.Root()) && u.state.StaleEditors[node.GetPath(tree.Local)].IsStale()
+	return len(u.state.StaleEditors) > 0 && node.IsInLocalTree() && u.state.StaleEditors[node.GetPath(tree.Local)].IsStale()
 }
 
 // isStaleLockHeld reports whether the document at location still has the lock file of its stale editor.
@@ -102,7 +101,7 @@ func (u *usageMonitor) forgetClosedEditors() {
 		if copyPath != "" && u.config.Filesystem.IsOpen(copyPath, localfs.OpenForReading) {
 			continue
 		}
-		if location, isFound := u.findLocalLocation(documentPath); !isFound || !u.isRecordedLockHeld(location) && !u.mayHaveSave(location) {
+		if location, isFound := u.trees.FindLocalLocation(documentPath); !isFound || !u.isRecordedLockHeld(location) && !u.mayHaveSave(location) {
 			delete(u.state.StaleEditors, documentPath)
 		}
 	}
@@ -111,7 +110,7 @@ func (u *usageMonitor) forgetClosedEditors() {
 // dropClosedEditors runs at start-up. An editor that has closed may have been opened again, so only the bytes can show that a save is stale.
 func (u *usageMonitor) dropClosedEditors() {
 	maps.DeleteFunc(u.state.StaleEditors, func(documentPath string, editor statedb.StaleEditor) bool {
-		location, isFound := u.findLocalLocation(documentPath)
+		location, isFound := u.trees.FindLocalLocation(documentPath)
 		_, err := u.config.Filesystem.Stat(path.Dir(documentPath)) // The first scan follows a directory that has moved.
 		return editor.CopyPath == "" && isFound && err == nil && !u.isRecordedLockHeld(location)
 	})
@@ -121,7 +120,7 @@ func (u *usageMonitor) dropClosedEditors() {
 func (u *usageMonitor) followMovedEditors() {
 	for documentPath, editor := range maps.Clone(u.state.StaleEditors) {
 		parent := u.trees.FindByID(editor.ParentID)
-		if parent == nil || !isBeneath(parent, u.trees.Root()) || parent.GetPath(tree.Local) == path.Dir(documentPath) {
+		if parent == nil || !parent.IsInLocalTree() || parent.GetPath(tree.Local) == path.Dir(documentPath) {
 			continue
 		}
 		if editor.CopyPath != "" {
@@ -137,17 +136,5 @@ func (u *usageMonitor) mayHaveSave(location tree.Location) bool {
 	if node == nil {
 		return !localfs.IsAbsent(err)
 	}
-	return err != nil || info.Fingerprint() != node.Fingerprint || slices.ContainsFunc(u.trees.ListSubtree(tree.Local, node), isRewritten)
-}
-
-// findLocalLocation fails unless the local tree has the directory of entryPath.
-func (u *usageMonitor) findLocalLocation(entryPath string) (location tree.Location, isFound bool) {
-	parent := u.trees.Root()
-	for name := range strings.SplitSeq(entryPath, "/") {
-		if location = (tree.Location{Parent: parent, Name: name}); parent == nil {
-			return location, false
-		}
-		parent = u.trees.FindChild(tree.Local, location)
-	}
-	return location, true
+	return err != nil || info.Fingerprint() != node.Fingerprint || slices.ContainsFunc(u.trees.ListSubtree(tree.Local, node), (*tree.Node).IsRewritten)
 }

@@ -9,7 +9,7 @@ import (
 
 // describeOriginal sets the revision that the local file of node may be an encryption of: its own, or that of "a.mov" for a new "a.mov.locked".
 func (g *changeGuard) describeOriginal(file *transfer.File, node *tree.Node) {
-	if _, isConfirmed := g.confirmed[node]; isConfirmed || g.state.IsAlarmed() {
+	if g.confirmed.Contains(node) || g.state.IsAlarmed() {
 		return
 	}
 	original := node

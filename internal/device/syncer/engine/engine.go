@@ -16,8 +16,6 @@ package engine
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -168,7 +166,7 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 			Database: config.Database, LookupPath: state.Trees.LookupLocalPath,
 		},
 		queue: newWorkQueue(), accesses: newAccessLog(config, state.Trees), remote: remoteState{needsJournalRead: true},
-		mountPoints: map[*tree.Node]struct{}{}, unsyncedDirectories: map[*tree.Node]struct{}{}, editedDirectories: map[*tree.Node]struct{}{},
+		mountPoints: tree.Set{}, unsyncedDirectories: tree.Set{}, editedDirectories: tree.Set{},
 	}}
 	e.retained, e.capabilities, e.scrubber = newRetentionStore(config, inbox, state), capabilityCache{}, newScrubber(e.syncedDirectory)
 	e.addComponents(aliases)
@@ -197,7 +195,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.queue.hasProgress = true
 	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict|tree.OverwrittenByMove) {
 		e.queue.pushNode(node)
-	} else if isVerificationDue(node) {
+	} else if node.IsVerificationDue() {
 		e.queue.addVerification(node)
 	}
 	e.lostChanges.TrackNode(node)
@@ -211,24 +209,9 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.accesses.trackNode(node)
 	e.predecessors.trackNode(node)
 	e.classifier.trackNode(node)
-	setMembership(e.mountPoints, node, node.Local != nil && node.HasFlag(tree.MountPoint))
+	e.mountPoints.SetMembership(node, node.Local != nil && node.HasFlag(tree.MountPoint))
 	e.config.Siblings.trackNode(e.config.Namespace, node, e.config.Now, e.scanner.DescribeDeparture)
 	e.destinations.trackNode(node)
-}
-
-func setMembership(set map[*tree.Node]struct{}, node *tree.Node, isMember bool) {
-	if isMember {
-		set[node] = struct{}{}
-	} else {
-		delete(set, node)
-	}
-}
-
-// listSortedNodes returns the keys of set in ID order.
-func listSortedNodes[Value any](set map[*tree.Node]Value) []*tree.Node {
-	nodes := slices.Collect(maps.Keys(set))
-	tree.SortNodes(nodes)
-	return nodes
 }
 
 // maxIdleTime is the longest time between steps.

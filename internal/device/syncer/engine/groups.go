@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -32,7 +31,7 @@ func (d *packageDownloader) selectRetainedMembers(nodes []*tree.Node) map[*tree.
 	}
 	selected := map[*tree.Node]bool{}
 	for _, node := range nodes {
-		members := planner.FindGroup(d.trees, node)
+		members := d.trees.FindGroup(node)
 		if members == nil || members[0] != node || node.Local == nil || !slices.ContainsFunc(members, isChanged) {
 			continue
 		}
@@ -76,12 +75,12 @@ func (d *packageDownloader) downloadGroup(ctx context.Context, members []*tree.N
 
 // installStagedGroup puts the staged version of a group on disk, in the order of downloadGroup. If it is not the newest, that follows.
 func (d *packageDownloader) installStagedGroup(members []*tree.Node, version packageVersion) error {
-	if version.states[members[0]].remote == nil {
+	if version.states[members[0]].Remote == nil {
 		return nil // The next pass selects the newest version.
 	}
 	for _, companion := range members[1:] {
 		var err error
-		switch entry := version.states[companion].remote; {
+		switch entry := version.states[companion].Remote; {
 		case companion.Local == nil:
 		case entry != nil && version.retainedMembers[companion] && companion.Local.Content == entry.Content:
 			delete(version.retainedMembers, companion)
@@ -95,7 +94,7 @@ func (d *packageDownloader) installStagedGroup(members []*tree.Node, version pac
 	}
 	for _, member := range version.nodes {
 		if version.needsDownload(member) && !d.isExcluded(member) {
-			if err := d.installGroupMember(member, version.states[member].remote); err != nil {
+			if err := d.installGroupMember(member, version.states[member].Remote); err != nil {
 				return err
 			}
 		}

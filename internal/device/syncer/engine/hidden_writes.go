@@ -5,7 +5,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -68,8 +67,8 @@ func (u *usageMonitor) findHiddenWrites(nodes iter.Seq[*tree.Node]) (isFound boo
 	u.transfers.VerifyFiles(context.Background(), files)
 	for index, file := range files {
 		if node := checkedNodes[index]; file.Err != nil {
-			isFound, file.Content.ID = true, block.Hash{}
-			u.trees.SetLocal(node, node.Local.WithContent(file.Content))
+			isFound = true
+			u.trees.ClearContentID(node)
 		}
 	}
 	return isFound

@@ -154,7 +154,7 @@ func (f *journalFollower) applyRewind(rewind *fork.Rewind, seq api.Seq, precisio
 	}
 	var excludedNodes []*tree.Node
 	for _, excludedPath := range f.config.ExcludedPaths {
-		if node := f.findByPath(tree.Remote, excludedPath); node != nil && node.Local == nil {
+		if node := f.trees.FindByPath(tree.Remote, excludedPath); node != nil && node.Local == nil {
 			excludedNodes = append(excludedNodes, node)
 		}
 	}

@@ -25,7 +25,7 @@ type changeGuard struct {
 	// rewrites also counts the files that have a new name.
 	deletions, rewrites *masschange.Guard[*tree.Node]
 	// confirmed nodes are exempt until their local change is committed.
-	confirmed map[*tree.Node]struct{}
+	confirmed tree.Set
 	// moveTargets holds, by identity, the files onto which another file was moved. An element may be out of date.
 	moveTargets map[uint64]*tree.Node
 	// deletionStartSeq is the cursor at the first pending deletion. Newer files may be encrypted copies of the deleted ones.
@@ -45,7 +45,7 @@ func newChangeGuard(directory *syncedDirectory) *changeGuard {
 		syncedDirectory: directory, removals: newRemovalState(), isConfirmationPending: directory.config.IsConfirmed,
 		deletions: masschange.NewGuard[*tree.Node](maxDeletionCount, &state.HeldDeletionCount),
 		rewrites:  masschange.NewGuard[*tree.Node](max(maxDeletionCount, masschange.DefaultMaxCount), &state.HeldRewriteCount),
-		confirmed: map[*tree.Node]struct{}{}, moveTargets: map[uint64]*tree.Node{},
+		confirmed: tree.Set{}, moveTargets: map[uint64]*tree.Node{},
 	}
 	holds.deletions.Alarm, holds.rewrites.Alarm = &state.Alarm, &state.Alarm
 	return holds
@@ -63,7 +63,7 @@ func (g *changeGuard) trackDestructiveChange(node *tree.Node) {
 	if node.Local == node.Synced {
 		delete(g.confirmed, node)
 	}
-	if _, isConfirmed := g.confirmed[node]; isConfirmed || node.IsDirectory() {
+	if g.confirmed.Contains(node) || node.IsDirectory() {
 		return
 	}
 	if node.Synced != nil && node.Synced == node.Remote && node.Local != node.Synced {
@@ -163,7 +163,7 @@ func (g *changeGuard) confirmLocalChanges() {
 	g.deletions.Reset()
 	g.rewrites.Reset()
 	for node := range g.trees.All() {
-		setMembership(g.confirmed, node, node.Local != node.Synced)
+		g.confirmed.SetMembership(node, node.Local != node.Synced)
 	}
 	g.queue.requeueDelayed(never)
 }
@@ -181,7 +181,7 @@ func (g *changeGuard) rejectHeldChanges() error {
 	var rewritten []*tree.Node
 	for node := range g.trees.All() {
 		switch {
-		case (!areRewritesHeld || !g.rewrites.IsPending(node)) && (!g.hasSuspectedChange(node) || !hasNewData(node)):
+		case (!areRewritesHeld || !g.rewrites.IsPending(node)) && (!g.hasSuspectedChange(node) || !node.HasNewData()):
 		case node.Local.HasSameData(node.Synced.Content):
 			g.trees.SetSynced(node, node.Synced.WithLocation(node.Local.Location))
 		default:
@@ -200,7 +200,7 @@ func (g *changeGuard) rejectHeldChanges() error {
 	for _, node := range rewritten {
 		if directory, err := g.getStagingArea(node.Local.Parent).RejectFile(node.GetPath(tree.Local), label); err == nil {
 			g.unsyncedDirectories[node.Local.Parent] = struct{}{}
-			if findDocument(node) == node { // An application may have loaded the rejected version. The download pins a package.
+			if node.FindDocument() == node { // An application may have loaded the rejected version. The download pins a package.
 				g.accesses.setBase(node, node.Base.ApplyReplacement(node.Local.ID))
 			}
 			g.predecessors.recordDeparture(node)
@@ -214,7 +214,7 @@ func (g *changeGuard) rejectHeldChanges() error {
 // checkDeletable returns an error if a locally deleted subtree has a file that another user has
 // locked, or an entry that was only moved to a path that is blocked or not synced.
 func (g *changeGuard) checkDeletable(root *tree.Node) error {
-	if _, isConfirmed := g.confirmed[root]; !isConfirmed {
+	if !g.confirmed.Contains(root) {
 		link := g.trees.FindChild(tree.Local, root.Remote.Location)
 		if link != nil && link.Kind == localfs.KindSymlink && root.Kind != localfs.KindSymlink && pointsOutsideRoot(link) {
 			return newMoveError(root, link.Local.Target)
@@ -227,7 +227,7 @@ func (g *changeGuard) checkDeletable(root *tree.Node) error {
 		if g.lostChanges.IsHeld(node) {
 			return errLostDeletion
 		}
-		if _, isConfirmed := g.confirmed[node]; isConfirmed || !node.IsDeletedLocally() {
+		if g.confirmed.Contains(node) || !node.IsDeletedLocally() {
 			continue
 		}
 		if g.hasSuspectedChange(node) {

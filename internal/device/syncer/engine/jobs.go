@@ -61,7 +61,7 @@ type job struct {
 	// sequenceSize is that of the first file; see getSequenceSize.
 	sequenceSize int64
 	// startStates has one element for each node.
-	startStates []nodeState
+	startStates []tree.State
 	// isPackage marks the job of a packageUpload, which alone cancels it, and which sets onCompletion.
 	isPackage    bool
 	onCompletion func()
@@ -70,19 +70,19 @@ type job struct {
 
 func (j *job) addFile(node *tree.Node, file *transfer.File) {
 	j.nodes, j.files, j.size = append(j.nodes, node), append(j.files, file), j.size+file.Content.Size
-	j.startStates = append(j.startStates, captureState(node))
+	j.startStates = append(j.startStates, node.CaptureState())
 }
 
 type upload struct {
 	contentID      block.Hash
 	content        client.Content
 	attachedBlocks []block.Block
-	startState     nodeState
+	startState     tree.State
 }
 
 type stagedFile struct {
 	*transfer.File
-	startState nodeState
+	startState tree.State
 }
 
 // observation is the first time that a file was found unsettled or open with a fingerprint.
@@ -111,7 +111,7 @@ type jobScheduler struct {
 	missingBlocks    map[*tree.Node][]block.Hash // From a refused commit.
 	comparisons      map[*tree.Node]comparison
 	// retainedDownloads stay staged while their nodes are in sync; see stageCrossings.
-	retainedDownloads map[*tree.Node]struct{}
+	retainedDownloads tree.Set
 	// standaloneUploads need no other file in their commit; see batchSupersededUpload.
 	standaloneUploads map[*tree.Node]bool
 	// overwrittenUploads were ended by a write to their file, so the next attempt reads a snapshot.
@@ -126,7 +126,7 @@ func newJobScheduler(directory *syncedDirectory, usage *usageMonitor, holds *cha
 		uploads: map[*tree.Node]upload{}, staged: map[*tree.Node]stagedFile{}, observations: map[*tree.Node]observation{},
 		overwrittenUploads: map[*tree.Node]bool{},
 		comparisons:        map[*tree.Node]comparison{}, standaloneUploads: map[*tree.Node]bool{}, cancellations: map[*tree.Node]context.CancelFunc{},
-		missingBlocks: map[*tree.Node][]block.Hash{}, retainedDownloads: map[*tree.Node]struct{}{},
+		missingBlocks: map[*tree.Node][]block.Hash{}, retainedDownloads: tree.Set{},
 	}
 }
 
@@ -160,7 +160,7 @@ func (s *jobScheduler) findStagedPath(node *tree.Node, version *tree.Entry) stri
 
 func (s *jobScheduler) forgetNode(node *tree.Node) {
 	delete(s.uploads, node)
-	if _, isRetained := s.retainedDownloads[node]; !isRetained {
+	if !s.retainedDownloads.Contains(node) {
 		delete(s.staged, node)
 	}
 	delete(s.observations, node)
@@ -345,23 +345,13 @@ func (s *jobScheduler) completeHash(node *tree.Node, file *transfer.File) {
 	delete(s.observations, node)
 	s.recordHashedSize(node, file)
 	node.SetFlag(tree.HashedWhileOpen, file.WasOpen)
-	if node.Synced != nil && node.Synced.HasSameData(file.Content) && isRoundedTime(file.Content.ModifiedTime, node.Synced.ModifiedTime) {
+	if node.Synced != nil && node.Synced.HasSameData(file.Content) && tree.IsRoundedTime(file.Content.ModifiedTime, node.Synced.ModifiedTime) {
 		file.Content.ModifiedTime = node.Synced.ModifiedTime
 	}
 	node.Verification, s.editedDirectories[node.Local.Parent] = tree.Verified, struct{}{}
 	file.Err = s.checkUnexplainedChange(node, file)
 	delete(s.accesses.changes, node)
 	s.trees.SetLocal(node, node.Local.WithContent(file.Content))
-}
-
-// isRoundedTime reports whether a volume with coarser timestamps may have turned exact into stored.
-func isRoundedTime(stored, exact int64) bool {
-	for _, granularity := range [...]time.Duration{2 * time.Second, time.Second, 10 * time.Millisecond, time.Microsecond, 100 * time.Nanosecond} {
-		if stored%int64(granularity) == 0 {
-			return time.Unix(0, stored).Sub(time.Unix(0, exact)).Abs() < granularity
-		}
-	}
-	return false
 }
 
 func (s *jobScheduler) removeLeftoverDownloads() {

@@ -56,7 +56,7 @@ func (w *diskWriter) vacateForSuccessor(leftover *tree.Node) {
 		return
 	}
 	leftover = w.trees.FindChild(tree.Local, location)
-	recovered := w.findFreeLocation(location.Parent, func(attempt int) string { return names.FormatRecoveredName(location.Name, attempt) })
+	recovered := w.trees.FindFreeLocation(location.Parent, func(attempt int) string { return names.FormatRecoveredName(location.Name, attempt) })
 	w.excludeInCopy(leftover, recovered)
 	_ = w.vacateName(leftover, recovered)
 }

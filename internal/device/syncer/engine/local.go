@@ -149,7 +149,7 @@ func (w *diskWriter) updateAttributes(node *tree.Node) error {
 		return err
 	}
 	w.RequestScan(path, false)
-	w.presumeUnwritten(node)
+	w.trees.PresumeUnwritten(node)
 	if err := localfs.SetAttributes(w.config.Filesystem, path, info, node.Remote.ModifiedTime, node.Remote.IsExecutable); err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ func (w *diskWriter) moveLocal(node *tree.Node, destination tree.Location) error
 	}
 	w.accesses.recordMove(node, destination)
 	w.usage.recordStaleLock(destination)
-	w.presumeUnwritten(node)
+	w.trees.PresumeUnwritten(node)
 	synced := node.Synced
 	if synced != nil {
 		synced = synced.WithLocation(destination)
@@ -207,18 +207,18 @@ func (w *diskWriter) moveLocal(node *tree.Node, destination tree.Location) error
 func (w *diskWriter) removeTemporaryLinks() {
 	movedFiles := map[*tree.Node][]*tree.Node{} // By local parent.
 	for node := range w.trees.All() {
-		if !node.IsDirectory() && node.Local != nil && node.IsMoved(tree.Remote) && isBeneath(node.Remote.Parent, w.trees.Root()) {
+		if !node.IsDirectory() && node.Local != nil && node.IsMoved(tree.Remote) && node.Remote.Parent.IsInLocalTree() {
 			movedFiles[node.Local.Parent] = append(movedFiles[node.Local.Parent], node)
 		}
 	}
-	for _, parent := range listSortedNodes(movedFiles) {
+	for _, parent := range tree.ListSortedNodes(movedFiles) {
 		entries, _ := w.config.Filesystem.ReadDirectory(parent.GetPath(tree.Local)) // The scan reports the error.
 		for _, entry := range entries {
 			isDestination := func(node *tree.Node) bool {
 				info, err := w.config.Filesystem.Stat(node.Remote.GetPath(tree.Local))
 				return err == nil && info.Name != entry.Name && info.MatchesAfterRename(entry)
 			}
-			if location := (tree.Location{Parent: parent, Name: entry.Name}); names.IsTemporaryName(entry.Name) && w.isFree(location) && slices.ContainsFunc(movedFiles[parent], isDestination) {
+			if location := (tree.Location{Parent: parent, Name: entry.Name}); names.IsTemporaryName(entry.Name) && w.trees.IsFree(location) && slices.ContainsFunc(movedFiles[parent], isDestination) {
 				_ = w.config.Filesystem.RemoveFile(location.GetPath(tree.Local)) // Otherwise it syncs as a duplicate.
 			}
 		}

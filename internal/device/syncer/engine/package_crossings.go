@@ -27,7 +27,7 @@ func (d *packageDownloader) listCrossings(root *tree.Node, members []*tree.Node)
 		return node == root || node.Local != node.Synced || node.HasFlag(tree.MountPoint) || d.scanner.HasOmittedEntries(node) || d.isExcluded(node)
 	}
 	for _, node := range members {
-		if node.Local != nil && node.Remote != nil && (isBeneath(node, root) != isInRemotePackage[node] || d.isExcluded(node)) {
+		if node.Local != nil && node.Remote != nil && (node.IsBeneath(root) != isInRemotePackage[node] || d.isExcluded(node)) {
 			crossings = append(crossings, crossing{node, !slices.ContainsFunc(d.trees.ListSubtree(tree.Local, node), needsRename)})
 		}
 	}

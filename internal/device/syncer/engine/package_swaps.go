@@ -3,14 +3,13 @@ package engine
 import (
 	"slices"
 
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
 // splitPackageSuccessor reports whether a committed directory has replaced the package root, which has excluded members.
 // That move then becomes a deletion, and a save of root.
 func (r *conflictResolver) splitPackageSuccessor(root *tree.Node) bool {
-	if planner.FindPackage(tree.Remote, root) != root || !root.IsDeletedLocally() || r.hasRemoteChangeBeneath(root) {
+	if tree.FindPackage(tree.Remote, root) != root || !root.IsDeletedLocally() || r.hasRemoteChangeBeneath(root) {
 		return false
 	}
 	successor := r.trees.FindChild(tree.Local, root.Remote.Location)

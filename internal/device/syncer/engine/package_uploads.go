@@ -22,7 +22,7 @@ import (
 type packageUpload struct {
 	batch commitBatch
 	// states has the root and each node with an operation. These nodes are busy until the upload ends.
-	states   map[*tree.Node]nodeState
+	states   map[*tree.Node]tree.State
 	location tree.Location
 	cursor   api.Cursor
 	// operationIndexes locates the operations that still lack their content.
@@ -41,12 +41,12 @@ type uploader struct {
 
 	uploads map[*tree.Node]*packageUpload // By root.
 	// reserved holds the nodes of all uploads.
-	reserved map[*tree.Node]struct{}
+	reserved tree.Set
 	// planned is the upload whose operations committer.batch is collecting, and suspendedBatch what it held before.
 	planned        *packageUpload
 	suspendedBatch commitBatch
 	// overwritten holds the roots whose upload a save has interrupted. Their uploads read snapshots.
-	overwritten map[*tree.Node]struct{}
+	overwritten tree.Set
 	// isBatchingPackage is set while the operations of a save that was checked as a whole are collected.
 	isBatchingPackage bool
 	// mayHaveStagedPackages is set until deleteAbandonedPackages has run.
@@ -58,14 +58,13 @@ type uploader struct {
 func newUploader(directory *syncedDirectory, holds *changeGuard, jobs *jobScheduler, saves *saveChecker, commits *committer) *uploader {
 	return &uploader{
 		syncedDirectory: directory, holds: holds, jobs: jobs, saves: saves, commits: commits,
-		uploads: map[*tree.Node]*packageUpload{}, reserved: map[*tree.Node]struct{}{},
-		overwritten: map[*tree.Node]struct{}{}, mayHaveStagedPackages: true,
+		uploads: map[*tree.Node]*packageUpload{}, reserved: tree.Set{},
+		overwritten: tree.Set{}, mayHaveStagedPackages: true,
 	}
 }
 
 func (u *uploader) isReserved(node *tree.Node) bool {
-	_, isReserved := u.reserved[node]
-	return isReserved || u.suspendedBatch.actions[node] != planner.None
+	return u.reserved.Contains(node) || u.suspendedBatch.actions[node] != planner.None
 }
 
 // startPackageUpload plans the commit of members, and starts a job that uploads the files among them that are in unsent.
@@ -88,9 +87,9 @@ func (u *uploader) startPackageUpload(ctx context.Context, root *tree.Node, memb
 	u.planned, u.suspendedBatch = nil, commitBatch{}
 
 	started.cursor, _ = u.GetCursor()
-	started.states = map[*tree.Node]nodeState{root: captureState(root)}
+	started.states = map[*tree.Node]tree.State{root: root.CaptureState()}
 	for node := range started.batch.actions {
-		started.states[node] = captureState(node)
+		started.states[node] = node.CaptureState()
 	}
 	for node := range started.states {
 		u.reserved[node] = struct{}{}
@@ -144,7 +143,7 @@ func (u *uploader) completePackageUpload(root *tree.Node, completed *packageUplo
 
 // batchPackageUploads starts a planning pass. It adds the finished uploads to the commit, and ends the obsolete ones.
 func (u *uploader) batchPackageUploads() {
-	for _, root := range listSortedNodes(u.uploads) {
+	for _, root := range tree.ListSortedNodes(u.uploads) {
 		switch current := u.uploads[root]; {
 		case u.isPackageDeleted(root, current):
 		case !current.isUploaded:
@@ -156,12 +155,12 @@ func (u *uploader) batchPackageUploads() {
 		u.endPackageUpload(root)
 	}
 	for root := range u.overwritten {
-		setMembership(u.overwritten, root, root.Local != nil || root.Synced != nil)
+		u.overwritten.SetMembership(root, root.Local != nil || root.Synced != nil)
 	}
 }
 
 func (u *uploader) isPackageDeleted(root *tree.Node, current *packageUpload) bool {
-	if root.Local != nil || current.location.Parent == nil || u.isOccupied(tree.Local, current.location) {
+	if root.Local != nil || current.location.Parent == nil || u.trees.IsOccupied(tree.Local, current.location) {
 		return false
 	}
 	return !root.IsDeletedLocally() || !u.holds.isRemovalHeld(root)
@@ -169,14 +168,14 @@ func (u *uploader) isPackageDeleted(root *tree.Node, current *packageUpload) boo
 
 func (u *uploader) hasPackageChangedRemotely(root *tree.Node, current *packageUpload) bool {
 	for node, planned := range current.states {
-		if !node.Synced.Equal(planned.synced) || !node.Remote.Equal(planned.remote) || node.Revision != planned.revision {
+		if !node.Synced.Equal(planned.Synced) || !node.Remote.Equal(planned.Remote) || node.Revision != planned.Revision {
 			return true
 		}
 	}
 	if u.state.HistoryID != current.cursor.HistoryID {
 		return true
 	}
-	members := slices.Concat(u.trees.ListSubtree(tree.Remote, root), u.trees.ListSubtree(tree.Local, root), planner.FindGroup(u.trees, root))
+	members := slices.Concat(u.trees.ListSubtree(tree.Remote, root), u.trees.ListSubtree(tree.Local, root), u.trees.FindGroup(root))
 	return slices.ContainsFunc(members, func(member *tree.Node) bool {
 		return member.Remote == nil && member.Synced != nil || member.Remote != nil && member.Revision > current.cursor.Seq
 	})
@@ -186,7 +185,7 @@ func (u *uploader) endPackageUpload(root *tree.Node) {
 	ended := u.uploads[root]
 	ended.job.cancel()
 	delete(u.uploads, root)
-	for _, node := range listSortedNodes(ended.states) {
+	for _, node := range tree.ListSortedNodes(ended.states) {
 		delete(u.reserved, node)
 		u.queue.pushNode(node)
 	}
@@ -207,7 +206,7 @@ func (u *uploader) uploadNode(ctx context.Context, node *tree.Node) error {
 		return u.commits.batchVersion(node, node.Local, api.Operation{Op: api.OpSymlink, Attributes: api.Attributes{Target: node.Local.Target}})
 	}
 	if !u.isBatchingPackage { // The planner may also take the members of a package one by one.
-		if err := u.saves.checkSave(ctx, findDocument(node), []*tree.Node{node}); err != nil {
+		if err := u.saves.checkSave(ctx, node.FindDocument(), []*tree.Node{node}); err != nil {
 			return err
 		}
 	}
@@ -264,7 +263,7 @@ func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []
 	defer func() { u.isBatchingPackage = false }()
 	u.advanceMembers(ctx, members)
 	for _, member := range members {
-		if u.commits.batch.actions[member] == planner.MoveRemote && member.Local.Content != member.Synced.Content && member.Remote.Content == member.Synced.Content && isBeneath(member, root) {
+		if u.commits.batch.actions[member] == planner.MoveRemote && member.Local.Content != member.Synced.Content && member.Remote.Content == member.Synced.Content && member.IsBeneath(root) {
 			u.handleFailure(member, u.uploadNode(ctx, member)) // The planner gives a node one operation per commit.
 		}
 	}
@@ -336,7 +335,7 @@ func (u *uploader) addPackageGuard(root *tree.Node) {
 	if root.IsDirectory() { // Other clients change a member without advancing the revision of root.
 		u.commits.batch.appendOperation(api.Operation{Op: api.OpCheck, FileID: root.FileID, BaseRevision: u.commits.getBaseRevision(root)}, u.trees.Root(), nil)
 	}
-	temporaryName := u.findTemporaryLocation(root.Remote.Location).Name
+	temporaryName := u.trees.FindTemporaryLocation(root.Remote.Location).Name
 	for _, operation := range conflict.NewGuard(root.FileID, u.commits.getBaseRevision(root), root.Remote.Parent.FileID, root.Remote.Name, temporaryName) {
 		u.commits.batch.appendOperation(operation, u.trees.Root(), nil)
 	}

@@ -14,7 +14,7 @@ import (
 type packageVersion struct {
 	// nodes has parents first.
 	nodes  []*tree.Node
-	states map[*tree.Node]nodeState
+	states map[*tree.Node]tree.State
 	// downloadCounts is nil unless the version has won a conflict. It then shares no file with the local one.
 	downloadCounts map[*tree.Node]int
 	// isCopied means that a hard link has failed, so the version is staged like a winner.
@@ -31,10 +31,10 @@ func (d *packageDownloader) selectPackageVersion(root *tree.Node, members []*tre
 	version, isStarted := d.versions[root]
 	isObsolete := func(node *tree.Node) bool {
 		state := version.states[node]
-		if node.Kind == localfs.KindSymlink && !node.Remote.Equal(state.remote) {
+		if node.Kind == localfs.KindSymlink && !node.Remote.Equal(state.Remote) {
 			return true // After a crash, adoptSupersededDownloads recognizes only files.
 		}
-		return node.Remote == nil || node.Remote.Location != state.remote.Location || node.FileID != state.fileID || !node.Synced.Equal(state.synced)
+		return node.Remote == nil || node.Remote.Location != state.Remote.Location || node.FileID != state.FileID || !node.Synced.Equal(state.Synced)
 	}
 	if !isStarted || version.isWinner() != isWinner || len(version.nodes) == 0 || slices.ContainsFunc(version.nodes, isObsolete) {
 		version = d.capturePackageVersion(members, isWinner)
@@ -47,25 +47,25 @@ func (d *packageDownloader) selectPackageVersion(root *tree.Node, members []*tre
 }
 
 func (d *packageDownloader) capturePackageVersion(members []*tree.Node, isWinner bool) packageVersion {
-	version := packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]nodeState{}}
+	version := packageVersion{nodes: slices.DeleteFunc(members, d.isExcluded), states: map[*tree.Node]tree.State{}}
 	if isWinner {
 		version.downloadCounts = map[*tree.Node]int{}
 	}
 	for _, node := range version.nodes {
-		version.states[node] = captureState(node)
+		version.states[node] = node.CaptureState()
 	}
 	return version
 }
 
 func (v packageVersion) needsDownload(node *tree.Node) bool {
-	return v.isWinner() || v.retainedMembers[node] || node.Local == nil || node.Local.Content != v.states[node].remote.Content
+	return v.isWinner() || v.retainedMembers[node] || node.Local == nil || node.Local.Content != v.states[node].Remote.Content
 }
 
 // indexMembers returns members of the package root with their entries in v, by relative path.
 func (v packageVersion) indexMembers(root *tree.Node, members []*tree.Node) map[string]versionedNode {
 	indexed := make(map[string]versionedNode, len(members))
 	for _, member := range members {
-		indexed[getRelativePath(tree.Remote, root, member)] = versionedNode{member, v.states[member].remote}
+		indexed[tree.GetRelativePath(tree.Remote, root, member)] = versionedNode{member, v.states[member].Remote}
 	}
 	return indexed
 }
@@ -73,7 +73,7 @@ func (v packageVersion) indexMembers(root *tree.Node, members []*tree.Node) map[
 // hasFailedDownload reports whether a file of version has failed maxWinnerDownloadCount times.
 func (d *packageDownloader) hasFailedDownload(version packageVersion) bool {
 	for node, count := range version.downloadCounts {
-		if count >= maxWinnerDownloadCount && d.jobs.running[node] == "" && d.jobs.findStagedPath(node, version.states[node].remote) == "" {
+		if count >= maxWinnerDownloadCount && d.jobs.running[node] == "" && d.jobs.findStagedPath(node, version.states[node].Remote) == "" {
 			return true
 		}
 	}
@@ -84,7 +84,7 @@ func (d *packageDownloader) hasFailedDownload(version packageVersion) bool {
 func (d *packageDownloader) checkSpaceForCopy(root *tree.Node, version packageVersion) error {
 	var byteCount int64
 	for _, member := range version.nodes {
-		if member.Kind == localfs.KindFile && !version.needsDownload(member) && d.jobs.findStagedPath(member, version.states[member].remote) == "" {
+		if member.Kind == localfs.KindFile && !version.needsDownload(member) && d.jobs.findStagedPath(member, version.states[member].Remote) == "" {
 			byteCount += member.Local.Size
 		}
 	}
@@ -98,6 +98,6 @@ func (d *packageDownloader) checkSpaceForCopy(root *tree.Node, version packageVe
 // isNewestVersion reports whether v has the remote entry of each of members.
 func (d *packageDownloader) isNewestVersion(v packageVersion, members []*tree.Node) bool {
 	return !slices.ContainsFunc(members, func(member *tree.Node) bool {
-		return !member.Remote.Equal(v.states[member].remote) && !d.isExcluded(member)
+		return !member.Remote.Equal(v.states[member].Remote) && !d.isExcluded(member)
 	})
 }

@@ -32,12 +32,12 @@ type packageDownloader struct {
 func (d *packageDownloader) stageMembers(ctx context.Context, version packageVersion) (err error) {
 	for _, member := range version.nodes {
 		state := version.states[member]
-		if member.Kind != localfs.KindFile || !version.needsDownload(member) || d.jobs.findStagedPath(member, state.remote) != "" || d.isExcluded(member) {
+		if member.Kind != localfs.KindFile || !version.needsDownload(member) || d.jobs.findStagedPath(member, state.Remote) != "" || d.isExcluded(member) {
 			continue
 		}
 		if err = errPostponed; d.jobs.running[member] == "" {
 			file := d.jobs.describeFile(downloadJob, member)
-			file.Content, file.Revision = state.remote.Content, state.revision
+			file.Content, file.Revision = state.Remote.Content, state.Revision
 			// If its lane is full, a later pass starts it.
 			if d.jobs.startFileJob(ctx, downloadJob, member, file) == nil && version.isWinner() {
 				version.downloadCounts[member]++
@@ -117,7 +117,7 @@ func (d *packageDownloader) deletePackage(ctx context.Context, root *tree.Node, 
 		return err
 	}
 	differs := func(member *tree.Node) bool {
-		return member.HasFlag(tree.MountPoint) || current[getRelativePath(tree.Local, root, member)].Fingerprint() != member.Fingerprint
+		return member.HasFlag(tree.MountPoint) || current[tree.GetRelativePath(tree.Local, root, member)].Fingerprint() != member.Fingerprint
 	}
 	if len(current) != len(members) || slices.ContainsFunc(members, differs) {
 		d.advanceMembers(ctx, members)
@@ -156,13 +156,6 @@ func (d *syncedDirectory) checkScanned(root *tree.Node) error {
 	return nil
 }
 
-func getRelativePath(side tree.Side, root, member *tree.Node) string {
-	if member == root {
-		return "."
-	}
-	return member.GetPath(side)[len(root.GetPath(side))+1:]
-}
-
 // takeVerifiedSnapshot returns the state on disk of a subtree that matches the local tree and has no open file.
 func (d *packageDownloader) takeVerifiedSnapshot(root *tree.Node) (staging.Snapshot, error) {
 	rootPath := root.GetPath(tree.Local)
@@ -172,7 +165,7 @@ func (d *packageDownloader) takeVerifiedSnapshot(root *tree.Node) (staging.Snaps
 	}
 	unmatched := maps.Clone(snapshot)
 	for _, member := range d.trees.ListSubtree(tree.Local, root) {
-		relativePath := getRelativePath(tree.Local, root, member)
+		relativePath := tree.GetRelativePath(tree.Local, root, member)
 		if delete(unmatched, relativePath); snapshot[relativePath].Fingerprint() != member.Fingerprint {
 			return nil, localfs.ErrChanged
 		}
@@ -197,7 +190,7 @@ func (d *packageDownloader) installPackage(root *tree.Node, version packageVersi
 	untracked := maps.Clone(current)
 	for _, member := range d.trees.ListSubtree(tree.Local, root) {
 		if member.Remote == nil { // A move may have taken this deleted entry to an excluded path.
-			delete(untracked, getRelativePath(tree.Local, root, member))
+			delete(untracked, tree.GetRelativePath(tree.Local, root, member))
 		}
 	}
 	kept := d.listKeptDirectories(root, installed)
@@ -241,8 +234,8 @@ func (d *packageDownloader) listKeptDirectories(root *tree.Node, installed []*tr
 		keepsPath[member] = member == root || member.Local != nil && member.Local.Location == member.Remote.Location && keepsPath[member.Local.Parent]
 	}
 	for _, member := range members {
-		if isNeeded[member] && member.Remote == nil && member.Local == member.Synced && keepsPath[member.Local.Parent] && !d.isOccupied(tree.Remote, member.Local.Location) {
-			keepsPath[member], kept = true, append(kept, keptDirectory{member, member.Local, getRelativePath(tree.Local, root, member)})
+		if isNeeded[member] && member.Remote == nil && member.Local == member.Synced && keepsPath[member.Local.Parent] && !d.trees.IsOccupied(tree.Remote, member.Local.Location) {
+			keepsPath[member], kept = true, append(kept, keptDirectory{member, member.Local, tree.GetRelativePath(tree.Local, root, member)})
 		}
 	}
 	return kept
@@ -253,10 +246,10 @@ func (d *packageDownloader) listPackageEntries(root *tree.Node, version packageV
 	installed = slices.DeleteFunc(slices.Clone(version.nodes), d.isExcluded)
 	entries = make([]staging.PackageEntry, len(installed))
 	for index, member := range installed {
-		entry := staging.PackageEntry{Path: getRelativePath(tree.Remote, root, member), Kind: member.Kind, Source: version.states[member].remote.Target}
+		entry := staging.PackageEntry{Path: tree.GetRelativePath(tree.Remote, root, member), Kind: member.Kind, Source: version.states[member].Remote.Target}
 		if member.Kind == localfs.KindFile {
 			if entry.IsDownload = version.needsDownload(member); entry.IsDownload {
-				entry.Source = d.jobs.findStagedPath(member, version.states[member].remote)
+				entry.Source = d.jobs.findStagedPath(member, version.states[member].Remote)
 			} else {
 				entry.Source = member.GetPath(tree.Local)
 			}
@@ -273,7 +266,7 @@ func (d *packageDownloader) recordInstalledPackage(root *tree.Node, version pack
 		d.trees.SetEntries(member, nil, nil, member.Remote)
 	}
 	for _, member := range installed {
-		d.disk.setInstalledEntry(member, version.states[member].remote, fingerprints[getRelativePath(tree.Remote, root, member)])
+		d.disk.setInstalledEntry(member, version.states[member].Remote, fingerprints[tree.GetRelativePath(tree.Remote, root, member)])
 	}
 }
 

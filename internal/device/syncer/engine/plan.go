@@ -204,7 +204,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 	case planner.MoveLocal:
 		return x.disk.moveLocal(node, node.Remote.Location)
 	case planner.VacateLocal:
-		return x.disk.vacateName(node, x.findTemporaryLocation(node.Local.Location))
+		return x.disk.vacateName(node, x.trees.FindTemporaryLocation(node.Local.Location))
 	case planner.DeleteLocal:
 		return x.disk.deleteLocal(node)
 	case planner.CopyConflict:
@@ -238,7 +238,7 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		x.accesses.recordLocalMove(node)
 		return x.commits.batchMove(action.Kind, node, node.Local.Location)
 	case planner.VacateRemote:
-		return x.commits.batchMove(action.Kind, node, x.findTemporaryLocation(node.Remote.Location))
+		return x.commits.batchMove(action.Kind, node, x.trees.FindTemporaryLocation(node.Remote.Location))
 	case planner.DeleteRemote:
 		if !x.lostChanges.IsResubmitted(node) && (x.saves.restoreReplacedDocument(node) || x.restoreEditedBackup(node)) {
 			return nil

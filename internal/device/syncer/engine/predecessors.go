@@ -12,7 +12,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -26,11 +25,11 @@ type predecessorLog struct {
 	database *statedb.Database
 	state    *statedb.State
 
-	symlinks map[*tree.Node]struct{}
+	symlinks tree.Set
 }
 
 func newPredecessorLog(config Config, state *statedb.State) *predecessorLog {
-	log := &predecessorLog{database: config.Database, state: state, symlinks: map[*tree.Node]struct{}{}}
+	log := &predecessorLog{database: config.Database, state: state, symlinks: tree.Set{}}
 	if !state.HasPredecessors {
 		for node := range state.Trees.All() {
 			if node.Kind == localfs.KindFile && node.Local != nil && node.Remote != nil {
@@ -57,7 +56,7 @@ func (l *predecessorLog) migrateFile(node *tree.Node) {
 
 // listKeys returns the key of the local path of node, and then that of its file, where it has them.
 func (l *predecessorLog) listKeys(node *tree.Node) (keys []statedb.PredecessorKey) {
-	if isBeneath(node, l.state.Trees.Root()) {
+	if node.IsInLocalTree() {
 		keys = append(keys, statedb.NewPathKey(node.GetPath(tree.Local)))
 	}
 	if node.FileID != 0 {
@@ -79,7 +78,7 @@ func (l *predecessorLog) addVersion(version statedb.Predecessor, keys ...statedb
 func (l *predecessorLog) trackNode(node *tree.Node) {
 	switch {
 	case node.Kind == localfs.KindSymlink:
-		setMembership(l.symlinks, node, node.Local != nil)
+		l.symlinks.SetMembership(node, node.Local != nil)
 		isRetargeted := node.Synced != nil && node.Remote != nil && node.Local == node.Synced && node.Remote.Target != node.Synced.Target && node.Revision > l.state.Cursor
 		l.state.HasRetargetedSymlink = l.state.HasRetargetedSymlink || isRetargeted
 	case node.Kind != localfs.KindFile || node.Synced == nil || node.Remote == nil || node.HasFlag(tree.AuthoredHere):
@@ -112,7 +111,7 @@ func (l *predecessorLog) bindPathVersions(root *tree.Node) {
 				l.addVersion(version, statedb.NewFileKey(node.FileID))
 			}
 		}
-		if root := planner.FindPackage(tree.Local, node); root != nil {
+		if root := tree.FindPackage(tree.Local, node); root != nil {
 			atRoot, _ := l.database.FindPredecessors(statedb.NewPathKey(root.GetPath(tree.Local)))
 			if slices.ContainsFunc(atRoot.Versions, func(version statedb.Predecessor) bool { return !version.IsPackage }) { // The document was a file.
 				l.recordUnrelatedVersion(node)
@@ -143,7 +142,7 @@ func (l *predecessorLog) trackChange(change api.Change) {
 
 // isInLocalDocument reports whether the remote location belongs to a package or database that is on disk.
 func (l *predecessorLog) isInLocalDocument(location tree.Location) bool {
-	if root := planner.FindPackage(tree.Remote, location.Parent); root != nil {
+	if root := tree.FindPackage(tree.Remote, location.Parent); root != nil {
 		return root.Local != nil
 	}
 	primaryName := companions.GetPrimaryName(location.Name)
@@ -167,7 +166,7 @@ func (l *predecessorLog) recordAddedMembers(directory, counterpart *tree.Node) {
 
 // recordDeparture runs before the local subtree root leaves its path, other than by a user's action here.
 func (l *predecessorLog) recordDeparture(root *tree.Node) {
-	if !isBeneath(root, l.state.Trees.Root()) {
+	if !root.IsInLocalTree() {
 		return
 	}
 	for _, node := range l.state.Trees.ListSubtree(tree.Local, root) {
@@ -195,8 +194,8 @@ func (l *predecessorLog) recordOwnDeparture(root *tree.Node) {
 func (l *predecessorLog) recordOwnDepartureFrom(root *tree.Node, rootPath string) {
 	members := map[string]map[string]statedb.Revision{} // By the path of a package.
 	for _, node := range l.state.Trees.ListSubtree(tree.Remote, root) {
-		formerPath := path.Join(rootPath, getRelativePath(tree.Remote, root, node))
-		if node.IsDirectory() && planner.FindPackage(tree.Remote, node) == node {
+		formerPath := path.Join(rootPath, tree.GetRelativePath(tree.Remote, root, node))
+		if node.IsDirectory() && tree.FindPackage(tree.Remote, node) == node {
 			members[formerPath] = map[string]statedb.Revision{}
 		}
 		if node.Kind != localfs.KindFile {
@@ -214,8 +213,8 @@ func (l *predecessorLog) recordOwnDepartureFrom(root *tree.Node, rootPath string
 			for _, version := range byFile.Versions {
 				byPath.AddVersion(version)
 			}
-			if document := planner.FindPackage(tree.Remote, node); document != nil && isRemotelyBeneath(document, root) {
-				members[path.Join(rootPath, getRelativePath(tree.Remote, root, document))][getRelativePath(tree.Remote, document, node)] = byFile.Revision
+			if document := tree.FindPackage(tree.Remote, node); document != nil && isRemotelyBeneath(document, root) {
+				members[path.Join(rootPath, tree.GetRelativePath(tree.Remote, root, document))][tree.GetRelativePath(tree.Remote, document, node)] = byFile.Revision
 			}
 		}
 		byPath.AddVersion(statedb.Predecessor{FileID: node.FileID, ContentID: node.Remote.ID, IsTakenHere: true})
@@ -384,11 +383,11 @@ func (l *predecessorLog) recordSave(node *tree.Node, saved *tree.Entry) {
 	if node.Synced != nil && node.Synced.HasSameData(saved.Content) || record.AppendedID == saved.ID {
 		return
 	}
-	if isBeneath(node, l.state.Trees.Root()) {
+	if node.IsInLocalTree() {
 		if byPath, _ := l.database.FindPredecessors(statedb.NewPathKey(node.GetPath(tree.Local))); byPath.Revision.ContentID == saved.ID {
 			return // The revision has returned to its path.
 		}
-		if root := planner.FindPackage(tree.Local, node); root != nil {
+		if root := tree.FindPackage(tree.Local, node); root != nil {
 			l.database.DeletePredecessors(statedb.NewPathKey(root.GetPath(tree.Local)))
 		}
 	}

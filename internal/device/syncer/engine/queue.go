@@ -187,7 +187,7 @@ func (q *workQueue) requeueDelayed(deadline time.Time) {
 		return
 	}
 	q.nextRetryTime = never
-	for _, node := range listSortedNodes(q.delays) {
+	for _, node := range tree.ListSortedNodes(q.delays) {
 		if retryTime := q.delays[node].retryTime; retryTime.After(deadline) {
 			q.nextRetryTime = getEarlier(q.nextRetryTime, retryTime)
 		} else {

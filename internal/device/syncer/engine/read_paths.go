@@ -22,7 +22,7 @@ func (l *accessLog) recordReadPaths(root *tree.Node, rootPath string) {
 
 // recordReadPath keeps an earlier path, because nothing has read node since.
 func (l *accessLog) recordReadPath(node *tree.Node, readPath string) {
-	if l.isObserving() && node.Base != readbase.Unused && node.ReadPath == nil && findDocument(node) == node {
+	if l.isObserving() && node.Base != readbase.Unused && node.ReadPath == nil && node.FindDocument() == node {
 		node.ReadPath = &readPath
 		l.trees.MarkChanged(node)
 	}

@@ -22,7 +22,7 @@ type copyEvidence struct {
 func (r *restoreDetector) collectCopyEvidence() map[*tree.Node]copyEvidence {
 	directories := map[*tree.Node]copyEvidence{}
 	for node := range r.trees.All() {
-		if node.Local == nil || node.Remote == nil || !hasSyncedData(node) {
+		if node.Local == nil || node.Remote == nil || !node.HasSyncedData() {
 			continue
 		}
 		for ancestor := node; ancestor.ID != tree.RootID; {
@@ -56,10 +56,10 @@ func isInRecopiedDirectory(directories map[*tree.Node]copyEvidence, node *tree.N
 func (r *restoreDetector) findRecopiedEdits(ctx context.Context) (edited []*tree.Node, _ error) {
 	directories, hasForeignRevert := r.collectCopyEvidence(), false
 	for node := range r.trees.All() {
-		if !directories[r.trees.Root()].hasRecopiedFile || !hasNewData(node) || r.watchedEdits[node] == node.Fingerprint || !r.predatesTracking(node) {
+		if !directories[r.trees.Root()].hasRecopiedFile || !node.HasNewData() || r.watchedEdits[node] == node.Fingerprint || !r.predatesTracking(node) {
 			continue
 		}
-		if edited = append(edited, node); !isRewritten(node) {
+		if edited = append(edited, node); !node.IsRewritten() {
 			continue
 		}
 		switch version, err := r.findRevertedVersion(ctx, node); {

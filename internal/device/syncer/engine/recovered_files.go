@@ -30,8 +30,8 @@ func (d *syncedDirectory) locateRetainedFile(file retention.File) (original *tre
 		return nil, location
 	}
 	isOnVolume := func(directory *tree.Node) bool { return d.getStagingArea(directory).VolumePath == file.VolumePath }
-	if original = d.trees.FindByFileID(file.FileID); original != nil && original.Local != nil && isOnVolume(findDocumentParent(original)) {
-		return original, tree.Location{Parent: findDocumentParent(original), Name: original.Local.Name}
+	if original = d.trees.FindByFileID(file.FileID); original != nil && original.Local != nil && isOnVolume(original.FindDocumentParent()) {
+		return original, tree.Location{Parent: original.FindDocumentParent(), Name: original.Local.Name}
 	}
 	if parent := d.trees.FindByFileID(file.ParentID); parent != nil && parent.IsDirectory() && parent.Local != nil && isOnVolume(parent) {
 		location.Parent = parent

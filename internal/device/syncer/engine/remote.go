@@ -255,7 +255,7 @@ func (f *journalFollower) applyFileState(file api.FileInfo) error {
 	isResolved := node.HasFlag(tree.OwnConflictCopy) && !node.HasFlag(tree.UnsentConflict) && node.ConflictOf != 0 && file.ConflictOf == 0
 	if isResolved && node.Local != nil { // A pending losing save must not replace the version that a user has chosen to keep.
 		for _, member := range f.trees.ListSubtree(tree.Local, node) {
-			if isRewritten(member) {
+			if member.IsRewritten() {
 				f.handleFailure(member, f.discardBase(member))
 			}
 		}

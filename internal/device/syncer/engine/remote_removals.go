@@ -6,7 +6,6 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -37,7 +36,7 @@ func (f *journalFollower) recordRemoval(entry api.JournalEntry, change api.Chang
 
 // locateRemoteDocument returns the location of the package or primary file to which the remote entry at location belongs.
 func locateRemoteDocument(location tree.Location) tree.Location {
-	if root := planner.FindPackage(tree.Remote, location.Parent); root != nil {
+	if root := tree.FindPackage(tree.Remote, location.Parent); root != nil {
 		return root.Remote.Location
 	}
 	return tree.Location{Parent: location.Parent, Name: companions.GetPrimaryName(location.Name)}
@@ -49,7 +48,7 @@ func (f *journalFollower) recordDeletedMembers(entry api.JournalEntry) error {
 	deletedByDocument := map[tree.Location][]*tree.Node{}
 	for _, change := range entry.Changes {
 		if node := f.trees.FindByFileID(change.FileID); change.Op == api.ChangeDelete && node != nil && node.Remote != nil && node.ID != tree.RootID {
-			if document := locateRemoteDocument(node.Remote.Location); document != node.Remote.Location || planner.FindPackage(tree.Remote, node) == node {
+			if document := locateRemoteDocument(node.Remote.Location); document != node.Remote.Location || tree.FindPackage(tree.Remote, node) == node {
 				deletedByDocument[document] = append(deletedByDocument[document], f.trees.ListSubtree(tree.Remote, node)...)
 			}
 		}

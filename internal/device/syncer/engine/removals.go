@@ -68,5 +68,5 @@ func (g *changeGuard) confirmDeletions() {
 }
 
 func (g *changeGuard) restoreDeletions() {
-	g.forgetLocalDeletions(listSortedNodes(g.removals.startTimes))
+	g.forgetLocalDeletions(tree.ListSortedNodes(g.removals.startTimes))
 }

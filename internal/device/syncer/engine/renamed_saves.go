@@ -9,7 +9,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/descent"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -20,8 +19,8 @@ import (
 
 // getFileType returns the extension of the file node. For a member, it is that of the package and the relative path.
 func getFileType(side tree.Side, node *tree.Node) string {
-	if root := planner.FindPackage(side, node); root != nil {
-		return path.Join(path.Ext(root.GetPath(side)), getRelativePath(side, root, node))
+	if root := tree.FindPackage(side, node); root != nil {
+		return path.Join(path.Ext(root.GetPath(side)), tree.GetRelativePath(side, root, node))
 	}
 	return path.Ext(node.GetPath(side))
 }
@@ -90,7 +89,7 @@ func (c *saveClassifier) forgetDeletedOriginal(node *tree.Node) {
 // its versions and may lack its change, or nil. If no file was made from them yet, it records the deletion for findDeletedOriginal.
 func (x *executor) findRenamedSuccessor(ctx context.Context, node *tree.Node, formerPath string) (successor *tree.Node, postponement error) {
 	classification := x.predecessors.describeDeparture(formerPath)
-	if classification == nil || classification.Revision.FileID != node.FileID || names.IsGitObject(formerPath) || x.findByPath(tree.Local, formerPath) != nil {
+	if classification == nil || classification.Revision.FileID != node.FileID || names.IsGitObject(formerPath) || x.trees.FindByPath(tree.Local, formerPath) != nil {
 		return nil, nil
 	}
 	fileType, database, revisionSeq := getFileType(tree.Remote, node), x.config.Database, classification.Revision.Seq
@@ -99,7 +98,7 @@ func (x *executor) findRenamedSuccessor(ctx context.Context, node *tree.Node, fo
 	}
 	for _, nodeID := range database.FindCreations(fileType) {
 		candidate := x.trees.FindByID(nodeID)
-		if candidate == nil || candidate.Kind != localfs.KindFile || !isBeneath(candidate, x.trees.Root()) {
+		if candidate == nil || candidate.Kind != localfs.KindFile || !candidate.IsInLocalTree() {
 			continue
 		}
 		if x.isBatched(candidate) {

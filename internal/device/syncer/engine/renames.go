@@ -36,7 +36,7 @@ func (x *executor) rebindToRenamedFile(node *tree.Node) bool {
 		return false
 	}
 	renamed := x.renamedFiles.nodes[node.Local.Location]
-	if renamed == nil || x.isOccupied(tree.Remote, node.Local.Location) || x.jobs.running[renamed] != "" || x.commits.batch.actions[renamed] != planner.None {
+	if renamed == nil || x.trees.IsOccupied(tree.Remote, node.Local.Location) || x.jobs.running[renamed] != "" || x.commits.batch.actions[renamed] != planner.None {
 		return false
 	}
 	x.rebindNode(node, renamed)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -36,10 +35,6 @@ func (c *saveChecker) deleteExpiredSteps() {
 	}
 }
 
-func hasUnreadRevision(document *tree.Node) bool {
-	return document.Synced != nil && document.Base.IsStale(document.Synced.ID)
-}
-
 // restoreReplacedDocument precedes the deletion of document. It reports whether it has canceled that, so that the two entries conflict.
 func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
 	if document.Remote.Parent.Local == nil {
@@ -47,7 +42,7 @@ func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
 	}
 	successor := c.trees.FindChild(tree.Local, document.Remote.Location)
 	_, wasSaved := c.accesses.overwritten[document] // That save may have another name by now.
-	if hasUnreadRevision(document) && (wasSaved && !names.IsDatabaseLog(document.Remote.Name) || successor != nil && successor.Kind == document.Kind) {
+	if document.HasUnreadRevision() && (wasSaved && !names.IsDatabaseLog(document.Remote.Name) || successor != nil && successor.Kind == document.Kind) {
 		c.forgetLocalDeletions(c.trees.ListSubtree(tree.Remote, document))
 		return true
 	}
@@ -71,8 +66,8 @@ func (c *saveChecker) checkDeletedMembers(ctx context.Context, document *tree.No
 	}
 	result := cleanSave
 	switch {
-	case !slices.ContainsFunc(members, isWrittenFile):
-	case document.IsDirectory() && hasUnreadRevision(document) && slices.ContainsFunc(members, isForeignDeletion):
+	case !slices.ContainsFunc(members, (*tree.Node).IsWrittenFile):
+	case document.IsDirectory() && document.HasUnreadRevision() && slices.ContainsFunc(members, isForeignDeletion):
 		result = copiedSave
 	case c.classifier.findDeletedRevision(members).Seq != 0:
 		result, err = c.classifier.selectMarkOrCopy(ctx)
@@ -84,14 +79,10 @@ func (c *saveChecker) checkDeletedMembers(ctx context.Context, document *tree.No
 	return errStaleSave
 }
 
-func isWrittenFile(node *tree.Node) bool {
-	return node.Kind == localfs.KindFile && node.Local != nil && (node.Synced == nil || node.Local.Content != node.Synced.Content)
-}
-
 func (c *saveChecker) recordUnreadDeparture(root *tree.Node) {
 	for _, document := range c.trees.ListSubtree(tree.Remote, root) {
-		if hasUnreadRevision(document) {
-			c.recordFormerPath(document, path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, document)))
+		if document.HasUnreadRevision() {
+			c.recordFormerPath(document, path.Join(root.Remote.GetPath(tree.Local), tree.GetRelativePath(tree.Remote, root, document)))
 		}
 	}
 }
@@ -107,7 +98,7 @@ func (c *saveChecker) recordFormerPath(node *tree.Node, formerPath string) {
 // releaseFormerPaths runs when the revision of document is read. An entry that already has one of its former paths may be a stale save.
 func (c *saveChecker) releaseFormerPaths(document *tree.Node) {
 	for _, formerPath := range c.formerPaths[document.FileID] {
-		location, hasParent := c.usage.findLocalLocation(formerPath)
+		location, hasParent := c.trees.FindLocalLocation(formerPath)
 		departure, _ := c.state.UnreadDepartures.FindRecord(formerPath)
 		if departure.FileID == document.FileID && (!hasParent || c.trees.FindChild(tree.Local, location) == nil) {
 			c.state.UnreadDepartures.DeleteRecord(formerPath)

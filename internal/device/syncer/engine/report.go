@@ -18,16 +18,6 @@ const (
 	supersessionWindow = 24 * time.Hour
 )
 
-func getDisplayPath(node *tree.Node) string {
-	switch {
-	case node.Local != nil:
-		return node.GetPath(tree.Local)
-	case node.Remote != nil:
-		return node.GetPath(tree.Remote)
-	}
-	return ""
-}
-
 // reporter describes the state of the other components for status.
 type reporter struct {
 	*syncedDirectory
@@ -63,14 +53,14 @@ func (r *reporter) buildReport() status.Report {
 		}
 		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !r.usage.isContendedLock(node) && !isWaiting[node] {
 			r.reportUnsyncedNode(&report, node)
-		} else if isVerificationDue(node) {
+		} else if node.IsVerificationDue() {
 			addItem(&report.Pending, &report.PendingCount, node, "to be verified after a crash, reboot or remount")
 		}
 	}
 	for path, problem := range r.scanner.ListProblems() {
 		addPathItem(&report.Blocked, &report.BlockedCount, path, problem.Error())
 	}
-	for _, node := range listSortedNodes(r.copies.linkedNodes) {
+	for _, node := range tree.ListSortedNodes(r.copies.linkedNodes) {
 		addItem(&report.Conflicts, &report.ConflictCount, node, r.copies.describeConflict(node))
 	}
 	r.marks.reportMarks(&report)
@@ -105,7 +95,7 @@ func (r *reporter) reportDeselectedEdits(report *status.Report) {
 
 func addItem(items *[]status.Item, count *int, node *tree.Node, reason string) {
 	if *count++; len(*items) < status.MaxItemCount {
-		*items = append(*items, status.Item{Path: getDisplayPath(node), Reason: reason})
+		*items = append(*items, status.Item{Path: node.GetDisplayPath(), Reason: reason})
 	}
 }
 
@@ -137,8 +127,8 @@ func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 	case pending != nil && pending.class == delayBlocked:
 		addItem(&report.Blocked, &report.BlockedCount, node, pending.reason)
 		return
-	case r.isBlocked(findDocument(node)):
-		addItem(&report.Blocked, &report.BlockedCount, node, r.queue.delays[findDocument(node)].reason)
+	case r.isBlocked(node.FindDocument()):
+		addItem(&report.Blocked, &report.BlockedCount, node, r.queue.delays[node.FindDocument()].reason)
 		return
 	case r.isReturnedEntry(node):
 		addItem(&report.Blocked, &report.BlockedCount, node, errReturnedEntry.Error())

@@ -103,7 +103,7 @@ func (r *restoreDetector) undoRestore(ctx context.Context, reverted map[*tree.No
 	if olderCount == 0 || olderCount == 1 && !r.state.AreAllFilesReplaced { // That says nothing about the other entries.
 		edited, added = older, slices.DeleteFunc(added, func(node *tree.Node) bool { return !r.wasOnServer(ctx, node) })
 	}
-	for _, node := range listSortedNodes(reverted) {
+	for _, node := range tree.ListSortedNodes(reverted) {
 		r.adoptVersion(node, reverted[node])
 	}
 	for _, node := range edited {

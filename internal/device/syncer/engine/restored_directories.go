@@ -34,7 +34,7 @@ func (r *restoreDetector) findBackupTime(directory *tree.Node) (backupTime int64
 // listUnwatchedDeletions returns the remote subtrees that were deleted while the client was stopped, by the nearest local directory.
 func (r *restoreDetector) listUnwatchedDeletions() map[*tree.Node][]*tree.Node {
 	missing := map[*tree.Node][]*tree.Node{}
-	for _, node := range listSortedNodes(r.holds.removals.startTimes) {
+	for _, node := range tree.ListSortedNodes(r.holds.removals.startTimes) {
 		if _, isWatched := r.watchedEdits[node]; !isWatched && node.IsDeletedLocally() && node.Remote.Parent.Local != nil && !node.Remote.DiffersFrom(node.Synced) {
 			missing[node.Remote.Parent] = append(missing[node.Remote.Parent], r.trees.ListSubtree(tree.Remote, node)...)
 		}
@@ -46,7 +46,7 @@ func (r *restoreDetector) listUnwatchedDeletions() map[*tree.Node][]*tree.Node {
 // A new entry there does not show an import, because a backup may have files that were never committed.
 func (r *restoreDetector) findSuspectedDeletions(ctx context.Context) (suspected []*tree.Node, _ error) {
 	missing := r.listUnwatchedDeletions()
-	for _, directory := range listSortedNodes(missing) {
+	for _, directory := range tree.ListSortedNodes(missing) {
 		backupTime, isFound := r.findBackupTime(directory)
 		if err := r.verifyDirectory(directory); errors.Is(err, localfs.ErrChanged) && r.restoreCheckAttemptCount <= maxRestoreCheckAttempts {
 			return nil, err // It was renamed since the scan, so backupTime may be that of another directory.

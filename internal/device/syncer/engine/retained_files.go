@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/status"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -56,7 +54,7 @@ func (d *syncedDirectory) describeOrigins(root *tree.Node, successors map[string
 		for _, member := range d.trees.ListSubtree(tree.Local, root) {
 			if origin := describeNode(member); member.Kind == localfs.KindFile {
 				origin.ContentKeys[0] = retention.GetContentKey(member.Local.ID)
-				origins[getRelativePath(tree.Local, root, member)] = origin
+				origins[tree.GetRelativePath(tree.Local, root, member)] = origin
 			}
 		}
 	}
@@ -79,16 +77,11 @@ func getGroupKey(primary *tree.Node) uint32 {
 
 // findRemainingParent returns the nearest local directory above the document of node that is neither deleted on the server nor excluded.
 func (d *syncedDirectory) findRemainingParent(node *tree.Node) *tree.Node {
-	parent := findDocumentParent(node)
+	parent := node.FindDocumentParent()
 	for parent != d.trees.Root() && (parent.Remote == nil || d.isExcluded(parent)) {
 		parent = parent.Local.Parent
 	}
 	return parent
-}
-
-// findDocumentParent returns the local directory that holds the local entry of node, or its package.
-func findDocumentParent(node *tree.Node) *tree.Node {
-	return cmp.Or(planner.FindPackage(tree.Local, node), node).Local.Parent
 }
 
 // versionedNode is a node with the remote entry that is about to be installed.

@@ -15,10 +15,6 @@ import (
 
 var errReturnedEntry = errors.New(`looks restored from a backup, and was since deleted or moved on the server; delete it, or run "tessera resolve" with --confirm-deletes to upload it`)
 
-func isNewEntry(node *tree.Node) bool {
-	return node.Local != nil && node.Synced == nil && node.Remote == nil
-}
-
 func getDataID(content tree.Content) block.Hash {
 	if content.Target != "" {
 		return block.Sum([]byte(content.Target))
@@ -72,7 +68,7 @@ func describeReturnedEntry(node *tree.Node) (string, localfs.Fingerprint) {
 func (r *restoreDetector) holdReturnedEntries(isRestored, isRecopied bool) {
 	returned := map[string]localfs.Fingerprint{}
 	for node := range r.trees.All() {
-		if !isNewEntry(node) || node.Local.Parent.Remote == nil || r.isRestoredEntry(node) || r.isOccupied(tree.Remote, node.Local.Location) {
+		if !node.IsNew() || node.Local.Parent.Remote == nil || r.isRestoredEntry(node) || r.trees.IsOccupied(tree.Remote, node.Local.Location) {
 			continue
 		}
 		vacancy, isVacated := r.findVacancy(node)
@@ -98,7 +94,7 @@ func (r *restoreDetector) isCopiedAfter(node *tree.Node, removalTime int64) bool
 // hasOnlyPastVersions reports whether the local subtree root has files or symlinks, and each is a version of the one that left its path.
 func (r *restoreDetector) hasOnlyPastVersions(root *tree.Node, allowsNewerTimes bool) (hasVersion bool) {
 	for _, node := range r.trees.ListSubtree(tree.Local, root) {
-		if !isNewEntry(node) {
+		if !node.IsNew() {
 			return false
 		}
 		if node.IsDirectory() {
@@ -106,7 +102,7 @@ func (r *restoreDetector) hasOnlyPastVersions(root *tree.Node, allowsNewerTimes 
 		}
 		vacancy, _ := r.findVacancy(node)
 		content := node.Local.Content
-		isNewer := content.ModifiedTime > vacancy.ModifiedTime && !isRoundedTime(content.ModifiedTime, vacancy.ModifiedTime)
+		isNewer := content.ModifiedTime > vacancy.ModifiedTime && !tree.IsRoundedTime(content.ModifiedTime, vacancy.ModifiedTime)
 		hasVersion = r.isPastVersion(node)
 		if !hasVersion || isNewer && !allowsNewerTimes {
 			return false
@@ -127,7 +123,7 @@ func (d *syncedDirectory) isReturnedEntry(node *tree.Node) bool {
 
 // findReturnedAncestor returns the held directory above the local entry of node, or nil.
 func (d *syncedDirectory) findReturnedAncestor(node *tree.Node) *tree.Node {
-	if len(d.state.ReturnedEntries) == 0 || !isBeneath(node, d.trees.Root()) {
+	if len(d.state.ReturnedEntries) == 0 || !node.IsInLocalTree() {
 		return nil
 	}
 	for node.ID != tree.RootID {

@@ -87,7 +87,7 @@ func (s *scrubber) runStep(ctx context.Context) {
 func (s *scrubber) takeRanges() (ranges []scrubbedRange, byteCount int64) {
 	for len(s.backlog) > 0 && byteCount < scrubBytesPerSecond {
 		node, startOffset := s.backlog[0], s.offset
-		isReadable := node.Local != nil && hasSyncedData(node)
+		isReadable := node.Local != nil && node.HasSyncedData()
 		if isReadable {
 			s.offset = min(node.Local.Size, startOffset+scrubBytesPerSecond-byteCount)
 			byteCount += max(minScrubbedBytes, s.offset-startOffset)
@@ -127,13 +127,13 @@ func (s *scrubber) hasMismatch(ctx context.Context, read scrubbedRange) bool {
 func newScrubber(d *syncedDirectory) *scrubber {
 	return &scrubber{
 		filesystem: d.config.Filesystem, now: d.config.Now, startJob: newJobStarter(d.config, d.Inbox),
-		listNodes: d.listFilesWithoutChangeTimes, findBlockList: d.config.Database.FindBlockList, onMismatch: d.discardContentID,
+		listNodes: d.listFilesWithoutChangeTimes, findBlockList: d.config.Database.FindBlockList, onMismatch: d.trees.DiscardContentID,
 	}
 }
 
 // listFilesWithoutChangeTimes omits a volume that cannot be probed, such as a read-only one.
 func (d *syncedDirectory) listFilesWithoutChangeTimes() (files []*tree.Node) {
-	for _, volume := range append(listSortedNodes(d.mountPoints), d.trees.Root()) {
+	for _, volume := range append(tree.ListSortedNodes(d.mountPoints), d.trees.Root()) {
 		if volume != d.trees.Root() { // The probe would create a state directory on each nested volume.
 			if info, err := d.config.Filesystem.Stat(volume.GetPath(tree.Local)); err != nil || !info.HasWeakIdentity {
 				continue

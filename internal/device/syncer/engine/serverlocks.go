@@ -64,7 +64,7 @@ func (k *permissionKeeper) updateLockedPermissions() error {
 			changes[node] = 0
 		}
 	}
-	for _, node := range listSortedNodes(changes) {
+	for _, node := range tree.ListSortedNodes(changes) {
 		info, err := localfs.StatExpected(k.config.Filesystem, node.GetPath(tree.Local), node.Fingerprint)
 		if changes[node] = info.Permissions; err != nil {
 			delete(changes, node)
@@ -81,7 +81,7 @@ func (k *permissionKeeper) updateLockedPermissions() error {
 			return err
 		}
 	}
-	for _, node := range listSortedNodes(changes) {
+	for _, node := range tree.ListSortedNodes(changes) {
 		k.changePermissions(node, changes[node], changes[node]&^writePermissions)
 	}
 	k.restoreUnlockedPermissions()
@@ -110,7 +110,7 @@ func (k *permissionKeeper) restoreUnlockedPermissions() {
 func (k *permissionKeeper) restoreCopyPermissions(root *tree.Node, location tree.Location) {
 	for _, member := range k.trees.ListSubtree(tree.Local, root) {
 		if removed := k.state.RemovedPermissions[member.ID]; removed != 0 {
-			copyPath := path.Join(location.GetPath(tree.Local), getRelativePath(tree.Local, root, member))
+			copyPath := path.Join(location.GetPath(tree.Local), tree.GetRelativePath(tree.Local, root, member))
 			if info, err := k.config.Filesystem.Stat(copyPath); err == nil {
 				_ = k.config.Filesystem.SetPermissions(copyPath, info.Permissions|removed)
 			}
@@ -121,7 +121,7 @@ func (k *permissionKeeper) restoreCopyPermissions(root *tree.Node, location tree
 func (k *permissionKeeper) changePermissions(node *tree.Node, current, expected fs.FileMode) {
 	if path := node.GetPath(tree.Local); current != expected && k.config.Filesystem.SetPermissions(path, expected) == nil {
 		k.RequestScan(path, false)
-		k.presumeUnwritten(node)
+		k.trees.PresumeUnwritten(node)
 	}
 }
 

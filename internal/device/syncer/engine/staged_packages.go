@@ -64,7 +64,7 @@ func (u *uploader) listExcludedMembers(root *tree.Node) map[string]*tree.Node {
 	excluded := map[string]*tree.Node{}
 	if source := u.findPackageSource(root); source != nil {
 		for _, member := range u.trees.ListSubtree(tree.Remote, source)[1:] {
-			if relativePath := getRelativePath(tree.Remote, source, member); u.isExcluded(member) && u.isPathFree(root, relativePath) {
+			if relativePath := tree.GetRelativePath(tree.Remote, source, member); u.isExcluded(member) && u.isPathFree(root, relativePath) {
 				excluded[relativePath] = member
 			}
 		}
@@ -83,7 +83,7 @@ func (u *uploader) listStagedMembers(root *tree.Node) map[string]*tree.Node {
 			}
 		}
 		for _, child := range byFoldedName {
-			members[getRelativePath(tree.Local, root, child)], pending = child, append(pending, child)
+			members[tree.GetRelativePath(tree.Local, root, child)], pending = child, append(pending, child)
 		}
 	}
 	return members
@@ -138,12 +138,12 @@ func (u *uploader) deleteObsoleteEntries(root, staging *tree.Node, missing map[s
 	entries, isNeeded := u.trees.ListSubtree(tree.Remote, staging)[1:], map[*tree.Node]bool{staging: true}
 	pathsByFoldedPath := map[string]string{} // An excluded member may have another spelling of its directory.
 	for relativePath, member := range missing {
-		if !isBeneath(member, root) {
+		if !member.IsBeneath(root) {
 			pathsByFoldedPath[api.FoldName(relativePath)] = relativePath
 		}
 	}
 	for _, entry := range slices.Backward(entries) {
-		relativePath := getRelativePath(tree.Remote, staging, entry)
+		relativePath := tree.GetRelativePath(tree.Remote, staging, entry)
 		if missing[relativePath] == nil {
 			relativePath = pathsByFoldedPath[api.FoldName(relativePath)]
 		}
@@ -167,7 +167,7 @@ func (u *uploader) deleteObsoleteEntries(root, staging *tree.Node, missing map[s
 }
 
 func getStagedEntry(root, member *tree.Node) *tree.Entry {
-	if isBeneath(member, root) {
+	if member.IsBeneath(root) {
 		return member.Local
 	}
 	return member.Remote
@@ -217,8 +217,8 @@ func (u *uploader) publishPackage(root, staging *tree.Node) error {
 	if err := batch.addOperation(planner.UploadPackage, root, move, root.Local); err != nil {
 		return err
 	}
-	for _, linked := range listSortedNodes(u.saves.copies.linkedNodes) {
-		if root.Remote != nil && linked.ConflictOf == root.FileID && linked.Remote != nil && planner.FindPackage(tree.Remote, linked) != root {
+	for _, linked := range tree.ListSortedNodes(u.saves.copies.linkedNodes) {
+		if root.Remote != nil && linked.ConflictOf == root.FileID && linked.Remote != nil && tree.FindPackage(tree.Remote, linked) != root {
 			relink := u.commits.newMoveOperation(linked, linked.Remote.Location)
 			relink.ConflictOf = staging.FileID
 			batch.appendOperation(relink, u.trees.Root(), nil)
@@ -233,7 +233,7 @@ func (c *committer) adoptStagedPackage(root, staging *tree.Node, location tree.L
 	isRemoteOnly := map[string]bool{}
 	if source := c.findPackageSource(root); source != nil {
 		for _, member := range c.trees.ListSubtree(tree.Remote, source) {
-			isRemoteOnly[api.FoldName(getRelativePath(tree.Remote, source, member))] = member.Local == nil && member.Synced == nil || c.isExcluded(member)
+			isRemoteOnly[api.FoldName(tree.GetRelativePath(tree.Remote, source, member))] = member.Local == nil && member.Synced == nil || c.isExcluded(member)
 		}
 	}
 	isUnchanged := map[*tree.Node]bool{}
@@ -256,7 +256,7 @@ func (c *committer) adoptStagedPackage(root, staging *tree.Node, location tree.L
 				synced = synced.WithContent(source.Local.Content) // Another device may have changed its attributes.
 			}
 			c.transferLocal(source, target)
-		} else if target != staging && isRemoteOnly[api.FoldName(getRelativePath(tree.Remote, staging, target))] {
+		} else if target != staging && isRemoteOnly[api.FoldName(tree.GetRelativePath(tree.Remote, staging, target))] {
 			continue
 		}
 		c.trees.SetSynced(target, synced)

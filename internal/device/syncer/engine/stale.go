@@ -13,13 +13,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
-
-func isRewritten(node *tree.Node) bool {
-	return node.Kind == localfs.KindFile && node.Local != nil && node.Synced != nil && node.Remote != nil && !node.Local.HasSameData(node.Synced.Content)
-}
 
 // errStaleSave makes a save wait until its base is durable. The planner then finds a conflict.
 var errStaleSave = fmt.Errorf("based on an earlier revision; %w", errCopyUnsettled)
@@ -91,7 +86,7 @@ func (c *saveChecker) checkEntries(nodes []*tree.Node, check func(*tree.Node) er
 // checkLostMark gives a resubmitted save the mark that it had in the former history.
 func (c *saveChecker) checkLostMark(ctx context.Context, node *tree.Node) error {
 	superseded := c.marks.findLostMark(node)
-	if superseded.Seq == 0 || !isRewritten(node) || !c.lostChanges.IsResubmitted(node) {
+	if superseded.Seq == 0 || !node.IsRewritten() || !c.lostChanges.IsResubmitted(node) {
 		return nil
 	}
 	result, err := c.classifier.repeatMark(ctx, node, superseded)
@@ -119,11 +114,11 @@ func (c *saveChecker) checkMember(ctx context.Context, document, member *tree.No
 		document = member
 	}
 	hasStaleEditor := c.usage.hasStaleEditor(member) || c.usage.hasStaleEditor(document)
-	if hasStaleEditor && !isDerived && isRewritten(member) && !member.Local.HasSameData(member.Remote.Content) {
+	if hasStaleEditor && !isDerived && member.IsRewritten() && !member.Local.HasSameData(member.Remote.Content) {
 		return c.discardBase(member)
 	}
 	reading := possiblyRead
-	if hasUnreadRevision(document) && !isDerived && !member.HasFlag(tree.HashedWhileOpen) { // A writer that still has the file open may have mapped it.
+	if document.HasUnreadRevision() && !isDerived && !member.HasFlag(tree.HashedWhileOpen) { // A writer that still has the file open may have mapped it.
 		reading = certainlyUnread
 	} else if c.accesses.isRead[member] {
 		reading = certainlyRead
@@ -166,15 +161,15 @@ func (c *saveChecker) checkReplacement(ctx context.Context, node *tree.Node) err
 
 // advanceBase follows a save that is no conflict copy. A new file or an append says nothing about an unread revision.
 func (c *saveChecker) advanceBase(document, member *tree.Node) {
-	isUnread := hasUnreadRevision(document)
-	if member.Synced == nil && !isUnread || isRewritten(member) && (!isUnread || member == document && !c.classifier.isAppend(member)) {
+	isUnread := document.HasUnreadRevision()
+	if member.Synced == nil && !isUnread || member.IsRewritten() && (!isUnread || member == document && !c.classifier.isAppend(member)) {
 		c.accesses.setBase(document, readbase.Current)
 	}
 }
 
 // isDerivedCompanion reports whether node is the log of a database or the index of a shapefile, which are rewritten without being read.
 func (c *saveChecker) isDerivedCompanion(node *tree.Node) bool {
-	return (names.IsDatabaseLog(node.Local.Name) || path.Ext(node.Local.Name) == ".shx") && planner.FindGroup(c.trees, node) != nil
+	return (names.IsDatabaseLog(node.Local.Name) || path.Ext(node.Local.Name) == ".shx") && c.trees.FindGroup(node) != nil
 }
 
 // setSyncedEntry executes planner.SetBase, which may find that this device wrote what the server already has.
@@ -187,11 +182,11 @@ func (c *saveChecker) setSyncedEntry(node *tree.Node, synced *tree.Entry) {
 		if node.Kind == localfs.KindFile && node.Synced == nil {
 			c.predecessors.recordUnknownPast(node)
 		}
-		if document := findDocument(node); document.Base.IsPinned() && node.Synced != nil { // Otherwise it was only matched again, as after an exclusion.
+		if document := node.FindDocument(); document.Base.IsPinned() && node.Synced != nil { // Otherwise it was only matched again, as after an exclusion.
 			c.accesses.setBase(document, readbase.Current)
 		}
 	}
-	if synced != nil && node.IsMoved(tree.Remote) && synced.Location == node.Remote.Location && node.Local != nil && isBeneath(node.Synced.Parent, c.trees.Root()) {
+	if synced != nil && node.IsMoved(tree.Remote) && synced.Location == node.Remote.Location && node.Local != nil && node.Synced.Parent.IsInLocalTree() {
 		c.accesses.recordReadPaths(node, node.Synced.GetPath(tree.Local)) // A crash may have left a planner.MoveLocal unrecorded.
 	}
 	if synced != nil && node.IsMoved(tree.Local) && synced.Location == node.Local.Location && node.Remote != nil && synced.Location != node.Remote.Location && !names.IsTemporaryName(synced.Name) {

@@ -1,23 +1,9 @@
 package engine
 
-import (
-	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
-)
+import "github.com/tessera-drive/tessera/internal/device/syncer/tree"
 
 // A transfer of a single file finishes even if a newer version appears meanwhile, and the newer
 // version follows it. Otherwise saves that come faster than the link would never produce a revision.
-
-// nodeState is a node at the start of a job.
-type nodeState struct {
-	local, synced, remote *tree.Entry
-	fileID                api.FileID
-	revision              api.Seq
-}
-
-func captureState(node *tree.Node) nodeState {
-	return nodeState{local: node.Local, synced: node.Synced, remote: node.Remote, fileID: node.FileID, revision: node.Revision}
-}
 
 // findInstallableDownload returns the staged version of node, which may be older than the remote one, and its path. The path is "" if there is none.
 func (s *jobScheduler) findInstallableDownload(node *tree.Node) (version *tree.Entry, stagedPath string) {
@@ -25,7 +11,7 @@ func (s *jobScheduler) findInstallableDownload(node *tree.Node) (version *tree.E
 	switch {
 	case isStaged && staged.Content == node.Remote.Content:
 		return node.Remote, staged.Path
-	case isStaged && node.Synced.Equal(staged.startState.synced) && (node.Synced != nil || node.Remote.Location == staged.startState.remote.Location):
+	case isStaged && node.Synced.Equal(staged.startState.Synced) && (node.Synced != nil || node.Remote.Location == staged.startState.Remote.Location):
 		return node.Remote.WithContent(staged.Content), staged.Path
 	}
 	return nil, ""

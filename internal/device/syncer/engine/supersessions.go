@@ -43,7 +43,7 @@ func (x *executor) markMovedDocuments(root *tree.Node) error {
 	var supersessions []supersession
 	for _, node := range x.trees.ListSubtree(tree.Local, root) {
 		if superseded := x.classifier.findMark(node, node.Local.ID); superseded.Seq != 0 && superseded.FileID != node.FileID && node.Remote != nil {
-			supersessions = append(supersessions, supersession{findDocument(node), superseded})
+			supersessions = append(supersessions, supersession{node.FindDocument(), superseded})
 		}
 	}
 	return x.batchMarks(root, supersessions)
@@ -61,20 +61,20 @@ func (x *executor) markSuccessors(ctx context.Context, root *tree.Node) error {
 		}
 		record, _ := x.predecessors.findFileRecord(node)
 		successor := x.trees.FindByID(record.SuccessorID)
-		if successor != nil && (successor.ID == tree.RootID || !isBeneath(successor, x.trees.Root())) {
+		if successor != nil && (successor.ID == tree.RootID || !successor.IsInLocalTree()) {
 			successor = nil
 		}
 		if successor == nil && root.Remote.Parent.Local != nil {
 			var err error
-			if successor, err = x.findRenamedSuccessor(ctx, node, path.Join(root.Remote.GetPath(tree.Local), getRelativePath(tree.Remote, root, node))); err != nil {
+			if successor, err = x.findRenamedSuccessor(ctx, node, path.Join(root.Remote.GetPath(tree.Local), tree.GetRelativePath(tree.Remote, root, node))); err != nil {
 				postponement = err // The jobs of the other files run meanwhile.
 				continue
 			}
 		}
-		if successor == nil || findDocument(successor).ConflictOf != 0 {
+		if successor == nil || successor.FindDocument().ConflictOf != 0 {
 			continue
 		}
-		document := findDocument(successor)
+		document := successor.FindDocument()
 		if x.isBatched(successor) || x.uploads.isReserved(document) || x.jobs.running[successor] != "" {
 			return errPostponed
 		}
@@ -114,7 +114,7 @@ func (x *executor) batchMarks(waiting *tree.Node, supersessions []supersession) 
 		isMarked[document], err = true, errPostponed
 		baseRevision, location := x.commits.getBaseRevision(document), document.Remote.Location
 		_ = batch.addStagingOperation(api.Operation{Op: api.OpCheck, FileID: document.FileID, BaseRevision: baseRevision}, waiting) // The batch is not full.
-		guard := conflict.NewGuard(document.FileID, baseRevision, location.Parent.FileID, location.Name, x.findTemporaryLocation(location).Name)
+		guard := conflict.NewGuard(document.FileID, baseRevision, location.Parent.FileID, location.Name, x.trees.FindTemporaryLocation(location).Name)
 		addMark(&guard[1], current.superseded)
 		for _, operation := range guard {
 			batch.appendOperation(operation, x.trees.Root(), nil)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -48,7 +47,7 @@ func (d *syncedDirectory) holdSuspectedChanges(nodes []*tree.Node) {
 		if d.state.SuspectedChanges == nil {
 			d.state.SuspectedChanges = map[tree.NodeID]bool{}
 		}
-		if node.IsDeletedLocally() || hasNewData(node) {
+		if node.IsDeletedLocally() || node.HasNewData() {
 			d.state.SuspectedChanges[node.ID] = true
 		}
 	}
@@ -65,7 +64,7 @@ func (d *syncedDirectory) findWaitingMembers() map[*tree.Node]bool {
 		if _, isVisited := isWaiting[node]; isVisited || !d.hasSuspectedChange(node) {
 			continue
 		}
-		for _, member := range d.listDocumentMembers(node) {
+		for _, member := range d.trees.ListDocumentMembers(node) {
 			isWaiting[member] = !d.hasSuspectedChange(member)
 		}
 	}
@@ -74,23 +73,10 @@ func (d *syncedDirectory) findWaitingMembers() map[*tree.Node]bool {
 
 // trackSuspectedChange ends the hold of node once it replaces no remote data. A later save stays held, because it may be based on the backup.
 func (d *syncedDirectory) trackSuspectedChange(node *tree.Node) {
-	if d.hasSuspectedChange(node) && !node.IsDeletedLocally() && !hasNewData(node) {
+	if d.hasSuspectedChange(node) && !node.IsDeletedLocally() && !node.HasNewData() {
 		delete(d.state.SuspectedChanges, node.ID)
 		d.queue.cancelDelay(node)
 	}
-}
-
-// hasNewData is isRewritten for files and symlinks.
-func hasNewData(node *tree.Node) bool {
-	return node.Local != nil && node.Synced != nil && node.Remote != nil && !node.Local.HasSameData(node.Synced.Content)
-}
-
-// listDocumentMembers returns the package or group of node, or nil.
-func (d *syncedDirectory) listDocumentMembers(node *tree.Node) []*tree.Node {
-	if root := findDocument(node); root != node {
-		return slices.Concat(d.trees.ListSubtree(tree.Local, root), d.trees.ListSubtree(tree.Remote, root))
-	}
-	return planner.FindGroup(d.trees, node)
 }
 
 // keepEditedDocuments precedes a rejection. A package or group that also has new data which is not held becomes a whole conflict copy.
@@ -100,12 +86,12 @@ func (d *syncedDirectory) keepEditedDocuments() {
 		if isVisited[node] || !d.hasSuspectedChange(node) {
 			continue
 		}
-		members := d.listDocumentMembers(node)
+		members := d.trees.ListDocumentMembers(node)
 		hasOtherChange := slices.ContainsFunc(members, func(member *tree.Node) bool {
-			return !d.hasSuspectedChange(member) && (isNewEntry(member) || hasNewData(member) || member.IsMoved(tree.Local))
+			return !d.hasSuspectedChange(member) && (member.IsNew() || member.HasNewData() || member.IsMoved(tree.Local))
 		})
 		for _, member := range members {
-			if isVisited[member] = true; hasOtherChange && d.hasSuspectedChange(member) && hasNewData(member) {
+			if isVisited[member] = true; hasOtherChange && d.hasSuspectedChange(member) && member.HasNewData() {
 				delete(d.state.SuspectedChanges, member.ID)
 				d.handleFailure(member, d.discardBase(member))
 			}

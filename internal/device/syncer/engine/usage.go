@@ -49,7 +49,7 @@ type usage struct {
 // findUsage returns an entry of the subtree root that is in use, with the reason.
 func (u *usageMonitor) findUsage(root *tree.Node) (*tree.Node, error) {
 	// While the same file stays in use, a retry does not visit the rest of the subtree.
-	if last := u.lastUses[root].node; last != nil && last != root && isBeneath(last, root) {
+	if last := u.lastUses[root].node; last != nil && last != root && last.IsBeneath(root) {
 		if err := u.checkEntryUnused(last, u.findLockFile); err != nil {
 			return last, fmt.Errorf("%q is %w", last.Local.Name, err)
 		}
@@ -84,13 +84,6 @@ func (u *usageMonitor) findUsage(root *tree.Node) (*tree.Node, error) {
 	return nil, nil
 }
 
-func isBeneath(node, ancestor *tree.Node) bool {
-	for node != ancestor && node.ID != tree.RootID && node.Local != nil {
-		node = node.Local.Parent
-	}
-	return node == ancestor
-}
-
 func (u *usageMonitor) checkEntryUnused(node *tree.Node, findLock func(tree.Location) (localfs.Info, bool)) error {
 	if node.Kind == localfs.KindFile && (node.HasFlag(tree.HashedWhileOpen) || u.config.Filesystem.IsOpen(node.GetPath(tree.Local), localfs.OpenForReading)) {
 		return staging.ErrInUse
@@ -112,7 +105,7 @@ func (u *usageMonitor) isBeingProduced(node *tree.Node) bool {
 func (u *usageMonitor) isLockFile(node *tree.Node) bool {
 	return node.Kind == localfs.KindFile && node.Local != nil &&
 		names.IsLockFile(node.Local.Name, node.Local.Size, func(name string) bool {
-			return u.isOccupied(tree.Local, tree.Location{Parent: node.Local.Parent, Name: name})
+			return u.trees.IsOccupied(tree.Local, tree.Location{Parent: node.Local.Parent, Name: name})
 		})
 }
 

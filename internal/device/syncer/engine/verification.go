@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
@@ -32,7 +31,7 @@ func (d *syncedDirectory) scheduleVerifications() {
 // verifyRemountedVolumes follows a scan. A volume that was mounted again may have lost power meanwhile, so its files are read.
 func (d *syncedDirectory) verifyRemountedVolumes() {
 	var mountIDs []uint64
-	for _, volume := range append(listSortedNodes(d.mountPoints), d.trees.Root()) {
+	for _, volume := range append(tree.ListSortedNodes(d.mountPoints), d.trees.Root()) {
 		mountID := d.scanner.GetMountID(volume)
 		if mountID == 0 {
 			continue
@@ -59,15 +58,11 @@ func (s *jobScheduler) queueVerifications() {
 		return
 	}
 	for count := 0; count < maxQueuedVerificationCount && len(s.queue.verifications) > 0; {
-		if node := s.queue.takeVerification(); isVerificationDue(node) {
+		if node := s.queue.takeVerification(); node.IsVerificationDue() {
 			s.queue.pushNode(node)
 			count++
 		}
 	}
-}
-
-func isVerificationDue(node *tree.Node) bool {
-	return node.Local != nil && node.Verification == tree.VerificationDue
 }
 
 // Stop records a clean shutdown. No step may follow it.
@@ -77,7 +72,7 @@ func (e *Engine) Stop() error {
 	}
 	e.state.NeedsVerification = false
 	for node := range e.trees.All() {
-		e.state.NeedsVerification = e.state.NeedsVerification || isVerificationDue(node)
+		e.state.NeedsVerification = e.state.NeedsVerification || node.IsVerificationDue()
 	}
 	return e.saveStateDurably()
 }
@@ -103,28 +98,7 @@ func (s *jobScheduler) completeVerification(node *tree.Node, file *transfer.File
 	if file.Err == nil {
 		node.Verification = tree.Verified
 	} else if errors.Is(file.Err, transfer.ErrNeedsHash) {
-		s.discardContentID(node)
-	}
-}
-
-// discardContentID has the local file of node hashed again, although no write is known.
-func (d *syncedDirectory) discardContentID(node *tree.Node) {
-	d.presumeUnwritten(node)
-	content := node.Local.Content
-	content.ID = block.Hash{}
-	d.trees.SetLocal(node, node.Local.WithContent(content))
-}
-
-// hasSyncedData reports whether the local file node had the synced bytes at its last hash, and no known writer since.
-func hasSyncedData(node *tree.Node) bool {
-	return node.Kind == localfs.KindFile && !node.NeedsHash() && !node.HasFlag(tree.HashedWhileOpen) && node.Synced != nil && node.Local.HasSameData(node.Synced.Content)
-}
-
-// presumeUnwritten runs when the engine itself causes node to be hashed again, as by changing its ctime.
-func (d *syncedDirectory) presumeUnwritten(node *tree.Node) {
-	if hasSyncedData(node) {
-		node.SetFlag(tree.PresumedUnwritten, true)
-		d.trees.MarkChanged(node)
+		s.trees.DiscardContentID(node)
 	}
 }
 
@@ -134,7 +108,7 @@ func (d *syncedDirectory) checkUnexplainedChange(node *tree.Node, file *transfer
 		if file.WasOpen || node.Synced == nil || node.Synced.Size != file.Content.Size || node.Synced.HasSameData(file.Content) {
 			return false
 		}
-		return d.accesses.getChangeCause(node) == attributesOnly || node.HasFlag(tree.PresumedUnwritten) && hasSyncedMetadata(node, file.Content.Size, file.Content.ModifiedTime)
+		return d.accesses.getChangeCause(node) == attributesOnly || node.HasFlag(tree.PresumedUnwritten) && node.HasSyncedMetadata(file.Content.Size, file.Content.ModifiedTime)
 	}
 	defer node.SetFlag(tree.PresumedUnwritten, false)
 	if isUnexplained() {

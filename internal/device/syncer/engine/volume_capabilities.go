@@ -66,7 +66,7 @@ func (d *syncedDirectory) checkExclusiveRename(node *tree.Node) error {
 
 // isEditedPackage reports whether node is a package whose local version has a change that the server lacks.
 func (d *syncedDirectory) isEditedPackage(node *tree.Node) bool {
-	return planner.FindPackage(tree.Local, node) == node &&
+	return tree.FindPackage(tree.Local, node) == node &&
 		slices.ContainsFunc(d.trees.ListSubtree(tree.Local, node), func(member *tree.Node) bool {
 			return !member.NeedsHash() && member.Local.DiffersFrom(member.Synced)
 		})

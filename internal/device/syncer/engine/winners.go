@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -33,8 +32,8 @@ func (r *conflictResolver) stageWinner(ctx context.Context, root *tree.Node, mem
 	})
 	for _, member := range members {
 		switch {
-		case !root.IsDirectory() || member.Local == nil || isBeneath(member, root):
-		case isBeneath(root, member):
+		case !root.IsDirectory() || member.Local == nil || member.IsBeneath(root):
+		case root.IsBeneath(member):
 			return packageVersion{}, nil
 		default: // One side has moved it across the boundary of the package.
 			return packageVersion{}, cmp.Or(r.disk.splitSubtree(member, !member.IsMoved(tree.Local)), errPostponed)
@@ -52,8 +51,8 @@ func (r *conflictResolver) isWinnerMember(node *tree.Node) bool {
 	if len(r.downloads.versions) == 0 {
 		return false
 	}
-	root := findDocument(node)
-	if members := planner.FindGroup(r.trees, node); root == node && members != nil {
+	root := node.FindDocument()
+	if members := r.trees.FindGroup(node); root == node && members != nil {
 		root = members[0]
 	}
 	version := r.downloads.versions[root]
@@ -108,7 +107,7 @@ func (r *conflictResolver) exchangeWithWinner(node *tree.Node, winner packageVer
 		fingerprints, err := area.InstallPackage(entries, targetPath, current)
 		return func() { r.downloads.recordInstalledPackage(node, winner, installed, fingerprints) }, err
 	}
-	version := winner.states[node].remote
+	version := winner.states[node].Remote
 	stagedPath := r.jobs.findStagedPath(node, version)
 	if node.Kind == localfs.KindSymlink {
 		if stagedPath, err = area.StageSymlink(version.Target); err != nil {

@@ -3,7 +3,6 @@ package engine
 import (
 	"time"
 
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/saves"
@@ -53,7 +52,7 @@ func (u *usageMonitor) handleDescriptorEvent(node *tree.Node, kind readbase.Even
 
 // pollWriters requests scans of the open files that changed, and hashes a file again once its last writer has closed it.
 func (u *usageMonitor) pollWriters() {
-	for _, node := range listSortedNodes(u.writers.probeTimes) {
+	for _, node := range tree.ListSortedNodes(u.writers.probeTimes) {
 		if node.Local == nil {
 			delete(u.writers.probeTimes, node)
 			continue
@@ -70,9 +69,7 @@ func (u *usageMonitor) pollWriters() {
 		}
 		if delete(u.writers.probeTimes, node); node.HasFlag(tree.HashedWhileOpen) {
 			node.SetFlag(tree.HashedWhileOpen, false)
-			content := node.Local.Content
-			content.ID = block.Hash{}
-			u.trees.SetLocal(node, node.Local.WithContent(content))
+			u.trees.ClearContentID(node)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 // decideCacheChange handles a package that both sides changed. If one side changed only files for which
 // names.IsRepositoryCache holds, and staged nothing, it returns the DropCacheChange by which the other side replaces one of them.
 func (p *Planner) decideCacheChange(members []*tree.Node) (action Action, isFound bool) {
-	for _, side := range bothSides {
+	for _, side := range tree.BothSides {
 		var cache *tree.Node
 		isCacheOnly := true
 		for _, member := range members {

@@ -28,7 +28,7 @@ func (p *Planner) cancelDeletion(kind Kind, node *tree.Node) Action {
 // findMovedAncestor returns a directory outside any package that was moved here, and that the server has deleted along with node, or nil.
 func findMovedAncestor(node *tree.Node) (moved *tree.Node) {
 	for ancestor := node; ancestor.Local != nil && ancestor.Synced != nil && ancestor.Remote == nil; ancestor = ancestor.Local.Parent {
-		if ancestor != node && ancestor.IsMoved(tree.Local) && FindPackage(tree.Local, ancestor) == nil {
+		if ancestor != node && ancestor.IsMoved(tree.Local) && tree.FindPackage(tree.Local, ancestor) == nil {
 			moved = ancestor
 		}
 	}

@@ -3,59 +3,13 @@ package planner
 import (
 	"slices"
 
-	"github.com/tessera-drive/tessera/internal/base/companions"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-var bothSides = [...]tree.Side{tree.Local, tree.Remote}
-
-// FindGroup returns the sibling files that are valid only together with node, such as a database
-// and its write-ahead log. The primary file comes first. It returns nil if node is alone.
-func FindGroup(trees *tree.Tree, node *tree.Node) []*tree.Node {
-	for _, side := range bothSides {
-		entry := node.GetEntry(side)
-		if entry == nil || node.Kind != localfs.KindFile {
-			continue
-		}
-		primaries := []*tree.Node{node}
-		if primaryName := companions.GetPrimaryName(entry.Name); primaryName != entry.Name {
-			primaries = appendFiles(nil, trees, tree.Location{Parent: entry.Parent, Name: primaryName})
-		}
-		for _, primary := range primaries {
-			if members := listMembers(trees, primary); len(members) > 1 && slices.Contains(members, node) {
-				return members
-			}
-		}
-	}
-	return nil
-}
-
-func listMembers(trees *tree.Tree, primary *tree.Node) []*tree.Node {
-	members := []*tree.Node{primary}
-	for _, side := range bothSides {
-		if entry := primary.GetEntry(side); entry != nil {
-			for _, name := range companions.ListCompanionNames(entry.Name) {
-				members = appendFiles(members, trees, tree.Location{Parent: entry.Parent, Name: name})
-			}
-		}
-	}
-	return members
-}
-
-// appendFiles appends the files that either side has at location, unless nodes has them.
-func appendFiles(nodes []*tree.Node, trees *tree.Tree, location tree.Location) []*tree.Node {
-	for _, side := range bothSides {
-		if node := trees.FindChild(side, location); node != nil && node.Kind == localfs.KindFile && !slices.Contains(nodes, node) {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
-}
-
 // decideWithGroup replaces action, which is that of node alone, with one for the whole group of node.
 func (p *Planner) decideWithGroup(node *tree.Node, action Action) Action {
-	members := FindGroup(p.trees, node)
+	members := p.trees.FindGroup(node)
 	if members == nil {
 		return action
 	}

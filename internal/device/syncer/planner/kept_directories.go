@@ -6,8 +6,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-func isNewEntry(node *tree.Node) bool { return node.Synced == nil && node.Remote == nil }
-
 // isRemovedDirectory reports whether the server has deleted the unchanged local directory node, or moved it to an excluded path.
 func (p *Planner) isRemovedDirectory(node *tree.Node) bool {
 	return node.IsDirectory() && node.Local != nil && node.Local == node.Synced && (node.Remote == nil || p.conditions.IsExcluded(node))
@@ -21,7 +19,7 @@ func (p *Planner) isKeptDirectory(node *tree.Node) bool {
 // isEmptiedDirectory reports whether every synced entry of the subtree node is a removed directory.
 func (p *Planner) isEmptiedDirectory(node *tree.Node) bool {
 	return p.isRemovedDirectory(node) &&
-		!slices.ContainsFunc(p.trees.ListChildren(tree.Local, node), func(child *tree.Node) bool { return !isNewEntry(child) && !p.isEmptiedDirectory(child) })
+		!slices.ContainsFunc(p.trees.ListChildren(tree.Local, node), func(child *tree.Node) bool { return !child.IsNew() && !p.isEmptiedDirectory(child) })
 }
 
 func (p *Planner) isSubtreeBusy(node *tree.Node) bool {
@@ -35,7 +33,7 @@ func (p *Planner) findReusedDirectory(root *tree.Node) *tree.Node {
 		return nil
 	}
 	for _, node := range p.trees.ListSubtree(tree.Local, root) {
-		if node.Remote == nil && p.isKeptDirectory(node) && slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), isNewEntry) {
+		if node.Remote == nil && p.isKeptDirectory(node) && slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), (*tree.Node).IsNew) {
 			return node
 		}
 	}

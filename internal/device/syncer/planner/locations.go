@@ -45,7 +45,7 @@ func (p *Planner) decideLocalLocation(node *tree.Node, kind Kind) Action {
 	case p.conditions.IsBusy(occupant) && !p.isLeftoverDirectory(occupant):
 		return Action{Kind: Wait, Node: node}
 	case kind == Download && occupant.Remote == nil && occupant.Kind == node.Kind:
-		if occupant.IsDirectory() && occupant.IsMoved(tree.Local) && FindPackage(tree.Local, occupant) == nil {
+		if occupant.IsDirectory() && occupant.IsMoved(tree.Local) && tree.FindPackage(tree.Local, occupant) == nil {
 			return p.cancelDeletion(KeepLocal, occupant) // The merge would hide the move, which keeps its entries.
 		}
 		return Action{Kind: Rebind, Node: occupant, Other: node}

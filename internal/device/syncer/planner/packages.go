@@ -3,20 +3,8 @@ package planner
 import (
 	"slices"
 
-	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
-
-// FindPackage returns the outermost package that is or contains node on side, or nil.
-func FindPackage(side tree.Side, node *tree.Node) *tree.Node {
-	var outermost *tree.Node
-	for ; node.ID != tree.RootID && node.GetEntry(side) != nil; node = node.GetEntry(side).Parent {
-		if node.IsDirectory() && names.IsPackage(node.GetEntry(side).Name) {
-			outermost = node
-		}
-	}
-	return outermost
-}
 
 // isPreparation reports whether an action only establishes what has changed.
 func isPreparation(kind Kind) bool {
@@ -32,9 +20,9 @@ func (p *Planner) decideWithPackage(node *tree.Node) Action {
 	if moved := findMovedAncestor(node); moved != nil {
 		return p.cancelDeletion(KeepLocal, moved)
 	}
-	root := FindPackage(tree.Local, node)
+	root := tree.FindPackage(tree.Local, node)
 	if root == nil {
-		root = FindPackage(tree.Remote, node)
+		root = tree.FindPackage(tree.Remote, node)
 	}
 	if root == nil {
 		return p.decideWithGroup(node, action)
@@ -115,7 +103,7 @@ func (p *Planner) findSuccessor(root *tree.Node) *tree.Node {
 // That is the source, which would otherwise lack a file, unless the destination is new and would be a fragment.
 func listPrecedingPackages(root *tree.Node, members []*tree.Node) (packages []*tree.Node) {
 	for _, member := range members {
-		source, destination := FindPackage(tree.Remote, member), FindPackage(tree.Local, member)
+		source, destination := tree.FindPackage(tree.Remote, member), tree.FindPackage(tree.Local, member)
 		if !member.IsMoved(tree.Local) || source == nil || destination == nil {
 			continue
 		}
@@ -123,7 +111,7 @@ func listPrecedingPackages(root *tree.Node, members []*tree.Node) (packages []*t
 		if destination.Remote == nil {
 			first = destination
 		}
-		if first != root && FindPackage(tree.Local, first) == first && !slices.Contains(packages, first) {
+		if first != root && tree.FindPackage(tree.Local, first) == first && !slices.Contains(packages, first) {
 			packages = append(packages, first)
 		}
 	}

@@ -5,6 +5,9 @@
 package tree
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
@@ -25,6 +28,9 @@ const (
 	Local Side = iota
 	Remote
 )
+
+// BothSides lists the indexed trees.
+var BothSides = [...]Side{Local, Remote}
 
 // Location is the position of an entry.
 type Location struct {
@@ -198,4 +204,29 @@ func (l Location) appendPath(buffer []byte, side Side) []byte {
 		buffer = append(l.Parent.GetEntry(side).appendPath(buffer, side), '/')
 	}
 	return append(buffer, l.Name...)
+}
+
+// Set is a set of nodes.
+type Set map[*Node]struct{}
+
+// Contains reports whether node is a member.
+func (s Set) Contains(node *Node) bool {
+	_, isMember := s[node]
+	return isMember
+}
+
+// SetMembership adds or removes node.
+func (s Set) SetMembership(node *Node, isMember bool) {
+	if isMember {
+		s[node] = struct{}{}
+	} else {
+		delete(s, node)
+	}
+}
+
+// ListSortedNodes returns the keys of set in ID order.
+func ListSortedNodes[Value any](set map[*Node]Value) []*Node {
+	nodes := slices.Collect(maps.Keys(set))
+	SortNodes(nodes)
+	return nodes
 }
