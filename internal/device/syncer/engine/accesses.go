@@ -50,6 +50,9 @@ func newAccessLog(config Config, trees *tree.Tree) *accessLog {
 
 func (l *accessLog) isObserving() bool { return l.source != nil && l.source.IsComplete() }
 
+// hasUncommittedWrite reports whether the file node was written while its base was pinned.
+func (l *accessLog) hasUncommittedWrite(node *tree.Node) bool { return l.overwritten.Contains(node) }
+
 func (l *accessLog) watchDirectory(path string, identity uint64) {
 	if l.source != nil {
 		l.source.WatchDirectory(path, identity)

@@ -16,7 +16,7 @@ type aliasTable struct {
 	filesystem *localfs.AliasedFilesystem // Nil without KeepsLocalNames.
 }
 
-// aliasCollision executes planner.RenameCollision without changing the disk. The alias
+// aliasCollision executes planner.AliasCollision. The alias
 // depends only on the name, so an import that keeps no state finds its earlier upload.
 func (t *aliasTable) aliasCollision(node, occupant *tree.Node) error {
 	location := tree.Location{Parent: node.Local.Parent, Name: names.FormatSpellingAlias(node.Local.Name)}
@@ -31,24 +31,11 @@ func (t *aliasTable) aliasCollision(node, occupant *tree.Node) error {
 	return nil
 }
 
+// addAlias gives the local entry of node the name of location in the trees only.
 func (t *aliasTable) addAlias(node *tree.Node, location tree.Location) {
 	t.filesystem.AddAlias(location.Parent.GetPath(tree.Local), node.Local.Name, location.Name)
 	t.trees.SetLocal(node, node.Local.WithLocation(location))
 	t.RequestScan(location.GetPath(tree.Local), true)
-}
-
-// adoptAlias precedes the download of node. It reports whether a new local entry has taken the name of node as its alias.
-func (t *aliasTable) adoptAlias(node *tree.Node) bool {
-	if t.filesystem == nil || node.Local != nil || node.Remote == nil || !names.IsSpellingAlias(node.Remote.Name) || t.trees.IsOccupied(tree.Local, node.Remote.Location) {
-		return false
-	}
-	for _, sibling := range t.trees.ListChildren(tree.Local, node.Remote.Parent) {
-		if sibling.Remote == nil && names.FormatSpellingAlias(sibling.Local.Name) == node.Remote.Name {
-			t.addAlias(sibling, node.Remote.Location)
-			return true
-		}
-	}
-	return false
 }
 
 // restoreAliases finds the entries on disk that the local tree has under an alias.

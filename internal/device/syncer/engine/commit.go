@@ -46,6 +46,12 @@ func (b *commitBatch) hasRoom(operationCount, refCount int) bool {
 	return len(b.commit.Operations)+operationCount <= maxPackageOperationCount && (b.refCount == 0 || b.refCount+refCount <= api.MaxRefsPerCommit)
 }
 
+// getAction returns the action of node in b, or planner.None.
+func (b *commitBatch) getAction(node *tree.Node) planner.Kind { return b.actions[node] }
+
+// isBatched reports whether b has an operation of node.
+func (b *commitBatch) isBatched(node *tree.Node) bool { return b.actions[node] != planner.None }
+
 // addStagingOperation appends an operation on a staging directory. It has no effect on node, which only its refusal delays.
 func (b *commitBatch) addStagingOperation(operation api.Operation, node *tree.Node) error {
 	return b.addOperation(planner.UploadPackage, node, operation, nil)
@@ -115,7 +121,9 @@ type committer struct {
 	destinations *destinationTracker
 	jobs         *jobScheduler
 
-	batch commitBatch
+	commitBatch
+	// suspended is the open batch while collectBatch assembles another.
+	suspended commitBatch
 	// probeTimeout is positive while commits are unavailable. It limits how long one keeps the engine from applying remote changes.
 	probeTimeout time.Duration
 	// interruptionCount doubles the time for which journal entries wait for a commit, so that a slow one completes in the end.
@@ -138,6 +146,17 @@ func (c *committer) getBaseRevision(node *tree.Node) api.Seq {
 	return node.Revision
 }
 
+// collectBatch returns the operations that addOperations adds, which the open batch does not get.
+func (c *committer) collectBatch(addOperations func()) (collected commitBatch) {
+	c.suspended, c.commitBatch = c.commitBatch, commitBatch{}
+	addOperations()
+	collected, c.commitBatch, c.suspended = c.commitBatch, c.suspended, commitBatch{}
+	return collected
+}
+
+// isSuspended reports whether node has an operation in the batch that collectBatch has set aside.
+func (c *committer) isSuspended(node *tree.Node) bool { return c.suspended.isBatched(node) }
+
 func newPutOperation(version *tree.Entry, uploaded upload) api.Operation {
 	operation := api.Operation{Op: api.OpPut, Blocks: uploaded.content.Blocks, Pages: uploaded.content.Pages}
 	operation.ModifiedTime, operation.IsExecutable = time.Unix(0, version.ModifiedTime).UTC(), version.IsExecutable
@@ -148,7 +167,7 @@ func (c *committer) batchPut(node *tree.Node, version *tree.Entry, uploaded uplo
 	if err := c.batchVersion(node, version, newPutOperation(version, uploaded)); err != nil {
 		return err
 	}
-	c.batch.commit.AttachedBlocks = append(c.batch.commit.AttachedBlocks, uploaded.attachedBlocks...)
+	c.commit.AttachedBlocks = append(c.commit.AttachedBlocks, uploaded.attachedBlocks...)
 	return nil
 }
 
@@ -160,13 +179,13 @@ func (c *committer) batchVersion(node *tree.Node, version *tree.Entry, operation
 	switch {
 	case node.Remote == nil:
 		operation.ParentID, operation.Path = getRemoteAddress(version.Location)
-	case c.batch.actions[node] == planner.MoveRemote:
+	case c.getAction(node) == planner.MoveRemote:
 		operation.FileID, operation.BaseRevision = node.FileID, node.Revision
-		return c.batch.addOperation(planner.MoveRemote, node, operation, version)
+		return c.addOperation(planner.MoveRemote, node, operation, version)
 	default:
 		operation.FileID, operation.BaseRevision, version = node.FileID, node.Revision, node.Synced.WithContent(version.Content)
 	}
-	return c.batch.addOperation(planner.Upload, node, operation, version)
+	return c.addOperation(planner.Upload, node, operation, version)
 }
 
 func (c *committer) newMoveOperation(node *tree.Node, destination tree.Location) api.Operation {
@@ -185,7 +204,7 @@ func (c *committer) batchMove(kind planner.Kind, node *tree.Node, destination tr
 	if kind == planner.MoveRemote && node.IsMoved(tree.Local) {
 		addMark(&operation, c.classifier.findMoveMark(node))
 	}
-	err := c.batch.addOperation(kind, node, operation, node.Synced.WithLocation(destination))
+	err := c.addOperation(kind, node, operation, node.Synced.WithLocation(destination))
 	if err == nil && kind == planner.MoveRemote && planner.IsMovedAndEdited(node) {
 		return c.moveDeletedCompanions(node)
 	}
@@ -197,7 +216,7 @@ func (c *committer) moveDeletedCompanions(primary *tree.Node) (err error) {
 	for _, name := range companions.ListCompanionNames(primary.Remote.Name) {
 		companion := c.trees.FindChild(tree.Remote, tree.Location{Parent: primary.Remote.Parent, Name: name})
 		if companion == nil || companion.Kind != localfs.KindFile || !companion.IsDeletedLocally() || companion.Remote.DiffersFrom(companion.Synced) ||
-			c.batch.actions[companion] != planner.None || c.queue.isDelayed(companion) {
+			c.isBatched(companion) || c.queue.isDelayed(companion) {
 			continue
 		}
 		destination := tree.Location{Parent: primary.Local.Parent, Name: companions.RenameCompanion(name, primary.Local.Name)}
@@ -225,7 +244,7 @@ func (c *committer) batchDeletion(node *tree.Node) error {
 			return localfs.ErrChanged
 		}
 	}
-	return c.batch.addOperation(planner.DeleteRemote, node, api.Operation{Op: api.OpDelete, FileID: node.FileID, BaseRevision: c.getBaseRevision(node)}, nil)
+	return c.addOperation(planner.DeleteRemote, node, api.Operation{Op: api.OpDelete, FileID: node.FileID, BaseRevision: c.getBaseRevision(node)}, nil)
 }
 
 // sendPendingCommit returns nil once the outcome of the pending commit, if any, is known.
@@ -389,9 +408,9 @@ func (c *committer) applyEffect(operation api.Operation, effect statedb.Effect, 
 // handleRefusal delays the refused operation and queues the others, so that one bad entry does not stall the rest.
 func (c *committer) handleRefusal(commit *statedb.PendingCommit, problem *api.Problem) {
 	c.remote.needsJournalRead = true
-	canShrink := problem.Code == api.CodeTooLarge && problem.OperationIndex == nil && len(commit.Effects) > 1 && preferredOperationCount>>c.batch.halvingCount > 1
+	canShrink := problem.Code == api.CodeTooLarge && problem.OperationIndex == nil && len(commit.Effects) > 1 && preferredOperationCount>>c.halvingCount > 1
 	if canShrink {
-		c.batch.halvingCount++
+		c.halvingCount++
 	}
 	for index, effect := range slices.Backward(commit.Effects) {
 		switch node := effect.Node; {
@@ -414,21 +433,15 @@ func (c *committer) handleRefusal(commit *statedb.PendingCommit, problem *api.Pr
 	}
 }
 
-// batchSupersededUpload commits the uploaded version of a file that has been saved again,
-// if nothing else has changed since the planner chose to upload it. It reports whether it did.
-func (c *committer) batchSupersededUpload(node *tree.Node) bool {
-	uploaded, isUploaded := c.jobs.uploads[node]
-	if !isUploaded || !c.jobs.standaloneUploads[node] {
-		return false
-	}
-	delete(c.jobs.standaloneUploads, node)
-	start := uploaded.startState
-	isRewritten := node.Local.Size != start.Local.Size || node.Local.ModifiedTime != start.Local.ModifiedTime
-	if !isRewritten || node.Local.Location != start.Local.Location || !node.Synced.Equal(start.Synced) || node.Revision != start.Revision {
-		return false
-	}
-	if node.Remote == nil && (node.Synced != nil || node.Local.Parent.Remote == nil || c.trees.IsOccupied(tree.Remote, node.Local.Location)) {
-		return false
-	}
-	return c.batchPut(node, start.Local, uploaded) == nil
+// findCommittableUpload returns the state in which node was uploaded, if that version needs no other file and fits into the batch.
+func (c *committer) findCommittableUpload(node *tree.Node) (start tree.State, isFound bool) {
+	uploaded, isFound := c.jobs.findStandaloneUpload(node)
+	return uploaded.startState, isFound && c.hasRoom(1, uploaded.countRefs())
+}
+
+// batchUploadedVersion executes planner.CommitUploaded.
+func (c *committer) batchUploadedVersion(node *tree.Node) error {
+	uploaded, _ := c.jobs.findStandaloneUpload(node)
+	c.jobs.dropStandaloneUpload(node)
+	return c.batchPut(node, uploaded.startState.Local, uploaded)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
@@ -29,12 +28,13 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	}
 	e.copies = newCopyRegistry(directory, e.usage)
 	e.aliases = &aliasTable{syncedDirectory: directory, copies: e.copies, filesystem: aliasedFilesystem}
+	e.commits = &committer{syncedDirectory: directory, destinations: e.destinations, jobs: e.jobs}
 	e.saves = &saveChecker{
+		commits:         e.commits,
 		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, copies: e.copies, stagedChanges: map[*tree.Node]map[bool]stagedChange{},
 	}
 	e.saves.deleteExpiredSteps()
-	e.disk = &diskWriter{syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
-	e.commits = &committer{syncedDirectory: directory, destinations: e.destinations, jobs: e.jobs}
+	e.disk = &diskWriter{commits: e.commits, syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
 	e.journal = &journalFollower{syncedDirectory: directory, permissions: e.permissions, selection: e.selection, commits: e.commits, restoration: e.restoration}
 	e.downloads = &packageDownloader{
 		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, jobs: e.jobs, copies: e.copies,
@@ -49,18 +49,18 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	e.executor = &executor{
 		syncedDirectory: directory, usage: e.usage, holds: e.holds, jobs: e.jobs, restoration: e.restoration,
 		aliases: e.aliases, saves: e.saves, disk: e.disk, commits: e.commits, downloads: e.downloads, conflicts: e.conflicts,
-		uploads: e.uploads, rules: e.rules, renamedFiles: newRenamedFiles(),
+		uploads: e.uploads, rules: e.rules, copies: e.copies,
 	}
+	e.executor.conditions = &conditions{directory, e.usage, e.holds, e.jobs, e.restoration, e.saves, e.commits, e.uploads, newRenamedFiles()}
 	e.local = &localObserver{syncedDirectory: directory, usage: e.usage, holds: e.holds, selection: e.selection, rules: e.rules}
 	e.reporter = &reporter{
 		syncedDirectory: directory, usage: e.usage, holds: e.holds, permissions: e.permissions, jobs: e.jobs,
 		copies: e.copies, uploads: e.uploads, local: e.local,
 	}
 
-	directory.isBusy, directory.advanceMembers = conditions{e.executor}.IsBusy, e.executor.advanceMembers
-	directory.isBatched = func(node *tree.Node) bool { return e.commits.batch.actions[node] != planner.None }
+	directory.isBusy = e.executor.conditions.IsBusy
 	e.classifier.startJob = func(ctx context.Context, node *tree.Node, classification *transfer.Classification) error {
-		if e.jobs.running[node] != "" {
+		if e.jobs.isRunning(node) {
 			return errPostponed
 		}
 		file := e.jobs.describeFile(classifyJob, node)

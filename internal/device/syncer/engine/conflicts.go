@@ -12,7 +12,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/conflict"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -41,14 +40,18 @@ type conflictResolver struct {
 // resolveEditConflict executes planner.CopyConflict, unless one version turns out to precede the other.
 // That happens when the base is lost or stale: after a crash, or a restore of the client or the server.
 func (r *conflictResolver) resolveEditConflict(ctx context.Context, node *tree.Node) error {
-	changes := planner.DescribeChanges(node)
-	if changes.IsLockFile = r.usage.isLockFile(node); conflict.Resolve(changes) == conflict.KeepSeparate {
-		return errLockContended
-	}
 	if isFound, err := r.restoration.findLostBases(ctx, r.trees.ListSubtree(tree.Local, node)); isFound || err != nil {
 		return err
 	}
 	return r.makeConflictCopy(ctx, node)
+}
+
+// resolveGroupConflict is resolveEditConflict for planner.CopyGroup.
+func (r *conflictResolver) resolveGroupConflict(ctx context.Context, members []*tree.Node) error {
+	if isFound, err := r.restoration.findLostBases(ctx, members); isFound || err != nil {
+		return err
+	}
+	return r.makeGroupCopy(ctx, members)
 }
 
 // makeConflictCopy moves the local version of a file or package aside, and puts the remote one at its path.
@@ -147,7 +150,7 @@ func (r *conflictResolver) vacateOwnCopy(node *tree.Node) (*tree.Node, tree.Loca
 		return nil, r.copies.findConflictLocation(node.Local.Location), nil
 	}
 	if !ownCopy.IsInSync() || r.isBusy(ownCopy) {
-		if r.waitCounts[node]++; r.waitCounts[node] < maxBriefAttempts || r.jobs.running[ownCopy] != "" {
+		if r.waitCounts[node]++; r.waitCounts[node] < maxBriefAttempts || r.jobs.isRunning(ownCopy) {
 			return nil, tree.Location{}, errCopyUnsettled
 		}
 		return nil, r.copies.findConflictLocation(node.Local.Location), nil
@@ -208,7 +211,7 @@ func (r *conflictResolver) giveConflictName(node *tree.Node, cause string) error
 	return nil
 }
 
-// renameRestoredEntry precedes the upload of an entry that came from a backup. It may be in no revision, so it is kept.
+// renameRestoredEntry executes planner.CopyRestored. The entry may be in no revision, so it is kept.
 func (r *conflictResolver) renameRestoredEntry(ctx context.Context, node *tree.Node) (err error) {
 	if members := r.trees.FindGroup(node); members != nil {
 		err = r.makeGroupCopy(ctx, members)
@@ -240,25 +243,16 @@ func (r *conflictResolver) keepLocal(node *tree.Node, members []*tree.Node) {
 
 // keepRemote executes planner.KeepRemote.
 func (r *conflictResolver) keepRemote(node *tree.Node, members []*tree.Node) {
-	if r.splitPackageSuccessor(node) {
-		return
-	}
 	if node.IsMoved(tree.Remote) && node.Synced.Parent.IsInLocalTree() {
 		r.accesses.recordReadPath(node, node.Synced.GetPath(tree.Local)) // The deletion may be part of a save.
 	}
 	if !node.IsDirectory() || node.Remote.Parent.Local != nil {
-		if node.ConflictOf == 0 && !node.IsMoved(tree.Remote) && r.hasRemoteChangeBeneath(node) {
+		if node.ConflictOf == 0 && !node.IsMoved(tree.Remote) && r.trees.HasRemoteChange(node, r.isExcluded) {
 			r.copies.linkConflict(node, node)
 		}
 		r.addNotice(node.GetPath(tree.Remote), conflict.KeptRemoteNotice)
 	}
 	r.forgetLocalDeletions(members)
-}
-
-func (r *conflictResolver) hasRemoteChangeBeneath(node *tree.Node) bool {
-	return slices.ContainsFunc(r.trees.ListSubtree(tree.Remote, node), func(member *tree.Node) bool {
-		return member.Remote.DiffersFrom(member.Synced) && !r.isExcluded(member)
-	})
 }
 
 // finishGroupRename precedes the first scan. It lets the companions follow a primary file that was renamed just before a crash.
@@ -278,7 +272,7 @@ func (r *conflictResolver) finishGroupRename() {
 	}
 }
 
-// makeGroupCopy executes planner.CopyGroup. The copies have names under which they are again a group.
+// makeGroupCopy moves the local files of a group aside. The copies have names under which they are again a group.
 // The primary file moves first. After a crash it counts as renamed, so the group still conflicts and is reunited.
 func (r *conflictResolver) makeGroupCopy(ctx context.Context, members []*tree.Node) error {
 	winner, err := r.stageWinner(ctx, members[0], members)

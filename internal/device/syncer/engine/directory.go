@@ -40,10 +40,8 @@ type syncedDirectory struct {
 
 	lostChanges *fork.Tracker
 
-	// isBusy, isBatched and advanceMembers are those of the executor, which depends on their callers.
-	isBusy         func(node *tree.Node) bool
-	isBatched      func(node *tree.Node) bool
-	advanceMembers func(ctx context.Context, members []*tree.Node)
+	// isBusy is that of the executor, which depends on its callers.
+	isBusy func(node *tree.Node) bool
 
 	mountPoints  tree.Set
 	capabilities capabilityCache

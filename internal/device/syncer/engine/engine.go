@@ -205,7 +205,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.copies.trackConflict(node)
 	e.jobs.trackGrowth(node)
 	e.usage.writers.trackNode(node)
-	e.executor.renamedFiles.trackNode(node)
+	e.executor.conditions.renamedFiles.trackNode(node)
 	e.accesses.trackNode(node)
 	e.predecessors.trackNode(node)
 	e.classifier.trackNode(node)
@@ -248,7 +248,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	e.destinations.launchSearch(ctx)
 	e.scrubber.runStep(ctx)
 	idleTime = e.examineRetainedFiles(ctx, maxIdleTime)
-	if e.state.Commit = e.commits.batch.takeCommit(); e.state.Commit != nil {
+	if e.state.Commit = e.commits.takeCommit(); e.state.Commit != nil {
 		return 0, e.saveState() // The next step sends it.
 	}
 	e.releaseIdleResources()

@@ -1,12 +1,8 @@
 package engine
 
 import (
-	"context"
-
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/readbase"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
@@ -31,33 +27,13 @@ func (s *jobScheduler) describeVersions(file *transfer.File, node *tree.Node) {
 	file.MayBeRestored = s.state.IsRestoreCheckPending && node.Synced != nil && node.Local.ModifiedTime < node.Synced.ModifiedTime
 }
 
-// compareVersions precedes each action. For a conflict or a download, it returns errPostponed until
-// jobs have checked that no remote file merely has another block list for known bytes.
-func (s *jobScheduler) compareVersions(ctx context.Context, action planner.Action) (err error) {
-	var nodes []*tree.Node
-	switch action.Kind {
-	case planner.CopyConflict:
-		nodes = s.trees.ListSubtree(tree.Local, action.Node)
-	case planner.Download:
-		nodes = []*tree.Node{action.Node}
-	case planner.CopyGroup, planner.DownloadGroup, planner.DownloadPackage:
-		nodes = action.Members
-	}
-	for _, node := range nodes {
-		if node.Kind != localfs.KindFile || node.Local == nil || node.NeedsHash() {
-			continue
-		}
-		file := s.describeFile(compareJob, node)
-		versions, remoteSize := newComparison(file), file.Remote.Content.Size
-		isDecided := versions.remote.IsZero() || versions.remote == versions.local || versions.remote == versions.base
-		if isDecided || remoteSize != file.Content.Size && remoteSize != file.Base.Content.Size || s.comparisons[node] == versions {
-			continue
-		}
-		if err = errPostponed; !s.isBusy(node) {
-			_ = s.startJob(ctx, compareJob, node) // If its lane is full, a later pass starts it.
-		}
-	}
-	return err
+// needsComparison reports whether the remote file of node may have known bytes under another block list, and no job has checked that.
+func (s *jobScheduler) needsComparison(node *tree.Node) bool {
+	file := &transfer.File{Content: node.Local.Content}
+	s.describeVersions(file, node)
+	versions, remoteSize := newComparison(file), file.Remote.Content.Size
+	isDecided := versions.remote.IsZero() || versions.remote == versions.local || versions.remote == versions.base
+	return !isDecided && (remoteSize == file.Content.Size || remoteSize == file.Base.Content.Size) && s.comparisons[node] != versions
 }
 
 func (s *jobScheduler) completeComparison(node *tree.Node, file *transfer.File) {

@@ -67,10 +67,7 @@ func (d *packageDownloader) downloadGroup(ctx context.Context, members []*tree.N
 			}
 		}
 	}
-	if d.advanceMembers(ctx, members[:1]); primary.IsInSync() || d.isExcluded(primary) {
-		d.advanceMembers(ctx, companions)
-	}
-	return nil
+	return errPerEntry
 }
 
 // installStagedGroup puts the staged version of a group on disk, in the order of downloadGroup. If it is not the newest, that follows.

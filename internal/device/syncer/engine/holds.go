@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -290,4 +291,17 @@ func describeHolds(report status.Report) string {
 		}
 	}
 	return english.WordSeries(changes, "and") + ` here; run "tessera resolve" with --confirm-deletes to commit that, or --restore-deletes to undo it`
+}
+
+// getUploadHold returns the reason why the upload of one of nodes waits for a user's decision, or nil.
+func (g *changeGuard) getUploadHold(nodes []*tree.Node) error {
+	switch {
+	case slices.ContainsFunc(nodes, g.lostChanges.IsHeld):
+		return errLostDeletion
+	case slices.ContainsFunc(nodes, g.isReturnedEntry):
+		return errReturnedEntry
+	case slices.ContainsFunc(nodes, g.hasSuspectedChange):
+		return errSuspectedChange
+	}
+	return nil
 }

@@ -80,6 +80,9 @@ type upload struct {
 	startState     tree.State
 }
 
+// countRefs returns the number of references that the upload adds to a commit.
+func (u upload) countRefs() int { return len(u.content.Blocks) + len(u.content.Pages) }
+
 type stagedFile struct {
 	*transfer.File
 	startState tree.State
@@ -112,7 +115,7 @@ type jobScheduler struct {
 	comparisons      map[*tree.Node]comparison
 	// retainedDownloads stay staged while their nodes are in sync; see stageCrossings.
 	retainedDownloads tree.Set
-	// standaloneUploads need no other file in their commit; see batchSupersededUpload.
+	// standaloneUploads need no other file in their commit; see planner.CommitUploaded.
 	standaloneUploads map[*tree.Node]bool
 	// overwrittenUploads were ended by a write to their file, so the next attempt reads a snapshot.
 	overwrittenUploads map[*tree.Node]bool
@@ -137,6 +140,31 @@ func (s *jobScheduler) hasPriorityCapacity() bool {
 
 func (s *jobScheduler) findUpload(node *tree.Node) (uploaded upload, isFound bool) {
 	return s.uploads[node], s.uploads[node].contentID == node.Local.ID
+}
+
+// findStandaloneUpload returns the finished upload of node if it needs no other file in its commit.
+func (s *jobScheduler) findStandaloneUpload(node *tree.Node) (uploaded upload, isFound bool) {
+	uploaded, isFound = s.uploads[node]
+	return uploaded, isFound && s.standaloneUploads[node]
+}
+
+// dropStandaloneUpload keeps a finished upload of node from being committed after a newer save.
+func (s *jobScheduler) dropStandaloneUpload(node *tree.Node) {
+	if _, isUploaded := s.uploads[node]; isUploaded {
+		delete(s.standaloneUploads, node)
+	}
+}
+
+// isRunning reports whether node is in a job, which may not have been launched yet.
+func (s *jobScheduler) isRunning(node *tree.Node) bool { return s.running[node] != "" }
+
+// startHash executes planner.Hash.
+func (s *jobScheduler) startHash(ctx context.Context, node *tree.Node) error {
+	s.dropStandaloneUpload(node)
+	if err := s.checkGrowth(node); err != nil {
+		return err
+	}
+	return s.startJob(ctx, hashJob, node)
 }
 
 // selectLane returns the lane for a job of size bytes. One of a long sequence leaves room for others.

@@ -17,10 +17,11 @@ import (
 // diskWriter creates, replaces, moves and deletes single local entries.
 type diskWriter struct {
 	*syncedDirectory
-	usage  *usageMonitor
-	jobs   *jobScheduler
-	copies *copyRegistry
-	saves  *saveChecker
+	commits *committer
+	usage   *usageMonitor
+	jobs    *jobScheduler
+	copies  *copyRegistry
+	saves   *saveChecker
 }
 
 // prepareLocation returns the path at which an entry is about to be created.
@@ -228,7 +229,7 @@ func (w *diskWriter) removeTemporaryLinks() {
 // splitSubtree turns a move into a download, and into the deletion (with isRemoteMove) or upload of the local entries.
 // It saves the state, because after a crash that deletion would otherwise look like a user's.
 func (w *diskWriter) splitSubtree(root *tree.Node, isRemoteMove bool) error {
-	if slices.ContainsFunc(w.trees.ListSubtree(tree.Local, root), w.isBatched) {
+	if slices.ContainsFunc(w.trees.ListSubtree(tree.Local, root), w.commits.isBatched) {
 		return errPostponed // The operation relies on its local entry.
 	}
 	for _, node := range w.trees.ListSubtree(tree.Local, root) {
@@ -323,10 +324,10 @@ func (w *diskWriter) hasOnlyAttributes(filePath string) bool {
 // has excluded and keeps. One that cannot be removed at once is kept in that way.
 func (w *diskWriter) removeExcludedDescendants(directory *tree.Node) error {
 	for _, node := range slices.Backward(w.trees.ListSubtree(tree.Local, directory)[1:]) {
-		if w.jobs.running[node] != "" && w.isExcluded(node) {
+		if w.jobs.isRunning(node) && w.isExcluded(node) {
 			return errPostponed
 		}
-		if node.Local == node.Synced && w.isExcluded(node) && len(w.trees.ListChildren(tree.Local, node)) == 0 && w.jobs.running[node] == "" && w.jobs.verifyWithoutJob(node) {
+		if node.Local == node.Synced && w.isExcluded(node) && len(w.trees.ListChildren(tree.Local, node)) == 0 && !w.jobs.isRunning(node) && w.jobs.verifyWithoutJob(node) {
 			_ = w.deleteLocal(node)
 		}
 	}

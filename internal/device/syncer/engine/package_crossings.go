@@ -57,15 +57,14 @@ func (d *packageDownloader) stageCrossings(ctx context.Context, crossings []cros
 }
 
 // applyCrossings runs when the package is staged and unused. The next pass installs it, unless it is updated entry by entry at once.
-func (d *packageDownloader) applyCrossings(ctx context.Context, crossings []crossing, members []*tree.Node) error {
+func (d *packageDownloader) applyCrossings(crossings []crossing) error {
 	for _, current := range crossings {
 		if err := d.usage.checkUnused(current.node); err != nil {
 			return err
 		}
 	}
 	if !areCopyable(crossings) {
-		d.advanceMembers(ctx, members)
-		return nil
+		return errPerEntry
 	}
 	for _, current := range crossings {
 		if current.node.Local == nil { // It was beneath another.

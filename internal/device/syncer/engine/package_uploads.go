@@ -42,9 +42,8 @@ type uploader struct {
 	uploads map[*tree.Node]*packageUpload // By root.
 	// reserved holds the nodes of all uploads.
 	reserved tree.Set
-	// planned is the upload whose operations committer.batch is collecting, and suspendedBatch what it held before.
-	planned        *packageUpload
-	suspendedBatch commitBatch
+	// planned is the upload whose operations are being collected.
+	planned *packageUpload
 	// overwritten holds the roots whose upload a save has interrupted. Their uploads read snapshots.
 	overwritten tree.Set
 	// isBatchingPackage is set while the operations of a save that was checked as a whole are collected.
@@ -64,11 +63,11 @@ func newUploader(directory *syncedDirectory, holds *changeGuard, jobs *jobSchedu
 }
 
 func (u *uploader) isReserved(node *tree.Node) bool {
-	return u.reserved.Contains(node) || u.suspendedBatch.actions[node] != planner.None
+	return u.reserved.Contains(node) || u.commits.isSuspended(node)
 }
 
 // startPackageUpload plans the commit of members, and starts a job that uploads the files among them that are in unsent.
-func (u *uploader) startPackageUpload(ctx context.Context, root *tree.Node, members, unsent []*tree.Node) error {
+func (u *uploader) startPackageUpload(ctx context.Context, root *tree.Node, members, unsent []*tree.Node, executeMembers func()) error {
 	started := &packageUpload{operationIndexes: map[*tree.Node]int{}, job: &job{kind: uploadJob, isPackage: true}}
 	_, isOverwritten := u.overwritten[root]
 	for _, member := range unsent {
@@ -79,12 +78,13 @@ func (u *uploader) startPackageUpload(ctx context.Context, root *tree.Node, memb
 	if !hasCapacity || u.isReserved(root) {
 		return errPostponed
 	}
-	u.planned, u.suspendedBatch, u.commits.batch = started, u.commits.batch, commitBatch{}
-	if !u.needsStaging(root, members) {
-		u.batchPackage(ctx, root, members)
-	}
-	started.batch, u.commits.batch = u.commits.batch, u.suspendedBatch
-	u.planned, u.suspendedBatch = nil, commitBatch{}
+	u.planned = started
+	started.batch = u.commits.collectBatch(func() {
+		if !u.needsStaging(root, members) {
+			u.batchPackage(ctx, root, members, executeMembers)
+		}
+	})
+	u.planned = nil
 
 	started.cursor, _ = u.GetCursor()
 	started.states = map[*tree.Node]tree.State{root: root.CaptureState()}
@@ -114,7 +114,7 @@ func (u *uploader) batchUnsentPut(node *tree.Node) error {
 	}
 	err := u.commits.batchPut(node, node.Local, upload{})
 	if err == nil {
-		u.planned.operationIndexes[node] = len(u.commits.batch.commit.Operations) - 1
+		u.planned.operationIndexes[node] = len(u.commits.commit.Operations) - 1
 	}
 	return err
 }
@@ -149,7 +149,7 @@ func (u *uploader) batchPackageUploads() {
 		case !current.isUploaded:
 			continue
 		case u.hasPackageChangedRemotely(root, current), current.batch.refCount > api.MaxRefsPerCommit:
-		case !u.commits.batch.appendBatch(&current.batch):
+		case !u.commits.appendBatch(&current.batch):
 			continue
 		}
 		u.endPackageUpload(root)
@@ -222,7 +222,8 @@ func (u *uploader) uploadNode(ctx context.Context, node *tree.Node) error {
 }
 
 // uploadPackage puts all changes of a package, or of the group whose primary file is root, into one commit, once their blocks are uploaded.
-func (u *uploader) uploadPackage(ctx context.Context, root *tree.Node, members []*tree.Node) error {
+// It calls executeMembers at most once, before it returns, to have the actions of members executed.
+func (u *uploader) uploadPackage(ctx context.Context, root *tree.Node, members []*tree.Node, executeMembers func()) error {
 	if slices.ContainsFunc(members, u.isChangeRecent) {
 		return errPostponed // The application may be about to write the next file of the same save.
 	}
@@ -240,15 +241,15 @@ func (u *uploader) uploadPackage(ctx context.Context, root *tree.Node, members [
 		return isUploaded
 	})
 	if len(unsent) > 0 {
-		return u.startPackageUpload(ctx, root, members, unsent)
+		return u.startPackageUpload(ctx, root, members, unsent, executeMembers)
 	}
 	if u.needsStaging(root, members) {
 		return u.stagePackage(ctx, root)
 	}
-	if !u.commits.batch.hasRoom(u.measureSave(root, members)) {
+	if !u.commits.hasRoom(u.measureSave(root, members)) {
 		return errPostponed
 	}
-	u.batchPackage(ctx, root, members)
+	u.batchPackage(ctx, root, members, executeMembers)
 	return nil
 }
 
@@ -257,23 +258,23 @@ func (u *uploader) needsStaging(root *tree.Node, members []*tree.Node) bool {
 	return root.IsDirectory() && (operationCount > cmp.Or(u.config.MaxPackageOperationCount, maxPackageOperationCount) || refCount > api.MaxRefsPerCommit)
 }
 
-func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []*tree.Node) {
-	operationCount := len(u.commits.batch.commit.Operations)
+func (u *uploader) batchPackage(ctx context.Context, root *tree.Node, members []*tree.Node, executeMembers func()) {
+	operationCount := len(u.commits.commit.Operations)
 	u.isBatchingPackage = true
 	defer func() { u.isBatchingPackage = false }()
-	u.advanceMembers(ctx, members)
+	executeMembers()
 	for _, member := range members {
-		if u.commits.batch.actions[member] == planner.MoveRemote && member.Local.Content != member.Synced.Content && member.Remote.Content == member.Synced.Content && member.IsBeneath(root) {
+		if u.commits.getAction(member) == planner.MoveRemote && member.Local.Content != member.Synced.Content && member.Remote.Content == member.Synced.Content && member.IsBeneath(root) {
 			u.handleFailure(member, u.uploadNode(ctx, member)) // The planner gives a node one operation per commit.
 		}
 	}
 	// An operation on the primary file of a group is its own guard.
-	needsGuard := root.IsDirectory() || root.Local != nil && root.Remote != nil && u.commits.batch.actions[root] == planner.None
-	if needsGuard && len(u.commits.batch.commit.Operations) > operationCount {
+	needsGuard := root.IsDirectory() || root.Local != nil && root.Remote != nil && !u.commits.isBatched(root)
+	if needsGuard && len(u.commits.commit.Operations) > operationCount {
 		u.copyExcludedMembers(root)
 		u.addPackageGuard(root)
 	}
-	operations := u.commits.batch.commit.Operations[operationCount:]
+	operations := u.commits.commit.Operations[operationCount:]
 	if slices.ContainsFunc(operations, func(operation api.Operation) bool { return operation.SupersededRevision != 0 }) {
 		return
 	}
@@ -297,7 +298,7 @@ func (u *uploader) copyExcludedMembers(root *tree.Node) {
 		if member := excluded[relativePath]; !member.IsDirectory() {
 			operation.Op, operation.SourceFileID, operation.SourceRevision = api.OpCopy, member.FileID, member.Revision
 		}
-		u.commits.batch.appendOperation(operation, u.trees.Root(), nil)
+		u.commits.appendOperation(operation, u.trees.Root(), nil)
 	}
 }
 
@@ -329,14 +330,14 @@ func (u *uploader) isChangeRecent(node *tree.Node) bool {
 // addPackageGuard adds the conflict.NewGuard of root. A new package needs only to be moved onto itself.
 func (u *uploader) addPackageGuard(root *tree.Node) {
 	if root.Remote == nil {
-		u.commits.batch.appendOperation(u.commits.newMoveOperation(root, root.Local.Location), u.trees.Root(), nil)
+		u.commits.appendOperation(u.commits.newMoveOperation(root, root.Local.Location), u.trees.Root(), nil)
 		return
 	}
 	if root.IsDirectory() { // Other clients change a member without advancing the revision of root.
-		u.commits.batch.appendOperation(api.Operation{Op: api.OpCheck, FileID: root.FileID, BaseRevision: u.commits.getBaseRevision(root)}, u.trees.Root(), nil)
+		u.commits.appendOperation(api.Operation{Op: api.OpCheck, FileID: root.FileID, BaseRevision: u.commits.getBaseRevision(root)}, u.trees.Root(), nil)
 	}
 	temporaryName := u.trees.FindTemporaryLocation(root.Remote.Location).Name
 	for _, operation := range conflict.NewGuard(root.FileID, u.commits.getBaseRevision(root), root.Remote.Parent.FileID, root.Remote.Name, temporaryName) {
-		u.commits.batch.appendOperation(operation, u.trees.Root(), nil)
+		u.commits.appendOperation(operation, u.trees.Root(), nil)
 	}
 }

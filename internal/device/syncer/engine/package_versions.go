@@ -73,7 +73,7 @@ func (v packageVersion) indexMembers(root *tree.Node, members []*tree.Node) map[
 // hasFailedDownload reports whether a file of version has failed maxWinnerDownloadCount times.
 func (d *packageDownloader) hasFailedDownload(version packageVersion) bool {
 	for node, count := range version.downloadCounts {
-		if count >= maxWinnerDownloadCount && d.jobs.running[node] == "" && d.jobs.findStagedPath(node, version.states[node].Remote) == "" {
+		if count >= maxWinnerDownloadCount && !d.jobs.isRunning(node) && d.jobs.findStagedPath(node, version.states[node].Remote) == "" {
 			return true
 		}
 	}

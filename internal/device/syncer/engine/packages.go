@@ -13,8 +13,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-// errCannotAssemble means that a package is updated entry by entry.
-var errCannotAssemble = errors.New("package cannot be assembled")
+// errPerEntry means that a package or group is staged and unused, and cannot change in one step. The caller executes the actions of its members at once.
+var errPerEntry = errors.New("the document is updated entry by entry")
 
 // packageDownloader stages and installs whole versions of packages and groups.
 type packageDownloader struct {
@@ -35,7 +35,7 @@ func (d *packageDownloader) stageMembers(ctx context.Context, version packageVer
 		if member.Kind != localfs.KindFile || !version.needsDownload(member) || d.jobs.findStagedPath(member, state.Remote) != "" || d.isExcluded(member) {
 			continue
 		}
-		if err = errPostponed; d.jobs.running[member] == "" {
+		if err = errPostponed; !d.jobs.isRunning(member) {
 			file := d.jobs.describeFile(downloadJob, member)
 			file.Content, file.Revision = state.Remote.Content, state.Revision
 			// If its lane is full, a later pass starts it.
@@ -77,7 +77,7 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 	}
 	if len(crossings) > 0 {
 		delete(d.versions, root)
-		return d.applyCrossings(ctx, crossings, members)
+		return d.applyCrossings(crossings)
 	}
 	delete(d.versions, root)
 	err = d.installPackage(root, version, current)
@@ -91,9 +91,8 @@ func (d *packageDownloader) downloadPackage(ctx context.Context, root *tree.Node
 		d.versions[root] = version
 		return d.downloadPackage(ctx, root, members)
 	}
-	if errors.Is(err, errCannotAssemble) || errors.Is(err, staging.ErrCannotLink) {
-		d.advanceMembers(ctx, members)
-		return nil
+	if errors.Is(err, errPerEntry) || errors.Is(err, staging.ErrCannotLink) {
+		return errPerEntry
 	}
 	for _, member := range slices.Concat(members, version.nodes) {
 		delete(d.jobs.staged, member)
@@ -108,7 +107,7 @@ func (d *packageDownloader) canExchangePackage(root *tree.Node, current staging.
 }
 
 // deletePackage removes a package in one step, unless it has ignored entries, which stay.
-func (d *packageDownloader) deletePackage(ctx context.Context, root *tree.Node, members []*tree.Node) error {
+func (d *packageDownloader) deletePackage(root *tree.Node, members []*tree.Node) error {
 	if err := d.usage.checkDisplaceable(root); err != nil {
 		return err
 	}
@@ -120,8 +119,7 @@ func (d *packageDownloader) deletePackage(ctx context.Context, root *tree.Node, 
 		return member.HasFlag(tree.MountPoint) || current[tree.GetRelativePath(tree.Local, root, member)].Fingerprint() != member.Fingerprint
 	}
 	if len(current) != len(members) || slices.ContainsFunc(members, differs) {
-		d.advanceMembers(ctx, members)
-		return nil
+		return errPerEntry
 	}
 	if err := d.removeSubtree(root, current); err != nil {
 		return err
@@ -282,7 +280,7 @@ func (d *packageDownloader) appendUnsyncedEntries(entries []staging.PackageEntry
 			continue
 		}
 		if !isDirectory[path.Dir(relativePath)] {
-			return nil, errCannotAssemble
+			return nil, errPerEntry
 		}
 		isDirectory[relativePath] = info.Kind == localfs.KindDirectory
 		isCarried[relativePath] = !canLink || info.Kind != localfs.KindFile && info.Kind != localfs.KindDirectory

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/readbase"
 	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
@@ -21,20 +20,6 @@ const (
 // errPostponed means that an action cannot start yet. The node is planned again after other work completes.
 var errPostponed = errors.New("postponed")
 
-// conditions adapts the executor to planner.Conditions.
-type conditions struct{ *executor }
-
-func (c conditions) IsBusy(node *tree.Node) bool {
-	return c.jobs.running[node] != "" || c.commits.batch.actions[node] != planner.None || c.queue.isDelayed(node) || c.uploads.isReserved(node) || c.holds.isRewriteHeld(node)
-}
-
-func (c conditions) GetBatchedAction(node *tree.Node) planner.Kind {
-	return c.commits.batch.actions[node]
-}
-func (c conditions) HasOmittedEntries(node *tree.Node) bool { return c.scanner.HasOmittedEntries(node) }
-func (c conditions) IsRemovalHeld(node *tree.Node) bool     { return c.holds.isRemovalHeld(node) }
-func (c conditions) IsExcluded(node *tree.Node) bool        { return c.isExcluded(node) }
-
 // executor takes nodes from the queue, and hands the planner's actions to the other components.
 type executor struct {
 	*syncedDirectory
@@ -50,14 +35,14 @@ type executor struct {
 	conflicts   *conflictResolver
 	uploads     *uploader
 	rules       *ruleLoader
-
-	renamedFiles renamedFiles
+	copies      *copyRegistry
+	conditions  *conditions
 }
 
 // planActions takes nodes from the queue until the job slots or the commit are full.
 func (x *executor) planActions(ctx context.Context) {
 	x.jobs.cancelObsoleteJobs()
-	if x.uploads.batchPackageUploads(); len(x.commits.batch.commit.Operations) > 0 {
+	if x.uploads.batchPackageUploads(); len(x.commits.commit.Operations) > 0 {
 		return // Further operations would be planned from local locations that these do not have.
 	}
 	x.queue.requeueDelayed(x.config.Now())
@@ -65,8 +50,8 @@ func (x *executor) planActions(ctx context.Context) {
 	if priorityCount > maxPriorityNodeCount || !x.jobs.hasPriorityCapacity() {
 		priorityCount = 0
 	}
-	pass := planner.New(x.trees, conditions{x})
-	for actionCount := 0; actionCount < maxActionsPerStep && !x.commits.batch.isFull() && (priorityCount > 0 || x.jobs.hasCapacity()); priorityCount-- {
+	pass := planner.New(x.trees, x.conditions)
+	for actionCount := 0; actionCount < maxActionsPerStep && !x.commits.isFull() && (priorityCount > 0 || x.jobs.hasCapacity()); priorityCount-- {
 		node := x.queue.popNode()
 		if node == nil {
 			break
@@ -87,9 +72,6 @@ func (x *executor) planActions(ctx context.Context) {
 func (x *executor) advanceNode(ctx context.Context, node *tree.Node, planNode func(*tree.Node) planner.Action) (actionCount int) {
 	for ; ; actionCount++ {
 		action := planNode(node)
-		if x.state.IsRestoreCheckPending && !x.restoration.isAllowedBeforeRestoreCheck(action) {
-			action.Kind = planner.Wait
-		}
 		switch {
 		case action.Kind == planner.None && action.Node == node:
 			x.finishNode(node)
@@ -97,11 +79,14 @@ func (x *executor) advanceNode(ctx context.Context, node *tree.Node, planNode fu
 			delete(x.queue.delays, node)
 			x.queue.skipNode(node)
 		case action.Kind == planner.None || action.Kind == planner.Skip || action.Kind == planner.Wait:
-			if !x.isBusy(node) || x.holds.isRewriteHeld(node) { // A busy node is queued when its job, commit or delay ends.
+			if !x.conditions.IsBusy(node) || x.holds.isRewriteHeld(node) { // A busy node is queued when its job, commit or delay ends.
 				x.queue.deferNode(node)
 			}
 		default:
-			err := x.executeAction(ctx, action)
+			err := x.prepareAction(ctx, action)
+			if err == nil {
+				err = x.executeAction(ctx, action)
+			}
 			if err == nil && !action.IsForDescendant && action.Members == nil {
 				continue
 			}
@@ -118,7 +103,7 @@ func (x *executor) advanceNode(ctx context.Context, node *tree.Node, planNode fu
 // finishNode drops the bookkeeping of a node that is in sync.
 func (x *executor) finishNode(node *tree.Node) {
 	delete(x.queue.delays, node)
-	delete(x.saves.stagedChanges, node)
+	x.saves.forgetNode(node)
 	delete(x.usage.lastUses, node)
 	if x.trees.Contains(node) {
 		delete(x.state.RestoredEntries, node.ID)
@@ -132,49 +117,33 @@ func (x *executor) finishNode(node *tree.Node) {
 	}
 }
 
+// prepareAction returns an error if action cannot be executed yet.
+func (x *executor) prepareAction(ctx context.Context, action planner.Action) error {
+	switch action.Kind {
+	case planner.Upload, planner.UploadPackage, planner.Hold, planner.CopyRestored:
+		if err := x.rules.checkUploadable(ctx, action.ListNodes()); err != nil {
+			return err
+		}
+		if err := x.copies.relinkConflict(action.Node); err != nil || action.Kind != planner.Upload {
+			return err
+		}
+		return x.saves.linkStaleSave(action.Node)
+	case planner.MoveRemote:
+		return x.saves.linkStaleSave(action.Node)
+	case planner.Download, planner.MoveLocal, planner.VacateLocal, planner.DeleteLocal, planner.DownloadPackage, planner.DeletePackage, planner.DownloadGroup:
+		// Conflict copies need no exclusive rename: they are plain renames to new names, under which no application saves.
+		return x.checkExclusiveRename(action.Node)
+	}
+	return nil
+}
+
+// executeAction hands action to the component that performs it.
 func (x *executor) executeAction(ctx context.Context, action planner.Action) error {
-	if (action.Kind == planner.Hash || action.Kind == planner.Upload) && x.rebindToRenamedFile(action.Node) {
-		return nil
-	}
-	if (action.Kind == planner.Download || action.Kind == planner.DownloadPackage) && x.aliases.adoptAlias(action.Node) {
-		return nil
-	}
-	if action.Kind == planner.Upload || action.Kind == planner.UploadPackage {
-		if err := x.rules.checkUploadable(ctx, append([]*tree.Node{action.Node}, action.Members...)...); err != nil {
-			return err
-		}
-		if err := x.conflicts.copies.relinkConflict(action.Node); err != nil {
-			return err
-		}
-		if x.lostChanges.IsHeld(action.Node) || slices.ContainsFunc(action.Members, x.lostChanges.IsHeld) {
-			return errLostDeletion
-		}
-		if x.isReturnedEntry(action.Node) || slices.ContainsFunc(action.Members, x.isReturnedEntry) {
-			return errReturnedEntry
-		}
-		if x.hasSuspectedChange(action.Node) || slices.ContainsFunc(action.Members, x.hasSuspectedChange) {
-			return errSuspectedChange
-		}
-		if x.restoration.isRestoredEntry(action.Node) || slices.ContainsFunc(action.Members, x.restoration.isRestoredEntry) {
-			return x.conflicts.renameRestoredEntry(ctx, action.Node)
-		}
-	}
-	if (action.Kind == planner.Upload || action.Kind == planner.MoveRemote) && !x.lostChanges.IsResubmitted(action.Node) {
-		x.saves.releaseMemberPath(action.Node)
-		x.saves.linkRecreatedDocument(action.Node)
-		if err := x.saves.linkSaveAtReadPath(action.Node); err != nil {
-			return err
-		}
-	}
-	if err := x.jobs.compareVersions(ctx, action); err != nil {
-		return err
-	}
-	if err := x.checkRenamesAreSafe(action); errors.Is(err, errUnsafeRenames) && action.Kind == planner.MoveLocal && x.isEditedPackage(action.Node) {
-		return x.conflicts.makeConflictCopy(ctx, action.Node) // Its save would wait for the move.
-	} else if err != nil {
-		return err
-	}
 	switch node := action.Node; action.Kind {
+	case planner.Hold:
+		return action.Reason
+	case planner.KeepSeparate:
+		return errLockContended
 	case planner.SetBase:
 		x.saves.setSyncedEntry(node, action.Base)
 	case planner.DropCacheChange:
@@ -189,16 +158,29 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		x.trees.SetSynced(node, nil)
 	case planner.KeepRemote:
 		x.conflicts.keepRemote(node, action.Members)
+	case planner.SplitSuccessor:
+		for _, member := range x.trees.ListSubtree(tree.Local, action.Other) {
+			x.transferLocal(member, x.trees.AddNode(member.Kind))
+		}
+	case planner.RestoreReplaced:
+		x.forgetLocalDeletions(x.trees.ListSubtree(tree.Remote, node))
+	case planner.RestoreBackup:
+		x.saves.restoreEditedBackup(node)
+	case planner.AliasCollision:
+		return x.aliases.aliasCollision(node, action.Other)
+	case planner.AdoptAlias:
+		x.aliases.addAlias(action.Other, node.Remote.Location)
 	case planner.Hash:
-		if x.commits.batchSupersededUpload(node) {
-			return nil
-		}
-		if err := x.jobs.checkGrowth(node); err != nil {
-			return err
-		}
-		return x.jobs.startJob(ctx, hashJob, node)
+		return x.jobs.startHash(ctx, node)
 	case planner.Verify:
 		return x.jobs.startJob(ctx, verifyJob, node)
+	case planner.Compare:
+		for _, member := range action.Members {
+			if !x.conditions.IsBusy(member) {
+				_ = x.jobs.startJob(ctx, compareJob, member) // If its lane is full, a later pass starts it.
+			}
+		}
+		return errPostponed
 	case planner.Download:
 		return x.disk.downloadNode(ctx, node)
 	case planner.MoveLocal:
@@ -209,49 +191,47 @@ func (x *executor) executeAction(ctx context.Context, action planner.Action) err
 		return x.disk.deleteLocal(node)
 	case planner.CopyConflict:
 		return x.conflicts.resolveEditConflict(ctx, node)
+	case planner.CopyUnmovable:
+		return x.conflicts.makeConflictCopy(ctx, node)
+	case planner.CopyRestored:
+		return x.conflicts.renameRestoredEntry(ctx, node)
+	case planner.CopyGroup:
+		return x.conflicts.resolveGroupConflict(ctx, action.Members)
 	case planner.RenameCollision:
-		if x.config.KeepsLocalNames && action.Other.Local != nil {
-			return x.aliases.aliasCollision(node, action.Other)
-		}
 		return x.conflicts.renameCollision(node, action.Other)
 	case planner.DownloadPackage:
-		return x.downloads.downloadPackage(ctx, node, action.Members)
+		return x.advanceIfPrepared(ctx, action, x.downloads.downloadPackage(ctx, node, action.Members))
 	case planner.DeletePackage:
-		return x.downloads.deletePackage(ctx, node, action.Members)
+		return x.advanceIfPrepared(ctx, action, x.downloads.deletePackage(node, action.Members))
 	case planner.DownloadGroup:
-		return x.downloads.downloadGroup(ctx, action.Members)
-	case planner.CopyGroup:
-		if isFound, err := x.restoration.findLostBases(ctx, action.Members); isFound || err != nil {
-			return err
-		}
-		return x.conflicts.makeGroupCopy(ctx, action.Members)
-	case planner.UploadPackage:
-		return x.uploads.uploadPackage(ctx, node, action.Members)
+		return x.advanceIfPrepared(ctx, action, x.downloads.downloadGroup(ctx, action.Members))
 	case planner.Upload:
 		return x.uploads.uploadNode(ctx, node)
+	case planner.UploadPackage:
+		return x.uploads.uploadPackage(ctx, node, action.Members, func() { x.advanceMembers(ctx, action.Members) })
+	case planner.CommitUploaded:
+		return x.commits.batchUploadedVersion(node)
 	case planner.MoveRemote:
-		if err := x.checkMove(ctx, node); err != nil {
-			return err
-		}
-		x.saves.recordBackupRename(node)
-		x.recordRenamedContents(node)
-		x.accesses.recordLocalMove(node)
-		return x.commits.batchMove(action.Kind, node, node.Local.Location)
+		return x.uploads.moveNode(ctx, node)
 	case planner.VacateRemote:
 		return x.commits.batchMove(action.Kind, node, x.trees.FindTemporaryLocation(node.Remote.Location))
 	case planner.DeleteRemote:
-		if !x.lostChanges.IsResubmitted(node) && (x.saves.restoreReplacedDocument(node) || x.restoreEditedBackup(node)) {
-			return nil
-		}
-		x.saves.recordUnreadMembers(node)
-		if !x.uploads.isBatchingPackage && !x.lostChanges.IsResubmitted(node) {
-			if err := x.markSuccessors(ctx, node); err != nil {
-				return err
-			}
-		}
-		return x.commits.batchDeletion(node)
+		return x.uploads.deleteNode(ctx, node)
 	default:
 		panic(fmt.Sprintf("planner returned action %q for node %d", action.Kind, node.ID))
+	}
+	return nil
+}
+
+// advanceIfPrepared returns err, the result of action, unless that is errPerEntry. The members then have actions of their own.
+func (x *executor) advanceIfPrepared(ctx context.Context, action planner.Action, err error) error {
+	if !errors.Is(err, errPerEntry) {
+		return err
+	}
+	if action.Kind != planner.DownloadGroup {
+		x.advanceMembers(ctx, action.Members)
+	} else if x.advanceMembers(ctx, action.Members[:1]); action.Node.IsInSync() || x.isExcluded(action.Node) {
+		x.advanceMembers(ctx, action.Members[1:]) // A companion never precedes its primary file.
 	}
 	return nil
 }
@@ -284,8 +264,9 @@ func (x *executor) rebindNode(source, target *tree.Node) {
 	x.transferLocal(source, target)
 }
 
+// advanceMembers executes the actions of the members of a package or group.
 func (x *executor) advanceMembers(ctx context.Context, members []*tree.Node) {
-	pass := planner.New(x.trees, conditions{x})
+	pass := planner.New(x.trees, x.conditions)
 	for _, member := range members {
 		x.advanceNode(ctx, member, pass.PlanMember)
 	}

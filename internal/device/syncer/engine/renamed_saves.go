@@ -87,28 +87,28 @@ func (c *saveClassifier) forgetDeletedOriginal(node *tree.Node) {
 
 // findRenamedSuccessor precedes the deletion of the remote file node from formerPath. It returns a file that was made from one of
 // its versions and may lack its change, or nil. If no file was made from them yet, it records the deletion for findDeletedOriginal.
-func (x *executor) findRenamedSuccessor(ctx context.Context, node *tree.Node, formerPath string) (successor *tree.Node, postponement error) {
-	classification := x.predecessors.describeDeparture(formerPath)
-	if classification == nil || classification.Revision.FileID != node.FileID || names.IsGitObject(formerPath) || x.trees.FindByPath(tree.Local, formerPath) != nil {
+func (u *uploader) findRenamedSuccessor(ctx context.Context, node *tree.Node, formerPath string) (successor *tree.Node, postponement error) {
+	classification := u.predecessors.describeDeparture(formerPath)
+	if classification == nil || classification.Revision.FileID != node.FileID || names.IsGitObject(formerPath) || u.trees.FindByPath(tree.Local, formerPath) != nil {
 		return nil, nil
 	}
-	fileType, database, revisionSeq := getFileType(tree.Remote, node), x.config.Database, classification.Revision.Seq
+	fileType, database, revisionSeq := getFileType(tree.Remote, node), u.config.Database, classification.Revision.Seq
 	if len(classification.Predecessors) == 0 {
 		revisionSeq = classification.Handover.Revision.Seq
 	}
 	for _, nodeID := range database.FindCreations(fileType) {
-		candidate := x.trees.FindByID(nodeID)
+		candidate := u.trees.FindByID(nodeID)
 		if candidate == nil || candidate.Kind != localfs.KindFile || !candidate.IsInLocalTree() {
 			continue
 		}
-		if x.isBatched(candidate) {
+		if u.commits.isBatched(candidate) {
 			postponement = errPostponed
 			continue
 		}
 		if candidate.Remote == nil || candidate.Revision < revisionSeq || !candidate.HasFlag(tree.AuthoredHere) {
 			continue // If it is not committed yet, it will be compared with the recorded deletion.
 		}
-		switch evidence, err := x.classifier.compareRenamedSave(ctx, candidate, classification); {
+		switch evidence, err := u.classifier.compareRenamedSave(ctx, candidate, classification); {
 		case errors.Is(err, errPostponed):
 			postponement = err
 		case evidence != nil && evidence.Verdict == descent.Contains:

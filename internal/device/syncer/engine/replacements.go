@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -35,20 +34,12 @@ func (c *saveChecker) deleteExpiredSteps() {
 	}
 }
 
-// restoreReplacedDocument precedes the deletion of document. It reports whether it has canceled that, so that the two entries conflict.
-func (c *saveChecker) restoreReplacedDocument(document *tree.Node) bool {
-	if document.Remote.Parent.Local == nil {
-		return false
+// recordDeletion precedes the deletion of document, which may be the first step of a save.
+func (c *saveChecker) recordDeletion(document *tree.Node) {
+	if document.Remote.Parent.Local != nil {
+		c.recordUnreadDeparture(document)
+		c.predecessors.recordOwnDeparture(document)
 	}
-	successor := c.trees.FindChild(tree.Local, document.Remote.Location)
-	_, wasSaved := c.accesses.overwritten[document] // That save may have another name by now.
-	if document.HasUnreadRevision() && (wasSaved && !names.IsDatabaseLog(document.Remote.Name) || successor != nil && successor.Kind == document.Kind) {
-		c.forgetLocalDeletions(c.trees.ListSubtree(tree.Remote, document))
-		return true
-	}
-	c.recordUnreadDeparture(document)
-	c.predecessors.recordOwnDeparture(document)
-	return false
 }
 
 // recordBackupRename precedes the move of document. An entry that takes its path is then listed as its conflict.
@@ -113,10 +104,20 @@ func (c *saveChecker) linkRecreatedDocument(root *tree.Node) {
 		return
 	}
 	for _, node := range c.trees.ListSubtree(tree.Local, root) {
-		if node.ConflictOf == 0 && !c.isBatched(node) {
+		if node.ConflictOf == 0 && !c.commits.isBatched(node) {
 			c.linkRecreatedEntry(node)
 		}
 	}
+}
+
+// linkStaleSave precedes the upload or move of node. It lists node as a conflict if it has taken the path of an unread or moved document.
+func (c *saveChecker) linkStaleSave(node *tree.Node) error {
+	if c.lostChanges.IsResubmitted(node) {
+		return nil
+	}
+	c.releaseMemberPath(node)
+	c.linkRecreatedDocument(node)
+	return c.linkSaveAtReadPath(node)
 }
 
 func (c *saveChecker) linkRecreatedEntry(node *tree.Node) {

@@ -141,7 +141,7 @@ func (r *reporter) reportUnsyncedNode(report *status.Report, node *tree.Node) {
 	case r.hasSuspectedChange(node):
 		addItem(&report.Blocked, &report.BlockedCount, node, errSuspectedChange.Error())
 		return
-	case r.jobs.running[node] != "":
+	case r.jobs.isRunning(node):
 		reason = string(r.jobs.running[node])
 	case r.queue.isDelayed(node):
 		reason = pending.reason

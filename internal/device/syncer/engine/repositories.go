@@ -22,10 +22,6 @@ func newStagedChange(node *tree.Node, changed *tree.Entry) stagedChange {
 	return stagedChange{node.Synced.Content, changed.Content}
 }
 
-func (c conditions) HasStagedChange(node *tree.Node, changed *tree.Entry) bool {
-	return c.saves.stagedChanges[node][changed == node.Local] == newStagedChange(node, changed)
-}
-
 // dropCacheChange executes planner.DropCacheChange.
 func (c *saveChecker) dropCacheChange(ctx context.Context, node *tree.Node, changed *tree.Entry) error {
 	isRefresh, err := c.isCacheRefresh(ctx, node, changed)
@@ -42,6 +38,14 @@ func (c *saveChecker) dropCacheChange(ctx context.Context, node *tree.Node, chan
 	c.stagedChanges[node][changed == node.Local], c.queue.hasProgress = newStagedChange(node, changed), true
 	return nil
 }
+
+// hasStagedChange reports whether dropCacheChange has refused changed.
+func (c *saveChecker) hasStagedChange(node *tree.Node, changed *tree.Entry) bool {
+	return c.stagedChanges[node][changed == node.Local] == newStagedChange(node, changed)
+}
+
+// forgetNode takes a node that is in sync.
+func (c *saveChecker) forgetNode(node *tree.Node) { delete(c.stagedChanges, node) }
 
 // isCacheRefresh reports whether changed, the local or remote entry of node, is certain to stage what the synced entry does.
 func (c *saveChecker) isCacheRefresh(ctx context.Context, node *tree.Node, changed *tree.Entry) (bool, error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
@@ -29,16 +28,6 @@ type restoreDetector struct {
 	restoreCheckAttemptCount int
 	// watchEndTime is the latest time, in Unix nanoseconds, at which the previous run is known to have seen the directory.
 	watchEndTime int64
-}
-
-// isAllowedBeforeRestoreCheck selects the actions that establish what changed while the client was stopped.
-// They run against the stored remote tree, before newer journal entries are read. A download
-// that a crash left unrecorded then matches its remote entry, and is not taken for a local change.
-func (r *restoreDetector) isAllowedBeforeRestoreCheck(action planner.Action) bool {
-	if action.Kind == planner.Hash {
-		return action.Node.Synced != nil || r.trees.FindChild(tree.Remote, action.Node.Local.Location) != nil || r.mayHaveReturned(action.Node)
-	}
-	return action.Kind == planner.SetBase || action.Kind == planner.Rebind
 }
 
 // checkForRestore decides whether the files were restored from a backup while the client was
@@ -273,7 +262,7 @@ func (r *restoreDetector) excuseChange(node *tree.Node) {
 // maxRestoreCheckAttempts ends the wait for a directory that changes continuously.
 const maxRestoreCheckAttempts = 64
 
-// isReadyForRestoreCheck reports whether the actions that isAllowedBeforeRestoreCheck selects are done.
+// isReadyForRestoreCheck reports whether the actions that the planner allows before the check are done.
 func (r *restoreDetector) isReadyForRestoreCheck() bool {
 	if len(r.jobs.running) > 0 || len(r.queue.stack) > 0 {
 		return false

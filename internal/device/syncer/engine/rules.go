@@ -100,7 +100,7 @@ func parsePatterns(patterns []byte) ignore.Rules {
 }
 
 // checkUploadable returns an error if one of nodes is new, and may be ignored.
-func (l *ruleLoader) checkUploadable(ctx context.Context, nodes ...*tree.Node) error {
+func (l *ruleLoader) checkUploadable(ctx context.Context, nodes []*tree.Node) error {
 	for _, node := range nodes {
 		if node.Local == nil || node.Remote != nil || names.RemoveConflictLabels(node.GetPath(tree.Local)) == ignore.FileName {
 			continue

@@ -109,7 +109,7 @@ func (u *uploader) stagePackage(ctx context.Context, root *tree.Node) error {
 	if err := u.checkReplaceable(root); err != nil {
 		return err
 	}
-	location, batch := u.getStagingLocation(root), &u.commits.batch
+	location, batch := u.getStagingLocation(root), u.commits
 	staging := u.trees.FindChild(tree.Remote, location)
 	if u.mayHaveStagedPackages = true; staging == nil {
 		return batch.addStagingOperation(api.Operation{Op: api.OpMkdir, ParentID: location.Parent.FileID, Path: location.Name}, root)
@@ -158,7 +158,7 @@ func (u *uploader) deleteObsoleteEntries(root, staging *tree.Node, missing map[s
 		if !isNeeded[entry] && isNeeded[entry.Remote.Parent] {
 			hasNone = false
 			deletion := api.Operation{Op: api.OpDelete, FileID: entry.FileID, BaseRevision: u.commits.getBaseRevision(entry)}
-			if err := u.commits.batch.addStagingOperation(deletion, root); err != nil || u.commits.batch.isFull() {
+			if err := u.commits.addStagingOperation(deletion, root); err != nil || u.commits.isFull() {
 				return false, err
 			}
 		}
@@ -188,18 +188,18 @@ func (u *uploader) stageMember(ctx context.Context, root, member *tree.Node, ope
 	default:
 		put := newPutOperation(entry, uploaded)
 		put.ParentID, put.Path = operation.ParentID, operation.Path
-		err := u.commits.batch.addStagingOperation(put, member)
+		err := u.commits.addStagingOperation(put, member)
 		if err == nil {
-			u.commits.batch.commit.AttachedBlocks = append(u.commits.batch.commit.AttachedBlocks, uploaded.attachedBlocks...)
+			u.commits.commit.AttachedBlocks = append(u.commits.commit.AttachedBlocks, uploaded.attachedBlocks...)
 		}
 		return err
 	}
-	return u.commits.batch.addStagingOperation(operation, root)
+	return u.commits.addStagingOperation(operation, root)
 }
 
 // publishPackage replaces the remote package root, if there is one, with its complete staging directory.
 func (u *uploader) publishPackage(root, staging *tree.Node) error {
-	batch := &u.commits.batch
+	batch := u.commits
 	if len(batch.commit.Operations) > 0 {
 		return errPostponed // They may concern the package that is replaced.
 	}
@@ -265,7 +265,7 @@ func (c *committer) adoptStagedPackage(root, staging *tree.Node, location tree.L
 
 // deleteAbandonedPackages follows each planning pass. Once no entry waits, no staging directory is needed.
 func (u *uploader) deleteAbandonedPackages() {
-	waitingCount := len(u.queue.stack) + len(u.queue.deferred) + len(u.queue.delays) + len(u.jobs.running) + len(u.uploads) + len(u.commits.batch.commit.Operations)
+	waitingCount := len(u.queue.stack) + len(u.queue.deferred) + len(u.queue.delays) + len(u.jobs.running) + len(u.uploads) + len(u.commits.commit.Operations)
 	if !u.mayHaveStagedPackages && u.cleanedHistoryID == u.state.HistoryID || u.state.IsRestoreCheckPending || waitingCount > 0 {
 		return
 	}
@@ -273,7 +273,7 @@ func (u *uploader) deleteAbandonedPackages() {
 	prefix := u.getStagingPrefix()
 	for _, child := range u.trees.ListChildren(tree.Remote, u.trees.Root()) {
 		if child.IsDirectory() && strings.HasPrefix(child.Remote.Name, prefix) {
-			u.commits.batch.appendOperation(api.Operation{Op: api.OpDelete, FileID: child.FileID, BaseRevision: u.state.Cursor}, u.trees.Root(), nil)
+			u.commits.appendOperation(api.Operation{Op: api.OpDelete, FileID: child.FileID, BaseRevision: u.state.Cursor}, u.trees.Root(), nil)
 		}
 	}
 }

@@ -32,6 +32,7 @@ func (d *syncedDirectory) discardBase(node *tree.Node) error {
 // saveChecker finds the local saves that conflict although the server would accept them.
 type saveChecker struct {
 	*syncedDirectory
+	commits     *committer
 	usage       *usageMonitor
 	permissions *permissionKeeper
 	copies      *copyRegistry

@@ -2,11 +2,9 @@ package engine
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
-	"github.com/tessera-drive/tessera/internal/device/syncer/planner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -39,16 +37,6 @@ func (d *syncedDirectory) getCapabilities(parent *tree.Node) (localfs.Capabiliti
 	return d.capabilities.getCapabilities(d.config.Filesystem, mountKey{volume.GetPath(tree.Local), d.scanner.GetMountID(volume)})
 }
 
-// checkRenamesAreSafe returns errUnsafeRenames if action applies a remote change to a volume without an exclusive rename.
-// Uploads from it continue. So do conflict copies, as plain renames to new conflict names, under which no application saves.
-func (d *syncedDirectory) checkRenamesAreSafe(action planner.Action) error {
-	switch action.Kind {
-	case planner.Download, planner.MoveLocal, planner.VacateLocal, planner.DeleteLocal, planner.DownloadPackage, planner.DeletePackage, planner.DownloadGroup:
-		return d.checkExclusiveRename(action.Node)
-	}
-	return nil
-}
-
 // checkExclusiveRename returns errUnsafeRenames if the local or remote location of node is on a volume without an exclusive rename.
 func (d *syncedDirectory) checkExclusiveRename(node *tree.Node) error {
 	for _, entry := range [...]*tree.Entry{node.Local, node.Remote} {
@@ -62,12 +50,4 @@ func (d *syncedDirectory) checkExclusiveRename(node *tree.Node) error {
 		}
 	}
 	return nil
-}
-
-// isEditedPackage reports whether node is a package whose local version has a change that the server lacks.
-func (d *syncedDirectory) isEditedPackage(node *tree.Node) bool {
-	return tree.FindPackage(tree.Local, node) == node &&
-		slices.ContainsFunc(d.trees.ListSubtree(tree.Local, node), func(member *tree.Node) bool {
-			return !member.NeedsHash() && member.Local.DiffersFrom(member.Synced)
-		})
 }

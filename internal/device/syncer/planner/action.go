@@ -13,6 +13,10 @@ const (
 	Wait Kind = "wait"
 	// Skip means that the node is excluded from this device.
 	Skip Kind = "skip"
+	// Hold means that the local change of Node waits for a user's decision, for Action.Reason.
+	Hold Kind = "hold"
+	// KeepSeparate means that Node is a lock file of which each side keeps its own version.
+	KeepSeparate Kind = "keep separate"
 )
 
 // Actions that change only the trees.
@@ -30,6 +34,16 @@ const (
 	RecreateDirectory Kind = "recreate directory"
 	// KeepRemote cancels the local deletion of Members, which are then downloaded again.
 	KeepRemote Kind = "keep remote"
+	// SplitSuccessor turns the move of the committed directory Other onto the deleted package Node into a deletion and a save of Node.
+	SplitSuccessor Kind = "split successor"
+	// RestoreReplaced cancels the deletion of a document that has an unread revision and was saved, so that the two conflict.
+	RestoreReplaced Kind = "restore replaced"
+	// RestoreBackup cancels the deletion of a save's backup, which another device has edited, and lists it as a conflict.
+	RestoreBackup Kind = "restore backup"
+	// AliasCollision is RenameCollision for a device that keeps its local names.
+	AliasCollision Kind = "alias collision"
+	// AdoptAlias gives the new local entry Other the remote name of Node as its alias.
+	AdoptAlias Kind = "adopt alias"
 )
 
 // Actions on the disk.
@@ -38,6 +52,8 @@ const (
 	Hash Kind = "hash"
 	// Verify checks that a local file still has the bytes of its content ID.
 	Verify Kind = "verify"
+	// Compare checks whether the remote files of Members only have other block lists for known bytes.
+	Compare Kind = "compare"
 	// Download creates or replaces the local entry with the remote one.
 	Download Kind = "download"
 	// MoveLocal moves the local entry to the remote location.
@@ -48,6 +64,10 @@ const (
 	VacateLocal Kind = "vacate local"
 	// CopyConflict turns the local version of Node, with its subtree, into a conflict copy.
 	CopyConflict Kind = "copy conflict"
+	// CopyUnmovable is CopyConflict for an edited package whose volume forbids the move that its upload waits for.
+	CopyUnmovable Kind = "copy unmovable"
+	// CopyRestored gives a conflict name to Node, or to its package or group, because it came from a backup.
+	CopyRestored Kind = "copy restored"
 	// RenameCollision gives Node a conflict name, because Other keeps its name on the server.
 	RenameCollision Kind = "rename collision"
 	// DownloadPackage applies the remote changes of Members to the package Node at once.
@@ -64,6 +84,8 @@ const (
 const (
 	// Upload creates or replaces the remote entry with the local one.
 	Upload Kind = "upload"
+	// CommitUploaded commits the version of Node that a job has uploaded, although Node has been saved again.
+	CommitUploaded Kind = "commit uploaded"
 	// MoveRemote moves the remote entry to the local location.
 	MoveRemote Kind = "move remote"
 	// DeleteRemote deletes the remote entry with its subtree.
@@ -90,26 +112,14 @@ type Action struct {
 	Other   *tree.Node
 	Base    *tree.Entry
 	Members []*tree.Node
+	Reason  error
 	// IsForDescendant is set if the planned node waits for a whole subtree, of which this action handles one entry.
 	IsForDescendant bool
 }
 
+// ListNodes returns Node and Members.
+func (a Action) ListNodes() []*tree.Node { return append([]*tree.Node{a.Node}, a.Members...) }
+
 func (a Action) isDependency() bool {
 	return a.Kind == awaitNode || a.Kind == awaitPackage || a.Kind == awaitDescendant || a.Kind == awaitLocalName || a.Kind == awaitRemoteName
-}
-
-// Conditions is the planner's input besides the trees.
-type Conditions interface {
-	// IsBusy reports whether node is in a job or commit, or waits for a retry.
-	IsBusy(node *tree.Node) bool
-	// GetBatchedAction returns the action of node in the commit being assembled, or None.
-	GetBatchedAction(node *tree.Node) Kind
-	// IsExcluded reports whether the remote entry of node must not be on this device.
-	IsExcluded(node *tree.Node) bool
-	// HasOmittedEntries reports whether the last scan of the local directory node found an entry that is not synced.
-	HasOmittedEntries(node *tree.Node) bool
-	// IsRemovalHeld reports whether it is too early to believe that node has left its synced location.
-	IsRemovalHeld(node *tree.Node) bool
-	// HasStagedChange reports whether a DropCacheChange has refused changed, the local or remote entry of node.
-	HasStagedChange(node *tree.Node, changed *tree.Entry) bool
 }

@@ -3,6 +3,7 @@
 //
 // The planner returns one action at a time, which the caller executes before it
 // asks again, so an action is never based on trees that another has changed.
+// Each action is final: the caller performs it, fails, or records a new base, and never selects another.
 // Location and content merge independently against the synced entry, by the
 // policy of package conflict. A new child also wins over the deletion of its directory.
 package planner
@@ -34,11 +35,13 @@ func New(trees *tree.Tree, conditions Conditions) *Planner {
 
 // PlanNode returns the next action for node, or for a node on which it depends.
 func (p *Planner) PlanNode(node *tree.Node) Action {
-	return p.followDependencies(node, p.decideWithPackage)
+	return p.applyExceptions(p.followDependencies(node, p.decideWithPackage))
 }
 
 // PlanMember is PlanNode for the members of a package action that is being executed.
-func (p *Planner) PlanMember(node *tree.Node) Action { return p.followDependencies(node, p.decideNode) }
+func (p *Planner) PlanMember(node *tree.Node) Action {
+	return p.applyExceptions(p.followDependencies(node, p.decideNode))
+}
 
 func (p *Planner) followDependencies(node *tree.Node, decide func(*tree.Node) Action) Action {
 	var chain []Action
@@ -59,7 +62,7 @@ func (p *Planner) followDependencies(node *tree.Node, decide func(*tree.Node) Ac
 // the two sides moved directories into each other, and a local move is undone.
 func (p *Planner) breakCycle(cycle []Action) Action {
 	if index := slices.IndexFunc(cycle, func(link Action) bool { return link.Kind == awaitPackage }); index >= 0 {
-		return p.PlanMember(cycle[index].Node) // The package cannot move until this member has.
+		return p.followDependencies(cycle[index].Node, p.decideNode) // The package cannot move until this member has.
 	}
 	for _, link := range cycle {
 		switch link.Kind {

@@ -10,7 +10,12 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-type fixedConditions struct{ isHeld, isExcluded bool }
+// fixedConditions gives each node the same conditions.
+type fixedConditions struct {
+	isHeld, isExcluded, isCheckPending, isRestored, needsComparison, isEditedBackup, isLockFile bool
+	uploadHold                                                                                  error
+	upload                                                                                      tree.State
+}
 
 func (fixedConditions) IsBusy(*tree.Node) bool            { return false }
 func (fixedConditions) GetBatchedAction(*tree.Node) Kind  { return None }
@@ -18,6 +23,22 @@ func (c fixedConditions) IsExcluded(*tree.Node) bool      { return c.isExcluded 
 func (fixedConditions) HasOmittedEntries(*tree.Node) bool { return false }
 func (c fixedConditions) IsRemovalHeld(*tree.Node) bool   { return c.isHeld }
 
+func (fixedConditions) HasJob(*tree.Node) bool                   { return false }
+func (c fixedConditions) NeedsComparison(*tree.Node) bool        { return c.needsComparison }
+func (fixedConditions) KeepsLocalNames() bool                    { return false }
+func (fixedConditions) LacksExclusiveRename(*tree.Node) bool     { return false }
+func (c fixedConditions) GetUploadHold([]*tree.Node) error       { return c.uploadHold }
+func (c fixedConditions) IsRestoreCheckPending() bool            { return c.isCheckPending }
+func (fixedConditions) MayHaveReturned(*tree.Node) bool          { return false }
+func (c fixedConditions) IsRestoredEntry(*tree.Node) bool        { return c.isRestored }
+func (fixedConditions) IsResubmitted(*tree.Node) bool            { return false }
+func (fixedConditions) FindRenamedFile(tree.Location) *tree.Node { return nil }
+func (fixedConditions) HasUncommittedWrite(*tree.Node) bool      { return false }
+func (c fixedConditions) IsEditedBackup(*tree.Node) bool         { return c.isEditedBackup }
+func (c fixedConditions) IsLockFile(*tree.Node) bool             { return c.isLockFile }
+func (c fixedConditions) FindCommittableUpload(*tree.Node) (tree.State, bool) {
+	return c.upload, c.upload.Local != nil
+}
 func (fixedConditions) HasStagedChange(*tree.Node, *tree.Entry) bool { return false }
 
 // addFile takes the local, synced and remote entries as a name and a version, such as "a1", or "" for none.
@@ -71,4 +92,38 @@ func TestRemoteSwapUsesATemporaryName(t *testing.T) {
 	trees := tree.New()
 	addFile(trees, [3]string{"a1", "a1", "b1"})
 	assert.Equal(t, VacateLocal, New(trees, fixedConditions{}).PlanNode(addFile(trees, [3]string{"b2", "b2", "a2"})).Kind)
+}
+
+func TestConditionsReplaceTheActionOfTheTrees(t *testing.T) {
+	edit, deletion, conflicting := [3]string{"a2", "a1", "a1"}, [3]string{"", "a1", "a1"}, [3]string{"a2", "a1", "a3"}
+	for _, test := range []struct {
+		descriptions [3]string
+		conditions   fixedConditions
+		expected     Kind
+	}{
+		{edit, fixedConditions{isCheckPending: true}, Wait},
+		{deletion, fixedConditions{isCheckPending: true}, Wait},
+		{[3]string{"a2", "a1", "a2"}, fixedConditions{isCheckPending: true}, SetBase},
+		{edit, fixedConditions{uploadHold: assert.AnError, isRestored: true}, Hold},
+		{[3]string{"a1", "", ""}, fixedConditions{isRestored: true}, CopyRestored},
+		{deletion, fixedConditions{isEditedBackup: true}, RestoreBackup},
+		{conflicting, fixedConditions{isLockFile: true}, KeepSeparate},
+		{conflicting, fixedConditions{isLockFile: true, needsComparison: true}, Compare},
+		{edit, fixedConditions{needsComparison: true}, Upload},
+	} {
+		trees := tree.New()
+		action := New(trees, test.conditions).PlanNode(addFile(trees, test.descriptions))
+		assert.Equal(t, test.expected, action.Kind, "%+v", test)
+		assert.Equal(t, test.conditions.uploadHold, action.Reason)
+	}
+}
+
+func TestUploadedVersionIsCommittedOnlyOnItsBase(t *testing.T) {
+	trees := tree.New()
+	node := addFile(trees, [3]string{"a2", "a1", "a1"})
+	conditions := fixedConditions{upload: node.CaptureState()}
+	trees.SetLocal(node, node.Local.WithContent(tree.Content{Size: 1}))
+	assert.Equal(t, CommitUploaded, New(trees, conditions).PlanNode(node).Kind)
+	node.Revision++
+	assert.Equal(t, Hash, New(trees, conditions).PlanNode(node).Kind)
 }

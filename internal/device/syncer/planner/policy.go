@@ -5,8 +5,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-// DescribeChanges compares the local and the remote entry of node with the synced one.
-func DescribeChanges(node *tree.Node) conflict.Changes {
+// describeChanges compares the local and the remote entry of node with the synced one.
+func describeChanges(node *tree.Node) conflict.Changes {
 	return conflict.Changes{
 		Local:          describeChange(node, tree.Local, tree.OverwrittenByMove),
 		Remote:         describeChange(node, tree.Remote, tree.RewrittenRemotely),
@@ -23,7 +23,7 @@ func describeChange(node *tree.Node, side tree.Side, editFlag tree.Flags) confli
 	return conflict.Change{IsEdited: node.Synced == nil || !entry.HasSameData(node.Synced.Content) || node.HasFlag(editFlag), IsMoved: node.IsMoved(side)}
 }
 
-func resolveNode(node *tree.Node) conflict.Resolution { return conflict.Resolve(DescribeChanges(node)) }
+func resolveNode(node *tree.Node) conflict.Resolution { return conflict.Resolve(describeChanges(node)) }
 
 // resolveDocument returns the action for a package or group that both sides changed, of which at most one deleted it.
 func resolveDocument(isDeletedLocally, isDeletedRemotely bool, copyKind Kind) Kind {

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -87,4 +88,9 @@ func (t *Tree) PresumeUnwritten(node *Node) {
 func (t *Tree) DiscardContentID(node *Node) {
 	t.PresumeUnwritten(node)
 	t.ClearContentID(node)
+}
+
+// HasRemoteChange reports whether the server has changed an entry of the remote subtree root that is not excluded.
+func (t *Tree) HasRemoteChange(root *Node, isExcluded func(*Node) bool) bool {
+	return slices.ContainsFunc(t.ListSubtree(Remote, root), func(member *Node) bool { return member.Remote.DiffersFrom(member.Synced) && !isExcluded(member) })
 }
