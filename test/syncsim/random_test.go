@@ -42,7 +42,7 @@ type randomRun struct {
 }
 
 // regressionSeeds have each exposed a bug. Every run that starts at seed 1 includes them.
-var regressionSeeds = []uint64{64, 70, 89, 125, 175, 260, 602, 628, 842, 1236, 1379, 1551, 1604, 1902, 3991, 4622, 4717, 7169, 8056, 10304, 10345, 11270, 300926, 2001141, 2002109, 2003329}
+var regressionSeeds = []uint64{64, 70, 89, 125, 175, 260, 602, 628, 842, 1236, 1379, 1551, 1604, 1902, 3991, 4622, 4717, 7169, 8056, 10304, 10345, 11270, 300926, 2001141, 2002109, 2003329, 4002020}
 
 func listSeeds() (seeds []uint64) {
 	for offset := range *seedCount {

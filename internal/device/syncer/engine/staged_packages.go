@@ -252,6 +252,9 @@ func (c *committer) adoptStagedPackage(root, staging *tree.Node, location tree.L
 		}
 		if source != nil && source.Local != nil && source.Kind == target.Kind {
 			target.Base, target.Flags = source.Base, source.Flags&(tree.AuthoredHere|tree.HashedWhileOpen|tree.PresumedUnwritten)
+			if source.Kind == localfs.KindFile && !isUnchanged[source] && (source.Remote == nil || !source.Remote.HasSameData(synced.Content)) {
+				target.SetFlag(tree.AuthoredHere, true) // As applyEffect does for a put outside a staging directory.
+			}
 			if isUnchanged[source] && source.Local.HasSameData(synced.Content) {
 				synced = synced.WithContent(source.Local.Content) // Another device may have changed its attributes.
 			}
