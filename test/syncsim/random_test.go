@@ -56,8 +56,9 @@ func listSeeds() (seeds []uint64) {
 	return seeds
 }
 
-func runSeeds(t *testing.T, run func(*randomRun)) {
-	for _, seed := range listSeeds() {
+// runSeeds also runs extraSeeds, which are regression seeds of that test only.
+func runSeeds(t *testing.T, run func(*randomRun), extraSeeds ...uint64) {
+	for _, seed := range append(listSeeds(), extraSeeds...) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			r := &randomRun{random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c.txt"}, retained: map[string]bool{}}

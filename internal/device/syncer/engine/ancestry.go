@@ -20,6 +20,9 @@ func (r *restoreDetector) findLostBases(ctx context.Context, members []*tree.Nod
 		if node.Local == nil || node.Remote == nil || node.Local.HasSameData(node.Remote.Content) || len(members) > 1 && (node.Synced != nil || !r.lostChanges.HasChange(node)) {
 			continue
 		}
+		if node.Synced != nil && r.lostChanges.IsResubmitted(node) { // A revision with its version precedes the fork, or AdvanceBase would have followed it.
+			continue
+		}
 		if downloaded, err := r.findUnrecordedDownload(ctx, node); err != nil {
 			return false, err
 		} else if downloaded != nil {

@@ -252,6 +252,10 @@ func (x *executor) rebindNode(source, target *tree.Node) {
 			x.trees.SetSynced(child, child.Synced.WithLocation(tree.Location{Parent: target, Name: child.Synced.Name}))
 		}
 	}
+	isRewritten := target.HasFlag(tree.RewrittenRemotely) || target.Synced != nil && target.Synced.Content != target.Remote.Content
+	if planner.FindPackage(tree.Remote, target) != nil {
+		x.lostChanges.MarkReplacedMember(source, target)
+	}
 	x.lostChanges.TransferChange(source, target)
 	if target.Base == readbase.Unused {
 		target.Base = source.Base
@@ -262,6 +266,7 @@ func (x *executor) rebindNode(source, target *tree.Node) {
 	target.SetFlag(tree.HashedWhileOpen, source.HasFlag(tree.HashedWhileOpen))
 	target.SetFlag(tree.OverwrittenByMove, source.Remote != nil || source.HasFlag(tree.OverwrittenByMove))
 	x.transferLocal(source, target)
+	x.lostChanges.ApplyRebinding(target, isRewritten)
 }
 
 // advanceMembers executes the actions of the members of a package or group.

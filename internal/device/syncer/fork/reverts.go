@@ -16,11 +16,12 @@ type Revert struct {
 	Undone []Version `json:"undone"`
 }
 
+func (v Version) hasSameData(other Version) bool { return v.DataPrefix == other.DataPrefix }
+
 // findRevert returns the Revert that acknowledged makes of its ancestors, or the zero value.
 func findRevert(ancestors []Version, acknowledged Version) Revert {
-	hasSameData := func(version Version) bool { return version.DataPrefix == acknowledged.DataPrefix }
-	if index := slices.IndexFunc(ancestors, hasSameData); index >= 0 {
-		if undone := slices.DeleteFunc(slices.Clone(ancestors[index:]), hasSameData); len(undone) > 0 {
+	if index := slices.IndexFunc(ancestors, acknowledged.hasSameData); index >= 0 {
+		if undone := slices.DeleteFunc(slices.Clone(ancestors[index:]), acknowledged.hasSameData); len(undone) > 0 {
 			return Revert{DataPrefix: acknowledged.DataPrefix, Undone: undone}
 		}
 	}
@@ -57,12 +58,11 @@ func (r *Rewind) addRevert(node *tree.Node, ancestors []Version) {
 }
 
 // reopenRevert returns change with the local entry of node as a lost save that follows the remote one, if that is an undone version.
-// A user may have saved that version again on purpose, with its mtime, so the resubmission marks it.
 func reopenRevert(node *tree.Node, change LostChange) LostChange {
 	version := GetVersion(node.Remote.Content)
 	if change.Revert.isCurrent(node.Local) && change.Revert.isCurrent(node.Synced) && change.Revert.findVersion(version) >= 0 && !slices.Contains(change.Versions, version) {
 		change.Acknowledged = GetVersion(node.Local.Content)
-		change.Versions, change.Mark = []Version{version, change.Acknowledged}, Mark{FileID: node.FileID, Revision: node.Revision}
+		change.Versions = []Version{version, change.Acknowledged}
 	}
 	return change
 }
@@ -85,12 +85,23 @@ func (t *Tracker) ApplySave(node *tree.Node, content tree.Content) {
 		return
 	}
 	version := GetVersion(content)
-	isModeChange := version == GetVersion(node.Remote.Content) && content.IsExecutable != node.Remote.IsExecutable
 	switch {
-	case version.DataPrefix == change.Acknowledged.DataPrefix:
+	case version.hasSameData(change.Acknowledged):
 		node.SetFlag(tree.OverwrittenByMove, false)
-	case !isModeChange && !slices.Contains(change.Versions, version) && change.Revert.findVersion(version) < 0:
+	case version == GetVersion(node.Synced.Content):
+		if content.IsExecutable == node.Synced.IsExecutable {
+			t.discardBase(node)
+		}
+	case !slices.Contains(change.Versions, version) && (!change.Revert.isCurrent(node.Synced) || change.Revert.findVersion(version) < 0):
 		t.discardBase(node)
+	}
+}
+
+// ApplyRebinding runs once node has got the local entry of another one. isRewritten means that the new history has a save of node, which could not be applied before.
+func (t *Tracker) ApplyRebinding(node *tree.Node, isRewritten bool) {
+	if isRewritten {
+		t.ApplySave(node, node.Remote.Content)
+		t.AdvanceBase(node)
 	}
 }
 
@@ -98,6 +109,15 @@ func (t *Tracker) ApplySave(node *tree.Node, content tree.Content) {
 func (t *Tracker) ApplyDeletion(node *tree.Node) {
 	if change, _ := t.changes.FindRecord(node.ID); hasUnsentSave(node, change) && node.Local.HasSameData(node.Synced.Content) {
 		t.discardBase(node)
+	}
+}
+
+// MarkReplacedMember precedes TransferChange for the package member target. If a staged upload has created target in the new history,
+// its file ID hides which saves it has followed and undone. The lost save of source then marks the revision that it replaces.
+func (t *Tracker) MarkReplacedMember(source, target *tree.Node) {
+	change, _ := t.changes.FindRecord(source.ID)
+	if len(change.Versions) > 0 && source.Remote == nil && !source.IsDirectory() && !t.HasChange(target) && !source.Local.HasSameData(target.Remote.Content) {
+		t.KeepMark(source, Mark{FileID: target.FileID, Revision: target.Revision})
 	}
 }
 

@@ -196,7 +196,7 @@ func (r *Rewind) rewindBase(node *tree.Node, entry *tree.Entry, revision api.Seq
 	if r.hasUnreadCommit || !node.IsMoved(tree.Remote) && (r.precision == Recorded || revision < node.Revision) {
 		base.Location = entry.Location
 	}
-	isReverted := hasLostRevision && node.Local != nil && node.Synced.HasSameData(entry.Content) && slices.Contains(ancestors, listedVersion)
+	isReverted := hasLostRevision && node.Local != nil && node.Synced.HasSameData(entry.Content) && slices.ContainsFunc(ancestors, listedVersion.hasSameData)
 	if isReverted {
 		requireCommit(node)
 	}

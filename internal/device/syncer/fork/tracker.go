@@ -211,6 +211,10 @@ func (t *Tracker) AdvanceBase(node *tree.Node) bool {
 	if isRepeated && (node.Synced == nil || version != GetVersion(base.Content)) || node.Remote.Content == node.Local.Content {
 		base.Content, change.Versions, change.IsHeld = node.Remote.Content, listVersionsAfter(change.Versions, version), false
 		change.Revert = change.Revert.removeVersion(version)
+		if version.DataPrefix != change.Acknowledged.DataPrefix && !node.Local.HasSameData(base.Content) {
+			// A lost save that this device has not seen may have returned to version.
+			change.Mark = Mark{FileID: node.FileID, Revision: node.Revision}
+		}
 	}
 	if remote := node.Remote.Location; remote == node.Local.Location || base.Location != node.Local.Location && t.isAtFormerLocation(node) {
 		base.Location = remote
