@@ -12,7 +12,7 @@
 |---|---|
 | A lost save with the data of the fork counts as an edit, and is committed. So does a file that was deleted and restored or recreated. | The reverting device returns last, and leaves a revision if it returns first |
 | A save in the new history conflicts with a lost save unless it is one of that save's ancestors, even if it has the data of the base. | The reverting device returns first |
-| A resubmission over an ancestor, or into a package that a staged upload has replaced, marks the revision that it replaces. | A return to a lost version, which the stopped device takes for its ancestor |
+| A resubmission over an ancestor, or into a package that a staged upload has replaced, marks the revision that it replaces. The deletion of a member is held instead. | A return to a lost version, which the stopped device takes for its ancestor |
 | While a file has the data of a revert, its record keeps the undone versions. If one arrives, the revert is committed again. | The same case, so that the last save is also the current one |
 
 **Test.** `TestEarlierLostSaveDoesNotReplaceALostRevert`, and `TestRandomLostRevertsSurviveDevicesThatSawOnlySomeLostCommits`, which failed for 29 of 322 seeds before.

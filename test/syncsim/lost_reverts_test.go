@@ -113,14 +113,22 @@ func TestRandomLostRevertsSurviveDevicesThatSawOnlySomeLostCommits(t *testing.T)
 		expected := ana.takeSnapshot(".")
 		r.traceEvent("RESTORE to round %d", backupRound)
 		r.restoreServer(r.server, commitCount)
+		markCount := len(r.listMarks())
+		hasNoMarks := r.server.hasNoForkRecords && backupRound%2 == 0
+		if hasNoMarks {
+			r.disableMarks()
+		}
 		for _, index := range r.random.Perm(len(r.devices)) {
 			r.devices[index].startClient()
 			r.runFor(5 * time.Second)
 			r.traceEvent("server: %v", r.readServer())
 		}
 		actual := slices.AppendSeq(r.readSupersededData(), maps.Values(r.decideLostDeletions(false)))
+		if hasNoMarks {
+			require.LessOrEqual(r.t, len(r.listMarks()), markCount, "a device sent a mark to a cluster without marks")
+		}
 		for filePath, data := range expected {
 			require.True(r.t, data == directoryMarker || slices.Contains(actual, data), "the last save of %s, %q, is not in %q", filePath, data, actual)
 		}
-	}, 5150106, 7000193, 7000533, 7000672, 7000731, 7001675, 7002149, 7002836, 7003588, 7004743)
+	}, 5150106, 7000193, 7000533, 7000672, 7000731, 7001675, 7002149, 7002836, 7003588, 7004743, 8004729, 8006810)
 }

@@ -203,3 +203,19 @@ func (d *syncedDirectory) rejectLostDeletions() {
 		}
 	}
 }
+
+// checkResubmittedMarks turns the marks that the lost changes of members need into a conflict copy if the cluster has no marks.
+func (c *saveChecker) checkResubmittedMarks(ctx context.Context, members []*tree.Node) (staleError error) {
+	if c.lostChanges.FindMark(members...).Revision == 0 {
+		return nil
+	}
+	if result, err := c.classifier.selectMarkOrCopy(ctx); result == markedSave {
+		return err
+	}
+	for _, member := range members {
+		if c.lostChanges.RemoveMark(member) && hasNewData(member) {
+			staleError = c.discardBase(member)
+		}
+	}
+	return staleError
+}

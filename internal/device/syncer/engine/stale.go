@@ -47,6 +47,9 @@ type saveChecker struct {
 // checkSave returns errStaleSave if the changes of members must become a conflict copy of document, and
 // errPostponed until jobs have the evidence. Otherwise the classifier has their marks, and they are the base.
 func (c *saveChecker) checkSave(ctx context.Context, document *tree.Node, members []*tree.Node) error {
+	if err := c.checkResubmittedMarks(ctx, members); err != nil {
+		return err
+	}
 	if err := c.checkEntries(members, func(member *tree.Node) error { return c.checkLostMark(ctx, member) }); err != nil || c.lostChanges.AreResubmitted(members) {
 		return err
 	}

@@ -71,6 +71,27 @@ func reopenRevert(node *tree.Node, change LostChange) LostChange {
 // Its commit then conflicts with the saves and deletions that it undid, which other devices may resubmit.
 func requireCommit(node *tree.Node) { node.SetFlag(tree.OverwrittenByMove, true) }
 
+// isRecreated reports whether the lost creation of node has the path and the data of another listed file.
+func (r *Rewind) isRecreated(node *tree.Node) bool {
+	if r.precision == Unknown || node.Local == nil || node.Remote != nil || node.IsDirectory() || !r.HasChange(node) {
+		return false
+	}
+	listed := r.findRemoteCounterpart(node)
+	return listed != nil && listed.Local == nil && listed.Remote.HasSameData(node.Local.Content)
+}
+
+// findRemoteCounterpart returns node if it has a remote entry, or else the node whose remote entry is where its local one would go, or nil.
+func (r *Rewind) findRemoteCounterpart(node *tree.Node) *tree.Node {
+	if node.Remote != nil {
+		return node
+	}
+	parent := r.findRemoteCounterpart(node.Local.Parent)
+	if parent == nil {
+		return nil
+	}
+	return r.trees.FindChild(tree.Remote, tree.Location{Parent: parent, Name: node.Local.Name})
+}
+
 // hasUnsentSave reports whether the new history lacks the acknowledged save of node, which has change.
 func hasUnsentSave(node *tree.Node, change LostChange) bool {
 	return len(change.Versions) > 0 && node.Local != nil && node.Synced != nil && !node.IsDirectory() &&

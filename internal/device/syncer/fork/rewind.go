@@ -103,6 +103,9 @@ func (r *Rewind) Apply() (changed []*tree.Node) {
 	}
 	r.trees.OnChange = onChange
 	for _, node := range changed {
+		if r.isRecreated(node) {
+			requireCommit(node)
+		}
 		r.trees.MarkChanged(node)
 	}
 	return changed

@@ -50,13 +50,13 @@ type LostChange struct {
 	// IsHeld marks a deletion that needs a user's confirmation. It may have been the second half of a move
 	// to another namespace, whose first half is lost too.
 	IsHeld bool `json:"held,omitempty"`
-	// Mark is the supersession mark that the lost save had. Without it, the resubmission would replace that revision silently.
+	// Mark is the supersession mark that the lost save had, or that it needs in the new history. Without it, the resubmission would replace that revision silently.
 	Mark Mark `json:"mark,omitzero"`
 	// Revert is the only field that is kept while the node is in sync.
 	Revert Revert `json:"revert,omitzero"`
 }
 
-// Mark names a superseded revision that both histories have.
+// Mark names a superseded revision of the new history.
 type Mark struct {
 	FileID   api.FileID `json:"file_id"`
 	Revision api.Seq    `json:"revision"`
@@ -153,6 +153,17 @@ func (t *Tracker) KeepMark(node *tree.Node, mark Mark) {
 	}
 }
 
+// RemoveMark reports whether the lost change of node had a mark.
+func (t *Tracker) RemoveMark(node *tree.Node) bool {
+	change, _ := t.changes.FindRecord(node.ID)
+	if change.Mark.Revision == 0 {
+		return false
+	}
+	change.Mark = Mark{}
+	t.changes.SetRecord(node.ID, change)
+	return true
+}
+
 // FindMark returns the mark that the next commit of one of nodes repeats, or the zero value.
 func (t *Tracker) FindMark(nodes ...*tree.Node) Mark {
 	for _, node := range nodes {
@@ -168,9 +179,6 @@ func (t *Tracker) TransferChange(source, target *tree.Node) {
 	if change, isFound := t.changes.FindRecord(source.ID); isFound {
 		targetChange, _ := t.changes.FindRecord(target.ID)
 		change.IsHeld, change.Mark = targetChange.IsHeld, cmp.Or(change.Mark, targetChange.Mark)
-		if targetChange.IsDeletion && target.Synced != nil && !source.IsDirectory() && source.Local.HasSameData(target.Synced.Content) {
-			requireCommit(source) // The file was deleted and created again.
-		}
 		t.changes.SetRecord(target.ID, change)
 		t.changes.SetRecord(source.ID, LostChange{IsDeletion: true})
 	}
@@ -227,6 +235,7 @@ func (t *Tracker) advanceDeletedBase(node *tree.Node, change LostChange) bool {
 	base, remote := *node.Synced, node.Remote
 	if version := GetVersion(remote.Content); slices.Contains(change.Versions, version) {
 		base.Content, change.Versions = remote.Content, listVersionsAfter(change.Versions, version)
+		change.IsHeld = true // A lost commit that this device has not seen may have restored version.
 		node.SetFlag(tree.RewrittenRemotely, false)
 	}
 	// A device that repeats the move of a database takes its deleted log along.
