@@ -130,5 +130,5 @@ func TestRandomLostRevertsSurviveDevicesThatSawOnlySomeLostCommits(t *testing.T)
 		for filePath, data := range expected {
 			require.True(r.t, data == directoryMarker || slices.Contains(actual, data), "the last save of %s, %q, is not in %q", filePath, data, actual)
 		}
-	}, 5150106, 7000193, 7000533, 7000672, 7000731, 7001675, 7002149, 7002836, 7003588, 7004743, 8004729, 8006810)
+	}, 5150106, 7000193, 7000533, 7000672, 7000731, 7001675, 7002149, 7002836, 7003588, 7004743, 8004729, 8006810, 9000461)
 }

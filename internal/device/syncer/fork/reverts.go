@@ -102,6 +102,10 @@ func hasUnsentSave(node *tree.Node, change LostChange) bool {
 // Unless the lost save of node is known to follow it, the two conflict, even if content has the data of their base.
 func (t *Tracker) ApplySave(node *tree.Node, content tree.Content) {
 	change, _ := t.changes.FindRecord(node.ID)
+	if change.IsDeletion && node.Local == nil { // The save may repeat a lost commit that undid the deletion.
+		change.IsHeld = true
+		t.changes.SetRecord(node.ID, change)
+	}
 	if !hasUnsentSave(node, change) || node.Remote == nil {
 		return
 	}

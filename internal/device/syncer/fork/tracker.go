@@ -235,7 +235,6 @@ func (t *Tracker) advanceDeletedBase(node *tree.Node, change LostChange) bool {
 	base, remote := *node.Synced, node.Remote
 	if version := GetVersion(remote.Content); slices.Contains(change.Versions, version) {
 		base.Content, change.Versions = remote.Content, listVersionsAfter(change.Versions, version)
-		change.IsHeld = true // A lost commit that this device has not seen may have restored version.
 		node.SetFlag(tree.RewrittenRemotely, false)
 	}
 	// A device that repeats the move of a database takes its deleted log along.
