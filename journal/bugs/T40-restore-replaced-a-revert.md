@@ -15,7 +15,7 @@
 | A resubmission over an ancestor, or into a package that a staged upload has replaced, marks the revision that it replaces. The deletion of a member is held instead. | A return to a lost version, which the stopped device takes for its ancestor |
 | While a file has the data of a revert, its record keeps the undone versions. If one arrives, the revert is committed again. | The same case, so that the last save is also the current one |
 
-**Test.** `TestEarlierLostSaveDoesNotReplaceALostRevert`, and `TestRandomLostRevertsSurviveDevicesThatSawOnlySomeLostCommits`, which failed for 29 of 322 seeds before.
+**Test.** `TestEarlierLostSaveDoesNotReplaceALostRevert`, and `TestRandomLostRevertsSurviveDevicesThatSawOnlySomeLostCommits`, which failed for 29 of 322 seeds before, and for none of 8,000 new seeds after.
 
 **Rejected or failed.**
 - Only keeping the record while the node is in sync. It gives no conflict for a new edit of version 2, or for a resubmitted deletion.
