@@ -213,7 +213,7 @@ func (c *saveChecker) checkResubmittedMarks(ctx context.Context, members []*tree
 		return err
 	}
 	for _, member := range members {
-		if c.lostChanges.RemoveMark(member) && hasNewData(member) {
+		if c.lostChanges.RemoveMark(member) && member.HasNewData() {
 			staleError = c.discardBase(member)
 		}
 	}

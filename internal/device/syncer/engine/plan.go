@@ -253,7 +253,7 @@ func (x *executor) rebindNode(source, target *tree.Node) {
 		}
 	}
 	isRewritten := target.HasFlag(tree.RewrittenRemotely) || target.Synced != nil && target.Synced.Content != target.Remote.Content
-	if planner.FindPackage(tree.Remote, target) != nil {
+	if tree.FindPackage(tree.Remote, target) != nil {
 		x.lostChanges.MarkReplacedMember(source, target)
 	}
 	x.lostChanges.TransferChange(source, target)
