@@ -41,7 +41,7 @@ func (g *Gateway) updateChannels(isReady bool) {
 			g.reach.lastShedding.Store(&shedding{time: now, delay: max(load.stallDelay, load.writeDelay)})
 		}
 	}
-	if g.gate.IsBusy() || g.listener.IsInStorm() {
+	if g.admission.IsOverloaded() || g.listener.IsInStorm() {
 		g.busyTime = now
 	}
 	g.reach.state.Store(&latencypb.GatewayState{

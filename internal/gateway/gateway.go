@@ -29,7 +29,7 @@ var (
 	MaxRequests = settings.Int("gateway.max_requests", 4096,
 		"Requests that one gateway processes at a time. One namespace gets at most half of them, and one user three quarters.")
 	TargetLatency = settings.Duration("gateway.target_latency", 200*time.Millisecond,
-		"Mean request latency above which a gateway sheds load. Raise it if an idle cluster's saves take more than half of it.")
+		"Twice the time that a small save may wait in the queue of a CPU, disk or shard before gateways admit fewer requests.")
 	BufferSize = settings.Bytes("gateway.buffer_size", 1<<30,
 		"Memory of one gateway for large request bodies and read-ahead. One user gets at most half of it. Saves of up to 1 MiB may use a quarter more.")
 )
@@ -49,8 +49,8 @@ type Gateway struct {
 
 	revocations *revocations.Log
 
-	gate    *admission.Gate
-	buffers *admission.Budget
+	admission *admission.Controller
+	buffers   *admission.Budget
 	// These are when the gateway last had no room for more devices, and shared an outage. They and backoff belong to updateChannels.
 	busyTime, sharedOutageTime time.Time
 	backoff                    faultBackoff
@@ -67,6 +67,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.control.Run(backendContext) })
 	group.Go(func() error { return g.control.AnnounceGateway(backendContext) })
+	group.Go(func() error { return g.admission.Run(backendContext) })
 	group.Go(func() error { return g.reach.run(backendContext) })
 	group.Go(func() error { return g.channels.Run(backendContext) })
 	group.Go(func() error { return g.closeUnverifiedStreams(backendContext) })
@@ -104,11 +105,10 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 		listener: httpstream.NewListener(runtime.HTTPListener, runtime.HTTPTLS, httpstream.GetDefaultConnectionLimit()),
 		buffers:  admission.NewBudget(func() int64 { return BufferSize.Get(runtime.Settings) }),
 	}
-	g.gate = admission.NewGate(admission.Config{
+	g.admission = admission.NewController(admission.Config{
 		GetMaxRequests:   func() int64 { return int64(MaxRequests.Get(runtime.Settings)) },
 		GetTargetLatency: func() time.Duration { return max(TargetLatency.Get(runtime.Settings), time.Millisecond) },
-		IsDeliveryLate:   func() bool { return g.hub.IsLate() || g.channels.IsLate() },
-		AreFeedsLate:     func() bool { return g.hub.AreFeedsLate() },
+		GetDelay:         g.getQueueingDelay,
 	})
 	shardPool := runtime.NewPool()
 	g.shards = shard.NewClientWithListingPool(shardPool, runtime.NewPool(), g.control.Router(), func() shard.Cluster {
@@ -124,7 +124,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	registerer := prometheus.WrapRegistererWithPrefix("tessera_gateway_", runtime.Metrics)
 	g.handler = httpapi.NewHandler(httpapi.Config{
 		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: servedShards, Files: g.files, Hub: g.hub, Revocations: g.revocations,
-		Gate: g.gate, Buffers: g.buffers, CheckStorage: g.reach.checkStorage, IsIsolated: g.isIsolated, IsInStorm: g.listener.IsInStorm,
+		Admission: g.admission, Buffers: g.buffers, CheckStorage: g.reach.checkStorage, IsIsolated: g.isIsolated, IsInStorm: g.listener.IsInStorm,
 	})
 	g.channels = g.handler.Channels()
 	g.registerMetrics(registerer)

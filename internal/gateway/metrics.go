@@ -21,7 +21,7 @@ func (g *Gateway) registerMetrics(registerer prometheus.Registerer) {
 	addGauge("channels", "Open device channels.", g.channels.CountConnections)
 	addCounter("channel_heartbeats_total", "Writes to device channels that carried only a heartbeat.", g.channels.CountHeartbeats)
 	addCounter("pushed_blocks_total", "Blocks sent after their entries, without a request.", g.channels.CountPushedBlocks)
-	addGauge("requests_in_progress", "Requests that count toward gateway.max_requests.", g.gate.GetRequestCount)
+	addGauge("requests_in_progress", "Requests that count toward gateway.max_requests.", g.admission.GetRequestCount)
 	addGauge("buffer_bytes", "Bytes that count toward gateway.buffer_size.", g.buffers.GetUsage)
 	addGauge("watch_streams", "Open watch streams.", func() int64 { return g.hub.GetStats().StreamCount })
 	addGauge("watch_ring_bytes", "Memory of recent journal entries.", func() int64 { return g.hub.GetStats().RingBytes })

@@ -16,13 +16,18 @@ const budgetQuantum = 1 << 20
 // the capacity, N busy tenants get 1/(N+1) each, and a new tenant finds room.
 type Budget struct {
 	getCapacity func() int64
-	// minQueueLimit is the amount for which a tenant may wait whatever the capacity.
-	minQueueLimit int64
 
 	mutex       sync.Mutex
 	usage       int64
 	tenantUsage usageByTenant
-	waiters     *waiterQueue
+	waiters     *fairqueue.Queue[string, *waiter]
+}
+
+// waiter is a queued call of Acquire. Whoever pops it closes admitted.
+type waiter struct {
+	tenant   string
+	amount   int64
+	admitted chan struct{}
 }
 
 // NewBudget returns a budget that reads getCapacity at each decision.
@@ -57,13 +62,22 @@ func (b *Budget) TryAcquireSpare(tenant string, amount int64) bool {
 func (b *Budget) Acquire(ctx context.Context, tenant string, amount int64, timeout time.Duration) bool {
 	b.mutex.Lock()
 	capacity := b.getCapacity()
-	if isAcquired := b.tryAcquireLocked(tenant, amount, capacity); isAcquired || b.waiters.GetCost(tenant) > max(capacity/2, b.minQueueLimit) {
+	if isAcquired := b.tryAcquireLocked(tenant, amount, capacity); isAcquired || b.waiters.GetCost(tenant) > capacity/2 {
 		b.mutex.Unlock()
 		return isAcquired
 	}
-	queued := pushWaiter(b.waiters, tenant, amount)
+	queued := &waiter{tenant: tenant, amount: amount, admitted: make(chan struct{})}
+	b.waiters.Push(tenant, queued, amount)
 	b.mutex.Unlock()
-	return queued.waitForAdmission(ctx, timeout, &b.mutex, b.waiters)
+	select {
+	case <-queued.admitted:
+		return true
+	case <-ctx.Done():
+	case <-time.After(timeout):
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.waiters.Remove(tenant, func(other *waiter) bool { return other == queued })
 }
 
 // Release returns what tenant acquired.

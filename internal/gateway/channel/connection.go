@@ -22,6 +22,8 @@ type connection struct {
 	// shedTime is the value at which the channel was opened or last asked to move.
 	shedTime atomic.Int64
 
+	ctx                       context.Context // ends when the channel has closed
+	cancel                    context.CancelFunc
 	openTime                  time.Duration
 	server                    *Server
 	group                     *heartbeatGroup
@@ -37,9 +39,8 @@ type connection struct {
 	credit, releasedCredit int
 	// requestCount counts the streams that hold credit, and receivingCount those whose body is incomplete.
 	requestCount, receivingCount int
-	// retryDemand is positive while the channel is in Server.retries.
-	retryDemand     int
-	lastReceiveTime time.Duration
+	retries                      retryState
+	lastReceiveTime              time.Duration
 	// lossVersion and sharedOutage are the values that were last sent.
 	lossVersion, sharedOutage uint64
 }
@@ -154,7 +155,7 @@ func (c *connection) scheduleHeartbeatLocked() {
 	interval := idleTimeout
 	if c.requestCount > 0 {
 		interval = devicewire.BusyHeartbeatInterval
-	} else if len(c.streams) > 0 || c.retryDemand > 0 {
+	} else if len(c.streams) > 0 || c.retries.demand > 0 {
 		interval = devicewire.HeartbeatInterval
 	}
 	c.dueTime.Store(int64(c.server.readClock() + interval))
@@ -191,6 +192,7 @@ func (c *connection) closeIfIdle() {
 // release ends every stream after the last read.
 func (c *connection) release() {
 	c.socket.Abort()
+	c.cancel()
 	c.mutex.Lock()
 	for _, stream := range c.streams {
 		stream.abortLocked()

@@ -1,25 +1,28 @@
 package channel
 
 import (
-	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
 
 const (
-	grantInterval = 10 * time.Millisecond
-	// maxGrant is the most retries that one channel gets in its turn.
+	// maxGrant is the most retries that one channel gets in its turn. With one, the oldest requests of a long backlog would time out.
 	maxGrant = 32
+	// grantLifetime exceeds the round trip to a distant office. A grant is unused if its request has timed out on the device.
+	grantLifetime = 500 * time.Millisecond
 )
 
-// retryQueue holds the channels whose devices have deferred requests, in the order of their turns.
-type retryQueue struct {
-	mutex       sync.Mutex
-	connections []*connection
-	// yielding holds the channels that join connections after a storm, so that they delay no other channel.
-	yielding   []*connection
-	isGranting bool // set while Server.grantRetries runs
+// retryState follows the requests that wait on the device for credit. The connection's mutex guards it.
+type retryState struct {
+	// demand is positive while requestGrant runs.
+	demand int
+	// request is the last one that was deferred. It stands for all of them.
+	request admission.Request
+	// grants is the reserved credit that no request has taken, oldest first. takenCount is the index of its first element.
+	grants     []admission.Credit
+	takenCount int
 }
 
 // ShouldYield reports that the request should be deferred, because its device has arrived in a reconnection storm that
@@ -30,8 +33,25 @@ func (c *connection) isYielding() bool {
 	return c.server.readClock()-c.openTime < devicewire.MaxYield && c.server.config.IsInStorm()
 }
 
-// Defer ends a request that has had no effect and no response. The device sends it again when the gateway grants a retry.
-func (s *Stream) Defer() {
+// TakeGrant returns the credit that is reserved for the device's next retry, if there is any.
+func (s *Stream) TakeGrant() (granted admission.Credit, isFound bool) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.retries.grants) == 0 {
+		return granted, false
+	}
+	return c.retries.popGrant(), true
+}
+
+func (r *retryState) popGrant() (granted admission.Credit) {
+	granted, r.grants = r.grants[0], r.grants[1:]
+	r.takenCount++
+	return granted
+}
+
+// Defer ends a request that has had no effect and no response. The device sends it again once there is credit for request.
+func (s *Stream) Defer(request admission.Request) {
 	c := s.connection
 	c.server.DeferralCount.Add(1)
 	c.mutex.Lock()
@@ -39,79 +59,42 @@ func (s *Stream) Defer() {
 	if s.isOpenLocked() {
 		s.removeLocked()
 		c.queue.Control = devicewire.AppendFrame(c.queue.Control, devicewire.KindDefer, s.message.StreamID, nil)
-		c.raiseRetryDemandLocked(c.retryDemand + 1)
+		c.raiseRetryDemandLocked(c.retries.demand + 1)
+		c.retries.request = request
 	}
 }
 
 func (c *connection) raiseRetryDemandLocked(demand int) {
-	if c.retryDemand == 0 && demand > 0 {
+	if c.retries.demand == 0 && demand > 0 {
 		c.dueTime.Store(min(c.dueTime.Load(), int64(c.server.readClock()+devicewire.HeartbeatInterval)))
-		c.server.enqueueForRetry(c)
+		go c.requestGrant()
 	}
-	c.retryDemand = min(max(c.retryDemand, demand), maxGrant)
+	c.retries.demand = min(max(c.retries.demand, demand), maxGrant)
 }
 
-func (s *Server) enqueueForRetry(waiting *connection) {
-	s.retries.mutex.Lock()
-	defer s.retries.mutex.Unlock()
-	list := &s.retries.connections
-	if waiting.isYielding() {
-		list = &s.retries.yielding
+// requestGrant waits for the channel's turn. A device that has more deferred requests than it is granted asks again.
+func (c *connection) requestGrant() {
+	c.mutex.Lock()
+	request := c.retries.request
+	c.mutex.Unlock()
+	credit, err := c.server.config.Admission.ReserveRetry(c.ctx, request)
+	if err != nil {
+		return // The channel has closed.
 	}
-	if *list = append(*list, waiting); !s.retries.isGranting {
-		s.retries.isGranting = true
-		go s.grantRetries()
-	}
-}
-
-// grantRetries runs until no channel waits. A grant that exceeds the slots takes those of later intervals.
-func (s *Server) grantRetries() {
-	for slotCount := 0; s.retries.keepGranting(); {
-		time.Sleep(grantInterval)
-		for slotCount = min(slotCount, 0) + s.config.CountRetrySlots(grantInterval); slotCount > 0; {
-			next := s.retries.takeNext()
-			if next == nil {
-				break
-			}
-			slotCount -= next.sendGrant()
-		}
-	}
-}
-
-func (q *retryQueue) keepGranting() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isGranting = len(q.connections)+len(q.yielding) > 0
-	return q.isGranting
-}
-
-// takeNext returns nil if no channel may have a grant.
-func (q *retryQueue) takeNext() (next *connection) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.yielding) > 0 && !q.yielding[0].isYielding() {
-		q.connections = append(q.connections, removeFirst(&q.yielding))
-	}
-	if len(q.connections) > 0 {
-		next = removeFirst(&q.connections)
-	}
-	return next
-}
-
-func removeFirst(list *[]*connection) (first *connection) {
-	first, (*list)[0] = (*list)[0], nil
-	*list = (*list)[1:]
-	return first
-}
-
-// sendGrant returns the number of retries that it has granted. A device that has more deferred requests asks again.
-func (c *connection) sendGrant() (count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if count, c.retryDemand = c.retryDemand, 0; c.socket.IsClosed() {
-		return 0
-	}
-	c.queue.Control = devicewire.AppendNumber(c.queue.Control, devicewire.KindRetry, 0, uint64(count))
+	c.queue.Control = devicewire.AppendNumber(c.queue.Control, devicewire.KindRetry, 0, uint64(c.retries.demand))
+	c.retries.grants, c.retries.demand = append(c.retries.grants, credit.Repeat(c.retries.demand)...), 0
+	endIndex := c.retries.takenCount + len(c.retries.grants)
+	time.AfterFunc(grantLifetime, func() { c.releaseGrants(endIndex) })
 	c.flushLocked()
-	return count
+}
+
+// releaseGrants releases the unused grants before endIndex.
+func (c *connection) releaseGrants(endIndex int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.retries.takenCount < endIndex {
+		c.retries.popGrant().Release()
+	}
 }

@@ -3,6 +3,7 @@ package channel
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,32 +14,47 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
-	"github.com/tessera-drive/tessera/internal/base/devicewire"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
 
 const busyNamespace, quietNamespace = api.NamespaceID(1), api.NamespaceID(2)
 
-// overloadedGateway defers the requests of busyNamespace while isOverloaded is set, and grants only slotCount retries.
+// overloadedGateway defers the requests of busyNamespace while isOverloaded is set, unless they have a grant.
 type overloadedGateway struct {
 	*Server
-	url                                   string
-	isOverloaded, isInStorm               atomic.Bool
-	slotCount, deferredCount, servedCount atomic.Int64
+	url                        string
+	isOverloaded, isInStorm    atomic.Bool
+	deferredCount, servedCount atomic.Int64
+	// heldCredit exhausts the credit for retries to busyNamespace.
+	heldCredit []admission.Credit
 }
 
 func startOverloadedGateway(t *testing.T) *overloadedGateway {
-	g := new(overloadedGateway)
+	g, busyRequest := new(overloadedGateway), admission.Request{IsCommit: true, Namespace: busyNamespace}
 	g.isOverloaded.Store(true)
+	controller := startController(t, func(admission.Resource) time.Duration { return time.Hour })
+	credit, err := controller.ReserveRetry(t.Context(), busyRequest)
+	require.NoError(t, err)
+	g.heldCredit = credit.Repeat(100)
 	g.Server, g.url = startTestServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		if stream := writer.(*Stream); stream.ShouldYield() || g.isOverloaded.Load() && strings.Contains(request.URL.Path, busyNamespace.String()) {
-			stream.Defer()
+		stream := writer.(*Stream)
+		granted, isGranted := stream.TakeGrant()
+		defer granted.Release()
+		if !isGranted && (stream.ShouldYield() || g.isOverloaded.Load() && strings.Contains(request.URL.Path, busyNamespace.String())) {
+			stream.Defer(busyRequest)
 			g.deferredCount.Add(1)
 			return
 		}
 		g.servedCount.Add(1)
 		_, _ = io.WriteString(writer, `{"seq": 1, "files": []}`)
-	}, Config{CountRetrySlots: func(time.Duration) int { return int(g.slotCount.Load()) }, IsInStorm: g.isInStorm.Load})
+	}, Config{Admission: controller, IsInStorm: g.isInStorm.Load})
 	return g
+}
+
+func (g *overloadedGateway) releaseCredit() {
+	for _, credit := range g.heldCredit {
+		credit.Release()
+	}
 }
 
 func (g *overloadedGateway) newClient(t *testing.T, retryTimeout time.Duration) *client.Client {
@@ -75,20 +91,28 @@ func TestDeferredRequestsWaitOnTheDeviceUntilAGrant(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	require.LessOrEqual(t, g.deferredCount.Load(), int64(commitCount), "no request is sent twice")
 
-	g.isOverloaded.Store(false)
-	g.slotCount.Store(1)
-	require.NoError(t, commits.Wait())
+	g.releaseCredit()
+	require.NoError(t, commits.Wait(), "a granted retry is not deferred again")
 	require.EqualValues(t, commitCount+1, g.servedCount.Load())
 }
 
 func TestDeferredRequestFailsAsOverloadedAtTheRetryTimeout(t *testing.T) {
 	t.Parallel()
-	for _, slotCount := range []int64{0, 1} {
-		g := startOverloadedGateway(t)
-		g.slotCount.Store(slotCount)
-		_, err := g.newClient(t, 100*time.Millisecond).Apply(t.Context(), busyNamespace)
-		require.Equal(t, api.CodeOverloaded, api.GetCode(err))
-	}
+	_, err := startOverloadedGateway(t).newClient(t, 100*time.Millisecond).Apply(t.Context(), busyNamespace)
+	require.Equal(t, api.CodeOverloaded, api.GetCode(err))
+}
+
+func TestUnusedGrantsAreReleased(t *testing.T) {
+	t.Parallel()
+	g := startOverloadedGateway(t)
+	device := g.newClient(t, 100*time.Millisecond)
+	var commits errgroup.Group
+	startCommits(t, &commits, device, 2*maxGrant)
+	require.Error(t, commits.Wait())
+	g.releaseCredit()
+	// The grant for the requests that have timed out exceeds the limit, so another device needs its release.
+	_, err := g.newClient(t, time.Minute).Apply(t.Context(), busyNamespace)
+	require.NoError(t, err)
 }
 
 func TestDeferredRequestIsRepeatedWhenItsChannelCloses(t *testing.T) {
@@ -104,15 +128,15 @@ func TestDeferredRequestIsRepeatedWhenItsChannelCloses(t *testing.T) {
 	require.NoError(t, commits.Wait())
 }
 
-func TestNewChannelYieldsToAStormForALimitedTime(t *testing.T) {
+func TestNewChannelWaitsForAGrantDuringAStorm(t *testing.T) {
 	t.Parallel()
 	g := startOverloadedGateway(t)
-	g.isOverloaded.Store(false)
 	g.isInStorm.Store(true)
-	g.slotCount.Store(1)
-	device, startTime := g.newClient(t, time.Minute), time.Now()
-	_, err := device.Apply(t.Context(), quietNamespace)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(startTime), devicewire.MaxYield)
+	var commits errgroup.Group
+	startCommits(t, &commits, g.newClient(t, time.Minute), 1)
+	require.Eventually(t, func() bool { return slices.ContainsFunc(g.listConnections(), (*connection).hasRequest) }, time.Minute, time.Millisecond)
+	require.Zero(t, g.servedCount.Load())
+	g.releaseCredit()
+	require.NoError(t, commits.Wait())
 	require.Zero(t, g.deferredCount.Load(), "the upgrade has told the device to wait")
 }

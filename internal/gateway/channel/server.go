@@ -33,10 +33,8 @@ import (
 const (
 	heartbeatTick = 50 * time.Millisecond
 	// idleTimeout closes a channel that has no stream, or whose request body has stalled.
-	idleTimeout = 2 * time.Minute
-	// maxHeartbeatLag is well within the 750 ms that a device waits for an overdue heartbeat.
-	maxHeartbeatLag = 200 * time.Millisecond
-	maxIdleWorkers  = 256
+	idleTimeout    = 2 * time.Minute
+	maxIdleWorkers = 256
 	// The library's buffers hold only frame headers and small messages; longer reads and writes bypass them.
 	readBufferSize, writeBufferSize = 512, 16
 )
@@ -48,8 +46,8 @@ var errUpgradeRequired = api.NewProblem(api.CodeInvalidRequest,
 type Config struct {
 	// Buffers bounds the large request bodies.
 	Buffers *admission.Budget
-	// CountRetrySlots returns the number of deferred requests that may be sent again within interval.
-	CountRetrySlots func(interval time.Duration) int
+	// Admission has the credit for deferred requests.
+	Admission *admission.Controller
 	// IsInStorm reports that many devices are still connecting.
 	IsInStorm func() bool
 }
@@ -67,7 +65,6 @@ type Server struct {
 
 	handler   http.Handler
 	config    Config
-	retries   retryQueue
 	startTime time.Time
 	groups    []*heartbeatGroup
 	// requests hands a request to an idle worker, whose stack has already grown.
@@ -83,9 +80,6 @@ type Server struct {
 
 // heartbeatGroup is the set of channels whose heartbeats one goroutine sends.
 type heartbeatGroup struct {
-	// tickTime is the value of Server.readClock at which the last round of heartbeats began.
-	tickTime atomic.Int64
-
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 }
@@ -112,7 +106,7 @@ func (s *Server) Run(ctx context.Context) error {
 			var due []*connection
 			for wait.Sleep(ctx, heartbeatTick) == nil {
 				now := s.readClock()
-				if group.tickTime.Store(int64(now)); group == s.groups[0] {
+				if group == s.groups[0] {
 					s.stalls.recordTick(now, latency.ReadCPUTime())
 				}
 				due = group.appendDueConnections(due[:0], now)
@@ -140,12 +134,6 @@ func (g *heartbeatGroup) appendDueConnections(due []*connection, now time.Durati
 		}
 	}
 	return due
-}
-
-// IsLate reports whether heartbeats wait for CPU time.
-func (s *Server) IsLate() bool {
-	deadline := int64(s.readClock() - heartbeatTick - maxHeartbeatLag)
-	return slices.ContainsFunc(s.groups, func(group *heartbeatGroup) bool { return group.tickTime.Load() < deadline })
 }
 
 // GetStallDelay returns the length of the stalls of a process that keeps being stopped, or 0.
@@ -208,6 +196,8 @@ func (s *Server) Accept(writer http.ResponseWriter, request *http.Request, user 
 		return nil //nolint:nilerr // The library has sent the refusal.
 	}
 	accepted.conn = conn
+	accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
+	accepted.retries.request.Tenant = admission.Tenant{User: user, Namespace: user}
 	accepted.shedTime.Store(int64(accepted.openTime))
 	accepted.dueTime.Store(int64(s.readClock() + idleTimeout))
 	accepted.group.mutex.Lock()

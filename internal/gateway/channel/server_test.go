@@ -16,8 +16,19 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
 )
 
+func startController(t *testing.T, getDelay func(admission.Resource) time.Duration) *admission.Controller {
+	controller := admission.NewController(admission.Config{
+		GetMaxRequests: func() int64 { return 1 << 20 }, GetTargetLatency: func() time.Duration { return 200 * time.Millisecond }, GetDelay: getDelay,
+	})
+	go func() { _ = controller.Run(t.Context()) }()
+	return controller
+}
+
 func startTestServer(t *testing.T, handler http.HandlerFunc, config Config) (channels *Server, url string) {
 	config.Buffers = admission.NewBudget(func() int64 { return 1 << 30 })
+	if config.Admission == nil {
+		config.Admission = startController(t, func(admission.Resource) time.Duration { return 0 })
+	}
 	channels = NewServer(handler, config)
 	go func() { _ = channels.Run(t.Context()) }()
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
@@ -31,7 +42,7 @@ func startTestServer(t *testing.T, handler http.HandlerFunc, config Config) (cha
 // openTestChannel connects to a server whose handler waits for the end of its request.
 func openTestChannel(t *testing.T) (*Server, *websocket.Conn) {
 	channels, url := startTestServer(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
-		Config{CountRetrySlots: func(time.Duration) int { return 1 }, IsInStorm: func() bool { return false }})
+		Config{IsInStorm: func() bool { return false }})
 	conn, _, err := websocket.Dial(t.Context(), url, &websocket.DialOptions{ //nolint:bodyclose // The library closes it.
 		Subprotocols: []string{devicewire.Protocol}, HTTPHeader: http.Header{"Authorization": {"Bearer token"}},
 	})

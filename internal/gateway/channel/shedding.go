@@ -90,7 +90,7 @@ func (s *Server) shedGradually(ctx context.Context, minAge time.Duration, reques
 func (c *connection) hasRequest() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.requestCount > 0 || c.retryDemand > 0
+	return c.requestCount > 0 || c.retries.demand > 0
 }
 
 func (c *connection) sendGoAway(minAge time.Duration, request devicewire.GoAway) (isSent bool) {

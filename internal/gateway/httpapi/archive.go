@@ -11,13 +11,14 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/gateway/archive"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/archive", parameters: []string{"path", "file_id", "seq"}, handle: bindHandler(fileEndpoints.getArchive)})
+	registerEndpoint(endpoint{pattern: "GET " + namespacePath + "/archive", parameters: []string{"path", "file_id", "seq"}, handle: bindHandler(fileEndpoints.getArchive), class: workclass.Bulk})
 	registerSharedRead("/archive", linkEndpoints.getSharedArchive, "path", "file_id")
 }
 

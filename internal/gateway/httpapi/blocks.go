@@ -14,7 +14,7 @@ import (
 const maxFramesBytes = api.MaxBlockBytesPerBatch + api.MaxBlocksPerRequest*block.PackedRefSize
 
 func init() {
-	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks", handle: bindHandler(fileEndpoints.uploadBlocks)})
+	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks", handle: bindHandler(fileEndpoints.uploadBlocks), writesBlocks: true})
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks/missing", handle: bindHandler(fileEndpoints.findMissingBlocks)})
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks/fetch", handle: bindHandler(fileEndpoints.fetchBlocks)})
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/pages", handle: bindHandler(fileEndpoints.createPage)})
@@ -67,6 +67,9 @@ func (h fileEndpoints) fetchBlocks(ctx context.Context, call *call) error {
 		return err
 	}
 	if err := files.CheckBatchLimits(len(refs), refs.Size()); err != nil {
+		return err
+	}
+	if ctx, err = call.classifyDownload(ctx, refs.Size()); err != nil {
 		return err
 	}
 	checkAccess := func(ctx context.Context) error { return h.files.CheckBlocksAreReferenced(ctx, call.scope, refs) }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
@@ -27,6 +28,9 @@ type call struct {
 	isDetached bool
 	// scope is set for endpoints under namespacePath.
 	scope shard.Scope
+	// admission and slot are set by runAdmitted.
+	admission admission.Request
+	slot      admission.Slot
 	// hasResponded is set before a streamed body starts. A later error aborts the connection.
 	hasResponded bool
 

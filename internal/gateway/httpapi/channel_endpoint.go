@@ -30,7 +30,7 @@ func (h fileEndpoints) newPusher(deviceID string, request files.Request) *channe
 	request.Monitor = unmonitored{}
 	return &channel.Pusher{
 		DeviceID: deviceID,
-		IsBusy:   func() bool { return h.gate.IsOverloaded() || h.hub.IsLate() },
+		IsBusy:   func() bool { return h.admission.IsOverloaded() || h.hub.IsLate() },
 		ReadBlocks: func(ctx context.Context, refs block.List, receive func([]byte)) {
 			// After an error the device downloads the remaining blocks, and learns the reason.
 			_ = h.files.SendBlocks(ctx, request, refs, files.Sink{

@@ -11,7 +11,7 @@ import (
 const commitLengthSize = 4
 
 func init() {
-	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/commits", handle: bindHandler(fileEndpoints.createCommit), isDetached: true})
+	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/commits", handle: bindHandler(fileEndpoints.createCommit), isDetached: true, isCommit: true, writesBlocks: true})
 }
 
 func (h fileEndpoints) createCommit(ctx context.Context, call *call) error {

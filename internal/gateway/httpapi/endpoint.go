@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
@@ -44,8 +45,12 @@ type endpoint struct {
 	handle func(h *Handler, ctx context.Context, call *call) error
 	// isLongRunning disables progressTimeout.
 	isLongRunning bool
-	// isUnlimited exempts the endpoint from MaxRequests.
+	// isUnlimited exempts the endpoint from admission control.
 	isUnlimited bool
+	// class is the highest priority that a request can have; see classifyRequest.
+	class workclass.Class
+	// isCommit marks an endpoint that appends to a namespace's journal, and writesBlocks one whose body may have blocks.
+	isCommit, writesBlocks bool
 	// isDetached lets the request continue after its client has disconnected. It is for a request that cannot undo a
 	// later change, because it names the revision or the credential that it ends.
 	isDetached bool
@@ -140,7 +145,7 @@ func (h *Handler) serveEndpoint(route *endpoint, writer http.ResponseWriter, req
 		panic(http.ErrAbortHandler) // The client must not take a truncated body for a whole one.
 	}
 	if isOnChannel && problem == admission.ErrOverloaded {
-		stream.Defer()
+		stream.Defer(call.admission)
 		return
 	}
 	call.writeRefusal(problem)
@@ -174,7 +179,7 @@ func (h *Handler) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 	if route.isUnlimited {
 		return h.runHandler(ctx, route, call)
 	}
-	return h.runAdmitted(ctx, call, func() error { return h.runHandler(ctx, route, call) })
+	return h.runAdmitted(ctx, route, call)
 }
 
 func (h *Handler) runHandler(ctx context.Context, route *endpoint, call *call) error {

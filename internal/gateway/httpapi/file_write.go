@@ -10,8 +10,8 @@ import (
 )
 
 func init() {
-	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/files/{path...}", parameters: []string{"conflict_of", "parent_id", "file_id"}, handle: bindHandler(fileEndpoints.putFile), isDetached: true})
-	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/files/{path...}", handle: bindHandler(fileEndpoints.deleteFile), isDetached: true})
+	registerEndpoint(endpoint{pattern: "PUT " + namespacePath + "/files/{path...}", parameters: []string{"conflict_of", "parent_id", "file_id"}, handle: bindHandler(fileEndpoints.putFile), isDetached: true, isCommit: true, writesBlocks: true})
+	registerEndpoint(endpoint{pattern: "DELETE " + namespacePath + "/files/{path...}", handle: bindHandler(fileEndpoints.deleteFile), isDetached: true, isCommit: true})
 }
 
 // parseFileOperation returns the operation that a PUT or DELETE of a file stands for.

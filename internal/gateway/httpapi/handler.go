@@ -22,14 +22,14 @@ import (
 
 // Config holds the parts of a gateway that the endpoints use.
 type Config struct {
-	Runtime *node.Runtime
-	Metrics prometheus.Registerer
-	Control *agent.Client
-	Shards  *shard.Client
-	Files   *files.Service
-	Hub     *fanout.Hub
-	Gate    *admission.Gate
-	Buffers *admission.Budget
+	Runtime   *node.Runtime
+	Metrics   prometheus.Registerer
+	Control   *agent.Client
+	Shards    *shard.Client
+	Files     *files.Service
+	Hub       *fanout.Hub
+	Admission *admission.Controller
+	Buffers   *admission.Budget
 	// Revocations receives each revocation before it is acknowledged.
 	Revocations *revocations.Log
 	// CheckStorage returns the problem that sends a request to another gateway, or nil.
@@ -58,9 +58,8 @@ type Handler struct {
 
 	revocations *revocations.Log
 	maintenance *maintenance
-	gate        *admission.Gate
+	admission   *admission.Controller
 	buffers     *admission.Budget
-	listings    *admission.Lane
 	members     knownMembers
 	detached    *detachedRequests
 }
@@ -72,10 +71,10 @@ func NewHandler(config Config) *Handler {
 		shards: config.Shards, files: config.Files, hub: config.Hub, metrics: newMetrics(config.Metrics),
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
-		gate:        config.Gate, buffers: config.Buffers, listings: admission.NewLane(), members: newKnownMembers(),
+		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(),
 		detached: newDetachedRequests(),
 	}
-	h.channels, h.mux = channel.NewServer(h, channel.Config{Buffers: config.Buffers, CountRetrySlots: config.Gate.CountRetrySlots, IsInStorm: config.IsInStorm}), h.newMux()
+	h.channels, h.mux = channel.NewServer(h, channel.Config{Buffers: config.Buffers, Admission: config.Admission, IsInStorm: config.IsInStorm}), h.newMux()
 	return h
 }
 

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// shareLinkUser stands for the visitors of all share links, who can hold downloads open. No user has a slash in its name.
+	shareLinkUser   = "/shared"
 	maxKnownMembers = 1 << 17
 	// knownMemberLifetime is how long a successful request shows that its user is a member.
 	knownMemberLifetime = time.Minute

@@ -1,12 +1,8 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"time"
-
-	"github.com/tessera-drive/tessera/internal/gateway/admission"
-	"github.com/tessera-drive/tessera/internal/gateway/channel"
 )
 
 const (
@@ -14,8 +10,6 @@ const (
 	smallBodyTimeout = 10 * time.Second
 	// maxSmallBodyBytes bounds the body of an anonymous request, and of an endpoint that takes none.
 	maxSmallBodyBytes = 16 << 10
-	// shareLinkUser stands for the visitors of all share links. No user has a slash in its name.
-	shareLinkUser = "/shared"
 )
 
 // limitBodyTime applies smallBodyTimeout to every request that has a body. That includes
@@ -45,30 +39,5 @@ func (c *call) prepareBody(route *endpoint) (err error) {
 	case !route.isLongRunning:
 		setBodyDeadline(c.writer, c.request, time.Time{})
 	}
-	return err
-}
-
-// runAdmitted calls run once the gate admits the request. The visitors of all share links, who
-// can hold downloads open, count as one user, and each link as one namespace.
-func (h *Handler) runAdmitted(ctx context.Context, call *call, run func() error) error {
-	tenant := h.members.selectTenant(call)
-	if stream, isOnChannel := call.writer.(*channel.Stream); isOnChannel && stream.ShouldYield() {
-		return admission.ErrOverloaded
-	}
-	// Only a long listing has a page token. Its pages wait outside the gate, which saves need.
-	if call.query.Has("page_token") {
-		release, err := h.listings.Acquire(ctx, tenant.Namespace)
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
-	slot, err := h.gate.Acquire(ctx, tenant)
-	if err != nil {
-		return err
-	}
-	defer slot.Release()
-	err = run()
-	h.members.recordOutcome(call, err)
 	return err
 }

@@ -1,0 +1,268 @@
+// Package admission keeps a gateway within the capacity of the cluster, and one tenant from using all of it.
+// A Controller admits requests, and a Budget bounds their large buffers. See docs/contributors/scheduler.md.
+package admission
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
+)
+
+const (
+	samplingInterval = 10 * time.Millisecond
+	// wakeupsPerRequest is the number of times that a save waits in the gateway's run queue.
+	wakeupsPerRequest = 4
+)
+
+// ErrOverloaded refuses a request that has waited for Request.MaxWait.
+var ErrOverloaded = api.NewProblem(api.CodeOverloaded, "requests arrive faster than the cluster completes them; retry later")
+
+// Request describes the resources that a request needs. Every request needs CPU time.
+type Request struct {
+	Tenant Tenant
+	Class  workclass.Class
+	// IsCommit adds Namespace and Shard.
+	IsCommit  bool
+	Namespace api.NamespaceID
+	Shard     int
+	// WritesBlocks adds the disks.
+	WritesBlocks bool
+	// MaxWait is how long Controller.Acquire waits for credit.
+	MaxWait time.Duration
+}
+
+// Config holds the inputs of a Controller. The functions must not block or call the Controller.
+type Config struct {
+	// GetMaxRequests bounds the requests that are running or queued.
+	GetMaxRequests func() int64
+	// GetTargetLatency must be positive.
+	GetTargetLatency func() time.Duration
+	// GetDelay returns the time that a request would now wait in the queue of a resource.
+	// For KindCPU it is added to the delay that the Controller measures.
+	GetDelay func(Resource) time.Duration
+}
+
+// Controller admits a request once it holds a unit of credit for each of its resources.
+// Each resource has one semaphore per priority, whose limit follows the resource's queueing delay.
+type Controller struct {
+	config Config
+	// activated signals that semaphores is no longer empty.
+	activated    chan struct{}
+	isOverloaded atomic.Bool
+
+	mutex      sync.Mutex
+	shares     requestShares
+	semaphores map[Resource]*semaphore
+}
+
+// Credit is one unit of each semaphore that a request needs. The zero value holds none.
+type Credit struct {
+	controller *Controller
+	semaphores [kindCount]*semaphore
+}
+
+// Slot is the admission of one request. The zero value holds nothing.
+type Slot struct {
+	credit Credit
+	tenant Tenant
+}
+
+// NewController returns an idle controller, which the caller must run.
+func NewController(config Config) *Controller {
+	return &Controller{config: config, activated: make(chan struct{}, 1), shares: newRequestShares(), semaphores: map[Resource]*semaphore{}}
+}
+
+// Acquire returns a slot that the caller must release, or else ErrTooManyRequests or ErrOverloaded.
+// It takes over granted, which is the zero value or a result of ReserveRetry. A request with a grant never waits.
+func (c *Controller) Acquire(ctx context.Context, request Request, granted Credit) (Slot, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.shares.tryAdd(request.Tenant, c.config.GetMaxRequests()) {
+		c.addRunningLocked(granted, -1)
+		return Slot{}, ErrTooManyRequests
+	}
+	if granted.controller != nil {
+		return Slot{granted, request.Tenant}, nil
+	}
+	pending := &reservation{request: request, priority: Priority(request.Class)}
+	if !c.advanceLocked(pending) {
+		ctx, cancel := context.WithTimeout(ctx, request.MaxWait)
+		defer cancel()
+		if !c.waitLocked(ctx, pending) {
+			c.shares.add(request.Tenant, -1)
+			return Slot{}, ErrOverloaded
+		}
+	}
+	return Slot{pending.credit, request.Tenant}, nil
+}
+
+// ReserveRetry waits for the credit of a request that waits on its device. It fails only when ctx ends.
+// The caller must release the result or pass it to Acquire.
+func (c *Controller) ReserveRetry(ctx context.Context, request Request) (Credit, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pending := &reservation{request: request, priority: PriorityRetry}
+	if !c.advanceLocked(pending) && !c.waitLocked(ctx, pending) {
+		return Credit{}, ctx.Err()
+	}
+	return pending.credit, nil
+}
+
+// Repeat returns r and count-1 copies, each of which must be used or released. They may exceed the limits.
+func (r Credit) Repeat(count int) []Credit {
+	r.controller.mutex.Lock()
+	defer r.controller.mutex.Unlock()
+	r.controller.addRunningLocked(r, count-1)
+	return slices.Repeat([]Credit{r}, count)
+}
+
+// Release returns credit that no request has used.
+func (r Credit) Release() {
+	if c := r.controller; c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.addRunningLocked(r, -1)
+	}
+}
+
+// Release records that the request has completed.
+func (s Slot) Release() {
+	if c := s.credit.controller; c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.shares.add(s.tenant, -1)
+		c.addRunningLocked(s.credit, -1)
+	}
+}
+
+// GetRequestCount returns the number of requests that are running or queued.
+func (c *Controller) GetRequestCount() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.shares.totalCount
+}
+
+// IsOverloaded reports whether the processors are congested and interactive requests wait for their credit.
+func (c *Controller) IsOverloaded() bool { return c.isOverloaded.Load() }
+
+// Run adjusts the limits until ctx ends. It sleeps while there is no request.
+func (c *Controller) Run(ctx context.Context) error {
+	timer := time.NewTimer(samplingInterval)
+	defer timer.Stop()
+	for isActive := false; ctx.Err() == nil; {
+		if !isActive {
+			select {
+			case <-c.activated:
+			case <-ctx.Done():
+			}
+		}
+		startTime := time.Now()
+		timer.Reset(samplingInterval)
+		<-timer.C
+		runtime.Gosched() // A timer's goroutine bypasses the run queue in which those that the network has woken wait.
+		isActive = c.adjustLimits(time.Since(startTime))
+	}
+	return nil
+}
+
+// adjustLimits takes the length of an interval that would have been samplingInterval on an idle processor.
+// It reports whether any semaphore is in use.
+func (c *Controller) adjustLimits(elapsed time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	targetLatency, isOverloaded := c.config.GetTargetLatency(), false
+	for resource, adjusted := range c.semaphores {
+		if adjusted.runningCount == 0 {
+			delete(c.semaphores, resource)
+			continue
+		}
+		delay := c.config.GetDelay(resource)
+		if resource.Kind == KindCPU {
+			delay += wakeupsPerRequest * (elapsed - samplingInterval)
+		}
+		isCongested := adjusted.adjustLimit(delay, elapsed, targetLatency)
+		c.admitWaitersLocked(adjusted)
+		isOverloaded = isOverloaded || resource == Resource{Kind: KindCPU} && isCongested && adjusted.hasWaiters()
+	}
+	c.isOverloaded.Store(isOverloaded)
+	return len(c.semaphores) > 0
+}
+
+// reservation is a request that acquires its semaphores in the order of their kinds.
+type reservation struct {
+	request  Request
+	priority Priority
+	credit   Credit
+	// nextKind is the first kind that the reservation has not acquired. It waits at queue, unless that is nil.
+	nextKind Kind
+	queue    *semaphore
+	// admitted is created when the reservation first waits.
+	admitted chan struct{}
+}
+
+// advanceLocked reports whether pending has all its credit. Otherwise it queues pending at the first semaphore that lacks some.
+func (c *Controller) advanceLocked(pending *reservation) bool {
+	pending.credit.controller, pending.queue = c, nil
+	for pending.nextKind < kindCount {
+		resource, isNeeded := pending.request.getResource(pending.nextKind, pending.priority)
+		if !isNeeded {
+			pending.nextKind++
+			continue
+		}
+		next := c.semaphores[resource]
+		if next == nil {
+			next = newSemaphore(resource)
+			if c.semaphores[resource] = next; len(c.semaphores) == 1 {
+				wait.SendSignal(c.activated)
+			}
+		}
+		if next.hasWaiters() || !next.hasRoom() {
+			next.pushWaiter(pending)
+			return false
+		}
+		next.admit(pending)
+	}
+	return true
+}
+
+// waitLocked reports whether pending has received its credit before the end of ctx. It unlocks the mutex meanwhile.
+func (c *Controller) waitLocked(ctx context.Context, pending *reservation) bool {
+	pending.admitted = make(chan struct{})
+	c.mutex.Unlock()
+	select {
+	case <-pending.admitted:
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	if pending.queue == nil {
+		return true
+	}
+	pending.queue.removeWaiter(pending)
+	c.addRunningLocked(pending.credit, -1)
+	return false
+}
+
+func (c *Controller) addRunningLocked(credit Credit, count int) {
+	for _, held := range credit.semaphores {
+		if held != nil {
+			held.runningCount += count
+			c.admitWaitersLocked(held)
+		}
+	}
+}
+
+func (c *Controller) admitWaitersLocked(released *semaphore) {
+	for released.hasWaiters() && released.hasRoom() {
+		next := released.waiters.Pop()
+		if released.admit(next); c.advanceLocked(next) {
+			close(next.admitted)
+		}
+	}
+}

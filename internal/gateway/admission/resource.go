@@ -1,0 +1,45 @@
+package admission
+
+import "github.com/tessera-drive/tessera/internal/base/workclass"
+
+// Kind is the type of a resource.
+type Kind uint8
+
+// A request acquires its resources in this order, so one that waits for a namespace or a shard holds no shared credit.
+const (
+	// KindNamespace is the deliveries of one namespace's entries.
+	KindNamespace Kind = iota
+	KindShard
+	KindDisks
+	KindCPU
+	kindCount
+)
+
+// Priority is a workclass.Class, or PriorityRetry.
+type Priority uint8
+
+// PriorityRetry is that of the interactive requests that have waited on their devices. New requests
+// precede them, so that a device without a backlog has normal latency as soon as an overload ends.
+const PriorityRetry = Priority(workclass.Count)
+
+// Resource identifies one semaphore.
+type Resource struct {
+	Kind     Kind
+	Priority Priority
+	// ID is the namespace ID, the shard index, the workclass.Class of the writes to the disks, or 0.
+	ID uint64
+}
+
+// getResource returns the resource of kind, and whether r needs it.
+func (r *Request) getResource(kind Kind, priority Priority) (resource Resource, isNeeded bool) {
+	switch kind {
+	case KindNamespace:
+		return Resource{kind, priority, uint64(r.Namespace)}, r.IsCommit
+	case KindShard:
+		return Resource{kind, priority, uint64(r.Shard)}, r.IsCommit
+	case KindDisks:
+		return Resource{kind, priority, uint64(r.Class)}, r.WritesBlocks
+	default:
+		return Resource{kind, priority, 0}, true
+	}
+}

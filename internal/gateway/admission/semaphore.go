@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/base/fairqueue"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
+)
+
+const (
+	// minGrowth lets a small limit rise as fast as that of interactive requests.
+	minGrowth = 64
+	// largeWriteFactor gives bulk writes a target delay of 1 s, because it takes several waiting blocks to keep every hard disk busy.
+	largeWriteFactor = 20
+)
+
+// policies implements priorities: a lower one reduces its limit at a shorter delay, but never below minLimit, its guaranteed share.
+var policies = [...]struct {
+	// The target delay is Config.GetTargetLatency divided by targetDivisor.
+	targetDivisor time.Duration
+	minLimit      float64
+}{
+	workclass.Interactive: {2, 64},
+	workclass.Bulk:        {4, 8},
+	workclass.Background:  {8, 4},
+	PriorityRetry:         {4, 8},
+}
+
+// semaphore bounds the requests of one priority that use one resource. Namespaces take turns among its waiters.
+// It has waiters only while it has running requests. Controller.mutex guards it.
+type semaphore struct {
+	resource     Resource
+	limit        float64
+	runningCount int
+	// owedCount is the number of admissions by which a semaphore of KindCPU is behind its guaranteed rate.
+	owedCount float64
+	waiters   *fairqueue.Queue[string, *reservation] // nil until a request waits
+}
+
+func newSemaphore(resource Resource) *semaphore {
+	return &semaphore{resource: resource, limit: policies[resource.Priority].minLimit}
+}
+
+// adjustLimit is a proportional controller, and reports whether delay exceeds its target. Within targetLatency
+// the limit changes by up to its own size, in proportion to the difference between the two.
+func (s *semaphore) adjustLimit(delay, elapsed, targetLatency time.Duration) (isCongested bool) {
+	if s.resource.Kind == KindDisks && workclass.Class(s.resource.ID) != workclass.Interactive {
+		targetLatency *= largeWriteFactor
+	}
+	policy, runningCount := policies[s.resource.Priority], float64(s.runningCount)
+	step := min(float64(elapsed)/float64(targetLatency), 0.5)
+	headroom := max(1-float64(delay)/float64(targetLatency/policy.targetDivisor), -1)
+	if headroom < 0 {
+		s.limit = max(policy.minLimit, min(s.limit, runningCount)*(1+headroom*step))
+	} else if 2*runningCount >= s.limit {
+		s.limit = max(s.limit, runningCount) + max(s.limit, minGrowth)*headroom*step
+	}
+	// Other work can keep the processors congested while slow devices hold all of minLimit. They use no CPU time.
+	if s.resource.Kind == KindCPU && s.hasWaiters() {
+		s.owedCount += policy.minLimit * step
+	}
+	return headroom < 0
+}
+
+func (s *semaphore) hasRoom() bool { return float64(s.runningCount) < s.limit || s.owedCount >= 1 }
+
+func (s *semaphore) hasWaiters() bool { return s.waiters != nil && s.waiters.GetKeyCount() > 0 }
+
+func (s *semaphore) admit(admitted *reservation) {
+	s.runningCount++
+	s.owedCount = max(0, s.owedCount-1)
+	admitted.credit.semaphores[admitted.nextKind] = s
+	admitted.nextKind++
+}
+
+func (s *semaphore) pushWaiter(waiting *reservation) {
+	if s.waiters == nil {
+		s.waiters = fairqueue.New[string, *reservation](1)
+	}
+	waiting.queue = s
+	s.waiters.Push(waiting.request.Tenant.Namespace, waiting, 1)
+}
+
+func (s *semaphore) removeWaiter(waiting *reservation) {
+	s.waiters.Remove(waiting.request.Tenant.Namespace, func(other *reservation) bool { return other == waiting })
+}

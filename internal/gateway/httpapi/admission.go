@@ -1,0 +1,73 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/channel"
+)
+
+const (
+	// A request on a channel that has waited for maxChannelWait has missed the SLO. It is deferred, and waits on its device.
+	maxChannelWait = 250 * time.Millisecond
+	// An HTTP request waits with its body unread, and then gets status 429. That must precede progressTimeout.
+	maxHTTPWait = 25 * time.Second
+)
+
+// runAdmitted runs the handler once the request has credit for its resources.
+func (h *Handler) runAdmitted(ctx context.Context, route *endpoint, call *call) (err error) {
+	call.admission = h.describeRequest(route, call)
+	var granted admission.Credit
+	if stream, isOnChannel := call.writer.(*channel.Stream); isOnChannel {
+		var isGranted bool
+		if granted, isGranted = stream.TakeGrant(); !isGranted && stream.ShouldYield() {
+			return admission.ErrOverloaded
+		}
+		call.admission.MaxWait = maxChannelWait
+	}
+	defer func() { call.slot.Release() }()
+	if ctx, err = call.acquireSlot(ctx, granted); err != nil {
+		return err
+	}
+	err = h.runHandler(ctx, route, call)
+	h.members.recordOutcome(call, err)
+	return err
+}
+
+// acquireSlot returns a context with the class of the request.
+func (c *call) acquireSlot(ctx context.Context, granted admission.Credit) (_ context.Context, err error) {
+	c.slot, err = c.handler.admission.Acquire(ctx, c.admission, granted)
+	c.watchdog.RecordProgress()
+	return workclass.NewContext(ctx, c.admission.Class), err
+}
+
+// classifyDownload admits the request again if a response of byteCount bytes belongs to a lower class.
+func (c *call) classifyDownload(ctx context.Context, byteCount int64) (context.Context, error) {
+	class := workclass.ClassifySize(byteCount)
+	if class <= c.admission.Class {
+		return ctx, nil
+	}
+	c.slot.Release()
+	c.admission.Class = class
+	return c.acquireSlot(ctx, admission.Credit{})
+}
+
+func (h *Handler) describeRequest(route *endpoint, call *call) admission.Request {
+	request := admission.Request{Tenant: h.members.selectTenant(call), Class: classifyRequest(route, call), WritesBlocks: route.writesBlocks, MaxWait: maxHTTPWait}
+	if namespace, err := api.ParseNamespaceID(call.request.PathValue("namespace")); route.isCommit && err == nil {
+		request.IsCommit, request.Namespace, request.Shard = true, namespace, h.shards.GetShard(namespace)
+	}
+	return request
+}
+
+// classifyRequest uses only the head of the request. Only a long listing has a page token.
+func classifyRequest(route *endpoint, call *call) workclass.Class {
+	_, isOnChannel := call.writer.(*channel.Stream)
+	if call.query.Has("page_token") || !isOnChannel && call.request.ContentLength > workclass.MaxInteractiveBytes {
+		return max(route.class, workclass.Bulk)
+	}
+	return route.class
+}

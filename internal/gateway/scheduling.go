@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
+)
+
+// saturatedDelay exceeds every target delay.
+const saturatedDelay = time.Hour
+
+// getQueueingDelay implements admission.Config.GetDelay.
+func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
+	switch resource.Kind {
+	case admission.KindNamespace:
+		return 0
+	case admission.KindShard:
+		return 0
+	case admission.KindDisks:
+		return 0
+	default:
+		// Entries have a deadline and requests do not, so deliveries and the handshakes of devices that await them come first.
+		if g.hub.IsLate() || resource.Priority == admission.PriorityRetry && g.listener.IsInStorm() {
+			return saturatedDelay
+		}
+		return 0
+	}
+}
