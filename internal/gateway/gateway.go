@@ -51,9 +51,9 @@ type Gateway struct {
 
 	admission *admission.Controller
 	buffers   *admission.Budget
-	// These are when the gateway last had no room for more devices, and shared an outage. They and backoff belong to updateChannels.
+	// These are when the gateway last had no room for more devices, and shared an outage. They and faults belong to updateChannels.
 	busyTime, sharedOutageTime time.Time
-	backoff                    faultBackoff
+	faults                     faultDetector
 }
 
 // Run serves devices on runtime.HTTPListener until ctx ends, and then lets

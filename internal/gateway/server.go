@@ -56,9 +56,7 @@ func (g *Gateway) reportReadiness(ctx context.Context) {
 	for ctx.Err() == nil {
 		clusterMap := g.control.Map()
 		self, isRegistered := clusterMap.Nodes[g.runtime.NodeID]
-		isReady := isRegistered && !self.IsDraining && !g.reach.isCutOff.Load()
-		g.runtime.SetReady(isReady)
-		g.updateChannels(isReady)
+		g.runtime.SetReady(g.updateChannels(!isRegistered || self.IsDraining))
 		waitContext, cancel := context.WithTimeout(ctx, httpapi.WatchdogInterval)
 		_, _ = g.control.WaitForChange(waitContext, clusterMap.Version) // The only error is the timeout.
 		cancel()

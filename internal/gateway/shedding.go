@@ -1,113 +1,111 @@
 package gateway
 
 import (
-	"math"
-	"slices"
 	"time"
 
-	"github.com/tessera-drive/tessera/internal/base/devicewire"
-	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/transport/latency"
 	"github.com/tessera-drive/tessera/internal/transport/latency/latencypb"
 )
 
 const (
-	// In each WatchdogInterval, a gateway that is slow or not ready sheds an eighth of its channels, and at least minShedCount.
-	minShedCount, shedDivisor = 250, 8
-	// One that is slow sheds them all if most peers have delays below maxUnloadedDelay, and so can take them at once.
-	maxUnloadedDelay = 20 * time.Millisecond
-	// A gateway keeps its devices at delays up to minShedDelay, which leaves a save within the SLO of 250 ms.
-	// Each peer that has shed its own adds shedDelayStep, because its devices now load the remaining gateways.
-	minShedDelay, shedDelayStep = 200 * time.Millisecond, 75 * time.Millisecond
-	// No delay makes a gateway shed while 1/backoffLimitDivisor of the gateways, and at least minBackoffLimit, are in faultBackoff.
-	minBackoffLimit, backoffLimitDivisor = 2, 4
-	// While a gateway differs from the mean by a tenth and by minImbalance, those above the mean shed a fiftieth of their excess.
-	minImbalance, imbalanceDivisor, balanceDivisor = 10, 10, 50
-	// Younger channels stay, because their devices may reach no other gateway.
-	minBalanceAge                    = 20 * time.Second
+	// A gateway is slow once its own delay has exceeded the SLO of a save for minSlowTime, while its peers were much faster.
+	// The time counts in proportion to the delay, so twice maxOwnDelay takes half as long.
+	maxOwnDelay, minSlowTime = 250 * time.Millisecond, 2 * time.Second
+	// A gateway that was slow or cut off looks healthy without its devices, so peers send it none for a time.
 	minFaultBackoff, maxFaultBackoff = 30 * time.Second, 16 * time.Minute
-	// Peers hear of an unconfirmed feed before this gateway acts on it, and that precedes the first error of a device.
-	reportedFeedAge, unavailableFeedAge = 500 * time.Millisecond, time.Second
+	// While a gateway differs from the mean by a tenth, those above the mean shed a fiftieth of their excess in each update.
+	imbalanceDivisor, balanceDivisor = 10, 50
 )
 
-// gatewayLoad is what decides whether a gateway sends devices away.
-type gatewayLoad struct {
-	channelCount int
-	// stallDelay is the delay from the process and from the round trips of probes. writeDelay is the mean time of small block writes.
+// gatewayHealth is what a gateway measures of itself.
+type gatewayHealth struct {
+	// stallDelay is from a process that keeps being stopped, and from its link. writeDelay is the mean time of small block writes.
 	stallDelay, writeDelay time.Duration
-	isReady, isCutOff      bool
+	isDraining, isCutOff   bool
 	// lacksOnlyStorage is set if it is cut off, but reaches the metadata nodes.
 	lacksOnlyStorage bool
 }
 
-// sheddingPlan sends request to count channels that are older than minAge.
-type sheddingPlan struct {
-	count   int
-	minAge  time.Duration
-	request devicewire.GoAway
-	// isEvacuation replaces count and minAge with channel.Server.StartEvacuation.
-	isEvacuation bool
+// condition decides whether a gateway's devices move.
+type condition int
+
+const (
+	conditionHealthy condition = iota
+	conditionDraining
+	// With conditionSavesFail the gateway still delivers entries, so only the devices that save must move at once.
+	conditionSavesFail
+	conditionAllFails
+)
+
+// faultDetector compares a gateway with its peers, so that an overload of the whole cluster moves no device.
+type faultDetector struct {
+	updateTime, faultTime time.Time
+	// slowTime is the evidence since the last update at which the gateway did not look slow.
+	slowTime, backoff time.Duration
 }
 
-// planShedding compares the gateway with peers, so that an overload of the whole cluster moves nothing.
-func (l gatewayLoad) planShedding(peers latency.Table) sheddingPlan {
-	maxDelay := computeMaxDelay(peers)
+// updateCondition must be called several times a second.
+func (d *faultDetector) updateCondition(now time.Time, health gatewayHealth, peers latency.Table) (current condition) {
 	// The round trip to a peer is left out, because it includes the stalls of this gateway.
-	isStalled := l.stallDelay > maxDelay && isTrueOfMost(peers, func(peer latency.Measurement) bool { return latency.IsSlow(l.stallDelay, peer.Delay) })
-	arePeersUnloaded := isTrueOfMost(peers, func(peer latency.Measurement) bool { return peer.Delay < maxUnloadedDelay })
-	writingPeers := slices.DeleteFunc(slices.Clone(peers), func(peer latency.Measurement) bool { return peer.Gateway.GetWriteDelayNs() == 0 })
-	hasSlowWrites := l.writeDelay > maxDelay && isTrueOfMost(writingPeers, func(peer latency.Measurement) bool {
-		return latency.IsSlow(l.writeDelay, time.Duration(peer.Gateway.WriteDelayNs))
+	isStalled := isSlowerThanPeers(health.stallDelay, peers, func(peer latency.Measurement) (time.Duration, bool) { return peer.Delay, true })
+	hasSlowWrites := isSlowerThanPeers(health.writeDelay, peers, func(peer latency.Measurement) (time.Duration, bool) {
+		return time.Duration(peer.Gateway.WriteDelayNs), peer.Gateway.WriteDelayNs > 0
 	})
-	plan := sheddingPlan{count: l.channelCount, minAge: channel.MinShedAge, request: devicewire.GoAway{IsUrgent: isStalled || hasSlowWrites || l.isCutOff}}
-	switch {
-	case isStalled && arePeersUnloaded:
-	case !isStalled && (l.lacksOnlyStorage || hasSlowWrites && !l.isCutOff):
-		plan.isEvacuation = true
-	case isStalled || !l.isReady && len(peers) > 0:
-		plan.count = max(minShedCount, l.channelCount/shedDivisor)
-	default:
-		return l.planRebalancing(peers)
+	if d.updateTime.IsZero() || !isStalled && !hasSlowWrites {
+		d.slowTime = 0
+	} else {
+		d.slowTime += time.Duration(float64(now.Sub(d.updateTime)) * float64(max(health.stallDelay, health.writeDelay)) / float64(maxOwnDelay))
 	}
-	return plan
+	d.updateTime = now
+	switch isSlow := d.slowTime >= minSlowTime; {
+	case len(peers) == 0:
+		return conditionHealthy
+	case isSlow && isStalled || health.isCutOff && !health.lacksOnlyStorage:
+		current = conditionAllFails
+	case isSlow || health.isCutOff:
+		current = conditionSavesFail
+	case health.isDraining:
+		return conditionDraining
+	default:
+		return conditionHealthy
+	}
+	// The backoff doubles if the gateway fails again soon after its devices have returned.
+	if age := now.Sub(d.faultTime); age >= d.backoff+maxFaultBackoff {
+		d.backoff = minFaultBackoff
+	} else if age >= d.backoff {
+		d.backoff = min(2*d.backoff, maxFaultBackoff)
+	}
+	d.faultTime = now
+	return current
 }
 
-// computeMaxDelay returns the delay up to which a gateway keeps its devices, however fast peers are.
-func computeMaxDelay(peers latency.Table) time.Duration {
-	backoffCount := 0
+func (d *faultDetector) isInBackoff(now time.Time) bool { return now.Sub(d.faultTime) < d.backoff }
+
+// isSlowerThanPeers reports whether two thirds of the running peers for which getDelay has a value can take devices and are much faster.
+// That also ends a cascade, because a peer that has shed its devices can take none.
+func isSlowerThanPeers(ownDelay time.Duration, peers latency.Table, getDelay func(latency.Measurement) (time.Duration, bool)) bool {
+	comparedCount, fasterCount := 0, 0
 	for _, peer := range peers {
-		if peer.Gateway.GetHasFailedRecently() {
-			backoffCount++
+		if peer.Gateway == nil {
+			continue
+		}
+		if delay, isKnown := getDelay(peer); !canTakeDevices(peer) || isKnown && !latency.IsSlow(ownDelay, delay) {
+			comparedCount++
+		} else if isKnown {
+			comparedCount, fasterCount = comparedCount+1, fasterCount+1
 		}
 	}
-	if backoffCount >= max(minBackoffLimit, (len(peers)+1)/backoffLimitDivisor) {
-		return math.MaxInt64
-	}
-	return minShedDelay + time.Duration(backoffCount)*shedDelayStep
+	return ownDelay > maxOwnDelay && fasterCount > 0 && 3*fasterCount >= 2*comparedCount
 }
 
-// canTakeDevices excludes a peer in faultBackoff, whose delay is low only because it has no load.
+// canTakeDevices excludes a peer in its backoff, whose delay is low only because it has no load.
 func canTakeDevices(peer latency.Measurement) bool {
 	return peer.Gateway.GetHasCapacity() && !peer.Gateway.HasFailedRecently
 }
 
-// isTrueOfMost reports whether most of the peers that answer can take devices and meet condition.
-func isTrueOfMost(peers latency.Table, condition func(latency.Measurement) bool) bool {
-	runningCount, matchingCount := 0, 0
-	for _, peer := range peers {
-		if peer.Gateway != nil {
-			runningCount++
-		}
-		if canTakeDevices(peer) && condition(peer) {
-			matchingCount++
-		}
-	}
-	return 2*matchingCount > runningCount
-}
-
-// planRebalancing names the emptiest peer, because among many gateways few devices would choose it.
-func (l gatewayLoad) planRebalancing(peers latency.Table) sheddingPlan {
-	gatewayCount, totalCount := 1, l.channelCount
+// planRebalancing returns devices to a gateway that has restarted. It names the emptiest peer, because among many gateways few devices would choose it.
+func planRebalancing(channelCount int, peers latency.Table) (moveCount int, url string) {
+	gatewayCount, totalCount := 1, channelCount
 	var emptiest *latencypb.GatewayState
 	for _, peer := range peers {
 		if state := peer.Gateway; canTakeDevices(peer) && !latency.IsSlow(peer.Latency, 0) {
@@ -118,37 +116,9 @@ func (l gatewayLoad) planRebalancing(peers latency.Table) sheddingPlan {
 		}
 	}
 	mean := totalCount / gatewayCount
-	excess, deficit := l.channelCount-mean, mean-int(emptiest.GetChannelCount())
-	if excess <= 0 || max(excess, deficit) <= max(minImbalance, mean/imbalanceDivisor) {
-		return sheddingPlan{}
+	excess, deficit := channelCount-mean, mean-int(emptiest.GetChannelCount())
+	if excess <= 0 || max(excess, deficit) <= max(imbalanceDivisor, mean/imbalanceDivisor) {
+		return 0, ""
 	}
-	return sheddingPlan{count: 1 + excess/balanceDivisor, minAge: minBalanceAge, request: devicewire.GoAway{URL: emptiest.Url}}
-}
-
-// faultBackoff keeps the devices away from a gateway that was slow or cut off, and that looks healthy without their load.
-type faultBackoff struct {
-	faultTime time.Time
-	duration  time.Duration
-}
-
-// recordFault doubles the backoff if the gateway fails again soon after its devices have returned.
-func (b *faultBackoff) recordFault(now time.Time) {
-	if age := now.Sub(b.faultTime); age >= b.duration+maxFaultBackoff {
-		b.duration = minFaultBackoff
-	} else if age >= b.duration {
-		b.duration = min(2*b.duration, maxFaultBackoff)
-	}
-	b.faultTime = now
-}
-
-func (b *faultBackoff) isActive(now time.Time) bool { return now.Sub(b.faultTime) < b.duration }
-
-// isOutageShared reports whether this gateway lacks backends that every other gateway lacks too.
-// A peer that does not answer may be on the other side of a partition, together with those backends.
-func isOutageShared(unavailableBackends []uint32, peers latency.Table) bool {
-	return len(unavailableBackends) > 0 && !slices.ContainsFunc(peers, func(peer latency.Measurement) bool {
-		return peer.RoundTrip >= unavailableFeedAge || slices.ContainsFunc(unavailableBackends, func(backend uint32) bool {
-			return !slices.Contains(peer.Gateway.GetUnavailableBackends(), backend)
-		})
-	})
+	return 1 + excess/balanceDivisor, emptiest.Url
 }

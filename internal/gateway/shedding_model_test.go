@@ -17,8 +17,9 @@ const modelGatewayCount, modelChannelCount = 16, 3750
 
 // modelGateway has a delay that grows with the square of its channel count, and a delay spike about every 30 s.
 type modelGateway struct {
-	load         gatewayLoad
-	backoff      faultBackoff
+	channelCount int
+	health       gatewayHealth
+	faults       faultDetector
 	spike        time.Duration
 	spikeEndTime time.Time
 }
@@ -29,24 +30,24 @@ func (g *modelGateway) updateDelay(random *rand.Rand, now time.Time, meanSpike t
 	} else if now.After(g.spikeEndTime) {
 		g.spike = 0
 	}
-	relativeLoad := float64(g.load.channelCount) / modelChannelCount
-	g.load.stallDelay = time.Duration(float64(8*time.Millisecond+g.spike) * relativeLoad * relativeLoad)
+	relativeLoad := float64(g.channelCount) / modelChannelCount
+	g.health.stallDelay = time.Duration(float64(8*time.Millisecond+g.spike) * relativeLoad * relativeLoad)
 }
 
 // simulateShedding runs equal gateways for 10 minutes. Each sees the states that its peers had at the start of the interval.
 func simulateShedding(seed uint64, meanSpike time.Duration) (maxBackoffCount, moveCount int) {
 	random, gateways, startTime := rand.New(rand.NewPCG(seed, 1)), make([]modelGateway, modelGatewayCount), time.Unix(1e9, 0)
 	for index := range gateways {
-		gateways[index].load = gatewayLoad{channelCount: modelChannelCount, isReady: true}
+		gateways[index].channelCount = modelChannelCount
 	}
 	for now := startTime; now.Sub(startTime) < 10*time.Minute; now = now.Add(httpapi.WatchdogInterval) {
 		reported, backoffCount := make(latency.Table, len(gateways)), 0
 		for index := range gateways {
 			current := &gateways[index]
 			current.updateDelay(random, now, meanSpike)
-			reported[index] = newPeer(current.load.stallDelay, 0, current.load.channelCount)
+			reported[index] = newPeer(current.health.stallDelay, 0, current.channelCount)
 			reported[index].Gateway.Url = strconv.Itoa(index)
-			if current.backoff.isActive(now) {
+			if current.faults.isInBackoff(now) {
 				reported[index].Gateway.HasFailedRecently = true
 				backoffCount++
 			}
@@ -54,17 +55,18 @@ func simulateShedding(seed uint64, meanSpike time.Duration) (maxBackoffCount, mo
 		maxBackoffCount = max(maxBackoffCount, backoffCount)
 		for index := range gateways {
 			current := &gateways[index]
-			plan := current.load.planShedding(slices.Concat(reported[:index], reported[index+1:]))
-			if plan.request.IsUrgent {
-				current.backoff.recordFault(now)
+			peers := slices.Concat(reported[:index], reported[index+1:])
+			count, url := planRebalancing(current.channelCount, peers)
+			if current.faults.updateCondition(now, current.health, peers) != conditionHealthy {
+				count, url = current.channelCount, ""
 			}
-			targetIndex, err := strconv.Atoi(plan.request.URL)
-			for range min(plan.count, current.load.channelCount) {
+			targetIndex, err := strconv.Atoi(url)
+			for range min(count, current.channelCount) {
 				if err != nil { // The request names no gateway.
 					targetIndex = (index + 1 + random.IntN(len(gateways)-1)) % len(gateways)
 				}
-				current.load.channelCount--
-				gateways[targetIndex].load.channelCount++
+				current.channelCount--
+				gateways[targetIndex].channelCount++
 				moveCount++
 			}
 		}

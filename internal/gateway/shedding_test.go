@@ -26,42 +26,53 @@ func TestGatewayShedsOnlyWhatItsPeersServeBetter(t *testing.T) {
 	fast, slow, busy, empty := newPeer(0, short, 6000), newPeer(long, long, 6000), newPeer(25*time.Millisecond, short, 6000), newPeer(0, 0, 0)
 	draining, failed, dead := newPeer(0, 0, 0), newPeer(0, 0, 0), latency.Measurement{Latency: latency.Unreachable}
 	draining.Gateway.HasCapacity, failed.Gateway.HasFailedRecently = false, true
-	healthy := gatewayLoad{channelCount: 6000, writeDelay: short, isReady: true}
-	stalled, saturated := gatewayLoad{channelCount: 6000, stallDelay: long, isReady: true}, gatewayLoad{channelCount: 6000, writeDelay: long, isReady: true}
+	healthy, stalled, saturated := gatewayHealth{writeDelay: short}, gatewayHealth{stallDelay: long}, gatewayHealth{writeDelay: long}
 	for name, test := range map[string]struct {
-		own           gatewayLoad
-		peers         latency.Table
-		expectedCount int
-		isUrgent      bool
+		own      gatewayHealth
+		peers    latency.Table
+		expected condition
 	}{
-		"balanced":                         {healthy, latency.Table{fast, fast}, 0, false},
-		"stalled alone":                    {stalled, latency.Table{fast, fast, slow}, 6000, true},
-		"stalled beside dead peers":        {stalled, latency.Table{fast, dead, dead}, 6000, true},
-		"stalled beside busy peers":        {stalled, latency.Table{busy, busy, slow}, 750, true},
-		"delayed within the SLO":           {gatewayLoad{channelCount: 6000, stallDelay: 85 * time.Millisecond, writeDelay: 85 * time.Millisecond, isReady: true}, latency.Table{fast, fast}, 0, false},
-		"stalled after one peer shed":      {stalled, latency.Table{fast, fast, failed}, 6000, true},
-		"stalled after two peers shed":     {stalled, latency.Table{fast, failed, failed}, 0, false},
-		"slow writes after two peers shed": {saturated, latency.Table{fast, failed, failed}, 0, false},
-		"only an emptied peer is faster":   {stalled, latency.Table{fast, slow, failed}, 0, false},
-		"a quarter is in backoff":          {gatewayLoad{channelCount: 6000, stallDelay: time.Second, isReady: true}, slices.Repeat(latency.Table{fast, fast, fast, failed}, 4), 0, false},
-		"cut off after two peers shed":     {gatewayLoad{channelCount: 100, isCutOff: true}, latency.Table{fast, failed, failed}, minShedCount, true},
-		"cluster is overloaded":            {stalled, latency.Table{fast, slow, slow}, 0, false},
-		"slow writes alone":                {saturated, latency.Table{fast, fast, fast}, 6000, true},
-		"slow writes beside an empty peer": {saturated, latency.Table{fast, empty}, 6000, true},
-		"slow writes everywhere":           {saturated, latency.Table{newPeer(0, long/2, 6000), newPeer(0, long, 6000), fast}, 0, false},
-		"peers without writes":             {saturated, latency.Table{newPeer(0, 0, 6000)}, 0, false},
-		"draining":                         {gatewayLoad{channelCount: 100}, latency.Table{fast}, minShedCount, false},
-		"cut off":                          {gatewayLoad{channelCount: 100, isCutOff: true}, latency.Table{dead}, minShedCount, true},
-		"cut off from storage":             {gatewayLoad{channelCount: 100, isCutOff: true, lacksOnlyStorage: true}, latency.Table{fast}, 100, true},
-		"the only gateway":                 {gatewayLoad{channelCount: 100, stallDelay: time.Second}, nil, 0, false},
-		"a peer has restarted":             {healthy, latency.Table{fast, fast, empty}, 31, false},
-		"a peer is draining":               {healthy, latency.Table{fast, fast, draining}, 0, false},
-		"a peer has shed its devices":      {healthy, latency.Table{fast, fast, failed}, 0, false},
+		"healthy":                          {healthy, latency.Table{fast, fast}, conditionHealthy},
+		"stalled alone":                    {stalled, latency.Table{fast, fast, slow}, conditionAllFails},
+		"stalled beside dead peers":        {stalled, latency.Table{fast, dead, dead}, conditionAllFails},
+		"stalled beside busy peers":        {stalled, latency.Table{busy, busy, slow}, conditionAllFails},
+		"delayed within the SLO":           {gatewayHealth{stallDelay: maxOwnDelay, writeDelay: maxOwnDelay}, latency.Table{fast, fast}, conditionHealthy},
+		"stalled after one peer shed":      {stalled, latency.Table{fast, fast, failed}, conditionAllFails},
+		"stalled after two peers shed":     {stalled, latency.Table{fast, failed, failed}, conditionHealthy},
+		"slow writes after two peers shed": {saturated, latency.Table{fast, failed, failed}, conditionHealthy},
+		"only an emptied peer is faster":   {stalled, latency.Table{fast, slow, failed}, conditionHealthy},
+		"only a draining peer is faster":   {stalled, latency.Table{draining}, conditionHealthy},
+		"over a third is in backoff":       {gatewayHealth{stallDelay: time.Second}, slices.Repeat(latency.Table{fast, fast, fast, failed, failed}, 3), conditionHealthy},
+		"cut off after two peers shed":     {gatewayHealth{isCutOff: true}, latency.Table{fast, failed, failed}, conditionAllFails},
+		"cluster is overloaded":            {stalled, latency.Table{fast, slow, slow}, conditionHealthy},
+		"slow writes alone":                {saturated, latency.Table{fast, fast, fast}, conditionSavesFail},
+		"slow writes beside an empty peer": {saturated, latency.Table{fast, empty}, conditionSavesFail},
+		"slow writes everywhere":           {saturated, latency.Table{newPeer(0, long/2, 6000), newPeer(0, long, 6000), fast}, conditionHealthy},
+		"peers without writes":             {saturated, latency.Table{newPeer(0, 0, 6000)}, conditionHealthy},
+		"draining":                         {gatewayHealth{isDraining: true}, latency.Table{fast}, conditionDraining},
+		"cut off":                          {gatewayHealth{isCutOff: true}, latency.Table{dead}, conditionAllFails},
+		"cut off from storage":             {gatewayHealth{isCutOff: true, lacksOnlyStorage: true}, latency.Table{fast}, conditionSavesFail},
+		"the only gateway":                 {gatewayHealth{stallDelay: time.Second, isDraining: true}, nil, conditionHealthy},
 	} {
-		plan := test.own.planShedding(test.peers)
-		assert.Equal(t, test.expectedCount, plan.count, name)
-		assert.Equal(t, test.isUrgent, plan.request.IsUrgent, name)
-		assert.Equal(t, name == "slow writes alone" || name == "slow writes beside an empty peer" || name == "cut off from storage", plan.isEvacuation, name)
+		detector, now := faultDetector{}, time.Unix(1e9, 0)
+		detector.updateCondition(now, healthy, test.peers)
+		assert.Equal(t, test.expected, detector.updateCondition(now.Add(minSlowTime), test.own, test.peers), name)
+	}
+	for name, test := range map[string]struct {
+		peer          latency.Measurement
+		expectedCount int
+	}{"is balanced": {fast, 0}, "has restarted": {empty, 31}, "is draining": {draining, 0}, "has shed its devices": {failed, 0}} {
+		moveCount, _ := planRebalancing(6000, latency.Table{fast, fast, test.peer})
+		assert.Equal(t, test.expectedCount, moveCount, "a peer %s", name)
+	}
+}
+
+func TestShortDelaysMoveNoDevice(t *testing.T) {
+	detector, now, peers := faultDetector{}, time.Unix(1e9, 0), latency.Table{newPeer(0, time.Millisecond, 100)}
+	for index := range 30 {
+		delay := time.Duration(index%5) * 150 * time.Millisecond
+		now = now.Add(httpapi.WatchdogInterval)
+		require.Equal(t, conditionHealthy, detector.updateCondition(now, gatewayHealth{stallDelay: delay, writeDelay: delay}, peers))
 	}
 }
 
@@ -85,9 +96,9 @@ func TestChannelsAreEvenAMinuteAfterARollingRestart(t *testing.T) {
 				reported[index].Gateway.Url = fmt.Sprint(index)
 			}
 			for index := range counts {
-				plan := gatewayLoad{channelCount: counts[index], isReady: true}.planShedding(slices.Concat(reported[:index], reported[index+1:]))
-				if target := slices.IndexFunc(reported, func(peer latency.Measurement) bool { return peer.Gateway.Url == plan.request.URL }); target >= 0 {
-					counts[index], counts[target], movedCount = counts[index]-plan.count, counts[target]+plan.count, movedCount+plan.count
+				moveCount, url := planRebalancing(counts[index], slices.Concat(reported[:index], reported[index+1:]))
+				if target := slices.IndexFunc(reported, func(peer latency.Measurement) bool { return peer.Gateway.Url == url }); target >= 0 {
+					counts[index], counts[target], movedCount = counts[index]-moveCount, counts[target]+moveCount, movedCount+moveCount
 				}
 			}
 		}
@@ -99,17 +110,17 @@ func TestChannelsAreEvenAMinuteAfterARollingRestart(t *testing.T) {
 }
 
 func TestBackoffOfAGatewayDoublesWithEachFaultAndIsForgotten(t *testing.T) {
-	var backoff faultBackoff
-	now := time.Unix(1e9, 0)
+	detector, now := faultDetector{}, time.Unix(1e9, 0)
+	recordFault := func(now time.Time) { detector.updateCondition(now, gatewayHealth{isCutOff: true}, latency.Table{{}}) }
 	for _, expected := range []time.Duration{minFaultBackoff, 2 * minFaultBackoff, 4 * minFaultBackoff} {
-		backoff.recordFault(now)
-		backoff.recordFault(now) // The same fault lasts.
+		recordFault(now)
+		recordFault(now) // The same fault lasts.
 		now = now.Add(expected)
-		require.True(t, backoff.isActive(now.Add(-time.Second)))
-		require.False(t, backoff.isActive(now))
+		require.True(t, detector.isInBackoff(now.Add(-time.Second)))
+		require.False(t, detector.isInBackoff(now))
 	}
-	backoff.recordFault(now.Add(maxFaultBackoff))
-	require.Equal(t, minFaultBackoff, backoff.duration)
+	recordFault(now.Add(maxFaultBackoff))
+	require.Equal(t, minFaultBackoff, detector.backoff)
 }
 
 func TestOutageIsSharedOnlyIfEveryPeerReportsIt(t *testing.T) {

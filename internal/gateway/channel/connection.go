@@ -108,8 +108,8 @@ func (c *connection) openStreamLocked(id uint32, payload []byte) error {
 	c.streams[id] = stream
 	c.requestCount++
 	c.receivingCount++
-	if c.server.isEvacuating.Load() {
-		c.sendGoAwayLocked(MinShedAge, devicewire.GoAway{IsUrgent: true})
+	if request := c.server.evacuation.Load(); request != nil {
+		c.sendGoAwayLocked(MinShedAge, *request)
 	}
 	c.receiveBodyLocked(stream, nil)
 	c.dueTime.Store(min(c.dueTime.Load(), int64(c.lastReceiveTime+devicewire.BusyHeartbeatInterval)))

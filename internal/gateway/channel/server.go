@@ -71,9 +71,10 @@ type Server struct {
 	requests chan *Stream
 	stopped  chan struct{}
 
-	pushSlots    *semaphore.Weighted
-	stalls       stallDetector
-	isEvacuating atomic.Bool
+	pushSlots *semaphore.Weighted
+	stalls    stallDetector
+	// evacuation is set while StartEvacuation runs.
+	evacuation atomic.Pointer[devicewire.GoAway]
 
 	acceptedCount, heartbeatCount, pushedBlockCount, idleWorkerCount atomic.Int64
 }

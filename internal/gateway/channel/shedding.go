@@ -45,15 +45,14 @@ func (s *Server) listConnectionsByUrgency() []*connection {
 	return append(waiting, idle...)
 }
 
-// StartEvacuation sends every device away from a gateway that delivers entries but cannot serve requests. A device
-// with a request is asked at once. The others follow gradually, so that their handshakes do not delay it.
-func (s *Server) StartEvacuation() {
-	if !s.isEvacuating.CompareAndSwap(false, true) {
+// StartEvacuation sends request to every device of a gateway that still delivers entries. A device with
+// a request is asked at once. The others follow gradually, so that their handshakes do not delay it.
+func (s *Server) StartEvacuation(request devicewire.GoAway) {
+	if s.evacuation.Swap(&request) != nil {
 		return
 	}
 	go func() {
-		defer s.isEvacuating.Store(false)
-		request := devicewire.GoAway{IsUrgent: true}
+		defer s.evacuation.Store(nil)
 		for _, member := range s.listConnections() {
 			if member.hasRequest() {
 				member.sendGoAway(MinShedAge, request)

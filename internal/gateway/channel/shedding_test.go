@@ -22,7 +22,7 @@ func TestRequestAtAnEvacuatingGatewayIsAnsweredWithOneGoAway(t *testing.T) {
 	require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, encodeOpen(1, 0)))
 	readFrame() // The heartbeat shows that the channel is registered.
 	channels.listConnections()[0].shedTime.Add(-int64(MinShedAge))
-	channels.isEvacuating.Store(true)
+	channels.evacuation.Store(&devicewire.GoAway{IsUrgent: true})
 
 	require.NoError(t, conn.Write(t.Context(), websocket.MessageBinary, append(encodeOpen(2, 0), encodeOpen(3, 0)...)))
 	kind, payload := readFrame()
