@@ -7,7 +7,6 @@ None did when only the leader was paused, and no commit without a slow body did.
 
 **Cause.** A feed that is late repeatedly lowers the limit of the whole gate to its mean completions per interval. A slow request counts for up to three intervals, so the limit falls to its minimum.
 
-**Open.** Exempting the shards whose feeds are on time would fix it. Under an overload the feeds are late in turn, however, and a narrower signal
-already let deliveries exceed 5 s in [C27](C27-late-deliveries-under-overload.md). That design was not built, because a refused save is retried, and a late delivery breaks P7.
+**Fix.** Each shard has its own semaphore, whose limit follows only that shard's queue; see [admission by queueing delay](../admission-by-queueing-delay.md). All 2,400 uploads now succeed.
 
-**Test.** `test/repro/delivery/M71-slow-shard-refuses-uploads-to-other-shards`, an expected failure.
+**Tests.** `TestStalledShardDoesNotDelayOtherShards` and `test/repro/delivery/M71-slow-shard-refuses-uploads-to-other-shards`.

@@ -1,4 +1,4 @@
-# W4: busy gateways sent devices to each other (open)
+# W4: busy gateways sent devices to each other
 
 **Found by** a [30-minute run](../aged-cluster.md) of an unreleased build at 18,000 saves/s on separate machines.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A gateway that was 85 ms slower than its peers sent all its devices away, which slowed the others. A saturated tunnel of one load machine contributed.
 
-**Fix.** A gateway keeps its devices up to a delay of 200 ms, and at most a quarter of the gateways shed for slowness at a time.
+**Fix.** A gateway keeps its devices unless its delay exceeds 250 ms for seconds while two thirds of its peers are much faster; see [moving devices](../admission-by-queueing-delay.md#moving-devices).
 
-**Tests.** `TestGatewayShedsOnlyWhatItsPeersServeBetter` covers the rule. `test/repro/delivery/C27-*` overloads twelve gateways, and [eight with 60,000 devices](C27-late-deliveries-under-overload.md#at-full-size) had no late delivery.
+**Tests.** `TestGatewayShedsOnlyWhatItsPeersServeBetter` and `TestShortDelaysMoveNoDevice` cover the rule. `test/repro/delivery/C27-*` overloads twelve gateways, and [eight with 60,000 devices](C27-late-deliveries-under-overload.md#at-full-size) had no late delivery.
 
 **What remains.** Gateways on one machine slow down together, so those runs may lack the trigger. The run on separate machines has not been repeated.

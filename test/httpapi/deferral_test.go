@@ -15,12 +15,12 @@ import (
 
 func TestDeferredSavesAreCommittedOnceAfterAnOverload(t *testing.T) {
 	t.Parallel()
-	// With this target, the saves that wait for storage keep their slots, and the gate stays at its smallest limit.
-	cluster := testcluster.Start(t, localcluster.Options{GatewayCount: 1, Settings: map[string]string{"gateway.target_latency": "1m"}})
+	cluster := testcluster.Start(t, localcluster.Options{GatewayCount: 1})
 	namespace, storageNodes := cluster.CreateNamespace(cluster.Admin, "films"), cluster.ListNodes(node.RoleStorage)
 	for _, storage := range storageNodes {
 		require.NoError(t, storage.Pause())
 	}
+	// The saves exhaust the credit of the paused disks.
 	var saves errgroup.Group
 	saveCount := 0
 	testcluster.WaitUntil(t, "the gateway defers a save", func() bool {
@@ -29,7 +29,7 @@ func TestDeferredSavesAreCommittedOnceAfterAnOverload(t *testing.T) {
 			path := fmt.Sprint(saveCount)
 			saveCount++
 			saves.Go(func() error {
-				_, err := device.WriteFile(t.Context(), namespace, path, 0, []byte(path))
+				_, err := device.WriteFile(t.Context(), namespace, path, 0, fmt.Appendf(make([]byte, 64<<10), "%s", path))
 				return err
 			})
 		}
