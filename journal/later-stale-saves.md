@@ -55,7 +55,41 @@ The limit of 10 minutes only saved one mark, for a user who deletes a file with 
 
 A mark on each deletion of a colleague's change would also mark each ordinary cleanup, and a deletion has no revision to carry it. So the later of the two steps compares the new file with the deleted one, in `engine/renamed_saves.go`.
 They are related if a quarter of their windows are shared, and the rule for a first save then applies. Half was tried first, and missed a document of five lines with two of them changed.
-Comparing every pair is quadratic, so the candidates are the last eight creations or deletions with the same extension. Each new file costs one small write to the state for that.
+
+## Any type, any distance (T65)
+
+Comparing every pair is quadratic. The first design took the last eight creations or deletions with the same extension, and each of those bounds left a silent case.
+Now a **sketch** selects the pairs: the 64 lowest hashes of the windows in the first and last 64 KiB, or in the first decoded MiB of a container. A second one has the lowest block hashes.
+
+- Only deleted files with a colleague's change are indexed, on disk, with the sketches of R and the newest P. An entry lasts until the file has a successor.
+- The deletion waits for a job that adds the entry, and then looks up each file that was created on this device and saved since R. Those sketches are computed on first use, and stored. Deletions share that job.
+- While the index is not empty, each new file is looked up before its commit. Otherwise it only costs two small writes to the state.
+- The eight most similar pairs get the full comparison, which decides as before.
+
+The first rule passed every pair that the comparison might call related. That was a wrong guess: among thousands of files, one often shares a quarter of its windows through boilerplate.
+The corpus is 540 files of this repository with their last two versions. A true pair is one version and the next. For false pairs, each file is deleted, and all 3,500 others count as created afterwards, which is the worst case.
+
+| A pair needs, in shared windows | True pairs found, of 540 | Deletions with a false mark, of 540 |
+|---|---|---|
+| An eighth of the smaller file | 539 | 92 |
+| A quarter of both, counted exactly | 536 | 24 |
+| Half of both, counted exactly | 519 | 3 |
+| Half of the smaller file, counted exactly | 533 | 12 |
+| A third of each on average, counted exactly | 536 | 18 |
+| **Chosen:** the same, estimated from the sketches | 536 | 31 |
+
+The closest false pairs are generated code and files that were copied and then edited. The rule was chosen on this corpus. The first design, with eight random files of the same extension, marked 2 of another 300 deletions, and found nothing beyond its bounds.
+
+**Cost.** The sketch of a file of 128 KiB or more took 0.4 ms on a busy machine (`BenchmarkComputeSketches`). The effect on a whole import was not measured. A deletion downloads the first and last block of R and P, or a container of up to 32 MiB, and waits while they are unavailable.
+
+## A symlink that leaves and returns (T64)
+
+A mark on each first edit while an external symlink exists would be sound, but one Python environment would cause it for every file. Resolving the symlink on the engine's loop would make it wait for any volume that a colleague names.
+So once a colleague has retargeted a symlink, a first save of another device's file waits for a job that resolves the symlinks which name no entry of the local tree. The save is marked if one leads to the file or to an ancestor.
+
+- The job ends after 5 s, and a timeout or I/O error gives a mark. A blocked system call cannot be canceled, so later jobs fail at once until it returns. At most one thread per directory is blocked.
+- A UNC target counts as a failure and is never opened, because Windows would authenticate to that host. This was not run on Windows.
+- An external directory may have further symlinks that lead back. The job searches 10,000 entries, breadth first, for at most 1 s. Reaching that limit gives no mark, because a symlink to a media volume would mark every first edit.
 
 ## More versions (T63)
 
@@ -72,12 +106,6 @@ The second of each pair is ordinary work, which would get a mark at each step. T
 | A second buffer writes S. Its verdict is no worse than that of C, or it has a part of the change from R to C and reverts neither change, or it is unrelated to P and R, as after an encoder | The application that saved C is used to edit it into S |
 | A buffer is saved under another name as S, which is unrelated to P and R, and the original is deleted | The user deletes the file, and creates the new document S |
 | A symlink outside the synced directory is pointed at a colleague's new file, and a buffer is saved through it | The user opens that file, and edits it into the same bytes |
-
-## Still open
-
-- **T64.** A colleague retargets a synced symlink, and the path leaves the directory and returns. Resolving it would make the engine wait for any volume or host that a colleague names.
-  A mark on each first edit while such a link exists would be sound, but one Python environment in the directory would cause it for every file.
-- **T65.** The new name has another extension, or over eight candidates lie between the two steps. An index of sampled windows of the deleted files would need neither bound.
 
 ## Tests
 

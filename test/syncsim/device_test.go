@@ -1,6 +1,7 @@
 package syncsim
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"maps"
@@ -49,6 +50,8 @@ type device struct {
 	unreadableData string
 	// isPolling leaves the client without access events, as on macOS and Windows.
 	isPolling bool
+	// resolveLinks, if set before the start of the client, is engine.Config.ResolveLinks.
+	resolveLinks func(ctx context.Context, linkPaths []string) ([]string, error)
 	// lastCommit is the latest commit request, whether or not it reached the server.
 	lastCommit client.Commit
 
@@ -136,7 +139,8 @@ func (d *device) startClient() {
 			d.rootID = rootID
 			return d.interceptOperation("stored root", "")
 		},
-		StartJob: func(job func()) { d.jobs = append(d.jobs, job) },
+		ResolveLinks: d.resolveLinks,
+		StartJob:     func(job func()) { d.jobs = append(d.jobs, job) },
 	}, inbox)
 	require.NoError(d.world.t, err)
 }

@@ -51,15 +51,19 @@ func runStepVariants(t *testing.T, expectedCounts map[string]int) {
 	for steps, expectedCount := range expectedCounts {
 		t.Run(strings.ReplaceAll(steps, "/", "_"), func(t *testing.T) {
 			t.Parallel()
-			w, _ := newPollingWorld(t)
-			w.startWithFiles(snapshot{"other": "r1"})
-			w.runSteps(steps)
-			require.Empty(t, w.listConflicts())
-			require.Len(t, w.listMarks(), expectedCount)
-			for _, data := range w.readSupersededData() {
-				require.Contains(t, data, formatDocument("x"))
-			}
+			requireMarkCount(t, steps, expectedCount)
 		})
+	}
+}
+
+func requireMarkCount(t *testing.T, steps string, expectedCount int) {
+	w, _ := newPollingWorld(t)
+	w.startWithFiles(snapshot{"other": "r1"})
+	w.runSteps(steps)
+	require.Empty(t, w.listConflicts())
+	require.Len(t, w.listMarks(), expectedCount)
+	for _, data := range w.readSupersededData() {
+		require.Contains(t, data, formatDocument("x"))
 	}
 }
 
@@ -142,9 +146,36 @@ func TestSaveUnderAnotherNameAndDeletionInOneScanAreMarked(t *testing.T) {
 		}
 		ben.editWhileStopped(func() { writeDocuments(ben, "new", "a# b# c# y# e#"); ben.removeEntry("old") })
 		require.Len(t, w.requireConvergence(), 1+fileCount)
-		if fileCount < 8 { // Beyond statedb.MaxCandidateCount, the sync must only converge.
-			require.Len(t, w.listMarks(), fileCount)
-		}
+		require.Len(t, w.listMarks(), fileCount)
+	}
+}
+
+func TestStaleSaveIsPairedWithItsOriginalWhateverItsTypeAndDistance(t *testing.T) {
+	var creationSteps, revisedSteps, deletionSteps string
+	for index := range 12 {
+		creationSteps += fmt.Sprintf("ben write notes%d n%[1]d, ", index)
+		revisedSteps += fmt.Sprintf("ana write old%d o%[1]d, ana write old%[1]d o%[1]d+p%[1]d, ", index)
+		deletionSteps += fmt.Sprintf("ben remove old%d, ", index)
+	}
+	runStepVariants(t, map[string]int{
+		revisionSteps + "ben write v2.md a+b+c+y+e+f, ben remove cut":                                                                    1,
+		revisionSteps + "ben remove cut, ben restart, ben write v2.md a+b+c+y+e+f":                                                       1,
+		revisionSteps + "ben write p.key/index a+b+c+y+e+f, ben remove cut":                                                              1,
+		revisionSteps + "ben write v2.md a+x+c+y+e+f, ben remove cut":                                                                    0,
+		revisionSteps + "ben write v2.md a+b+c+y+e+f, ben write v2.md a+x+c+y+e+f, ben remove cut":                                       0,
+		"ana write cut a+b+c+d+e+f, ben write v2.md a+b+c+y+e+f, ana write cut a+x+c+d+e+f, ben write v2.md z+b+c+y+e+f, ben remove cut": 1,
+		"ana write v2.md a+b+c+d+e+g, " + revisionSteps + "ben write v2.md a+b+c+y+e+g, ben remove cut":                                  0,
+	})
+	for name, steps := range map[string]string{
+		"creations before the deletion": revisionSteps + "ben write v2 a+b+c+y+e+f, " + creationSteps + "ben remove cut",
+		"creations after the deletion":  revisionSteps + "ben remove cut, " + creationSteps + "ben write v2 a+b+c+y+e+f",
+		"later deletions":               revisionSteps + revisedSteps + "ben remove cut, " + deletionSteps + "ben write v2 a+b+c+y+e+f",
+		"earlier deletions":             revisionSteps + revisedSteps + "ben write v2 a+b+c+y+e+f, " + deletionSteps + "ben remove cut",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireMarkCount(t, steps, 1)
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package syncsim
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,6 +43,37 @@ func TestBaseFollowsAbsoluteAndChainedSymlinks(t *testing.T) {
 		require.Empty(t, w.listConflicts())
 		if current.conflictCount > 0 {
 			require.Contains(t, w.readSupersededData(), "ana")
+		}
+	})
+}
+
+func TestSaveThroughAnExternalSymlinkIsMarkedIfItMayReturn(t *testing.T) {
+	type variant struct {
+		targetPaths []string
+		err         error
+		markCount   int
+	}
+	runVariants(t, snapshot{"v1/comp": "r1"}, map[string]variant{
+		"directory": {[]string{"v2"}, nil, 1}, "file": {[]string{"V2/comp"}, nil, 1}, "timeout": {nil, context.DeadlineExceeded, 1},
+		"other directory": {[]string{"v1"}, nil, 0}, "external": {nil, nil, 0},
+	}, func(t *testing.T, w *world, ana, ben *device, current variant) {
+		ben.editWhileStopped(func() {
+			ben.resolveLinks = func(_ context.Context, linkPaths []string) ([]string, error) {
+				require.Equal(t, []string{"current"}, linkPaths)
+				return current.targetPaths, current.err
+			}
+		})
+		ana.replaceSymlinks(snapshot{"current": "/links/first", "internal": "v1"})
+		w.requireConvergence()
+		ana.writeFile("v2/comp", "ana")
+		ana.replaceSymlinks(snapshot{"current": "/links/second"})
+		w.requireConvergence()
+		ben.loadFile("v2/comp")
+		for _, data := range []string{"ben", "later"} {
+			ben.writeFile("v2/comp", data)
+			require.Equal(t, data, w.requireConvergence()["v2/comp"])
+			require.Empty(t, w.listConflicts())
+			require.Len(t, w.listMarks(), current.markCount)
 		}
 	})
 }

@@ -66,6 +66,10 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 		}
 	}
 	config.FindDestinations = newDestinationFinder(s.process, s.directory.Path).findDestinations
+	rootPath := s.directory.Path
+	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
+		return s.linkResolver.ResolveLinks(ctx, rootPath, linkPaths)
+	}
 	config.StoreExclusions = func(excludedPaths []string) error {
 		s.directory.ExcludedPaths = slices.Compact(slices.Sorted(slices.Values(excludedPaths)))
 		return writeBinding(s.directory)

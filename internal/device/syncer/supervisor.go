@@ -21,6 +21,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/localdb"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
@@ -62,6 +63,8 @@ type supervisor struct {
 	// verificationCount is the number of calls of engine.VerifyLocalTree, including a running one.
 	verificationCount atomic.Uint64
 	isVerifying       atomic.Bool
+	// linkResolver outlasts a session, so that each one does not add a blocked resolution.
+	linkResolver localfs.LinkResolver
 }
 
 func newSupervisor(shared *process, directory Directory) *supervisor {

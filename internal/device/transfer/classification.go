@@ -38,6 +38,8 @@ type Classification struct {
 	AcceptsAppend bool
 	// IsRenamed means that the save has another path than Revision, and may be an unrelated file.
 	IsRenamed bool
+	// IsSearch means that there is no Revision yet, and that the only result is Originals.
+	IsSearch bool
 	// Device is this device.
 	Device string
 
@@ -52,6 +54,8 @@ type Classification struct {
 	IsRelated bool
 	// NextHandover is the newest revision by another device of whose change the save has a part, or nil.
 	NextHandover *statedb.Handover
+	// Originals are the deleted files that are most similar to the save.
+	Originals []statedb.Match[api.FileID]
 }
 
 // HasComparison reports whether the save can lack a change by another device.
@@ -66,17 +70,21 @@ func (m *Manager) ClassifyFiles(ctx context.Context, files []*File) {
 			continue
 		}
 		file.Err = m.readUnchanged(file, func(source localfs.File, _ localfs.Info) error {
-			run := &classificationRun{
-				Classification: file.Classification, transfers: m, save: descent.Version{Blocks: list, Source: source},
-				histories: map[api.FileID][]api.FileInfo{}, versions: map[block.Hash]descent.Version{}, cache: map[block.Ref][]byte{},
+			run := m.newClassificationRun(file.Classification, descent.Version{Blocks: list, Source: source})
+			if run.IsSearch {
+				return run.findOriginals()
 			}
 			err := run.compareSave(ctx)
-			if isGone(err) || errors.Is(err, errVersionGone) || errors.Is(err, descent.ErrTooLarge) {
+			if isPermanentFailure(err) {
 				run.Verdict, run.Err, err = max(run.Verdict, descent.Overlaps), err, nil
 			}
 			return err
 		})
 	}
+}
+
+func isPermanentFailure(err error) bool {
+	return isGone(err) || api.GetCode(err) == api.CodeBlockLost || errors.Is(err, errVersionGone) || errors.Is(err, descent.ErrTooLarge)
 }
 
 // classificationRun holds what the comparisons of one save share.
@@ -91,6 +99,13 @@ type classificationRun struct {
 	savedOffsets            map[block.Ref]int64
 	cache                   map[block.Ref][]byte
 	cachedSize, fetchedSize int64
+}
+
+func (m *Manager) newClassificationRun(classification *Classification, save descent.Version) *classificationRun {
+	return &classificationRun{
+		Classification: classification, transfers: m, save: save,
+		histories: map[api.FileID][]api.FileInfo{}, versions: map[block.Hash]descent.Version{}, cache: map[block.Ref][]byte{},
+	}
 }
 
 func (r *classificationRun) compareSave(ctx context.Context) error {

@@ -62,8 +62,8 @@ type saveClassifier struct {
 
 	saves         map[*tree.Node]classifiedSave
 	failureCounts map[*tree.Node]int
-	// renamedSaves has the comparisons of a file with deleted files of other names.
-	renamedSaves map[*tree.Node]map[statedb.Revision]classifiedSave
+	renamedSaves  *renamedSaves
+	links         *externalLinks
 	// markedRevisions have had their mark acknowledged in this run, by an operation of its own.
 	markedRevisions    map[statedb.Revision]bool
 	clusterVersion     uint32
@@ -74,12 +74,11 @@ func newSaveClassifier(config *Config, trees *tree.Tree, remote *remoteState, pr
 	return &saveClassifier{
 		config: config, trees: trees, remote: remote, predecessors: predecessors, lostChanges: lostChanges,
 		saves: map[*tree.Node]classifiedSave{}, failureCounts: map[*tree.Node]int{}, markedRevisions: map[statedb.Revision]bool{},
-		renamedSaves: map[*tree.Node]map[statedb.Revision]classifiedSave{},
 	}
 }
 
 func (c *saveClassifier) trackNode(node *tree.Node) {
-	if node.Local == nil {
+	if c.renamedSaves.trackNode(node); node.Local == nil {
 		c.forgetNode(node)
 	}
 }
@@ -87,7 +86,8 @@ func (c *saveClassifier) trackNode(node *tree.Node) {
 func (c *saveClassifier) forgetNode(node *tree.Node) {
 	delete(c.saves, node)
 	delete(c.failureCounts, node)
-	delete(c.renamedSaves, node)
+	delete(c.renamedSaves.files, node)
+	delete(c.links.checks, node)
 }
 
 // applyEffect runs when operation is acknowledged, before saved becomes the synced entry of node.
@@ -95,7 +95,7 @@ func (c *saveClassifier) forgetNode(node *tree.Node) {
 func (c *saveClassifier) applyEffect(operation api.Operation, node *tree.Node, saved *tree.Entry, isResubmitted bool) {
 	switch {
 	case operation.Op == api.OpPut:
-		c.forgetDeletedOriginal(node)
+		c.renamedSaves.recordSave(node)
 		if c.forgetNode(node); !isResubmitted {
 			c.predecessors.recordSave(node, saved)
 		}
@@ -131,14 +131,11 @@ func (c *saveClassifier) completeComparison(node *tree.Node, file *transfer.File
 	if err := file.Classification.Err; err != nil {
 		c.config.Logger.Info("cannot compare a save with the revision that it replaces", "path", file.Path, "error", err)
 	}
-	if !file.Classification.IsRenamed {
+	if file.Classification.IsRenamed || file.Classification.IsSearch {
+		c.renamedSaves.completeComparison(node, file)
+	} else {
 		c.storeEvidence(node, file.Content.ID, file.Classification)
-		return
 	}
-	if c.renamedSaves[node] == nil {
-		c.renamedSaves[node] = map[statedb.Revision]classifiedSave{}
-	}
-	c.renamedSaves[node][file.Classification.Revision] = classifiedSave{Classification: file.Classification, contentID: file.Content.ID}
 }
 
 // storeEvidence makes the next handover durable with the pending commit, whose result may arrive only after a restart.
@@ -150,6 +147,14 @@ func (c *saveClassifier) storeEvidence(node *tree.Node, contentID block.Hash, ev
 // classifySave takes a file with new content or attributes.
 func (c *saveClassifier) classifySave(ctx context.Context, node *tree.Node, reading readState) (outcome, error) {
 	classification, isUnread := c.predecessors.describeSave(node), reading == certainlyUnread
+	if len(classification.Predecessors) == 0 && !node.HasFlag(tree.AuthoredHere) && node.IsRewritten() {
+		if isTarget, err := c.links.checkTarget(node); err != nil {
+			return cleanSave, err
+		} else if isTarget {
+			c.predecessors.recordUnrelatedVersion(node)
+			classification = c.predecessors.describeSave(node)
+		}
+	}
 	if c.isCoveredByReflog(node) {
 		classification.Predecessors, classification.Handover = nil, nil
 	}
@@ -198,7 +203,7 @@ func (c *saveClassifier) compareReplacement(ctx context.Context, node *tree.Node
 	if classification := c.predecessors.describeDeparture(node.GetPath(tree.Local)); node.Kind == localfs.KindFile && classification != nil && classification.Revision.FileID != node.FileID {
 		return c.requireEvidence(ctx, node, classification)
 	}
-	evidence, err := c.findDeletedOriginal(ctx, node)
+	evidence, err := c.renamedSaves.findDeletedOriginal(ctx, node)
 	if evidence != nil {
 		c.storeEvidence(node, node.Local.ID, evidence)
 	}

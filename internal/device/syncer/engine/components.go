@@ -16,6 +16,7 @@ func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
 	directory := e.syncedDirectory
 	e.predecessors, e.marks = newPredecessorLog(e.config, e.state), markTable{&e.config, e.state}
 	e.classifier = newSaveClassifier(&e.config, e.trees, &e.remote, e.predecessors, directory.lostChanges)
+	e.classifier.renamedSaves, e.classifier.links = newRenamedSaves(directory), &externalLinks{syncedDirectory: directory, checks: map[*tree.Node]*linkCheck{}}
 	e.usage = &usageMonitor{syncedDirectory: directory, writers: newWriterState(), lastUses: map[*tree.Node]usage{}}
 	e.holds = newChangeGuard(directory)
 	e.destinations = &destinationTracker{syncedDirectory: directory, holds: e.holds, searches: map[*tree.Node]*destinationSearch{}, retryTime: never}

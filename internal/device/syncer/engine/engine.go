@@ -109,6 +109,8 @@ type Config struct {
 	// FindDestinations, if set, runs in a job. It searches the directories that other processes sync with the
 	// history historyID, and returns the uncommitted entries by the identity of their departure. It fails only when ctx ends.
 	FindDestinations func(ctx context.Context, historyID string, departures []scanner.Departure) (map[uint64]Destination, error)
+	// ResolveLinks, if set, runs in a job. It is localfs.LinkResolver.ResolveLinks for the synced directory.
+	ResolveLinks func(ctx context.Context, linkPaths []string) (targetPaths []string, err error)
 }
 
 // Engine syncs one directory by running its components in turn. Except for those of Inbox, its methods belong to one goroutine.
@@ -246,6 +248,8 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	e.permissions.applyPendingModes()
 	e.jobs.launchBatchedJobs(ctx)
 	e.destinations.launchSearch(ctx)
+	e.classifier.renamedSaves.launchSearches(ctx)
+	e.classifier.links.launchResolution(ctx)
 	e.scrubber.runStep(ctx)
 	idleTime = e.examineRetainedFiles(ctx, maxIdleTime)
 	if e.state.Commit = e.commits.takeCommit(); e.state.Commit != nil {
@@ -273,7 +277,8 @@ func (e *Engine) releaseIdleResources() {
 
 // IsSettled reports whether no work remains that will complete without an outside event.
 func (e *Engine) IsSettled() bool {
-	if len(e.jobs.running) > 0 || e.destinations.isRunning || e.hasChanges() || e.config.Siblings.mayNeedAnswer(e.config.Namespace) {
+	if len(e.jobs.running) > 0 || e.destinations.isRunning || e.classifier.renamedSaves.isRunning || e.classifier.links.isRunning ||
+		e.hasChanges() || e.config.Siblings.mayNeedAnswer(e.config.Namespace) {
 		return false
 	}
 	if e.local.pauseError != nil || e.remote.offlineError != nil {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 
@@ -68,7 +69,9 @@ func (u *uploader) markSuccessors(ctx context.Context, root *tree.Node) error {
 		if successor == nil && root.Remote.Parent.Local != nil {
 			var err error
 			if successor, err = u.findRenamedSuccessor(ctx, node, path.Join(root.Remote.GetPath(tree.Local), tree.GetRelativePath(tree.Remote, root, node))); err != nil {
-				postponement = err // The jobs of the other files run meanwhile.
+				if postponement == nil || !errors.Is(err, errPostponed) {
+					postponement = err // The jobs of the other files run meanwhile.
+				}
 				continue
 			}
 		}

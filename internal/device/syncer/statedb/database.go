@@ -20,6 +20,7 @@
 //	"k" file ID           BackupRename
 //	"g" identity          node ID that a local directory has left
 //	"j" node ID           fork.LostChange
+//	"h" kind, ID          created and deleted files; see candidates.go
 //	"x" file ID           Predecessors, also by the hash of a path
 //	"y" file ID, revision Mark
 //
