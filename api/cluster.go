@@ -15,8 +15,10 @@ type Cluster struct {
 	Repair     RepairProgress       `json:"repair"`
 	Rebalance  RebalanceProgress    `json:"rebalance"`
 	Capacity   Capacity             `json:"capacity"`
-	Groups     []Group              `json:"groups"`
-	Nodes      []Node               `json:"nodes"`
+	// Sites is ordered by name, and is absent if no node has a site.
+	Sites  []Site  `json:"sites,omitempty"`
+	Groups []Group `json:"groups"`
+	Nodes  []Node  `json:"nodes"`
 }
 
 // AlarmKind classifies an Alarm.
@@ -41,6 +43,7 @@ const (
 	AlarmReplicaFault    AlarmKind = "replica_fault"
 	AlarmSlowNode        AlarmKind = "slow_node"
 	AlarmGCSuspended     AlarmKind = "gc_suspended"
+	AlarmSiteAtRisk      AlarmKind = "site_at_risk"
 )
 
 // Alarm is a condition that needs an operator's attention.
@@ -99,6 +102,21 @@ type Capacity struct {
 	SecondsUntilFull float64 `json:"until_full_s,omitempty"`
 }
 
+// Site describes a data centre, and the cluster as it would be now without it. Nodes without a site count as lost with it.
+type Site struct {
+	Name        string `json:"name"`
+	NodeCount   int    `json:"node_count"`
+	UpNodeCount int    `json:"up_node_count"`
+	// SurvivesLoss is true if saves are known to continue, and no acknowledged save to be lost, without the site.
+	SurvivesLoss bool `json:"survives_loss"`
+	// IncompletePartitions may have a block whose every copy is in the site or unavailable already.
+	IncompletePartitions int `json:"incomplete_partitions"`
+	// UnwritablePartitions would have writable nodes in fewer than three failure domains.
+	UnwritablePartitions int `json:"unwritable_partitions"`
+	GroupsWithoutQuorum  int `json:"groups_without_quorum"`
+	RemainingGateways    int `json:"remaining_gateways"`
+}
+
 // Group is the state of a Raft group: 0 is the control group and the others are journal shards.
 type Group struct {
 	ID      int  `json:"id"`
@@ -119,6 +137,7 @@ type Node struct {
 	ID      string  `json:"id"`
 	Role    string  `json:"role"`
 	Domain  string  `json:"domain"`
+	Site    string  `json:"site,omitempty"`
 	Host    string  `json:"host"`
 	Address string  `json:"address"`
 	Weight  float64 `json:"weight"`

@@ -1794,7 +1794,7 @@ components:
       type: string
       enum: [no_quorum, no_table, mass_failure, last_copy, incomplete, unwritable, disk_full, nearly_full, unplaced,
         map_change_failed, missing_voter, node_fault,
-        replica_fault, lost_blocks, unchecked_blocks, slow_node, gc_suspended]
+        replica_fault, lost_blocks, unchecked_blocks, slow_node, gc_suspended, site_at_risk]
     Op:
       type: string
       description: >-
@@ -1913,8 +1913,32 @@ components:
         repair: {$ref: "#/components/schemas/RepairProgress"}
         rebalance: {$ref: "#/components/schemas/RebalanceProgress"}
         capacity: {$ref: "#/components/schemas/Capacity"}
+        sites:
+          description: Ordered by name. Absent if no node has a site.
+          type: array
+          items: {$ref: "#/components/schemas/Site"}
         groups: {type: array, items: {$ref: "#/components/schemas/Group"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Site:
+      description: A data centre, and the cluster as it would be now without it. Nodes without a site count as lost with it.
+      type: object
+      required: [name, node_count, up_node_count, survives_loss, incomplete_partitions, unwritable_partitions,
+        groups_without_quorum, remaining_gateways]
+      properties:
+        name: {type: string}
+        node_count: {type: integer}
+        up_node_count: {type: integer}
+        survives_loss:
+          description: True if saves are known to continue, and no acknowledged save to be lost, without the site.
+          type: boolean
+        incomplete_partitions:
+          description: Partitions that may have a block whose every copy is in the site or unavailable already.
+          type: integer
+        unwritable_partitions:
+          description: Partitions that would have writable nodes in fewer than three failure domains.
+          type: integer
+        groups_without_quorum: {type: integer}
+        remaining_gateways: {type: integer}
     ClusterVersionStatus:
       description: The cluster version, and the progress of an upgrade.
       type: object
@@ -2041,6 +2065,9 @@ components:
         save_latency: {$ref: "#/components/schemas/SaveLatency"}
         role: {type: string}
         domain: {type: string}
+        site:
+          description: Absent for a node without a site.
+          type: string
         host: {type: string}
         address: {type: string}
         weight: {type: number}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,7 @@ func init() {
 			}
 			return printReport(cluster, func(output io.Writer) {
 				writeClusterSummary(output, cluster)
+				writeSites(output, cluster.Sites)
 				writeGroups(output, cluster.Groups)
 				writeNodes(output, cluster.Nodes)
 			})
@@ -112,6 +114,21 @@ func formatCapacity(capacity api.Capacity) string {
 	return text
 }
 
+func writeSites(output io.Writer, sites []api.Site) {
+	if len(sites) == 0 {
+		return
+	}
+	writeRow(output)
+	writeRow(output, "SITE", "NODES UP", "SURVIVES ITS LOSS")
+	for _, site := range sites {
+		verdict := "NO"
+		if site.SurvivesLoss {
+			verdict = "yes"
+		}
+		writeRow(output, site.Name, fmt.Sprintf("%d/%d", site.UpNodeCount, site.NodeCount), verdict)
+	}
+}
+
 func writeGroups(output io.Writer, groups []api.Group) {
 	writeRow(output)
 	writeRow(output, "GROUP", "LEADER", "TERM", "APPLIED", "VOTERS", "WAITING FOR")
@@ -127,7 +144,14 @@ func writeGroups(output io.Writer, groups []api.Group) {
 
 func writeNodes(output io.Writer, nodes []api.Node) {
 	writeRow(output)
-	writeRow(output, "NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "ASSIGNMENTS", "BLOCKS", "USED", "VERSION")
+	hasSites := slices.ContainsFunc(nodes, func(node api.Node) bool { return node.Site != "" })
+	writeNodeRow := func(site string, cells ...any) {
+		if hasSites {
+			cells = append(cells, site)
+		}
+		writeRow(output, cells...)
+	}
+	writeNodeRow("SITE", "NODE", "ROLE", "DOMAIN", "ADDRESS", "STATE", "ASSIGNMENTS", "BLOCKS", "USED", "VERSION")
 	for _, node := range nodes {
 		state, blockCount, used, version := node.State, "-", "-", "-"
 		if node.Version > 0 {
@@ -146,6 +170,6 @@ func writeNodes(output io.Writer, nodes []api.Node) {
 			blockCount = fmt.Sprint(node.BlockCount)
 			used = fmt.Sprintf("%s of %s (%.0f%%)", humanize.IBytes(node.UsedBytes), humanize.IBytes(node.CapacityBytes), 100*float64(node.UsedBytes)/float64(node.CapacityBytes))
 		}
-		writeRow(output, node.ID, node.Role, node.Domain, node.Address, state, node.AssignmentCount, blockCount, used, version)
+		writeNodeRow(cmp.Or(node.Site, "-"), node.ID, node.Role, node.Domain, node.Address, state, node.AssignmentCount, blockCount, used, version)
 	}
 }

@@ -22,6 +22,20 @@ groups:
         annotations:
           summary: "A metadata group has no leader."
           manual: docs/operators/runbook.md#lost-quorum
+      - alert: TesseraSiteDown
+        expr: max by (site) (tessera_cluster_site_up_nodes) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of site {{ $labels.site }} is up."
+          manual: docs/operators/runbook.md#lost-site
+      - alert: TesseraSiteAtRisk
+        expr: min by (site) (tessera_cluster_survives_site_loss) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster may not survive the loss of site {{ $labels.site }}. The cluster status has the reason."
+          manual: docs/operators/sites.md#status
       - alert: TesseraLastCopy
         expr: max(tessera_cluster_partitions{state="critical"}) > 0
         labels: {severity: critical}
@@ -77,7 +91,7 @@ groups:
           summary: "Saves fail, because partitions have writable nodes in fewer than three domains."
           manual: docs/operators/runbook.md#full-cluster
       - alert: TesseraClusterAlarm
-        expr: max by (kind) (tessera_cluster_alarms{kind!~"unwritable|lost_blocks|last_copy|incomplete|unplaced|map_change_failed|missing_voter|nearly_full"}) > 0
+        expr: max by (kind) (tessera_cluster_alarms{kind!~"unwritable|lost_blocks|last_copy|incomplete|unplaced|map_change_failed|missing_voter|nearly_full|site_at_risk"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

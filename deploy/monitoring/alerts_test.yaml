@@ -80,3 +80,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, kind: node_fault}
             exp_annotations: {summary: The cluster has the alarm node_fault. The cluster status has the reason., manual: "docs/operators/cluster.md#status"}
+  - name: a lost site alerts at once, and the risk to the others after 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'tessera_cluster_site_up_nodes{site="a"}', values: 7 0x20}
+      - {series: 'tessera_cluster_site_up_nodes{site="b"}', values: 7x21}
+      - {series: 'tessera_cluster_survives_site_loss{site="a"}', values: 1x21}
+      - {series: 'tessera_cluster_survives_site_loss{site="b"}', values: 1 0x20}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TesseraSiteDown
+        exp_alerts:
+          - exp_labels: {severity: critical, site: a}
+            exp_annotations: {summary: No node of site a is up., manual: "docs/operators/runbook.md#lost-site"}
+      - {eval_time: 10m, alertname: TesseraSiteAtRisk, exp_alerts: []}
+      - eval_time: 17m
+        alertname: TesseraSiteAtRisk
+        exp_alerts:
+          - exp_labels: {severity: warning, site: b}
+            exp_annotations:
+              summary: The cluster may not survive the loss of site b. The cluster status has the reason.
+              manual: docs/operators/sites.md#status

@@ -50,8 +50,8 @@ func (o Options) applyDefaults() Options {
 	o.Cluster.NeedsFaultBuild = o.Workload.NeedsFaultBuild()
 	if o.Cluster.ManifestPath == "" {
 		gatewayCount := max(localcluster.DefaultGatewayCount, 1+lastDevice/devicesPerGateway)
-		if o.Workload.SiteCount > 0 {
-			applySiteDefaults(&o.Cluster.Options, o.Workload.SiteCount, gatewayCount)
+		if siteCount := o.Workload.SiteCount; siteCount > 0 {
+			o.Cluster.SiteCount, gatewayCount = siteCount, (gatewayCount+siteCount-1)/siteCount*siteCount
 		}
 		o.Cluster.GatewayCount = cmp.Or(o.Cluster.GatewayCount, gatewayCount)
 		settings := map[string]string{"repair.out_delay": "5s"}
@@ -89,8 +89,8 @@ func Run(ctx context.Context, options Options) (_ *report.Report, err error) {
 	if len(r.Workload.Faults) > 0 && !r.cluster.IsLocal() {
 		return nil, errRemoteFaults
 	}
-	if r.sites, err = listSites(r.cluster.Manifest, r.Workload.SiteCount); err != nil {
-		return nil, err
+	if r.sites = r.cluster.ListSites(); r.Workload.SiteCount > 0 && len(r.sites) != r.Workload.SiteCount {
+		return nil, fmt.Errorf("the nodes in %s have %d sites, expected site_count %d", r.cluster.ManifestPath, len(r.sites), r.Workload.SiteCount)
 	}
 	directory, err := os.MkdirTemp(r.Cluster.Directory, "tessera-bench-results-")
 	if err != nil {

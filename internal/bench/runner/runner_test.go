@@ -55,17 +55,3 @@ func TestRepairIsTimedFromOutUntilHealthy(t *testing.T) {
 	}
 	require.Equal(t, 2*time.Second, timer.end.Sub(timer.start))
 }
-
-func TestSiteHasTwoFailureDomains(t *testing.T) {
-	manifest := &localcluster.Manifest{}
-	for _, domain := range []string{"a", "b", "c", "d", "e", "f", "a"} {
-		_, err := listSites(manifest, 3)
-		require.Equal(t, len(manifest.Nodes) < 6, err != nil, "%d domains", len(manifest.Nodes))
-		manifest.Nodes = append(manifest.Nodes, &localcluster.Node{Domain: domain})
-	}
-	sites, err := listSites(manifest, 3)
-	require.NoError(t, err)
-	require.Equal(t, [][]*localcluster.Node{
-		{{Domain: "a"}, {Domain: "d"}, {Domain: "a"}}, {{Domain: "b"}, {Domain: "e"}}, {{Domain: "c"}, {Domain: "f"}},
-	}, sites)
-}

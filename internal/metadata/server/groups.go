@@ -77,6 +77,9 @@ func (s *server) getHostStatus(context.Context, *controlpb.Empty) (*controlpb.Ho
 		}
 		for _, member := range status.Members {
 			replica.Members = append(replica.Members, member.NodeID)
+			if member.IsVoter {
+				replica.VoterCount++
+			}
 			if member.IsVoter && member.IsCurrent {
 				replica.CurrentVoters = append(replica.CurrentVoters, member.NodeID)
 			}

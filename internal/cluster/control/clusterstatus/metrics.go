@@ -30,6 +30,8 @@ var (
 	movingBytesGauge   = describeGauge("rebalance_pending_bytes", "Bytes that the incoming holders have yet to copy.")
 	pendingBlocksGauge = describeGauge("repair_pending_blocks", "Blocks that repair has yet to copy.")
 	remainingGauge     = describeGauge("repair_remaining_seconds", "Estimated time to the end of repair, or 0 if unknown.")
+	siteSurvivalGauge  = describeGauge("survives_site_loss", "1 if saves would continue, and no acknowledged save be lost, without the site.", "site")
+	siteNodesGauge     = describeGauge("site_up_nodes", "Nodes of the site that are up.", "site")
 	mapVersionGauge    = describeGauge("map_version", "Version of the cluster map.")
 	versionGauge       = describeGauge("version", "The cluster version, and the highest one that a node supports.", "kind")
 	gcEpochGauge       = describeGauge("gc_epoch", "Current garbage collection epoch.")
@@ -60,11 +62,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(gauge *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(gauge, prometheus.GaugeValue, value, labels...)
 	}
-	healthy := 0.0
-	if cluster.Healthy {
-		healthy = 1
+	sendGauge(healthyGauge, convertToGaugeValue(cluster.Healthy))
+	for _, site := range cluster.Sites {
+		sendGauge(siteSurvivalGauge, convertToGaugeValue(site.SurvivesLoss), site.Name)
+		sendGauge(siteNodesGauge, float64(site.UpNodeCount), site.Name)
 	}
-	sendGauge(healthyGauge, healthy)
 	sendGauge(mapVersionGauge, float64(cluster.MapVersion))
 	sendGauge(versionGauge, float64(cluster.Version.Current), "current")
 	sendGauge(versionGauge, float64(cluster.Version.Supported), "supported")
@@ -106,6 +108,13 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge(movingGauge, float64(cluster.Rebalance.MovingPartitions))
 	sendGauge(movingBytesGauge, float64(cluster.Rebalance.PendingBytes))
+}
+
+func convertToGaugeValue(isTrue bool) float64 {
+	if isTrue {
+		return 1
+	}
+	return 0
 }
 
 func countGroupStates(groups []api.Group) map[string]float64 {

@@ -26,6 +26,7 @@ func (s *Survey) DescribeCluster() api.Cluster {
 		group := s.describeGroup(groupID)
 		cluster.Groups, cluster.Healthy = append(cluster.Groups, group), cluster.Healthy && group.Healthy
 	}
+	cluster.Sites = s.describeSites(&cluster)
 	alarms := s.listSlowNodeAlarms()
 	s.addDiskCheckAlarms(&alarms)
 	cluster.Healthy = cluster.Healthy && len(alarms) == 0
@@ -35,6 +36,7 @@ func (s *Survey) DescribeCluster() api.Cluster {
 	s.addStorageAlarms(&alarms, cluster.Partitions)
 	s.addCapacityAlarms(&alarms)
 	s.addLossAlarms(&alarms)
+	s.addSiteAlarms(&alarms, &cluster)
 	s.addReportedAlarms(&alarms)
 	cluster.Alarms = alarms
 	return cluster
@@ -61,7 +63,7 @@ func (s *Survey) DescribeNodes() []api.Node {
 	for _, node := range slices.Concat(s.Map.ListNodes(clustermap.RoleMetadata), s.Map.ListNodes(clustermap.RoleGateway), s.Map.ListNodes(clustermap.RoleStorage)) {
 		stats := s.Reports[node.ID].GetStats()
 		nodes = append(nodes, api.Node{
-			ID: node.ID, Role: node.Role, Domain: node.Domain, Host: node.Host, Address: node.Address, Weight: cmp.Or(node.Weight, 1),
+			ID: node.ID, Role: node.Role, Domain: node.Domain, Site: node.Site, Host: node.Host, Address: node.Address, Weight: cmp.Or(node.Weight, 1),
 			State: node.State.String(), IsDraining: node.IsDraining, IsFull: node.IsFull, IsOpening: stats.GetIsOpening() && !s.Reports[node.ID].GetIsDisconnected(),
 			AssignmentCount: assignmentCounts[node.ID], Version: mapedit.GetSupportedVersion(stats),
 			UsedBytes: stats.GetUsedBytes(), CapacityBytes: stats.GetCapacityBytes(), BlockCount: stats.GetBlockCount(),

@@ -4195,8 +4195,10 @@ type ReplicaStatus struct {
 	IsVoting        bool   `protobuf:"varint,9,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
 	DestroyableNode string `protobuf:"bytes,20,opt,name=destroyable_node,json=destroyableNode,proto3" json:"destroyable_node,omitempty"`
 	RecoveryEpoch   uint64 `protobuf:"varint,60,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The voters among members, current or not. Version 3 does not report it.
+	VoterCount    uint32 `protobuf:"varint,80,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -4302,6 +4304,13 @@ func (x *ReplicaStatus) GetDestroyableNode() string {
 func (x *ReplicaStatus) GetRecoveryEpoch() uint64 {
 	if x != nil {
 		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
 	}
 	return 0
 }
@@ -4967,7 +4976,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +
 	"\tAuditPage\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tessera.control.AuditEventR\x06events\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xd9\x02\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xfa\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -4980,7 +4989,9 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x05alarm\x18\b \x01(\tR\x05alarm\x12\x1b\n" +
 	"\tis_voting\x18\t \x01(\bR\bisVoting\x12)\n" +
 	"\x10destroyable_node\x18\x14 \x01(\tR\x0fdestroyableNode\x12%\n" +
-	"\x0erecovery_epoch\x18< \x01(\x04R\rrecoveryEpoch\"\x94\x03\n" +
+	"\x0erecovery_epoch\x18< \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
+	"\vvoter_count\x18P \x01(\rR\n" +
+	"voterCount\"\x94\x03\n" +
 	"\n" +
 	"HostStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +

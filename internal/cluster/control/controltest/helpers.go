@@ -46,7 +46,7 @@ func (h *Harness) RestartWithDisk(index int, diskBytes uint64, statsSources ...f
 func (h *Harness) NewSurvey() *clusterstatus.Survey {
 	survey := &clusterstatus.Survey{Map: h.GetMap(), Reports: h.ListNodeReports().ByNode}
 	for _, nodeID := range MetadataIDs {
-		replica := &controlpb.ReplicaStatus{Role: "follower", Term: 1, IsVoting: true, Members: MetadataIDs, CurrentVoters: MetadataIDs}
+		replica := &controlpb.ReplicaStatus{Role: "follower", Term: 1, IsVoting: true, Members: MetadataIDs, CurrentVoters: MetadataIDs, VoterCount: uint32(len(MetadataIDs))}
 		survey.Hosts = append(survey.Hosts, &controlpb.HostStatus{NodeId: nodeID, Replicas: []*controlpb.ReplicaStatus{replica}})
 	}
 	survey.Hosts[0].Replicas[0].Role = "leader"
