@@ -68,6 +68,7 @@ func (s *Survey) listSiteRisks(site api.Site) (risks []string) {
 	}
 	addIf(s.IsStale, "the control group does not answer")
 	addIf(len(s.Map.Table) == 0, "there is no partition table")
+	addIf(s.Map.Losses.Summary != nil, "blocks are lost already")
 	addIf(site.IncompletePartitions > 0, "%d partitions may have blocks without another copy", site.IncompletePartitions)
 	addIf(site.UnwritablePartitions > 0, "%d partitions would be writable in fewer than %d domains", site.UnwritablePartitions, placement.MemberCount)
 	addIf(site.GroupsWithoutQuorum > 0, "%d groups would have no quorum", site.GroupsWithoutQuorum)

@@ -41,7 +41,7 @@ type copyModel struct {
 }
 
 type modelNode struct {
-	id, domain          string
+	id, domain, site    string
 	incarnation, diskID uint64
 	isRunning           bool
 	hasBlock            map[block.Hash]bool
@@ -53,9 +53,14 @@ type savedBlock struct {
 }
 
 func newCopyModel(t *testing.T, seed uint64) *copyModel {
-	m := &copyModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1_700_000_000, 0), beforeMessage: func() {}}
-	domainCount := 3 + m.random.IntN(3)
-	nodeCount := domainCount + m.random.IntN(5)
+	random := rand.New(rand.NewPCG(seed, 0))
+	domainCount := 3 + random.IntN(3)
+	return startCopyModel(t, random, domainCount+random.IntN(5), domainCount, 0)
+}
+
+// startCopyModel assigns nodes to domains round-robin, and domains to sites unless siteCount is 0.
+func startCopyModel(t *testing.T, random *rand.Rand, nodeCount, domainCount, siteCount int) *copyModel {
+	m := &copyModel{t: t, random: random, now: time.Unix(1_700_000_000, 0), beforeMessage: func() {}}
 	m.Current = &clustermap.Map{
 		HistoryID: shardtest.HistoryID, GCEpoch: 1, PartitionCount: 1, ExpectedStorageNodes: nodeCount, Nodes: map[string]*clustermap.Node{},
 	}
@@ -63,6 +68,9 @@ func newCopyModel(t *testing.T, seed uint64) *copyModel {
 		m.nodes = append(m.nodes, &modelNode{
 			id: fmt.Sprint("storage-", index), domain: fmt.Sprint("rack-", index%domainCount), diskID: 1, hasBlock: map[block.Hash]bool{},
 		})
+		if siteCount > 0 {
+			m.Current.FinalizedVersion, m.nodes[index].site = clustermap.SitesClusterVersion, fmt.Sprint("site-", index%domainCount%siteCount)
+		}
 		m.startNode(m.nodes[index])
 	}
 	m.shards = shardtest.NewClient(1, m.Now)
@@ -78,11 +86,15 @@ func (m *copyModel) getNode(nodeID string) *modelNode {
 	return m.nodes[slices.IndexFunc(m.nodes, func(node *modelNode) bool { return node.id == nodeID })]
 }
 
-func (m *copyModel) sendHeartbeat(node *modelNode) {
-	require.NoError(m.t, m.RegisterNode(&controlpb.Heartbeat{
-		Node:  &controlpb.Node{Id: node.id, Role: clustermap.RoleStorage, Domain: node.domain, Weight: 1, Incarnation: node.incarnation},
+func (node *modelNode) makeHeartbeat() *controlpb.Heartbeat {
+	return &controlpb.Heartbeat{
+		Node:  &controlpb.Node{Id: node.id, Role: clustermap.RoleStorage, Domain: node.domain, Site: node.site, Weight: 1, Incarnation: node.incarnation},
 		Stats: &controlpb.NodeStats{Disk: &controlpb.DiskState{Id: node.diskID, StartGeneration: node.incarnation, Generation: node.incarnation}},
-	}))
+	}
+}
+
+func (m *copyModel) sendHeartbeat(node *modelNode) {
+	require.NoError(m.t, m.RegisterNode(node.makeHeartbeat()))
 }
 
 func (m *copyModel) startNode(node *modelNode) {
@@ -162,6 +174,11 @@ func (m *copyModel) mergeHolders(node *modelNode, blockCount int) {
 func (m *copyModel) handOffBlocks(node *modelNode, blockCount int) {
 	partition := m.Current.Table[0]
 	canHandOff := partition.IsReconciled() && !slices.ContainsFunc(partition.ListUnreachable(m.getLiveness), partition.IsMember)
+	memberDomains := map[string]bool{}
+	for _, nodeID := range partition.Members {
+		memberDomains[m.Current.Nodes[nodeID].Domain] = true
+	}
+	canHandOff = canHandOff && len(memberDomains) == placement.MemberCount // Pins count only in distinct domains.
 	for _, saved := range m.blocks[:blockCount] {
 		if canHandOff && node.hasBlock[saved.Hash] {
 			for _, nodeID := range partition.Members {

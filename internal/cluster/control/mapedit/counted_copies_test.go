@@ -155,9 +155,13 @@ func (s *faultSequence) countLiveCopies(hash block.Hash) int {
 	return len(domains)
 }
 
+func (s *faultSequence) logEvent(name, nodeID string) {
+	s.events = append(s.events, loggedEvent{name, nodeID, s.Current})
+}
+
 // checkEvent requires the counted copies of every block unless the map reports unchecked or lost blocks.
 func (s *faultSequence) checkEvent(name, nodeID string) {
-	s.events = append(s.events, loggedEvent{name, nodeID, s.Current})
+	s.logEvent(name, nodeID)
 	if !s.Current.Losses.IsEmpty() {
 		return
 	}
