@@ -20,10 +20,10 @@ const (
 	moveTimeout = time.Second
 )
 
-// Shed asks up to count devices to move to another gateway, first those that wait for a response.
+// Shed asks up to count devices to move to another gateway, in the order of orderForShedding.
 // Each keeps its channel until it has another. A channel is skipped for minAge after it was opened or asked.
 func (s *Server) Shed(count int, minAge time.Duration, request devicewire.GoAway) {
-	for _, member := range s.listConnectionsByUrgency() {
+	for _, member := range orderForShedding(s.listConnections(), request) {
 		if count <= 0 {
 			return
 		}
@@ -33,9 +33,14 @@ func (s *Server) Shed(count int, minAge time.Duration, request devicewire.GoAway
 	}
 }
 
-func (s *Server) listConnectionsByUrgency() []*connection {
+// orderForShedding puts the devices that wait for a response first, if request is urgent. Otherwise that order
+// would give a returning gateway the busiest writers, and so half of all saves with a fifth of the devices.
+func orderForShedding(connections []*connection, request devicewire.GoAway) []*connection {
+	if !request.IsUrgent {
+		return connections
+	}
 	var waiting, idle []*connection
-	for _, member := range s.listConnections() {
+	for _, member := range connections {
 		if member.hasRequest() {
 			waiting = append(waiting, member)
 		} else {
