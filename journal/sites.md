@@ -1,0 +1,56 @@
+# One cluster over three sites
+
+## Problem
+
+Placement knew only failure domains. With one domain per site, the loss of a site left two domains, so no save succeeded.
+With a domain per rack, three copies or three of five voters could be in one site. Nothing told the operator which was the case.
+
+## Where the guarantee lives
+
+| Option | Result |
+|---|---|
+| Three copies in three sites as the write quorum | No save succeeds without a site, unless the quorum weakens during an outage. That is a second protocol |
+| Any number of domains in a site, and "at most two copies in a site" in each quorum | Sites would enter the write quorum, pins, handoff, standby selection, `CountCopies`, `IsWritable` and fsck. Copies written before the labels, or before a correction, need a second kind of `Relabeled`. Not built |
+| **At most two domains in a site, checked at registration** | Every component that counts domains is already right. Chosen |
+
+The chosen rule costs the operator a coarser label: 20 racks become two domains. That loses little, because members in three sites are in three racks anyway.
+Hedged, standby and substitute writes needed no change, and neither did the standbys: five writable domains include three outside any site.
+
+Three voters are the exception, because two domains are a majority of them. The voter balancer separates them whenever a node is eligible. While a whole site is out, it still replaces the dead voter in another site, because such a group survives more failures than one with a dead voter.
+
+## Preferring three sites
+
+A block with two copies in the lost site has one left. Members in three sites avoid that, and give every gateway a local copy.
+
+| Option | Result |
+|---|---|
+| A strict preference | The first node of a new site becomes a member of every partition, and so takes every write |
+| **A factor of 2 on a node's load for each other member in its site** | That node gets twice the share of the others: `TestFirstNodeOfASiteTakesABoundedShare`. Equal sites get every partition in three sites, with each node within 10% of its share, from 12 to 402 nodes |
+
+The factor is one comparison in the balancer, and voters use the same code with a larger factor. Each move lowers the product of all loads and factors, so moves end.
+The preference starts only when every node has a site, because earlier moves could go to a node that turns out to be in the same site.
+
+## Labels
+
+- Before the finalization the leader ignores a site, and the node raises an alarm. Refusing the node was the first plan. But a leader of 0.2.0 ignores the field, so upgraded metadata nodes with `--site` would all have exited when leadership moved to one of them.
+  For the same reason, a running node whose site conflicts at the finalization keeps running without it.
+- A node does not inherit its domain's site. A stored inheritance would spread a typing error over the domain, with no way back.
+- One check covers unlabelled nodes, drains, removals and relabelling: the nodes in service could survive any site's loss before, and could not afterwards. A node that is down is exempt, because its removal starts the repair.
+
+## Status
+
+The status runs `IsIncomplete` and `IsWritable` with the site's nodes absent, and counts the leader's actual voters. It is conservative: a standby that is down may hold the third copy of a hedged write, so one node that is down makes two sites `NO`.
+
+Two seeded models run the real map edits and planner. One checks after each event that every block has a copy outside a site. The other adds disk losses and machines that change sites, and checks each claim of the status against the disks. Both passed 1,000 seeds.
+The second found that the first status claimed survival for a partition whose block was already lost: the check had moved it from the suspects to the summary of losses.
+
+## Not closed: a voter in motion
+
+Raft changes one voter at a time. Promoting first gives six voters, of which a site can have three. Removing first gives four, of which a site can have two. Either order has a window without tolerance, of about two Raft entries.
+No commit is lost in it, because four of six voters include one outside any site. Joint consensus would close the window, but restart recovery and forced recovery assume single changes.
+
+## Locality
+
+- A gateway reads from the member in its site. A chain starts there and enters each site once.
+- The hedge delay of writes and pins ignores replies from the gateway's own site. It is bounded by ten times the lower quartile of all replies, which local replies would set. From the code, not measured: above 30 ms between sites every write would then be hedged.
+- Every gateway uses every shard, so no leader is near all of them. Leaders only avoid sites without a gateway.
