@@ -29,7 +29,13 @@ func InitializeFromBackup(ctx context.Context, router *route.Router, backedUp, m
 		node := *first.Nodes[nodeID]
 		node.Incarnation, first.Nodes[nodeID] = 0, &node
 	}
-	maps.Copy(first.Nodes, metadata.Nodes)
+	for nodeID, planned := range metadata.Nodes {
+		node := *planned
+		if first.GetClusterVersion() < clustermap.SitesClusterVersion {
+			node.Site = "" // metadata has the target version of a backup that was taken during a finalization.
+		}
+		first.Nodes[nodeID] = &node
+	}
 	first.Groups, first.Lineage, first.RecoveryEpoch, first.GroupEpochs = metadata.Groups, metadata.Lineage, 0, nil
 	first.StartNewHistory(control.GenerateHistoryID())
 	first.PlanAssignments()
