@@ -54,7 +54,9 @@ func TestFilesSurviveTheLossOfEachSiteInTurn(t *testing.T) {
 	restoreOldDisk := func(member *localcluster.Node) error {
 		return errors.Join(member.Wipe(), os.Rename(filepath.Join(oldDisks, member.ID), member.DataDirectory))
 	}
-	for index, test := range []struct{ failNode, replaceDisk func(*localcluster.Node) error }{
+	for index, test := range []struct {
+		failNode, replaceDisk func(*localcluster.Node) error
+	}{
 		{(*localcluster.Node).Pause, restoreOldDisk},
 		{(*localcluster.Node).Kill, (*localcluster.Node).Wipe},
 		{(*localcluster.Node).Kill, (*localcluster.Node).Wipe},
