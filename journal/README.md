@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Feeds that carry only watched namespaces](filtered-feeds.md)
 - [Load shedding](load-shedding.md)
 - [Admission by queueing delay](admission-by-queueing-delay.md)
+- [Credit from the disks](storage-credit.md)
 - [Gateways that shed to each other](shedding-cascade.md)
 - [Mass reconnection](reconnection.md)
 - [Rotation of TLS session ticket keys](ticket-keys.md)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
 
@@ -17,7 +18,7 @@ func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 	case admission.KindShard:
 		return 0
 	case admission.KindDisks:
-		return 0
+		return g.files.GetStorageWait(workclass.Class(resource.ID))
 	default:
 		// Entries have a deadline and requests do not, so deliveries and the handshakes of devices that await them come first.
 		if g.hub.IsLate() || resource.Priority == admission.PriorityRetry && g.listener.IsInStorm() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
@@ -73,11 +74,11 @@ func (s *Service) writeBlocks(ctx context.Context, request Request, blocks []cha
 		return 0, err
 	}
 	size := sumBlockSizes(blocks)
-	if size <= UnreservedBytes {
+	if size <= UnreservedBytes && workclass.FromContext(ctx) == workclass.Interactive {
 		s.smallWrites.RecordStart(time.Since(s.startTime))
 		defer func() { s.smallWrites.RecordEnd(time.Since(s.startTime)) }()
 	}
-	epoch, err := s.blocks.Write(ctx, blocks)
+	epoch, err := s.blocks.Write(chain.WithTenant(ctx, uint64(request.Scope.Namespace)), blocks)
 	if errors.Is(err, chain.ErrFull) {
 		s.smallWrites.DiscardIntervals() // A gateway that still retries would otherwise look slow beside this one.
 	}

@@ -159,13 +159,7 @@ func (s *save) resolvePinFailure(ctx context.Context, pinError error) (api.Commi
 func (s *save) obtainPins(ctx context.Context, isRenewal bool) (err error) {
 	round := s.service.newPinRound(ctx, s.request)
 	round.isRenewal, round.attached = isRenewal, s.attached
-	round.writeBlocks = func(blocks []chain.Block) (epoch uint64, err error) {
-		err = s.service.writes.runWrite(ctx, s.request.User, sumBlockSizes(blocks), func() (err error) {
-			epoch, err = s.service.writeBlocks(ctx, s.request, blocks)
-			return err
-		})
-		return epoch, err
-	}
+	round.writeBlocks = func(blocks []chain.Block) (uint64, error) { return s.service.writeBlocks(ctx, s.request, blocks) }
 	for index := range s.commit.Operations {
 		operation := &s.commit.Operations[index]
 		round.hasSources = round.hasSources || operation.Op == api.OpCopy || operation.Op == api.OpRestore

@@ -3,9 +3,9 @@ package files
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
 // Read-ahead of one response stops at whichever bound it reaches first.
@@ -32,7 +32,6 @@ type blockSender struct {
 
 	queue       []*pendingRead
 	queuedBytes int64
-	window      transferWindow
 	// reservedBytes covers the one large block that is not read ahead.
 	reservedBytes int64
 	reads         sync.WaitGroup
@@ -58,7 +57,7 @@ func (s *blockSender) addBlock(ref block.Ref) error {
 }
 
 func (s *blockSender) tryReadAhead(read *pendingRead) bool {
-	if len(s.queue) >= readAheadBlocks || s.queuedBytes >= s.window.getLimit() ||
+	if len(s.queue) >= readAheadBlocks || s.queuedBytes >= readAheadBytes ||
 		!s.service.buffers.TryAcquireSpare(s.request.User, int64(read.ref.Size)) {
 		return false
 	}
@@ -75,9 +74,7 @@ func (s *blockSender) tryReadAhead(read *pendingRead) bool {
 }
 
 func (s *blockSender) fetchBlock(read *pendingRead) {
-	startTime := time.Now()
-	read.data, read.err = s.service.cache.Read(s.ctx, read.ref)
-	s.window.recordCompletion(int64(read.ref.Size), time.Since(startTime), readAheadBytes)
+	read.data, read.err = s.service.cache.Read(chain.WithTenant(s.ctx, uint64(s.request.Scope.Namespace)), read.ref)
 }
 
 func (s *blockSender) sendFirst() error {

@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -71,7 +72,6 @@ type Service struct {
 	blocks  *chain.Client
 	cache   *blockcache.Cache
 	buffers *admission.Budget
-	writes  *writeLimiter
 	editors *editorCache
 	losses  lossReporter
 	metrics *metrics
@@ -86,7 +86,7 @@ type Service struct {
 
 // NewService returns a service that takes its large buffers from buffers. The caller closes it.
 func NewService(runtime *node.Runtime, controlClient Control, shards *shard.Client, buffers *admission.Budget) *Service {
-	s := &Service{runtime: runtime, control: controlClient, shards: shards, buffers: buffers, writes: newWriteLimiter(), editors: newEditorCache(), startTime: time.Now()}
+	s := &Service{runtime: runtime, control: controlClient, shards: shards, buffers: buffers, editors: newEditorCache(), startTime: time.Now()}
 	s.blocks, s.verifications = chain.NewClient(runtime, controlClient), newVerificationCache()
 	// A gateway's own request rate is no measure of load, because gateways are added with devices.
 	s.blocks.SetPollInterval(func() time.Duration { return shards.GetRoundInterval() / pollsPerRound })
@@ -99,6 +99,11 @@ func NewService(runtime *node.Runtime, controlClient Control, shards *shard.Clie
 // TakeWriteDelayRange is latency.RequestTimer.TakeRange for small block writes.
 func (s *Service) TakeWriteDelayRange() (lowest, highest time.Duration) {
 	return s.smallWrites.TakeRange(time.Since(s.startTime))
+}
+
+// GetStorageWait returns for how long the oldest write of class has waited for the credit of storage nodes, or 0.
+func (s *Service) GetStorageWait(class workclass.Class) time.Duration {
+	return s.blocks.GetCreditWait(class)
 }
 
 // Close closes the connections to storage nodes.

@@ -5,22 +5,20 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
-	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
 const (
 	uploadBatchBytes = 1 << 20
-	// uploadWindowBytes bounds the batches of one upload that are being hashed or written.
+	// uploadWindowBytes bounds the batches of one upload that are being hashed, wait for credit or are being written.
 	uploadWindowBytes = 64 << 20
 )
 
@@ -38,11 +36,6 @@ type fileUpload struct {
 	batchBytes int64
 	page       *uploadPage
 	pageCount  int // pages before page
-
-	window transferWindow
-	// dispatchedBytes counts the batches in tasks. batchFinished is signaled after it decreases.
-	dispatchedBytes atomic.Int64
-	batchFinished   chan struct{}
 
 	mu struct {
 		sync.Mutex
@@ -72,9 +65,9 @@ func getUploadBufferSize(chunking block.Chunking) int64 {
 
 // uploadFile commits body as the content of operation.
 func (s *Service) uploadFile(ctx context.Context, request Request, operation api.Operation, body Body, chunking block.Chunking) (api.CommitResult, error) {
-	upload := &fileUpload{service: s, request: request, page: new(uploadPage), batchFinished: make(chan struct{}, 1)}
+	upload := &fileUpload{service: s, request: request, page: new(uploadPage)}
 	upload.mu.refsByPage = map[block.Hash]block.List{}
-	upload.tasks, upload.ctx = errgroup.WithContext(ctx)
+	upload.tasks, upload.ctx = errgroup.WithContext(workclass.NewContext(ctx, max(workclass.FromContext(ctx), workclass.Bulk)))
 	defer func() { releaseBlocks(upload.batch) }()
 
 	err := upload.readBody(body, chunking)
@@ -173,9 +166,6 @@ func (u *fileUpload) dispatchRemainder() error {
 
 func (u *fileUpload) dispatchBatch() error {
 	u.request.Monitor.StartTransfer()
-	for u.dispatchedBytes.Load() >= u.window.getLimit() {
-		<-u.batchFinished
-	}
 	buffers, size, page, batch := u.batch, u.batchBytes, u.page, new(uploadBatch)
 	u.batch, u.batchBytes = nil, 0
 	page.batches, page.length = append(page.batches, batch), page.length+len(buffers)
@@ -185,19 +175,14 @@ func (u *fileUpload) dispatchBatch() error {
 		defer releaseBlocks(buffers)
 		var blocks []chain.Block
 		blocks, batch.refs = hashBlocks(buffers)
-		startTime := time.Now()
 		batch.epoch, batch.err = u.service.writeBlocks(u.ctx, u.request, blocks)
-		u.window.recordCompletion(size, time.Since(startTime), uploadWindowBytes)
 		return batch.err
 	}
 	// The request's own reservation covers one batch, so an admitted upload never waits for memory.
 	if !u.service.buffers.TryAcquire(u.request.User, size) {
 		return writeBatch()
 	}
-	u.dispatchedBytes.Add(size)
 	u.tasks.Go(func() error {
-		defer wait.SendSignal(u.batchFinished)
-		defer u.dispatchedBytes.Add(-size)
 		defer u.service.buffers.Release(u.request.User, size)
 		return writeBatch()
 	})

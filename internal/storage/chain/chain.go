@@ -70,7 +70,7 @@ const (
 // Cluster settings.
 var (
 	RequestTimeout = settings.Duration("storage.request_timeout", 10*time.Second,
-		"How long a gateway retries one batch of block writes, pins or reads before it reports the failure.")
+		"How long a gateway retries one batch of block writes, pins or reads that makes no progress.")
 	MinHedgeDelay = settings.Duration("storage.min_hedge_delay", 30*time.Millisecond,
 		"Lower bound of the adaptive delay after which a gateway bypasses a slow storage node.")
 	WriteTopology = settings.Enum("storage.write_topology",

@@ -10,10 +10,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
@@ -25,6 +25,8 @@ import (
 const (
 	minRetryDelay = 5 * time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
+	// Progress extends the deadline of an attempt by at most maxExtensionFactor times RequestTimeout.
+	maxExtensionFactor = 5
 )
 
 var (
@@ -33,11 +35,15 @@ var (
 	errStaleMap = rpc.Errorf(rpc.FailedPrecondition, "the partition version has changed")
 )
 
-// lane is the connections and the latency history of one class of traffic.
+// lane is the connections, the queue and the latency history of one class of traffic.
 type lane struct {
 	pool    *rpc.Pool
+	credit  creditQueue
 	latency latencyEstimator
 }
+
+// isBulk reports whether the lane's requests queue behind those of a higher class.
+func (l *lane) isBulk() bool { return l.credit.class != workclass.Interactive }
 
 // Client writes, pins and reads blocks. It is safe for concurrent use.
 type Client struct {
@@ -48,10 +54,14 @@ type Client struct {
 	view     atomic.Pointer[clusterView]
 	health   sync.Map // Node ID to *nodeHealth.
 
-	smallWrites, bulkWrites, pins, reads lane
-	backgroundPool                       *rpc.Pool
-	bulkWriteBudget                      *semaphore.Weighted
-	readHedges                           readHedgeLimiter
+	writes [workclass.Count]lane
+	// smallWrites is the interactive lane of writes.
+	smallWrites    *lane
+	pins, reads    lane
+	backgroundPool *rpc.Pool
+	// readCredits only limit the bytes on the link, because a read may use any of several nodes.
+	readCredits [workclass.Count]creditQueue
+	readHedges  readHedgeLimiter
 
 	hedgeCount        *prometheus.CounterVec
 	standbyWriteCount prometheus.Counter
@@ -62,13 +72,11 @@ type Client struct {
 func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 	metrics := promauto.With(runtime.Metrics)
 	// Reads fill a connection toward the client and bulk writes away from it, but either would delay the other's small frames.
-	latencyPool := runtime.NewPool()
-	return &Client{
+	latencyPool, bulkPool := runtime.NewPool(), runtime.NewPool()
+	client := &Client{
 		nodeID: runtime.NodeID, site: runtime.Site, cluster: cluster, settings: runtime.Settings,
-		smallWrites: lane{pool: latencyPool}, pins: lane{pool: latencyPool},
-		bulkWrites: lane{pool: runtime.NewPool()}, reads: lane{pool: runtime.NewPool()}, backgroundPool: runtime.NewPool(),
-		bulkWriteBudget: semaphore.NewWeighted(maxBulkBytesInFlight),
-		readHedges:      readHedgeLimiter{budget: byteBudget{limit: maxHedgedReadBytes}},
+		pins: lane{pool: latencyPool}, reads: lane{pool: runtime.NewPool()}, backgroundPool: runtime.NewPool(),
+		readHedges: readHedgeLimiter{budget: byteBudget{limit: maxHedgedReadBytes}},
 		hedgeCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tessera_block_hedges_total", Help: "Block requests that exceeded the hedge delay.",
 		}, []string{"operation"}),
@@ -79,6 +87,12 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 			Name: "tessera_block_pin_copies_total", Help: "Under-replicated blocks that a pin had to copy.",
 		}),
 	}
+	for class := range client.writes {
+		client.writes[class].pool, client.writes[class].credit.class = bulkPool, workclass.Class(class)
+	}
+	client.smallWrites = &client.writes[workclass.Interactive]
+	client.smallWrites.pool = latencyPool
+	return client
 }
 
 // SetPollInterval makes the client poll the connections for small requests every getInterval(), unless that is 0.
@@ -90,7 +104,7 @@ func (c *Client) SetPollInterval(getInterval func() time.Duration) {
 // Close closes the client's connections.
 func (c *Client) Close() {
 	c.smallWrites.pool.Close()
-	c.bulkWrites.pool.Close()
+	c.writes[workclass.Bulk].pool.Close()
 	c.reads.pool.Close()
 	c.backgroundPool.Close()
 }
@@ -113,11 +127,26 @@ func (c *Client) getHealth(nodeID string) *nodeHealth {
 }
 
 func (c *Client) getHedgeDelay(traffic *lane) time.Duration {
-	return traffic.latency.getHedgeDelay(MinHedgeDelay.Get(c.settings))
+	minDelay := MinHedgeDelay.Get(c.settings)
+	if traffic.isBulk() {
+		minDelay = max(minDelay, minBulkHedgeDelay)
+	}
+	return traffic.latency.getHedgeDelay(minDelay)
+}
+
+func (c *Client) getReadQueue(ctx context.Context, byteCount uint32) *creditQueue {
+	return &c.readCredits[max(workclass.FromContext(ctx), workclass.ClassifySize(int64(byteCount)))]
+}
+
+func (c *Client) mayExtendDeadline(deadline time.Time) bool {
+	return time.Since(deadline) < maxExtensionFactor*RequestTimeout.Get(c.settings)
 }
 
 // computeDueTime returns when a request that is bypassed now becomes overdue.
 func (c *Client) computeDueTime(traffic *lane) time.Time {
+	if traffic.isBulk() {
+		return time.Now() // Its hedge delay already exceeds the jitter of a saturated cluster.
+	}
 	return time.Now().Add(graceFactor * c.getHedgeDelay(traffic))
 }
 

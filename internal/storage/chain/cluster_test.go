@@ -75,7 +75,7 @@ func runWithCluster(t *testing.T, test func(t *testing.T, cluster *testCluster))
 func runWithTopology(t *testing.T, topology Topology, test func(t *testing.T, cluster *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &testCluster{t: t, network: simnet.New(), nodes: map[string]*testNode{}, random: rand.NewChaCha8([32]byte{})}
-		initial := &clustermap.Map{Version: 1, GCEpoch: 1, Nodes: map[string]*clustermap.Node{}}
+		initial := &clustermap.Map{Version: 1, FinalizedVersion: 4, GCEpoch: 1, Nodes: map[string]*clustermap.Node{}}
 		initial.Table = placement.Table{{Version: 1, Members: testNodeIDs[:3], Standbys: testNodeIDs[3:4]}}
 		for _, id := range testNodeIDs {
 			initial.Nodes[id] = &clustermap.Node{Node: placement.Node{ID: id, Domain: id}, Role: clustermap.RoleStorage, Address: id}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -18,6 +19,10 @@ const (
 	latenessFactor     = 10
 	maxLatenessBackoff = 5 * time.Second
 	maxHedgeDelay      = 2 * time.Second
+	// minBulkHedgeDelay exceeds the time that credit lets a write spend in the queue of a saturated disk.
+	minBulkHedgeDelay = time.Second
+	// Bulk writes avoid a node only for its lateness beyond bulkLatenessMargin, because they cause some themselves.
+	bulkLatenessMargin = creditHorizon
 	// A node is unreachable once its requests have failed for unreachableDelay, which exceeds the
 	// time that the control group takes to replace nodes whose failure blocks writes.
 	unreachableDelay = 3 * time.Second
@@ -31,10 +36,30 @@ const (
 // first and when a request is refused, never what counts as a copy.
 type nodeHealth struct {
 	// dueTime is when the node becomes suspect unless it answers one of its bypassed requests.
-	dueTime    atomic.Pointer[time.Time]
-	avoidUntil atomic.Pointer[time.Time]
+	dueTime                       atomic.Pointer[time.Time]
+	avoidUntil, avoidForBulkUntil expiry
 	// outage is nil unless the latest request failed with Unavailable.
-	outage atomic.Pointer[outage]
+	outage  atomic.Pointer[outage]
+	credits [workclass.Count]nodeCredit
+}
+
+// expiry is a deadline that only moves forward. The zero value has passed.
+type expiry struct{ deadline atomic.Pointer[time.Time] }
+
+func (e *expiry) extend(duration time.Duration) {
+	deadline := time.Now().Add(duration)
+	if current := e.deadline.Load(); current == nil || current.Before(deadline) {
+		e.deadline.Store(&deadline)
+	}
+}
+
+func (e *expiry) isPending() bool {
+	deadline := e.deadline.Load()
+	if deadline != nil && time.Until(*deadline) <= 0 {
+		e.deadline.CompareAndSwap(deadline, nil)
+		return false
+	}
+	return deadline != nil
 }
 
 // outage spans consecutive failures, from the start of the first request to the end of the last.
@@ -60,29 +85,29 @@ func (h *nodeHealth) isUnreachable() bool {
 	return current != nil && current.endTime.Sub(current.startTime) >= unreachableDelay && time.Since(current.firstFailureTime) >= redialGracePeriod
 }
 
-func (h *nodeHealth) isSuspect() bool {
-	if deadline := h.avoidUntil.Load(); deadline != nil {
-		if time.Until(*deadline) > 0 {
-			return true
-		}
-		h.avoidUntil.CompareAndSwap(deadline, nil)
+func (h *nodeHealth) isSuspect() bool { return h.isSuspectFor(workclass.Interactive) }
+
+func (h *nodeHealth) isSuspectFor(class workclass.Class) bool {
+	avoidUntil, margin := &h.avoidUntil, time.Duration(0)
+	if class != workclass.Interactive {
+		avoidUntil, margin = &h.avoidForBulkUntil, bulkLatenessMargin
 	}
 	dueTime := h.dueTime.Load()
-	return dueTime != nil && time.Since(*dueTime) > 0
+	return avoidUntil.isPending() || dueTime != nil && time.Since(*dueTime) > margin
 }
 
 func (h *nodeHealth) avoidFor(duration time.Duration) {
-	deadline := time.Now().Add(duration)
-	if current := h.avoidUntil.Load(); current == nil || current.Before(deadline) {
-		h.avoidUntil.Store(&deadline)
-	}
+	h.avoidUntil.extend(duration)
+	h.avoidForBulkUntil.extend(duration)
 }
 
 // recordBypass must be followed by recordLateReply with the same dueTime.
 func (h *nodeHealth) recordBypass(dueTime time.Time) { h.dueTime.CompareAndSwap(nil, &dueTime) }
 
 func (h *nodeHealth) recordLateReply(dueTime time.Time) {
-	h.avoidFor(min(latenessFactor*time.Since(dueTime), maxLatenessBackoff))
+	lateness := time.Since(dueTime)
+	h.avoidUntil.extend(min(latenessFactor*lateness, maxLatenessBackoff))
+	h.avoidForBulkUntil.extend(min(latenessFactor*(lateness-bulkLatenessMargin), maxLatenessBackoff))
 	h.dueTime.Store(nil)
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
@@ -144,10 +145,15 @@ func groupBySite(chain []holder) {
 	}
 }
 
+// selectWriteQuorum returns the nodes to which a new write of class goes, or 0.
+func (l *holderList) selectWriteQuorum(class workclass.Class) nodeSet {
+	return l.selectQuorum(0, func(index int) int { return l.getWriteCost(index, class) })
+}
+
 // getWriteCost returns the cost of a node to which nothing has been sent.
-func (l *holderList) getWriteCost(index int) int {
+func (l *holderList) getWriteCost(index int, class workclass.Class) int {
 	candidate, penalty := l.holders[index], 0
-	isSuspect := candidate.health.isSuspect()
+	isSuspect := candidate.health.isSuspectFor(class)
 	if isSuspect && candidate.health.isUnreachable() {
 		penalty = costUnreachable
 	}

@@ -140,9 +140,8 @@ func (c *Client) copyBlocks(ctx context.Context, batch []pendingPin, result *Pin
 		return err
 	}
 	result.HasUnaskedHolders = result.HasUnaskedHolders || hasUnreadableBlocks.Load()
-	byteCount := 0
 	writes = slices.DeleteFunc(writes, func(write blockWrite) bool {
-		if byteCount += len(write.block.Data); write.block.Data == nil {
+		if write.block.Data == nil {
 			result.Missing = append(result.Missing, write.block.Hash)
 			result.HasUnaskedHolders = result.HasUnaskedHolders || slices.ContainsFunc(c.getView().locateHolders(write.block.Hash).holders, isDown) ||
 				slices.ContainsFunc(write.list.holders, isDown)
@@ -153,7 +152,7 @@ func (c *Client) copyBlocks(ctx context.Context, batch []pendingPin, result *Pin
 		return nil
 	}
 	c.pinCopyCount.Add(float64(len(writes)))
-	epoch, err := c.writeWindow(ctx, writes, byteCount)
+	epoch, err := c.writeGroups(ctx, writes)
 	result.Epoch = min(result.Epoch, epoch)
 	return err
 }

@@ -33,6 +33,11 @@ func (c *Client) readBlock(ctx context.Context, method rpc.Method, ref block.Ref
 	if err := ref.Validate(); err != nil {
 		return nil, err
 	}
+	queue, credit := c.getReadQueue(ctx, ref.Size), &ticket{byteCount: int64(ref.Size)}
+	if err := queue.acquire(ctx, credit, RequestTimeout.Get(c.settings)); err != nil {
+		return nil, err
+	}
+	defer func() { queue.release(credit, err == nil) }()
 	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) (err error) {
 		data, err = c.readFromHolders(ctx, method, ref, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
 		if !errors.Is(err, ErrNotFound) && !errors.Is(err, errUnreadable) {
@@ -106,7 +111,6 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 			unansweredCount, nextReservedBytes, shouldAskNext = unansweredCount-1, 0, true
 			if c.verifyReply(ref, request, reply) {
 				c.reads.latency.observe(reply.latency)
-				c.readHedges.recordLatency(ref.Size, reply.latency)
 				return reply.data, nil
 			}
 			if reply.err != nil && rpc.GetCode(reply.err) != rpc.NotFound {
@@ -116,14 +120,15 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 				absence = errUnreadable
 			}
 		case <-timer.C:
-			if time.Until(deadline) <= 0 {
+			isOverdue := c.isReadOverdue(c.getReadQueue(ctx, ref.Size), firstStartTime)
+			if time.Until(deadline) <= 0 && (isOverdue || !c.mayExtendDeadline(deadline)) {
 				return nil, errTimeout
 			}
 			if len(holders) == 0 && !c.getView().isOnlyGateway && isReaderIsolated(allHolders) {
 				return nil, errIsolated
 			}
 			if len(holders) > 0 {
-				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(ref.Size, time.Since(firstStartTime), time.Until(deadline)); shouldAskNext {
+				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(ref.Size, isOverdue); shouldAskNext {
 					c.hedgeCount.WithLabelValues("read").Inc()
 				}
 			}

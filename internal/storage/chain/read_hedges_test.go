@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -28,6 +29,25 @@ func (c throttledConn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+func (c throttledConn) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, c.link.Burst()) {
+		time.Sleep(c.link.ReserveN(time.Now(), len(part)).Delay())
+		if _, err := c.Conn.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// throttleLane makes the connections of traffic share link.
+func (c *testCluster) throttleLane(traffic *lane, link *rate.Limiter) {
+	traffic.pool.Close()
+	traffic.pool = rpc.NewPool(rpc.PoolOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := c.network.NewDialer("gateway")(ctx, address)
+		return throttledConn{conn, link}, err
+	}})
+}
+
 // measureConcurrentReads reads blocks limitedReadCount times in all, with a budget of two hedges.
 func (c *testCluster) measureConcurrentReads(blocks []Block) time.Duration {
 	c.client.readHedges.budget.limit = 2 * (limitedReadSize + requestOverhead)
@@ -48,11 +68,7 @@ func TestHedgesDoNotSaturateTheLinkOfTheReader(t *testing.T) {
 	runWithTopology(t, TopologyChain, func(t *testing.T, cluster *testCluster) {
 		const linkSeconds = 5
 		blocks, link := cluster.writeBlocks(12, limitedReadSize), rate.NewLimiter(limitedReadCount*limitedReadSize/linkSeconds, 32<<10)
-		cluster.client.reads.pool.Close()
-		cluster.client.reads.pool = rpc.NewPool(rpc.PoolOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := cluster.network.NewDialer("gateway")(ctx, address)
-			return throttledConn{conn, link}, err
-		}})
+		cluster.throttleLane(&cluster.client.reads, link)
 		for range 2 {
 			cluster.measureConcurrentReads(blocks)
 		}

@@ -12,7 +12,9 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/pacing"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
+	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/storage/chain/chainpb"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 	"github.com/tessera-drive/tessera/internal/transport/eventloop"
@@ -21,7 +23,8 @@ import (
 
 const (
 	// A node refuses requests with Overloaded beyond these sizes of requests in progress.
-	maxPendingWriteBytes = 256 << 20
+	// The limit of writes applies to each class, and credit keeps them far below it.
+	maxPendingWriteBytes = 192 << 20
 	maxPendingReadBytes  = 128 << 20
 	refreshTimeout       = 3 * time.Second
 	// maxInlinePinCount pins from memory are quick enough to run on a connection's reader.
@@ -32,14 +35,16 @@ const (
 
 // Service answers the writes, pins and reads of one storage node.
 type Service struct {
-	guard  *Guard
-	store  *segment.Store
-	logger *slog.Logger
+	guard    *Guard
+	store    *segment.Store
+	logger   *slog.Logger
+	settings *settings.Store
 	// smallPool and bulkPool forward blocks to the next node of a chain.
-	smallPool, bulkPool     *rpc.Pool
-	writeBudget, readBudget byteBudget
-	writeMeter              *pacing.Meter
-	trashReadCount          atomic.Uint64
+	smallPool, bulkPool *rpc.Pool
+	writeBudgets        [workclass.Count]byteBudget
+	readBudget          byteBudget
+	writeMeter          *pacing.Meter
+	trashReadCount      atomic.Uint64
 	// ScrubQueue holds the blocks of pins with PinAndScrub.
 	ScrubQueue ScrubQueue
 	// Fence is raised by each mark of the garbage collector.
@@ -48,17 +53,20 @@ type Service struct {
 	mutex sync.Mutex
 	// pendingWrites has a key for each block on its way to the disk, and the later requests that wait for it.
 	pendingWrites map[block.Hash][]*incomingWrite
+	ledgers       [workclass.Count]diskLedger
 }
 
 // RegisterService serves store on runtime.Server.
 func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) *Service {
 	service := &Service{
-		guard: guard, store: store, logger: runtime.Logger,
+		guard: guard, store: store, logger: runtime.Logger, settings: runtime.Settings,
 		smallPool: runtime.NewPool(), bulkPool: runtime.NewPool(),
-		writeBudget:   byteBudget{limit: maxPendingWriteBytes},
 		readBudget:    byteBudget{limit: maxPendingReadBytes},
 		writeMeter:    pacing.NewMeter(segment.BusyWriteRate),
 		pendingWrites: map[block.Hash][]*incomingWrite{},
+	}
+	for class := range service.writeBudgets {
+		service.writeBudgets[class].limit = maxPendingWriteBytes
 	}
 	loop := eventloop.New(func() time.Duration { return service.writeMeter.GetInterval(busyPollInterval) })
 	runtime.Server.SetEventLoop(loop)

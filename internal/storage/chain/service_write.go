@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/chain/chainpb"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
@@ -20,12 +21,15 @@ type incomingWrite struct {
 	message chainpb.WriteRequest
 	blocks  [1]Block
 	// chain backs message.Chain.
-	chain [placement.MemberCount]string
+	chain    [placement.MemberCount]string
+	schedule segment.Schedule
 
 	mutex            sync.Mutex
 	pendingStepCount int
 	isAnswered       bool
 	response         chainpb.WriteResponse
+	// credits backs response.Credits: this node's grant, and then those of its successors.
+	credits [placement.MemberCount]uint32
 }
 
 func (s *Service) handleWrite(request *rpc.Request) {
@@ -36,7 +40,11 @@ func (s *Service) handleWrite(request *rpc.Request) {
 	if err == nil {
 		err = s.checkReceiver(write.message.Chain[write.message.ReceiverIndex])
 	}
-	if err == nil && !s.writeBudget.tryAcquire(len(request.Body)) {
+	write.schedule = segment.Schedule{Class: getWriteClass(&write.message), Timeout: RequestTimeout.Get(s.settings)}
+	if write.message.SenderId != "" {
+		write.response.Credits = write.credits[:1]
+	}
+	if err == nil && !s.writeBudgets[write.schedule.Class].tryAcquire(len(request.Body)) {
 		err = rpc.Errorf(rpc.Overloaded, "node %s has reached its limit of %d bytes of writes in progress", s.guard.nodeID, maxPendingWriteBytes)
 	}
 	if err != nil {
@@ -57,6 +65,17 @@ func (s *Service) handleWrite(request *rpc.Request) {
 		return
 	}
 	write.start()
+}
+
+func getWriteClass(message *chainpb.WriteRequest) workclass.Class {
+	switch {
+	case message.IsBackground:
+		return workclass.Background
+	case message.IsBulk:
+		return workclass.Bulk
+	default:
+		return workclass.Interactive
+	}
 }
 
 func decodeWriteRequest(body []byte, message *chainpb.WriteRequest) error {
@@ -80,6 +99,8 @@ func attributeError(err error, nodeID string) error {
 		attributed = *rpcError
 	} else if errors.Is(err, segment.ErrFull) {
 		attributed.Code = rpc.DiskFull
+	} else if errors.Is(err, segment.ErrExpired) {
+		attributed.Code = rpc.Overloaded
 	}
 	if attributed.Hint == "" {
 		attributed.Hint = nodeID
@@ -90,6 +111,8 @@ func attributeError(err error, nodeID string) error {
 func (w *incomingWrite) getRef() block.Ref {
 	return block.Ref{Hash: w.blocks[0].Hash, Size: w.message.Size}
 }
+
+func (w *incomingWrite) getCost() int64 { return int64(len(w.message.Data)) + blockOverhead }
 
 func (w *incomingWrite) checkVersion() error {
 	if guard := w.service.guard; !guard.isCurrent(w.blocks[0].Hash, w.message.PartitionVersion) {
@@ -126,21 +149,23 @@ func (w *incomingWrite) forward() {
 		pool = w.service.bulkPool
 	}
 	pool.Forward(successor.Address, methodWrite, w.request, &chainpb.WriteRequest{ReceiverIndex: successorIndex}, func(body []byte, err error) {
-		epoch, err := decodeWriteResponse(body, err)
+		response, err := decodeWriteResponse(body, err)
 		if err != nil {
 			err = attributeError(err, successor.ID)
 		}
-		w.finishStep(epoch, err)
+		w.mutex.Lock()
+		w.response.Credits = append(w.response.Credits, response.GetCredits()...)
+		w.mutex.Unlock()
+		w.finishStep(response.GetGcEpoch(), err)
 	})
 }
 
-func decodeWriteResponse(body []byte, callError error) (epoch uint64, err error) {
+func decodeWriteResponse(body []byte, callError error) (*chainpb.WriteResponse, error) {
 	if callError != nil {
-		return 0, callError
+		return nil, callError
 	}
-	var response chainpb.WriteResponse
-	err = response.UnmarshalVTUnsafe(body)
-	return response.GcEpoch, err
+	response := &chainpb.WriteResponse{}
+	return response, response.UnmarshalVTUnsafe(body)
 }
 
 // storeLocally joins a write of the same block that is in progress, so a hedge costs no disk write.
@@ -152,6 +177,7 @@ func (w *incomingWrite) storeLocally() {
 		service.pendingWrites[hash] = append(waiters, w)
 	} else if hasData {
 		service.pendingWrites[hash] = nil
+		service.ledgers[w.schedule.Class].addBytes(w.message.SenderId, w.getCost())
 	}
 	service.mutex.Unlock()
 
@@ -159,7 +185,7 @@ func (w *incomingWrite) storeLocally() {
 	switch {
 	case isPending:
 	case hasData:
-		service.store.StartPut(w.blocks[:], epoch, func(err error) { w.finishPut(epoch, err) })
+		service.store.StartPut(w.blocks[:], epoch, w.schedule, func(err error) { w.finishPut(epoch, err) })
 	default:
 		go w.confirmStored(service.store.PinVerified)
 	}
@@ -170,13 +196,17 @@ func (w *incomingWrite) finishPut(epoch uint64, err error) {
 	service.mutex.Lock()
 	waiters := service.pendingWrites[w.blocks[0].Hash]
 	delete(service.pendingWrites, w.blocks[0].Hash)
+	service.ledgers[w.schedule.Class].addBytes(w.message.SenderId, -w.getCost())
 	service.mutex.Unlock()
 	w.finishLocalStep(epoch, err)
 	for _, waiter := range waiters {
-		if err != nil {
-			waiter.finishLocalStep(0, err)
-		} else {
+		switch {
+		case err == nil:
 			waiter.confirmStored(service.store.Pin)
+		case errors.Is(err, segment.ErrExpired): // The waiter arrived later.
+			waiter.storeLocally()
+		default:
+			waiter.finishLocalStep(0, err)
 		}
 	}
 }
@@ -194,6 +224,14 @@ func (w *incomingWrite) finishLocalStep(epoch uint64, err error) {
 	if err == nil {
 		err = w.checkVersion()
 	}
+	w.service.mutex.Lock()
+	grant := w.service.ledgers[w.schedule.Class].computeGrant(w.message.SenderId, w.service.store.GetWriteRate())
+	w.service.mutex.Unlock()
+	w.mutex.Lock()
+	if len(w.response.Credits) > 0 {
+		w.response.Credits[0] = grant
+	}
+	w.mutex.Unlock()
 	w.finishStep(epoch, err)
 }
 
@@ -210,7 +248,7 @@ func (w *incomingWrite) finishStep(epoch uint64, err error) {
 		w.request.Reply(&w.response, err)
 	}
 	if w.pendingStepCount == 0 {
-		w.service.writeBudget.release(len(w.request.Body))
+		w.service.writeBudgets[w.schedule.Class].release(len(w.request.Body))
 		w.request.Release()
 	}
 }

@@ -2,22 +2,30 @@ package chain
 
 import (
 	"context"
-	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/base/workclass"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 )
 
 const (
-	// A call with more than bulkThreshold bytes uses separate connections, so that small saves do not queue behind it.
-	bulkThreshold = 1 << 20
-	// One call sends at most one window at a time.
-	maxWindowBytes  = 32 << 20
-	maxWindowBlocks = 4096
-	// Beyond maxBulkBytesInFlight, bulk writes wait instead of overflowing the send queues.
-	maxBulkBytesInFlight = 128 << 20
+	// The blocks of a call wait for credit in groups of this size, or of one larger block.
+	maxGroupBytes  = 4 << 20
+	maxGroupBlocks = 4096
+	// maxParallelGroupCount groups of one call wait or are in flight.
+	maxParallelGroupCount = 8
+	// blockOverhead is the credit that a block costs besides its bytes.
+	blockOverhead = 2 << 10
 )
 
 // Write stores three fsynced copies of every block and returns the lowest GC epoch among their
 // stamps. It does not refer to blocks after it returns. After an error, any of the copies may exist.
+//
+// It waits for the credit of the nodes, for as long as they make progress. The class of the write
+// is that of ctx, and at least that of its size.
 func (c *Client) Write(ctx context.Context, blocks []Block) (epoch uint64, err error) {
 	writes := make([]blockWrite, len(blocks))
 	for index, written := range blocks {
@@ -26,42 +34,75 @@ func (c *Client) Write(ctx context.Context, blocks []Block) (epoch uint64, err e
 		}
 		writes[index].block = written
 	}
-	epoch = NoEpoch
-	for len(writes) > 0 {
-		count, byteCount := countPrefix(writes, maxWindowBlocks, maxWindowBytes, func(write blockWrite) int { return len(write.block.Data) })
-		windowEpoch, err := c.writeWindow(ctx, writes[:count], byteCount)
-		if err != nil {
-			return 0, err
-		}
-		epoch, writes = min(epoch, windowEpoch), writes[count:]
-	}
-	return epoch, nil
+	return c.writeGroups(ctx, writes)
 }
 
-func (c *Client) writeWindow(ctx context.Context, writes []blockWrite, byteCount int) (epoch uint64, err error) {
-	traffic := &c.smallWrites
-	if byteCount > bulkThreshold {
-		traffic = &c.bulkWrites
-		if err := c.acquireBulkBudget(ctx, byteCount); err != nil {
-			return 0, err
-		}
-		defer c.bulkWriteBudget.Release(int64(byteCount))
+// GetCreditWait returns for how long the oldest write of class that has no credit yet has waited, or 0.
+func (c *Client) GetCreditWait(class workclass.Class) time.Duration {
+	return c.writes[class].credit.getLongestWait()
+}
+
+func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch uint64, err error) {
+	var byteCount int64
+	for index := range writes {
+		byteCount += int64(len(writes[index].block.Data))
 	}
+	traffic := &c.writes[max(workclass.FromContext(ctx), workclass.ClassifySize(byteCount))]
+	if len(writes) == 0 {
+		return NoEpoch, nil
+	}
+	if len(writes) == 1 || len(writes) <= maxGroupBlocks && byteCount <= maxGroupBytes {
+		return c.writeGroup(ctx, traffic, writes)
+	}
+	var mutex sync.Mutex
+	groups, ctx := errgroup.WithContext(ctx)
+	groups.SetLimit(maxParallelGroupCount)
+	epoch = NoEpoch
+	for len(writes) > 0 {
+		count, _ := countPrefix(writes, maxGroupBlocks, maxGroupBytes, func(write blockWrite) int { return len(write.block.Data) })
+		group := writes[:count]
+		writes = writes[count:]
+		groups.Go(func() error {
+			groupEpoch, err := c.writeGroup(ctx, traffic, group)
+			mutex.Lock()
+			defer mutex.Unlock()
+			epoch = min(epoch, groupEpoch)
+			return err
+		})
+	}
+	err = groups.Wait()
+	return epoch, err
+}
+
+func (c *Client) writeGroup(ctx context.Context, traffic *lane, writes []blockWrite) (epoch uint64, err error) {
+	credit := newWriteTicket(c.getView(), traffic.credit.class, writes)
+	if err := traffic.credit.acquire(ctx, credit, RequestTimeout.Get(c.settings)); err != nil {
+		return 0, err
+	}
+	defer func() { traffic.credit.release(credit, err == nil) }()
 	epoch = NoEpoch
 	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) error {
 		attempt := startWriteAttempt(view, traffic, writes)
-		err := attempt.wait(ctx, c.getHedgeDelay(traffic)+estimateDiskTime(int64(byteCount)), deadline)
+		err := attempt.wait(ctx, c.getHedgeDelay(traffic)+estimateDiskTime(credit.byteCount), deadline)
 		epoch, writes = min(epoch, attempt.epoch), attempt.listUnwritten()
 		return err
 	})
 	return epoch, err
 }
 
-func (c *Client) acquireBulkBudget(ctx context.Context, byteCount int) error {
-	ctx, cancel := context.WithTimeout(ctx, RequestTimeout.Get(c.settings))
-	defer cancel()
-	if err := c.bulkWriteBudget.Acquire(ctx, int64(byteCount)); err != nil {
-		return fmt.Errorf("%w: %d bytes of bulk writes are in flight: %w", ErrOverloaded, maxBulkBytesInFlight, err)
+// newWriteTicket charges the nodes that would now receive each block. Hedges and retries are not charged.
+func newWriteTicket(view *clusterView, class workclass.Class, writes []blockWrite) *ticket {
+	created := &ticket{charges: make([]charge, 0, placement.MemberCount)}
+	for index := range writes {
+		write := &writes[index]
+		byteCount := int64(len(write.block.Data)) + blockOverhead
+		if created.byteCount += byteCount; len(view.Table) == 0 {
+			continue
+		}
+		list := view.locateHolders(write.block.Hash)
+		for holderIndex := range (list.selectWriteQuorum(class) &^ write.confirmed).iterateIndexes() {
+			created.addCharge(list.holders[holderIndex].health, byteCount)
+		}
 	}
-	return nil
+	return created
 }

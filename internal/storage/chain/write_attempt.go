@@ -1,13 +1,13 @@
 package chain
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/fault"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/chain/chainpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -23,13 +23,6 @@ const (
 	phaseWritten
 	phaseFailed
 )
-
-// unconditionalHedgeRound is the first round in which a standby is tried although no node has
-// confirmed. Before it, such silence is taken for overload, which another copy would worsen.
-const unconditionalHedgeRound = 4
-
-// exhaustiveHedgeRound is the first round that prefers a suspect or down node to a late one.
-const exhaustiveHedgeRound = 5
 
 // blockWrite is the progress of one block under one partition version.
 type blockWrite struct {
@@ -54,7 +47,7 @@ type blockWrite struct {
 
 func (w *blockWrite) isFinished() bool { return w.phase >= phaseWritten }
 
-func (w *blockWrite) getCost(index int) int {
+func (w *blockWrite) getCost(index int, class workclass.Class) int {
 	switch {
 	case w.confirmed.contains(index):
 		return costConfirmed
@@ -65,7 +58,7 @@ func (w *blockWrite) getCost(index int) int {
 	case w.inFlight.contains(index):
 		return costInFlight
 	default:
-		return w.list.getWriteCost(index)
+		return w.list.getWriteCost(index, class)
 	}
 }
 
@@ -85,6 +78,7 @@ type writeAttempt struct {
 	err             error
 	request         chainpb.WriteRequest
 	chain           [placement.MemberCount]string
+	headStatus      headStatus
 }
 
 // Beyond these limits requests rarely share a packet, so parallel writes would only move work to the gateway.
@@ -106,7 +100,10 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite) *w
 		view: view, traffic: traffic, startTime: time.Now(), finished: make(chan struct{}),
 		writes: writes, unfinishedCount: len(writes), epoch: NoEpoch,
 	}
-	a.request.GcEpoch, a.request.IsBulk = view.GCEpoch, traffic == &view.client.bulkWrites
+	a.request.GcEpoch, a.request.IsBulk = view.GCEpoch, traffic.isBulk()
+	if view.GetClusterVersion() >= 4 {
+		a.request.SenderId, a.request.IsBackground = view.client.nodeID, traffic.credit.class == workclass.Background
+	}
 	topology := WriteTopology.Get(view.client.settings)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -118,7 +115,7 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite) *w
 		}
 		write.list = list
 		isChained := a.shouldUseChain(topology, len(write.block.Data)) || fault.IsDefectEnabled(fault.AcknowledgeTwoCopies)
-		if quorum := list.selectQuorum(0, list.getWriteCost); isChained && write.confirmed == 0 && quorum != 0 {
+		if quorum := list.selectWriteQuorum(traffic.credit.class); isChained && write.confirmed == 0 && quorum != 0 {
 			a.sendToChainLocked(write, quorum)
 		} else {
 			a.advanceLocked(write, nil)
@@ -126,29 +123,6 @@ func startWriteAttempt(view *clusterView, traffic *lane, writes []blockWrite) *w
 		}
 	}
 	return a
-}
-
-// wait runs hedge rounds until every write is finished, and returns nil if all are written.
-func (a *writeAttempt) wait(ctx context.Context, hedgeDelay time.Duration, deadline time.Time) error {
-	timer := time.NewTimer(hedgeDelay)
-	defer timer.Stop()
-	for round := 1; ; round++ {
-		select {
-		case <-a.finished:
-			return a.err
-		case <-ctx.Done():
-			return a.abort(ctx.Err())
-		case <-timer.C:
-		}
-		if time.Until(deadline) <= 0 {
-			return a.abort(errTimeout)
-		}
-		if round == 1 {
-			a.view.client.hedgeCount.WithLabelValues("write").Inc()
-		}
-		a.runHedgeRound(round)
-		timer.Reset(min(hedgeDelay*time.Duration(round)/2, maxHedgeDelay, time.Until(deadline)))
-	}
 }
 
 func (a *writeAttempt) abort(cause error) error {
@@ -172,26 +146,6 @@ func (a *writeAttempt) listUnwritten() (unwritten []blockWrite) {
 	return unwritten
 }
 
-func (a *writeAttempt) runHedgeRound(round int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for index := range a.writes {
-		switch write := &a.writes[index]; {
-		case write.isFinished():
-		case a.view.client.isSuperseded(write.list):
-			a.finishLocked(write, errStaleMap)
-		case time.Since(a.startTime) >= isolationTimeout && write.list.isClientIsolated():
-			a.finishLocked(write, errIsolated)
-		default:
-			if write.confirmed != 0 || round >= unconditionalHedgeRound {
-				write.late = write.inFlight
-			}
-			write.failed, write.isOverdue = write.full, round >= exhaustiveHedgeRound
-			a.advanceLocked(write, nil)
-		}
-	}
-}
-
 // advanceLocked finishes write, or sends it directly to the missing nodes of its cheapest quorum.
 // lastError is the failure that prompted the call, if any.
 func (a *writeAttempt) advanceLocked(write *blockWrite, lastError error) {
@@ -200,12 +154,12 @@ func (a *writeAttempt) advanceLocked(write *blockWrite, lastError error) {
 		a.finishLocked(write, nil)
 		return
 	}
-	quorum := write.list.selectQuorum(write.failed, write.getCost)
+	quorum := write.list.selectQuorum(write.failed, func(index int) int { return write.getCost(index, a.traffic.credit.class) })
 	switch id := write.list.partition.ID; {
 	case quorum != 0:
 		for index := range (quorum &^ write.confirmed &^ write.inFlight).iterateIndexes() {
 			write.inFlight |= 1 << index
-			a.sendLocked(write, 1<<index, !write.mayHaveData.contains(index), func(body []byte, err error) {
+			a.sendLocked(a.traffic.pool, write, 1<<index, !write.mayHaveData.contains(index), func(body []byte, err error) {
 				a.handleDirectReply(write, index, body, err)
 			})
 		}
@@ -224,11 +178,11 @@ func (a *writeAttempt) sendToChainLocked(write *blockWrite, quorum nodeSet) {
 	if fault.IsDefectEnabled(fault.AcknowledgeTwoCopies) {
 		nodes &= nodes - 1
 	}
-	a.sendLocked(write, nodes, true, func(body []byte, err error) { a.handleChainReply(write, quorum, body, err) })
+	a.sendLocked(a.traffic.pool, write, nodes, true, func(body []byte, err error) { a.handleChainReply(write, quorum, body, err) })
 }
 
 // sendLocked sends write to the first of nodes, which forwards it to the others.
-func (a *writeAttempt) sendLocked(write *blockWrite, nodes nodeSet, shouldIncludeData bool, handleReply func([]byte, error)) {
+func (a *writeAttempt) sendLocked(pool *rpc.Pool, write *blockWrite, nodes nodeSet, shouldIncludeData bool, handleReply func([]byte, error)) {
 	request := &a.request
 	request.Hash, request.Size, request.Checksum = write.block.Hash[:], uint32(len(write.block.Data)), write.block.Checksum
 	request.PartitionVersion, request.Chain, request.Data = write.list.partition.Version, a.chain[:0], nil
@@ -239,11 +193,20 @@ func (a *writeAttempt) sendLocked(write *blockWrite, nodes nodeSet, shouldInclud
 	for _, receiver := range chain {
 		request.Chain = append(request.Chain, receiver.ID)
 	}
-	a.traffic.pool.Start(chain[0].Address, methodWrite, request, handleReply)
+	pool.Start(chain[0].Address, methodWrite, request, handleReply)
+}
+
+// readReply decodes the reply of a request to nodes, and records their progress and credit.
+func (a *writeAttempt) readReply(write *blockWrite, nodes nodeSet, body []byte, callError error) (epoch uint64, err error) {
+	response, err := decodeWriteResponse(body, callError)
+	if err == nil {
+		a.traffic.credit.recordConfirmation(write.list.appendChain(make([]holder, 0, placement.MemberCount), nodes), response.Credits)
+	}
+	return response.GetGcEpoch(), err
 }
 
 func (a *writeAttempt) handleChainReply(write *blockWrite, quorum nodeSet, body []byte, err error) {
-	epoch, err := decodeWriteResponse(body, err)
+	epoch, err := a.readReply(write, quorum, body, err)
 	if err != nil && !isStaleError(err) {
 		// The node is only avoided, not excluded: the fault may lie in the link from its predecessor.
 		health := write.list.appendChain(nil, quorum)[0].health
@@ -272,7 +235,7 @@ func (a *writeAttempt) observeLatencyLocked(write *blockWrite) {
 }
 
 func (a *writeAttempt) handleDirectReply(write *blockWrite, index int, body []byte, err error) {
-	epoch, err := decodeWriteResponse(body, err)
+	epoch, err := a.readReply(write, 1<<index, body, err)
 	sender, health := nodeSet(1<<index), write.list.holders[index].health
 	health.recordResult(a.startTime, err)
 	a.mutex.Lock()

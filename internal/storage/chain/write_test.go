@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/storage/chain/chainpb"
@@ -42,12 +43,12 @@ var nodeFaults = map[string]func(cluster *testCluster, id string){
 func TestWriteStoresThreeDurableCopiesOnMembers(t *testing.T) {
 	for _, topology := range []Topology{TopologyAutomatic, TopologyChain, TopologyParallel} {
 		runWithTopology(t, topology, func(t *testing.T, cluster *testCluster) {
-			for _, size := range []int{1, 64 << 10, bulkThreshold + 1} {
+			for _, size := range []int{1, 64 << 10, workclass.MaxInteractiveBytes + 1} {
 				blocks := cluster.writeBlocks(2, size)
 				cluster.requireDurable(blocks)
 				cluster.requireReadable(blocks)
 			}
-			cluster.requireDurable(cluster.writeBlocks(maxWindowBlocks+1, 16))
+			cluster.requireDurable(cluster.writeBlocks(maxGroupBlocks+1, 16))
 			require.Zero(t, cluster.nodes["d"].store.Count(0))
 		})
 	}
@@ -225,12 +226,12 @@ func TestFullClusterRefusesClearlyAndRecoversByCollecting(t *testing.T) {
 func TestOverloadedNodesRefuseAndRecover(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		for _, overloaded := range cluster.nodes {
-			overloaded.service.writeBudget.used.Add(maxPendingWriteBytes)
+			overloaded.service.writeBudgets[workclass.Interactive].used.Add(maxPendingWriteBytes)
 		}
 		_, err := cluster.client.Write(t.Context(), cluster.makeBlocks(1, 100))
 		require.ErrorIs(t, err, ErrOverloaded)
 		for _, overloaded := range cluster.nodes {
-			overloaded.service.writeBudget.used.Add(-maxPendingWriteBytes)
+			overloaded.service.writeBudgets[workclass.Interactive].used.Add(-maxPendingWriteBytes)
 		}
 		cluster.requireDurable(cluster.writeBlocks(1, 100))
 	})
@@ -267,7 +268,7 @@ func TestAcknowledgedBlocksAreDurableUnderRandomFaults(t *testing.T) {
 				cluster.requireDurable(acknowledged)
 				time.Sleep(time.Minute)
 				for id, idle := range cluster.nodes {
-					require.Zero(t, idle.service.writeBudget.used.Load()+idle.service.readBudget.used.Load())
+					require.Zero(t, idle.service.writeBudgets[workclass.Interactive].used.Load()+idle.service.readBudget.used.Load())
 					require.False(t, cluster.client.getHealth(id).isSuspect())
 				}
 			})

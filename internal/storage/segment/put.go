@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/storage/index"
 	"github.com/tessera-drive/tessera/internal/storage/throttle"
 )
@@ -18,11 +19,18 @@ func (s *Store) Put(blocks []Block, epoch uint64) error {
 	return <-result
 }
 
-// StartPut is Put for foreground writes: it does not block, and its latency goes to
+// Schedule tells the disk's queue how to treat a write.
+type Schedule struct {
+	Class workclass.Class
+	// Timeout, unless it is zero, is how long the sender waits for a disk that finishes no write.
+	Timeout time.Duration
+}
+
+// StartPut is Put for the writes of gateways: it does not block, and the latency of a foreground write goes to
 // Options.OnFlush. finish is called once, on any goroutine, and must not block. Until then the
 // store refers to blocks. The caller bounds the number of writes in progress.
-func (s *Store) StartPut(blocks []Block, epoch uint64, finish func(error)) {
-	request := &writeRequest{blocks: blocks, epoch: epoch, finish: finish, startTime: time.Now()}
+func (s *Store) StartPut(blocks []Block, epoch uint64, schedule Schedule, finish func(error)) {
+	request := &writeRequest{blocks: blocks, epoch: epoch, finish: finish, schedule: schedule, startTime: time.Now()}
 	mayBeStored := func(candidate Block) (isFound bool) {
 		return s.index.TryUpdate(candidate.Hash, func(found *index.Entry) { isFound = found.Size != 0 }) != nil || isFound
 	}
@@ -32,6 +40,9 @@ func (s *Store) StartPut(blocks []Block, epoch uint64, finish func(error)) {
 		s.putAll(request)
 	}
 }
+
+// GetWriteRate returns the bytes per second that the disk wrote in its recent batches, their fsyncs included.
+func (s *Store) GetWriteRate() int64 { return s.writer.bytesPerSecond.Load() }
 
 func (s *Store) putUnique(request *writeRequest) {
 	request.blocks = slices.DeleteFunc(slices.Clone(request.blocks), func(candidate Block) bool {
@@ -56,8 +67,9 @@ type writeRequest struct {
 	sources []record
 	// shouldSeal asks for the active segment to be sealed.
 	shouldSeal bool
-	// startTime is set for foreground writes.
+	// startTime and schedule are set by StartPut.
 	startTime time.Time
+	schedule  Schedule
 	// deferTime is when the writer first considered the request.
 	deferTime time.Time
 	finish    func(error)
@@ -74,8 +86,17 @@ func (r *writeRequest) describe(now time.Time) throttle.QueuedWrite {
 	if r.deferTime.IsZero() {
 		r.deferTime = now
 	}
-	return throttle.QueuedWrite{Size: r.getDiskSize(), IsBackground: r.startTime.IsZero(), Age: now.Sub(r.deferTime)}
+	return throttle.QueuedWrite{Size: r.getDiskSize(), Class: r.getClass(), Age: now.Sub(r.deferTime)}
 }
+
+func (r *writeRequest) getClass() workclass.Class {
+	if r.startTime.IsZero() {
+		return workclass.Background
+	}
+	return r.schedule.Class
+}
+
+func (r *writeRequest) isForeground() bool { return r.getClass() != workclass.Background }
 
 func (r *writeRequest) validate() error {
 	if size := r.getDiskSize(); size > maxPutSize {

@@ -27,6 +27,8 @@ var (
 	ErrUnreadable = fmt.Errorf("%w or unreadable", ErrCorrupt)
 	// ErrFull is returned by Put and Compact when the disk has no space for the write.
 	ErrFull = errors.New("disk is full")
+	// ErrExpired means that a queued write was discarded, because the disk finished nothing for its Schedule.Timeout.
+	ErrExpired = errors.New("the write timed out in the disk's queue")
 	// ErrClosed is returned by Put and Compact after Close.
 	ErrClosed = errors.New("segment store is closed")
 	// ErrUnknownFormat is returned by Open for files of another format version.

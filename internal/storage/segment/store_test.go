@@ -171,7 +171,7 @@ func TestReadsAndWritesSucceedDuringCompaction(t *testing.T) {
 			for random := newRandom(seed); len(kept) < 100; {
 				pair := makeBlocks(random, 2, 1000)
 				result := make(chan error, 1)
-				store.StartPut(pair, 1, func(err error) { result <- err })
+				store.StartPut(pair, 1, Schedule{}, func(err error) { result <- err })
 				assert.NoError(t, <-result)
 				removeBlocks(store, pair[1:])
 				kept = append(kept, pair[0])

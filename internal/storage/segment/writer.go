@@ -37,6 +37,8 @@ type writer struct {
 	stopped   chan struct{}
 	meter     *pacing.Meter
 	lastError atomic.Pointer[error]
+	// bytesPerSecond is the estimate of selector.
+	bytesPerSecond atomic.Int64
 
 	mutex       sync.Mutex
 	queue       []*writeRequest
@@ -44,6 +46,7 @@ type writer struct {
 	isClosed    bool
 
 	// These fields belong to the goroutine.
+	selector      throttle.WriteSelector[*writeRequest]
 	lastSegmentID uint32
 	active        *segmentFile // Nil until the next write creates a segment.
 	appender      appender
@@ -65,7 +68,7 @@ func startWriter(store *Store, lastSegmentID uint32) *writer {
 
 func (w *writer) enqueue(request *writeRequest) {
 	// Repair must not lengthen the sync interval: that would delay saves, and so lower its own rate.
-	if !request.startTime.IsZero() {
+	if request.isForeground() {
 		w.meter.RecordEvent()
 	}
 	w.mutex.Lock()
@@ -115,13 +118,15 @@ func (w *writer) run() {
 				w.waitForBatch(w.meter.GetInterval(w.store.options.BusySyncInterval) - time.Since(batchTime))
 			}
 		}
+		previousDuration := time.Since(batchTime)
 		batchTime = time.Now()
 		w.mutex.Lock()
 		deferred = append(deferred, w.queue...)
 		clear(w.queue)
 		w.queue, w.queuedBytes, isClosed = w.queue[:0], 0, w.isClosed
 		w.mutex.Unlock()
-		requests, deferred = throttle.SelectWrites(requests[:0], deferred, func(request *writeRequest) throttle.QueuedWrite {
+		deferred = discardExpired(deferred, batchTime, previousDuration)
+		requests, deferred = w.selector.Select(requests[:0], deferred, func(request *writeRequest) throttle.QueuedWrite {
 			return request.describe(batchTime)
 		})
 		for remaining := requests; len(remaining) > 0; {
@@ -131,6 +136,17 @@ func (w *writer) run() {
 		}
 		clear(requests)
 	}
+}
+
+// discardExpired fails the requests whose senders have stopped waiting, after the disk has finished nothing for stallDuration.
+func discardExpired(requests []*writeRequest, now time.Time, stallDuration time.Duration) []*writeRequest {
+	return slices.DeleteFunc(requests, func(request *writeRequest) bool {
+		isExpired := request.schedule.Timeout > 0 && min(stallDuration, now.Sub(request.startTime)) > request.schedule.Timeout
+		if isExpired {
+			request.finish(ErrExpired)
+		}
+		return isExpired
+	})
 }
 
 // waitForBatch returns after timeout, or as soon as the queue is worth an fsync.
@@ -181,7 +197,7 @@ func (w *writer) processBatch(batch []*writeRequest) {
 		}
 		w.sealSegment()
 	}
-	if first := slices.IndexFunc(batch, func(request *writeRequest) bool { return !request.startTime.IsZero() }); first >= 0 && err == nil {
+	if first := slices.IndexFunc(batch, (*writeRequest).isForeground); first >= 0 && err == nil {
 		w.store.options.OnFlush(time.Since(batch[first].startTime))
 	}
 	for _, request := range batch {
@@ -206,6 +222,11 @@ func (w *writer) writeBatch(batch []*writeRequest) error {
 	allowsDirect := w.store.options.AllowsDirectWrites
 	isDirect := w.directPolicy.observeBatch(batch) && allowsDirect != nil && allowsDirect()
 	w.appender.setAligned(isDirect)
+	startTime, startSize := time.Now(), w.appender.getSize()
+	defer func() {
+		w.selector.RecordBatch(w.appender.getSize()-startSize, time.Since(startTime))
+		w.bytesPerSecond.Store(w.selector.EstimateBytes(time.Second))
+	}()
 	for _, request := range batch {
 		for _, appended := range request.blocks {
 			if err := w.appender.appendRecord(appended); err != nil {

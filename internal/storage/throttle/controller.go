@@ -6,7 +6,7 @@ const (
 	// controlInterval is the minimum length of one latency window.
 	controlInterval = 100 * time.Millisecond
 	// The target of a window's mean foreground latency is baseline*latencyTolerance + latencySlack.
-	// SelectWrites lengthens only the short batches, so the p99 grows far less than this mean.
+	// WriteSelector lengthens only the short batches, so the p99 grows far less than this mean.
 	latencyTolerance = 2.1
 	latencySlack     = time.Millisecond
 	// The baseline is a moving average over baselineWindowCount windows. While background work waits

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 )
 
 // The model has the node count, save rate and file sizes of workloads/repair-capped.json.
@@ -44,6 +46,7 @@ func (d modelDisk) submitWrite(size int, isForeground bool, pending *sync.WaitGr
 
 func (d modelDisk) serveWrites(bandwidth float64, syncTime time.Duration, random *rand.Rand) {
 	var queued []diskWrite
+	var selector WriteSelector[diskWrite]
 	for {
 		for len(queued) == 0 || len(d.queue) > 0 {
 			write, isOpen := <-d.queue
@@ -53,8 +56,12 @@ func (d modelDisk) serveWrites(bandwidth float64, syncTime time.Duration, random
 			queued = append(queued, write)
 		}
 		var batch []diskWrite
-		batch, queued = SelectWrites(batch, queued, func(write diskWrite) QueuedWrite {
-			return QueuedWrite{Size: int64(write.size), IsBackground: !write.isForeground, Age: time.Since(write.queueTime)}
+		batch, queued = selector.Select(batch, queued, func(write diskWrite) QueuedWrite {
+			described := QueuedWrite{Size: int64(write.size), Class: workclass.Background, Age: time.Since(write.queueTime)}
+			if write.isForeground {
+				described.Class = workclass.Interactive
+			}
+			return described
 		})
 		size := 0
 		for _, write := range batch {

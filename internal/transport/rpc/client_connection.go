@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/transport/eventloop"
@@ -33,6 +34,8 @@ type clientConnection struct {
 	silentTickCount     atomic.Int32
 	// incomingCallID is that of the frame whose body is being read, or 0.
 	incomingCallID atomic.Uint64
+	// transferTime is that of the pool.
+	transferTime *atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	calls      map[uint64]pendingCall
@@ -194,7 +197,9 @@ func (c *clientConnection) readFrames(reader *bufio.Reader) error {
 			if _, err := io.ReadFull(reader, part); err != nil {
 				return err
 			}
-			c.silentTickCount.Store(0)
+			if c.silentTickCount.Store(0); len(part) == livenessChunkSize {
+				c.transferTime.Store(new(time.Now()))
+			}
 		}
 		c.incomingCallID.Store(0)
 		if frame.kind == kindError && frame.callID == 0 {

@@ -51,6 +51,8 @@ type Pool struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	loop       atomic.Pointer[eventloop.Loop]
+	// transferTime is when a connection last received livenessChunkSize bytes of one message.
+	transferTime atomic.Pointer[time.Time]
 
 	mutex       sync.RWMutex
 	connections map[string]*clientConnection
@@ -74,6 +76,12 @@ func NewPool(options PoolOptions) *Pool {
 
 // SetEventLoop makes loop serve the connections that are dialed from now on.
 func (p *Pool) SetEventLoop(loop *eventloop.Loop) { p.loop.Store(loop) }
+
+// IsReceiving reports whether part of a large reply has arrived within the last interval.
+func (p *Pool) IsReceiving(interval time.Duration) bool {
+	transferTime := p.transferTime.Load()
+	return transferTime != nil && time.Since(*transferTime) < interval
+}
 
 // Close fails all calls in flight and waits for the pool's goroutines.
 func (p *Pool) Close() {
@@ -158,6 +166,7 @@ func (p *Pool) getConnection(address string) *clientConnection {
 		return connection
 	}
 	created := newClientConnection(p.ctx, address, p.options)
+	created.transferTime = &p.transferTime
 	if p.ctx.Err() == nil {
 		p.connections[address] = created
 		p.goroutines.Go(func() { p.runConnection(created) })

@@ -39,6 +39,10 @@ type WriteRequest struct {
 	IsBulk bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	// The index of the receiver in chain. A node forwards the bytes that it received and appends a higher value.
 	ReceiverIndex uint32 `protobuf:"varint,9,opt,name=receiver_index,json=receiverIndex,proto3" json:"receiver_index,omitempty"`
+	// From cluster version 4: the gateway that sent the write. Each node of the chain then answers with that gateway's credit.
+	SenderId string `protobuf:"bytes,10,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	// From cluster version 4: lowers the priority of a bulk write to that of repair.
+	IsBackground  bool `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,10 +140,26 @@ func (x *WriteRequest) GetReceiverIndex() uint32 {
 	return 0
 }
 
+func (x *WriteRequest) GetSenderId() string {
+	if x != nil {
+		return x.SenderId
+	}
+	return ""
+}
+
+func (x *WriteRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest stamp among the nodes of the chain.
-	GcEpoch       uint64 `protobuf:"varint,1,opt,name=gc_epoch,json=gcEpoch,proto3" json:"gc_epoch,omitempty"`
+	GcEpoch uint64 `protobuf:"varint,1,opt,name=gc_epoch,json=gcEpoch,proto3" json:"gc_epoch,omitempty"`
+	// For each node, from the head to the tail: the bytes of this class that the sender may have in flight to it.
+	Credits       []uint32 `protobuf:"varint,2,rep,packed,name=credits,proto3" json:"credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +199,13 @@ func (x *WriteResponse) GetGcEpoch() uint64 {
 		return x.GcEpoch
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetCredits() []uint32 {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
 }
 
 // PinRequest stamps the blocks that one node holds.
@@ -327,7 +354,7 @@ var File_internal_storage_chain_chainpb_chain_proto protoreflect.FileDescriptor
 
 const file_internal_storage_chain_chainpb_chain_proto_rawDesc = "" +
 	"\n" +
-	"*internal/storage/chain/chainpb/chain.proto\x12\rtessera.chain\"\x84\x02\n" +
+	"*internal/storage/chain/chainpb/chain.proto\x12\rtessera.chain\"\xc6\x02\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
@@ -337,9 +364,13 @@ const file_internal_storage_chain_chainpb_chain_proto_rawDesc = "" +
 	"\x11partition_version\x18\x06 \x01(\x04R\x10partitionVersion\x12\x19\n" +
 	"\bgc_epoch\x18\a \x01(\x04R\agcEpoch\x12\x17\n" +
 	"\ais_bulk\x18\b \x01(\bR\x06isBulk\x12%\n" +
-	"\x0ereceiver_index\x18\t \x01(\rR\rreceiverIndex\"*\n" +
+	"\x0ereceiver_index\x18\t \x01(\rR\rreceiverIndex\x12\x1b\n" +
+	"\tsender_id\x18\n" +
+	" \x01(\tR\bsenderId\x12#\n" +
+	"\ris_background\x18\v \x01(\bR\fisBackground\"D\n" +
 	"\rWriteResponse\x12\x19\n" +
-	"\bgc_epoch\x18\x01 \x01(\x04R\agcEpoch\"\xcb\x01\n" +
+	"\bgc_epoch\x18\x01 \x01(\x04R\agcEpoch\x12\x18\n" +
+	"\acredits\x18\x02 \x03(\rR\acredits\"\xcb\x01\n" +
 	"\n" +
 	"PinRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x12\n" +

@@ -20,6 +20,8 @@ type Disk struct {
 	CapacityBytes atomic.Int64
 	// SyncDelay and ReadDelay are in nanoseconds. ReadDelay applies to ReadAt on a result of Open.
 	SyncDelay, ReadDelay atomic.Int64
+	// WriteBytesPerSecond is unlimited if zero. An fsync waits for the bytes that were written since the previous one.
+	WriteBytesPerSecond atomic.Int64
 	// PendingReadCount is the number of those reads in progress. On a real disk each occupies a thread.
 	PendingReadCount atomic.Int64
 	// IsSyncFailing makes an fsync of data fail and, as Linux may, discard the unsynced writes.
@@ -95,6 +97,9 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 
 func (f *file) SyncData() error {
 	time.Sleep(time.Duration(f.disk.SyncDelay.Load()))
+	if rate := f.disk.WriteBytesPerSecond.Load(); rate > 0 {
+		time.Sleep(time.Duration(f.size-f.syncedSize) * time.Second / time.Duration(rate))
+	}
 	unsyncedOffset := f.syncedSize
 	f.syncedSize = f.size
 	if !f.disk.IsSyncFailing.Load() {

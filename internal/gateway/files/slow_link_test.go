@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
@@ -41,31 +40,15 @@ type fixedMapCluster struct {
 
 func (c fixedMapCluster) Map() *clustermap.Map { return c.clusterMap }
 
-// newSlowLinkService returns a service, and a link that carries five blocks within chain.RequestTimeout. Its reads use that link.
+// newSlowLinkService returns a service, and a link that carries five blocks within chain.RequestTimeout.
 func newSlowLinkService() (*Service, *rate.Limiter) {
 	link := rate.NewLimiter(rate.Every(1900*time.Millisecond), 1)
 	link.Allow()
-	cache := blockcache.New(func(ctx context.Context, _ block.Ref) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, chain.RequestTimeout.Get(&settings.Store{}))
-		defer cancel()
-		return []byte{0}, link.Wait(ctx)
-	}, func() int64 { return 0 })
+	cache := blockcache.New(nil, func() int64 { return 0 })
 	return &Service{
 		cache: cache, metrics: registerMetrics(prometheus.NewRegistry(), cache), buffers: admission.NewBudget(func() int64 { return 1 << 30 }),
 		shards: shardtest.NewClient(1, time.Now), editors: newEditorCache(),
 	}, link
-}
-
-func TestDownloadDoesNotTimeOutBehindItsOwnBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		service, _ := newSlowLinkService()
-		refs := make(block.List, largeBlockCount)
-		for index := range refs {
-			refs[index] = block.Ref{Hash: block.Hash{byte(index)}, Size: largeBlockSize}
-		}
-		sink := Sink{Write: func(block.Ref, []byte) error { return nil }}
-		require.NoError(t, service.SendBlocks(t.Context(), Request{Monitor: nopTransferMonitor{}}, refs, sink))
-	})
 }
 
 func TestUploadDoesNotTimeOutBehindItsOwnBlocks(t *testing.T) {
@@ -94,7 +77,7 @@ func TestUploadDoesNotTimeOutBehindItsOwnBlocks(t *testing.T) {
 		request := Request{Scope: shard.Scope{Namespace: 1, User: "editor"}, Monitor: nopTransferMonitor{}}
 		_, err := service.shards.CreateNamespace(t.Context(), request.Scope, "project")
 		require.NoError(t, err)
-		upload := &fileUpload{service: service, request: request, page: new(uploadPage), batchFinished: make(chan struct{}, 1)}
+		upload := &fileUpload{service: service, request: request, page: new(uploadPage)}
 		upload.tasks, upload.ctx = errgroup.WithContext(t.Context())
 		for range largeBlockCount {
 			upload.batch, upload.batchBytes = [][]byte{bufferpool.Get(largeBlockSize)}, largeBlockSize
