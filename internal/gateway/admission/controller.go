@@ -79,7 +79,7 @@ func NewController(config Config) *Controller {
 	return &Controller{config: config, activated: make(chan struct{}, 1), shares: newRequestShares(), semaphores: map[Resource]*semaphore{}}
 }
 
-// Acquire returns a slot that the caller must release, or else ErrTooManyRequests or ErrOverloaded.
+// Acquire returns a slot that the caller must release, or else ErrTooManyRequests, ErrOverloaded or the cause of the end of ctx.
 // It takes over granted, which is the zero value or a result of ReserveRetry. A request with a grant never waits.
 func (c *Controller) Acquire(ctx context.Context, request Request, granted Credit) (Slot, error) {
 	c.mutex.Lock()
@@ -93,11 +93,11 @@ func (c *Controller) Acquire(ctx context.Context, request Request, granted Credi
 	}
 	pending := &reservation{request: request, priority: Priority(request.Class)}
 	if !c.advanceLocked(pending) {
-		ctx, cancel := context.WithTimeout(ctx, request.MaxWait)
+		ctx, cancel := context.WithTimeoutCause(ctx, request.MaxWait, ErrOverloaded)
 		defer cancel()
 		if !c.waitLocked(ctx, pending) {
 			c.shares.add(request.Tenant, -1)
-			return Slot{}, ErrOverloaded
+			return Slot{}, context.Cause(ctx)
 		}
 	}
 	return Slot{pending.credit, request.Tenant}, nil

@@ -18,12 +18,13 @@ const (
 var policies = [...]struct {
 	// The target delay is Config.GetTargetLatency divided by targetDivisor.
 	targetDivisor time.Duration
-	minLimit      float64
+	// minLimit is small, because many gateways together must not overload a resource with it.
+	minLimit, initialLimit float64
 }{
-	workclass.Interactive: {2, 64},
-	workclass.Bulk:        {4, 8},
-	workclass.Background:  {8, 4},
-	PriorityRetry:         {4, 8},
+	workclass.Interactive: {2, 8, 64},
+	workclass.Bulk:        {4, 2, 16},
+	workclass.Background:  {8, 1, 4},
+	PriorityRetry:         {4, 2, 8},
 }
 
 // semaphore bounds the requests of one priority that use one resource. Namespaces take turns among its waiters.
@@ -38,7 +39,7 @@ type semaphore struct {
 }
 
 func newSemaphore(resource Resource) *semaphore {
-	return &semaphore{resource: resource, limit: policies[resource.Priority].minLimit}
+	return &semaphore{resource: resource, limit: policies[resource.Priority].initialLimit}
 }
 
 // adjustLimit is a proportional controller, and reports whether delay exceeds its target. Within targetLatency

@@ -20,6 +20,9 @@ const (
 // runAdmitted runs the handler once the request has credit for its resources.
 func (h *Handler) runAdmitted(ctx context.Context, route *endpoint, call *call) (err error) {
 	call.admission = h.describeRequest(route, call)
+	if call.admission.IsCommit {
+		call.watchdog.monitorShard(call.admission.Shard)
+	}
 	var granted admission.Credit
 	if stream, isOnChannel := call.writer.(*channel.Stream); isOnChannel {
 		var isGranted bool
