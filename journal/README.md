@@ -70,6 +70,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Load shedding](load-shedding.md)
 - [Admission by queueing delay](admission-by-queueing-delay.md)
 - [Credit from the disks](storage-credit.md)
+- [Charging a commit for its deliveries](delivery-limits.md)
+- [Catching up from shared pages](shared-pages.md)
 - [Gateways that shed to each other](shedding-cascade.md)
 - [Mass reconnection](reconnection.md)
 - [Rotation of TLS session ticket keys](ticket-keys.md)

@@ -43,8 +43,8 @@ func (j shardJournal) ReadHead(ctx context.Context, user string, id api.Namespac
 	return j.files.ReadHead(ctx, shard.Scope{Namespace: id, User: user})
 }
 
-func (j shardJournal) ReadEntries(ctx context.Context, user string, id api.NamespaceID, afterSeq uint64) ([][]byte, error) {
-	page, err := j.ReadJournal(ctx, shard.Scope{Namespace: id, User: user}, api.Seq(afterSeq), api.MaxListLimit, catchUpPageBytes)
+func (j shardJournal) ReadEntries(ctx context.Context, user string, id api.NamespaceID, afterSeq uint64, limit int) ([][]byte, error) {
+	page, err := j.ReadJournal(ctx, shard.Scope{Namespace: id, User: user}, api.Seq(afterSeq), limit, catchUpPageBytes)
 	j.verifyStreams()
 	return page.Entries, err
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
@@ -14,9 +15,9 @@ const saturatedDelay = time.Hour
 func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 	switch resource.Kind {
 	case admission.KindNamespace:
-		return 0
+		return g.shards.GetNamespaceWait(api.NamespaceID(resource.ID))
 	case admission.KindShard:
-		return 0
+		return g.shards.GetShardWait(int(resource.ID))
 	case admission.KindDisks:
 		return g.files.GetStorageWait(workclass.Class(resource.ID))
 	default:

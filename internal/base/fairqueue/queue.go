@@ -4,6 +4,7 @@ package fairqueue
 
 import (
 	"container/list"
+	"iter"
 	"slices"
 )
 
@@ -72,19 +73,38 @@ func (q *Queue[Key, Value]) Pop() Value {
 
 // PopEligible is Pop among the keys for which isEligible holds. The others lose their turn.
 func (q *Queue[Key, Value]) PopEligible(isEligible func(Key) bool) (value Value, isFound bool) {
+	if value, isFound = q.PeekEligible(isEligible); isFound {
+		q.Pop()
+	}
+	return value, isFound
+}
+
+// PeekEligible returns the value that PopEligible would remove, and makes it the next one of Pop.
+func (q *Queue[Key, Value]) PeekEligible(isEligible func(Key) bool) (value Value, isFound bool) {
 	for skippedCount := 0; skippedCount < q.rotation.Len(); {
 		front := q.rotation.Front()
 		switch next := front.Value.(*lane[Key, Value]); {
 		case !isEligible(next.key):
 			skippedCount++
 		case next.credit > 0:
-			return q.Pop(), true
+			return next.items[0].value, true
 		default:
 			next.credit, skippedCount = next.credit+q.quantum, 0
 		}
 		q.rotation.MoveToBack(front)
 	}
 	return value, false
+}
+
+// Heads yields each key with its first value. The caller must not change q meanwhile.
+func (q *Queue[Key, Value]) Heads() iter.Seq2[Key, Value] {
+	return func(yield func(Key, Value) bool) {
+		for element := q.rotation.Front(); element != nil; element = element.Next() {
+			if next := element.Value.(*lane[Key, Value]); !yield(next.key, next.items[0].value) {
+				return
+			}
+		}
+	}
 }
 
 // Remove removes the first value of key for which isMatch holds, and reports whether there was one.

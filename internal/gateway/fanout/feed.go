@@ -27,8 +27,6 @@ type feed struct {
 	// filter selects the namespaces of mu.topics, and changes under mu.
 	filter           *shard.FeedFilter
 	confirmationTime atomic.Pointer[time.Time]
-	// lateConfirmationTime belongs to Publish.
-	lateConfirmationTime time.Time
 
 	mu struct {
 		sync.RWMutex
@@ -62,13 +60,21 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 		}
 	}
 	updatedTopics := make([]*topic, 0, 64)
+	findUpdatedTopic := func(namespace api.NamespaceID) *topic {
+		found := feed.findTopic(namespace)
+		if found != nil && !found.isInBatch {
+			found.isInBatch, updatedTopics = true, append(updatedTopics, found)
+		}
+		return found
+	}
 	for _, entry := range batch.Entries {
-		if topic := feed.findTopic(entry.Namespace); topic != nil {
+		if topic := findUpdatedTopic(entry.Namespace); topic != nil {
 			topic.appendEntry(newEntry(entry))
-			if !topic.isInBatch {
-				topic.isInBatch = true
-				updatedTopics = append(updatedTopics, topic)
-			}
+		}
+	}
+	for _, omission := range batch.Omissions {
+		if topic := findUpdatedTopic(omission.Namespace); topic != nil {
+			topic.omitEntry(omission)
 		}
 	}
 	now := time.Now()
@@ -77,23 +83,8 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 		topic.scheduleWake(now)
 	}
 	if confirmationTime := now.Add(-batch.Delay); batch.IsConfirmed && confirmationTime.After(*feed.confirmationTime.Load()) {
-		if previousTime := feed.confirmationTime.Swap(new(confirmationTime)); now.Sub(*previousTime) > maxFeedLag {
-			feed.recordLateConfirmation(now)
-		}
+		feed.confirmationTime.Store(new(confirmationTime))
 	}
-}
-
-// recordLateConfirmation takes only a repeated delay for an overload. A failover or an outage
-// ends with a single late confirmation, and fewer requests would not shorten it.
-func (f *feed) recordLateConfirmation(now time.Time) {
-	elapsed := now.Sub(f.lateConfirmationTime)
-	if elapsed < shard.ConfirmationInterval {
-		return // The confirmations that queued during one stall arrive together.
-	}
-	if elapsed < feedLagMemory {
-		f.hub.feedLagTime.Store(&now)
-	}
-	f.lateConfirmationTime = now
 }
 
 // GetFeedFilter returns the filter for the subscription whose batches go to Publish.
@@ -139,7 +130,7 @@ func (f *feed) subscribe(namespace api.NamespaceID, stream *Stream) *topic {
 	defer f.mu.Unlock()
 	subscribed := f.mu.topics[namespace]
 	if subscribed == nil {
-		subscribed = &topic{hub: f.hub, feed: f, namespace: namespace, pageSlots: make(chan struct{}, maxPageReadsPerTopic)}
+		subscribed = &topic{hub: f.hub, feed: f, namespace: namespace}
 		f.mu.topics[namespace], subscribed.selected = subscribed, f.filter.AddNamespace(namespace)
 	}
 	subscribed.addSubscriber(stream)

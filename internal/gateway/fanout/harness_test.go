@@ -28,9 +28,10 @@ type harness struct {
 	t   *testing.T
 	hub *Hub
 
-	pageReplyDelay      time.Duration
-	lastPurgeSeq        atomic.Uint64
-	arePageReadsBlocked atomic.Bool
+	pageReplyDelay               time.Duration
+	lastPurgeSeq, readEntryCount atomic.Uint64
+	// Page reads wait until partitionEnd is closed, unless it is nil.
+	partitionEnd chan struct{}
 
 	mu            sync.Mutex
 	entries       map[api.NamespaceID][][]byte
@@ -63,14 +64,19 @@ func (h *harness) ReadHead(_ context.Context, user string, namespace api.Namespa
 	return shard.Head{Seq: uint64(len(entries)), LastPurgeSeq: h.lastPurgeSeq.Load()}, err
 }
 
-func (h *harness) ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64) ([][]byte, error) {
-	if h.arePageReadsBlocked.Load() {
-		<-ctx.Done()
-		return nil, ctx.Err()
+func (h *harness) ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64, limit int) ([][]byte, error) {
+	if h.partitionEnd != nil {
+		select {
+		case <-h.partitionEnd:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	entries, err := h.getJournal(user, namespace)
 	time.Sleep(h.pageReplyDelay)
-	return entries[afterSeq:min(len(entries), int(afterSeq)+testPageLength)], err
+	entries = entries[afterSeq:min(len(entries), int(afterSeq)+min(limit, testPageLength))]
+	h.readEntryCount.Add(uint64(len(entries)))
+	return entries, err
 }
 
 func (h *harness) getJournal(user string, namespace api.NamespaceID) (entries [][]byte, err error) {

@@ -4,7 +4,7 @@
 // Each watched namespace has a topic: a ring of recent entries that are encoded
 // once. A stream is a set of cursors into topics and has no goroutine, timer or
 // queue of its own. A few workers copy entries from the rings to non-blocking
-// sinks. A stream whose cursor precedes the ring reads pages from the journal, so
+// sinks. A stream whose cursor precedes the ring reads shared pages of the journal, so
 // a slow reader holds a bounded number of pages and one write.
 //
 // A cursor advances only by one seq at a time, whichever source supplied the
@@ -30,14 +30,9 @@ const (
 	maxTotalRingBytes = 512 << 20
 	minRingBytes      = 64 << 10
 	// An entry stays in its ring for one to two expiry intervals.
-	expiryInterval       = 10 * time.Second
-	feedCheckInterval    = 100 * time.Millisecond
-	maxPageReads         = 256
-	maxPageReadsPerTopic = 8
-	maxHeadReads         = 256
-	// A confirmation is late if the feed has reached the age maxFeedLag before it.
-	maxFeedLag    = 2 * shard.ConfirmationInterval
-	feedLagMemory = 5 * time.Second
+	expiryInterval    = 10 * time.Second
+	feedCheckInterval = 100 * time.Millisecond
+	maxHeadReads      = 256
 	// Coefficients of getCoalescingInterval.
 	intervalPerSubscriber   = 400 * time.Microsecond
 	maxSubscriberInterval   = 200 * time.Millisecond
@@ -52,8 +47,8 @@ type Journal interface {
 	GetShard(namespace api.NamespaceID) int
 	// ReadHead returns the end of the namespace's journal, linearizably.
 	ReadHead(ctx context.Context, user string, namespace api.NamespaceID) (shard.Head, error)
-	// ReadEntries returns a page of encoded entries that starts at afterSeq+1, linearizably.
-	ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64) ([][]byte, error)
+	// ReadEntries returns a page of at most limit encoded entries that starts at afterSeq+1, linearizably.
+	ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64, limit int) ([][]byte, error)
 }
 
 // Config holds the parameters of a Hub.
@@ -81,20 +76,24 @@ type Hub struct {
 	ctx       context.Context
 	feeds     atomic.Pointer[[]*feed]
 	workers   []*worker
-	pageSlots chan struct{}
+	startTime time.Time
+	pages     *pageCache
 	pageReads sync.WaitGroup
 	holds     entryHolds
+	// popularTopics has a key for each *topic with at least minLimitedSubscribers.
+	popularTopics sync.Map
+	loads         map[*topic]*topicLoad // owned by Run
 
-	feedLagTime                              atomic.Pointer[time.Time]
 	deliveriesPerSecond                      atomic.Int64
-	openCount, pageTimeoutCount              atomic.Uint64
+	openCount                                atomic.Uint64
 	streamCount, ringBytes                   atomic.Int64
 	deliveryCount, writeCount, pageReadCount atomic.Int64
 }
 
 // NewHub returns a hub that delivers while Run runs and until ctx ends.
 func NewHub(ctx context.Context, config Config) *Hub {
-	hub := &Hub{config: config, ctx: ctx, pageSlots: make(chan struct{}, maxPageReads)}
+	hub := &Hub{config: config, ctx: ctx, startTime: time.Now()}
+	hub.pages = newPageCache(hub)
 	hub.holds.countByKey, hub.holds.bytesByUser = map[holdKey]int{}, map[string]int{}
 	hub.SetShardCount(0)
 	for range max(2, runtime.GOMAXPROCS(0)/4) {
@@ -117,11 +116,7 @@ func (h *Hub) getFeeds() []*feed { return *h.feeds.Load() }
 // IsLate reports whether a worker is behind with its heartbeats, which means that it lacks CPU time.
 func (h *Hub) IsLate() bool { return slices.ContainsFunc(h.workers, (*worker).isLate) }
 
-// AreFeedsLate reports whether a feed was confirmed late repeatedly, for the last time within feedLagMemory.
-func (h *Hub) AreFeedsLate() bool {
-	lagTime := h.feedLagTime.Load()
-	return lagTime != nil && time.Since(*lagTime) < feedLagMemory
-}
+func (h *Hub) readClock() time.Duration { return time.Since(h.startTime) }
 
 // Run delivers entries and heartbeats until the hub's context ends.
 func (h *Hub) Run() {
@@ -133,8 +128,13 @@ func (h *Hub) Run() {
 	}
 	expiry, feedCheck := time.Tick(expiryInterval), time.Tick(feedCheckInterval)
 	rateSample, previousDeliveryCount := time.Tick(time.Second), int64(0)
+	limitUpdate, limitTime := time.Tick(limitInterval), time.Now()
 	for {
 		select {
+		case <-limitUpdate:
+			now := time.Now()
+			h.updateDeliveryLimits(max(now.Sub(limitTime), limitInterval))
+			limitTime = now
 		case <-h.ctx.Done():
 			return
 		case <-rateSample:
@@ -142,6 +142,7 @@ func (h *Hub) Run() {
 			h.deliveriesPerSecond.Store(deliveryCount - previousDeliveryCount)
 			previousDeliveryCount = deliveryCount
 		case <-expiry:
+			h.pages.expirePages()
 			for _, feed := range h.getFeeds() {
 				feed.expireTopics()
 			}

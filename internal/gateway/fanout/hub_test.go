@@ -236,6 +236,6 @@ func TestReconnectingDevicesShareJournalReads(t *testing.T) {
 		for _, sink := range sinks {
 			sink.requireRange(t, 1, 2, 8)
 		}
-		require.LessOrEqual(t, h.hub.GetStats().PageReadCount, int64(maxPageReadsPerTopic))
+		require.EqualValues(t, 1, h.hub.GetStats().PageReadCount)
 	})
 }

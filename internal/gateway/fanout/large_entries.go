@@ -1,10 +1,6 @@
 package fanout
 
-import (
-	"maps"
-	"sync"
-	"weak"
-)
+import "sync"
 
 // An entry can have 8 MiB, and six times that in JSON. Streams therefore share one copy of a
 // large entry and send it in parts, and the distinct entries that one user's streams hold are limited.
@@ -88,23 +84,4 @@ func (s *Stream) releaseEntry(large *entry) {
 	if holds.bytesByUser[key.user] -= len(s.encoding.getBytes(large)); holds.bytesByUser[key.user] == 0 {
 		delete(holds.bytesByUser, key.user)
 	}
-}
-
-// largeEntryKey has the value of topic.purgeSeq before the entry was read.
-type largeEntryKey struct{ seq, purgeSeq uint64 }
-
-// shareLargeEntry returns the copy of large that another stream has read, if that is still in memory.
-func (t *topic) shareLargeEntry(large *entry, purgeSeq uint64) *entry {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	key := largeEntryKey{large.seq, purgeSeq}
-	if shared := t.mu.largeEntries[key].Value(); shared != nil {
-		return shared
-	}
-	if t.mu.largeEntries == nil {
-		t.mu.largeEntries = map[largeEntryKey]weak.Pointer[entry]{}
-	}
-	maps.DeleteFunc(t.mu.largeEntries, func(_ largeEntryKey, pointer weak.Pointer[entry]) bool { return pointer.Value() == nil })
-	t.mu.largeEntries[key] = weak.Make(large)
-	return large
 }

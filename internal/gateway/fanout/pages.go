@@ -1,26 +1,13 @@
 package fanout
 
 import (
-	"context"
-	"errors"
 	"sync/atomic"
 
-	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 )
 
 // maxPagesPerStream is the number of namespaces on which a stream catches up at once. Each read waits for a round of its shard.
 const maxPagesPerStream = 16
-
-var errEmptyPage = errors.New("the journal replica has not applied the requested entries")
-
-// page holds entries read from the journal for one lagging subscription.
-type page struct {
-	entries []*entry
-	// purgeSeq is the value of topic.purgeSeq before the read. A later purge invalidates the page.
-	purgeSeq uint64
-}
 
 // pageRead is a page that is being read or sent.
 type pageRead struct {
@@ -83,59 +70,32 @@ func (s *Stream) holdWaitingPages() {
 	}
 }
 
-func (s *Stream) readPage(read *pageRead, topic *topic, afterSeq uint64) error {
-	timeoutCount := s.hub.pageTimeoutCount.Load()
-	topic.pageSlots <- struct{}{}
-	defer func() { <-topic.pageSlots }()
-	purgeSeq := topic.purgeSeq.Load()
-	// Another stream's page may have extended the ring meanwhile.
-	if entries, _ := topic.readAfter(afterSeq); len(entries) > 0 {
-		s.setPage(read, []*entry{entries[0]}, purgeSeq)
-		return nil
-	}
-	s.hub.pageSlots <- struct{}{}
-	defer func() { <-s.hub.pageSlots }()
-	// A stream that was queued behind a read that timed out cannot afford a second timeout.
-	if s.hub.pageTimeoutCount.Load() != timeoutCount {
-		s.Close(errStaleFeed)
-	}
-	if s.closeReason.Load() != nil {
-		return nil
-	}
-	s.hub.pageReadCount.Add(1)
-	ctx, cancel := context.WithTimeout(s.hub.ctx, s.hub.config.FeedTimeout)
-	defer cancel()
-	encodedEntries, err := s.hub.config.Journal.ReadEntries(ctx, s.identity.User, topic.namespace, afterSeq)
-	switch {
-	case isRefusal(err):
-		s.Close(newAccessRemovedProblem(topic.namespace))
-		return nil
-	case err != nil && ctx.Err() != nil:
-		// Heartbeats must not hold a device on a gateway that cannot send its entries.
-		s.hub.pageTimeoutCount.Add(1)
-		s.Close(errStaleFeed)
-		return nil
-	case err != nil:
-		return err
-	case len(encodedEntries) == 0:
-		return errEmptyPage
-	}
-	entries := make([]*entry, len(encodedEntries))
-	for index, data := range encodedEntries {
-		entries[index] = newEntry(wire.EntryFrame{Namespace: topic.namespace, Seq: api.Seq(afterSeq) + api.Seq(index+1), Encoded: data})
-		if len(data) > maxWriteBytes {
-			entries[index] = topic.shareLargeEntry(entries[index], purgeSeq)
+// readPage waits for a page that has the entry after afterSeq, which precedes the ring. An error is transient.
+func (s *Stream) readPage(read *pageRead, source *topic, afterSeq uint64) error {
+	for s.closeReason.Load() == nil {
+		requested, overdueSignal := s.hub.pages.requestPage(source, afterSeq, s.identity.User)
+		select {
+		case <-requested.loaded:
+		case <-overdueSignal:
+			s.Close(errStaleFeed) // Heartbeats must not hold a device on a gateway that cannot send its entries.
+			return nil
 		}
-		if s.encoding == ServerSentEvents {
-			entries[index].getJSON() // keeps JSON encoding off the worker
+		switch {
+		case isRefusal(requested.err) && requested.user == s.identity.User:
+			s.Close(newAccessRemovedProblem(source.namespace))
+		case requested.err != nil:
+			return requested.err
+		case afterSeq-requested.afterSeq < uint64(len(requested.entries)):
+			s.hub.pages.requestPage(source, requested.afterSeq+uint64(len(requested.entries)), s.identity.User) // reads ahead
+			if s.encoding == ServerSentEvents {
+				for _, unsent := range requested.entries[afterSeq-requested.afterSeq:] {
+					unsent.getJSON() // keeps JSON encoding off the worker
+				}
+			}
+			read.page.Store(requested)
+			s.Wake()
+			return nil
 		}
 	}
-	topic.prependEntries(entries, purgeSeq)
-	s.setPage(read, entries, purgeSeq)
 	return nil
-}
-
-func (s *Stream) setPage(read *pageRead, entries []*entry, purgeSeq uint64) {
-	read.page.Store(&page{entries: entries, purgeSeq: purgeSeq})
-	s.Wake()
 }

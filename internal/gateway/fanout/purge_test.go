@@ -92,11 +92,11 @@ func TestStreamsReceiveTombstonesAfterAPurge(t *testing.T) {
 
 func TestQueuedPageReadsEndWithTheFirstTimeoutInAOneWayPartition(t *testing.T) {
 	runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
-		const namespaceCount = 2 * maxPageReads / maxPageReadsPerTopic
+		const namespaceCount = 2 * maxPageReads
 		var sinks []*recordingSink
-		h.arePageReadsBlocked.Store(true)
+		h.partitionEnd = make(chan struct{})
 		for namespace := api.NamespaceID(1); namespace <= namespaceCount; namespace++ {
-			for range 2 * maxPageReadsPerTopic {
+			for range 2 {
 				sinks = append(sinks, h.watch("ana", CompactFrames, api.Cursor{Namespace: namespace}))
 			}
 			h.commit(namespace, 1)
@@ -107,7 +107,7 @@ func TestQueuedPageReadsEndWithTheFirstTimeoutInAOneWayPartition(t *testing.T) {
 			require.True(t, sink.getState().isClosed, "stream %d", index)
 		}
 
-		h.arePageReadsBlocked.Store(false)
+		close(h.partitionEnd)
 		h.watch("ana", CompactFrames, api.Cursor{Namespace: 1}).requireRange(t, 1, 0, 2)
 	})
 }

@@ -55,6 +55,7 @@ type Stream struct {
 	isQueued    atomic.Bool
 	closeReason atomic.Pointer[api.Problem]
 	memberships membershipOrder
+	progress    streamProgress
 
 	// Owned by the worker after Start.
 	sink             Sink
@@ -116,6 +117,7 @@ func (s *Stream) flush(now time.Time) {
 		buffer = s.appendAvailableEntries(buffer)
 	}
 	s.holdWaitingPages()
+	s.progress.recordFlush(now.Sub(s.hub.startTime), len(buffer), !isWritable || len(buffer) >= maxWriteBytes || s.pageCount > 0)
 	// A heartbeat that shares a write with entries saves a write of its own.
 	age := now.Sub(s.heartbeatTime)
 	if hasHeartbeats && (age >= heartbeatInterval || len(buffer) > 0 && age >= heartbeatInterval/8) {

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"weak"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
 // topic holds the recent entries and the subscribers of one watched namespace.
@@ -17,7 +17,7 @@ import (
 //  2. Once isInitialized, every entry after lastSeq arrives through the feed,
 //     unless the feed is reset, which calls skipTo.
 //  3. Elements of ring are never overwritten, so a reader can use a slice of it
-//     after it releases the lock.
+//     after it releases the lock. The ring never grows backward.
 //  4. Entries of ring before purgeSeq were read from the journal after that purge.
 //  5. The user of each stream that is started and not closed was a member at or after
 //     lastSeq, so any stream may receive the entries that another one has read.
@@ -27,7 +27,6 @@ type topic struct {
 	feed      *feed
 	lastSeq   atomic.Uint64 // written under mu
 	purgeSeq  atomic.Uint64 // of the last known purge; written under mu
-	pageSlots chan struct{}
 	// selected is closed once the feed carries the entries of namespace.
 	selected  <-chan struct{}
 	isInBatch bool // owned by Publish
@@ -41,7 +40,7 @@ type topic struct {
 		expirySeq     uint64 // lastSeq at the previous expiry pass
 		wasUnwatched  bool   // no subscriber since the previous expiry pass
 		subscribers   map[*Stream]struct{}
-		largeEntries  map[largeEntryKey]weak.Pointer[entry]
+		appendedBytes int // since the last takeLoad
 		nextWakeTime  time.Time
 		isWakePending bool
 	}
@@ -60,26 +59,32 @@ func (t *topic) appendEntry(entry *entry) {
 		return
 	}
 	t.skipToLocked(entry.seq - 1)
-	t.mu.ring = append(t.mu.ring, entry)
+	t.mu.ring, t.mu.appendedBytes = append(t.mu.ring, entry), t.mu.appendedBytes+len(entry.frame)
 	t.addRingBytesLocked(entry.getMemorySize())
 	t.lastSeq.Store(entry.seq)
 	t.trimRingLocked()
 }
 
-// prependEntries extends the ring backward with a page that reaches it, so that
-// devices that reconnect together share one journal read. purgeSeq is the
-// value of t.purgeSeq before that read.
-func (t *topic) prependEntries(page []*entry, purgeSeq uint64) {
+// omitEntry makes the subscribers read the entries up to omission from the journal.
+func (t *topic) omitEntry(omission shard.Omission) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	lastMissingSeq := t.lastSeq.Load() - uint64(len(t.mu.ring))
-	if purgeSeq != t.purgeSeq.Load() || lastMissingSeq < page[0].seq || lastMissingSeq > page[len(page)-1].seq {
-		return
-	}
-	missing := page[:lastMissingSeq-page[0].seq+1]
-	t.mu.ring = slices.Concat(missing, t.mu.ring)
-	t.addRingBytesLocked(sumMemorySizes(missing))
-	t.trimRingLocked()
+	t.skipToLocked(omission.Seq)
+	t.mu.appendedBytes += omission.Size
+}
+
+// getLastSeqBeforeRing never decreases.
+func (t *topic) getLastSeqBeforeRing() uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.lastSeq.Load() - uint64(len(t.mu.ring))
+}
+
+func (t *topic) takeLoad() (appendedBytes, subscriberCount int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	appendedBytes, t.mu.appendedBytes = t.mu.appendedBytes, 0
+	return appendedBytes, len(t.mu.subscribers)
 }
 
 // applyPurge empties the ring. Subscribers then read its entries from the journal, with tombstones.
@@ -203,12 +208,17 @@ func (t *topic) addSubscriber(stream *Stream) {
 	}
 	t.mu.subscribers[stream] = struct{}{}
 	t.mu.wasUnwatched = false
+	if len(t.mu.subscribers) == minLimitedSubscribers {
+		t.hub.popularTopics.Store(t, nil)
+	}
 }
 
 func (t *topic) removeSubscriber(stream *Stream) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.mu.subscribers, stream)
+	if delete(t.mu.subscribers, stream); len(t.mu.subscribers) == minLimitedSubscribers-1 {
+		t.hub.popularTopics.Delete(t)
+	}
 }
 
 // visitSubscribers calls visit, under the topic's lock, for each subscriber.

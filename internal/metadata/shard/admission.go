@@ -2,8 +2,10 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/fairqueue"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
@@ -13,48 +15,73 @@ import (
 const (
 	// maxBatchCost bounds the time to apply a batch, except for its last command. A shard proposes one batch per round.
 	maxBatchCost = 8192
-	// roundCost is the credit that a namespace receives in each round.
+	// roundCost is the credit that a flow receives in each round.
 	roundCost = 64
-	// A command is refused if the queue of its namespace or shard has reached these costs.
-	maxNamespaceQueueCost = 1 << 15
-	maxShardQueueCost     = 1 << 18
-	// maxDeferredCost makes a namespace wait 16 rounds for each of its deferred commands.
+	// A command is refused if the queue of its flow or shard has reached these costs.
+	maxFlowQueueCost  = 1 << 17
+	maxShardQueueCost = 1 << 19
+	// maxDeferredCost makes a flow wait 16 rounds for each of its deferred commands.
 	maxDeferredCost = 16 * roundCost
 	// bytesPerCost makes the cost bounds also bound memory.
 	bytesPerCost = 256
+	// maxInteractiveCost is that of a commit of about 30 files.
+	maxInteractiveCost = 256
+	// maxCreditWait is how long a commit waits for the deliveries of its namespace before it is refused.
+	maxCreditWait = 2 * time.Second
+	// maxReportedNamespaces bounds the size of a feed message.
+	maxReportedNamespaces = 256
 )
 
 type pendingCommand struct {
-	// namespace is set by pushCommand.
-	namespace uint64
 	encoded   []byte
 	cost      int
+	class     workclass.Class
+	isCommit  bool
 	requester requester
 	// formatVersion is the lowest version of the entry that holds the command.
 	formatVersion uint32
+
+	// The queue sets the remaining fields.
+	namespace           uint64
+	arrivalTime         time.Time
+	estimatedEntryBytes float64
 }
 
-// admissionQueue orders the commands of a shard fairly among namespaces. It is not safe for concurrent use.
+// flow identifies commands that keep their order. A small save does not wait behind an import
+// into its namespace, and a removal of a member does not wait for deliveries.
+type flow struct {
+	namespace uint64
+	class     workclass.Class
+	isCommit  bool
+}
+
+func (c *pendingCommand) getFlow() flow { return flow{c.namespace, c.class, c.isCommit} }
+
+// admissionQueue orders the commands of a shard fairly among flows. It is not safe for concurrent use.
 type admissionQueue struct {
-	commands *fairqueue.Queue[uint64, pendingCommand]
+	commands   *fairqueue.Queue[flow, pendingCommand]
+	deliveries *deliveryLimiter
 }
 
 func newAdmissionQueue() *admissionQueue {
-	return &admissionQueue{fairqueue.New[uint64, pendingCommand](roundCost)}
+	return &admissionQueue{fairqueue.New[flow, pendingCommand](roundCost), newDeliveryLimiter()}
 }
 
 func (q *admissionQueue) isEmpty() bool { return q.commands.GetKeyCount() == 0 }
 
 func (q *admissionQueue) pushCommand(namespace uint64, command pendingCommand) error {
-	switch namespaceCost, totalCost := q.commands.GetCost(namespace), q.commands.GetTotalCost(); {
-	case namespaceCost >= maxNamespaceQueueCost:
+	command.namespace, command.arrivalTime, command.cost = namespace, time.Now(), max(command.cost, 1+len(command.encoded)/bytesPerCost)
+	if command.cost > maxInteractiveCost {
+		command.class = max(command.class, workclass.Bulk)
+	}
+	switch flowCost, totalCost := q.commands.GetCost(command.getFlow()), q.commands.GetTotalCost(); {
+	case flowCost >= maxFlowQueueCost:
 		return rpc.Errorf(rpc.Overloaded, "the commit queue of namespace %016x is full", namespace)
-	// Half of the capacity is reserved for namespaces without a backlog.
-	case totalCost >= maxShardQueueCost || namespaceCost >= roundCost && totalCost >= maxShardQueueCost/2:
+	// Half of the capacity is reserved for flows without a backlog.
+	case totalCost >= maxShardQueueCost || flowCost >= roundCost && totalCost >= maxShardQueueCost/2:
 		return rpc.Errorf(rpc.Overloaded, "the shard has queued commits of %d namespaces", q.commands.GetKeyCount())
 	}
-	command.namespace, command.cost = namespace, max(command.cost, 1+len(command.encoded)/bytesPerCost)
-	q.commands.Push(namespace, command, int64(command.cost))
+	q.commands.Push(command.getFlow(), command, int64(command.cost))
 	return nil
 }
 
@@ -73,7 +100,7 @@ func (q *admissionQueue) requeueDeferred(batch []pendingCommand, results []*jour
 		if hasExecuted[command.namespace] {
 			command.cost = max(command.cost, min(2*command.cost, maxDeferredCost))
 		}
-		q.commands.Push(command.namespace, command, int64(command.cost))
+		q.commands.Push(command.getFlow(), command, int64(command.cost))
 	}
 	return true
 }
@@ -82,14 +109,68 @@ func isDeferred(result *journalpb.Result) bool {
 	return result.Refusal.GetCode() == string(journal.CodeDeferred)
 }
 
-// popBatch removes the commands of the next Raft entry. It returns at least one unless q is empty.
+func (q *admissionQueue) hasCredit(candidate flow, now time.Time) bool {
+	return !candidate.isCommit || q.deliveries.hasCredit(candidate.namespace, now)
+}
+
+// peekCommand returns the next command of a flow with credit.
+func (q *admissionQueue) peekCommand(now time.Time) (command pendingCommand, isFound bool) {
+	return q.commands.PeekEligible(func(candidate flow) bool { return q.hasCredit(candidate, now) })
+}
+
+// popBatch removes the commands of the next Raft entry. It returns at least one if any has credit.
 func (q *admissionQueue) popBatch() (batch []pendingCommand) {
-	for batchCost, batchBytes := 0, 0; !q.isEmpty() && batchCost < maxBatchCost; {
-		if batchBytes += len(q.commands.Peek().encoded); batchBytes > maxBatchBytes && len(batch) > 0 {
+	now := time.Now()
+	for batchCost, batchBytes := 0, 0; batchCost < maxBatchCost; {
+		command, isFound := q.peekCommand(now)
+		if batchBytes += len(command.encoded); !isFound || batchBytes > maxBatchBytes && len(batch) > 0 {
 			break
 		}
-		command := q.commands.Pop()
+		if q.commands.Pop(); command.isCommit {
+			command.estimatedEntryBytes = q.deliveries.chargeEstimate(command.namespace, len(command.encoded), now)
+		}
 		batch, batchCost = append(batch, command), batchCost+command.cost
 	}
 	return batch
+}
+
+// removeExpired removes the commits that have no credit after maxCreditWait.
+func (q *admissionQueue) removeExpired(now time.Time) (expired []pendingCommand) {
+	isExpired := func(command pendingCommand) bool { return now.Sub(command.arrivalTime) >= maxCreditWait }
+	var expiredFlows []flow
+	for candidate, oldest := range q.commands.Heads() {
+		if isExpired(oldest) && !q.hasCredit(candidate, now) {
+			expiredFlows = append(expiredFlows, candidate)
+		}
+	}
+	for _, candidate := range expiredFlows {
+		var examined pendingCommand
+		for q.commands.Remove(candidate, func(command pendingCommand) bool { examined = command; return isExpired(command) }) {
+			expired = append(expired, examined)
+		}
+	}
+	return expired
+}
+
+// measureDelays returns the median among flows of the age of their oldest commands, and the ages of the namespaces
+// that wait longer. A flow that waits for deliveries counts only for its namespace. Each age is as of now.
+func (q *admissionQueue) measureDelays(now time.Time) (shardDelay time.Duration, delaysByNamespace map[uint64]int64) {
+	var ages []time.Duration
+	for candidate, oldest := range q.commands.Heads() {
+		if !candidate.isCommit || q.deliveries.buckets[candidate.namespace] == nil {
+			ages = append(ages, max(0, now.Sub(oldest.arrivalTime)))
+		}
+	}
+	if slices.Sort(ages); len(ages) > 0 {
+		shardDelay = ages[(len(ages)-1)/2]
+	}
+	for candidate, oldest := range q.commands.Heads() {
+		if age := now.Sub(oldest.arrivalTime); age > shardDelay && len(delaysByNamespace) < maxReportedNamespaces {
+			if delaysByNamespace == nil {
+				delaysByNamespace = map[uint64]int64{}
+			}
+			delaysByNamespace[candidate.namespace] = max(delaysByNamespace[candidate.namespace], int64(age))
+		}
+	}
+	return shardDelay, delaysByNamespace
 }

@@ -103,15 +103,23 @@ type Removal = journal.Removal
 // Purge reports that copies of a namespace's earlier entries are outdated.
 type Purge = journal.Purge
 
+// Omission stands for an entry of Size bytes, which is too long for a filtered feed and must be read from the journal.
+type Omission struct {
+	Namespace api.NamespaceID
+	Seq       uint64
+	Size      int
+}
+
 // FeedBatch holds the next committed events of a shard.
 type FeedBatch struct {
 	// IsReset reports that events before this batch may have been skipped, as
 	// in the first batch. A read that starts now observes all skipped events.
 	IsReset bool
 	// Entries belong to the namespaces that the filter selects. They alias one buffer, which the receiver may retain.
-	Entries  []wire.EntryFrame
-	Removals []Removal
-	Purges   []Purge
+	Entries   []wire.EntryFrame
+	Omissions []Omission
+	Removals  []Removal
+	Purges    []Purge
 	// IsConfirmed reports that a quorum has confirmed that the feed is
 	// current, up to and including this batch. It is set every ConfirmationInterval.
 	IsConfirmed bool

@@ -29,7 +29,7 @@ func TestDeferredCommandsAreProposedAgainAndAnsweredOnce(t *testing.T) {
 			for range entry[1:] {
 				results = append(results, &journalpb.Result{Refusal: &journalpb.Refusal{Code: "deferred"}})
 			}
-			done(results, nil)
+			done(appliedBatch{results: results}, nil)
 		})
 	}
 	encodeBatch := func(batch []pendingCommand) []byte {

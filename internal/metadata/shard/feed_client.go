@@ -24,6 +24,8 @@ const (
 	feedRetryDelay = 20 * time.Millisecond
 	// silentReplicaBackoff is how long a replica is avoided after a timeout.
 	silentReplicaBackoff = 5 * time.Second
+	// maxFeedEntryBytes keeps the entries out of a feed that would delay the confirmations and replies on its connection.
+	maxFeedEntryBytes = 256 << 10
 )
 
 var errFeedTimeout = errors.New("the feed was not confirmed in time")
@@ -110,7 +112,8 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 	defer updates.Wait()
 	defer cancel(nil)
 	if s.filter != nil {
-		request.FilterId, request.Namespaces = rand.Uint64()|1, s.filter.takeSnapshot()
+		request.FilterId, request.MaxEntryBytes = rand.Uint64()|1, maxFeedEntryBytes
+		request.Namespaces, request.DeliveryLimits = s.filter.takeSnapshot()
 	}
 	// The first message shows that the server knows FilterId.
 	startUpdates := sync.OnceFunc(func() {
@@ -216,6 +219,10 @@ func (s *subscription) deliverMessage(message *shardpb.FeedMessage, delay time.D
 	for _, purge := range message.Purges {
 		batch.Purges = append(batch.Purges, Purge{Namespace: api.NamespaceID(purge.Namespace), Seq: purge.Seq})
 	}
+	for _, omission := range message.Omissions {
+		batch.Omissions = append(batch.Omissions, Omission{api.NamespaceID(omission.Namespace), omission.Seq, int(omission.Size)})
+	}
+	s.transport.recordQueueReport(s.group, message, delay)
 	s.position = &message.Position
 	s.receive(batch)
 	return nil

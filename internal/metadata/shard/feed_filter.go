@@ -22,6 +22,8 @@ type FeedFilter struct {
 	unsent map[uint64]struct{}
 	// unsentConfirmation belongs to the additions in unsent, and sentConfirmation to those of an unanswered request.
 	unsentConfirmation, sentConfirmation chan struct{}
+	limits                               deliveryLimits
+	areLimitsUnsent                      bool
 }
 
 // NewFeedFilter returns a filter that selects no namespace.
@@ -50,6 +52,33 @@ func (f *FeedFilter) RemoveNamespace(namespace api.NamespaceID) {
 	f.recordChangeLocked(namespace)
 }
 
+// SetDeliveryLimits makes the shard accept at most these bytes of entries per second for each namespace in limits, while
+// the subscription lasts. It ignores a change of less than a fifth.
+func (f *FeedFilter) SetDeliveryLimits(limits map[api.NamespaceID]uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isChanged := len(limits) != len(f.limits)
+	for namespace, limit := range limits {
+		previous := f.limits[uint64(namespace)]
+		isChanged = isChanged || 5*min(limit, previous) < 4*max(limit, previous)
+	}
+	if !isChanged {
+		return
+	}
+	f.limits, f.areLimitsUnsent = make(deliveryLimits, len(limits)), true
+	for namespace, limit := range limits {
+		f.limits[uint64(namespace)] = limit
+	}
+	wait.SendSignal(f.changed)
+}
+
+// GetDeliveryLimit returns the limit of namespace that the shard is told, or 0.
+func (f *FeedFilter) GetDeliveryLimit(namespace api.NamespaceID) uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.limits[uint64(namespace)]
+}
+
 func (f *FeedFilter) recordChangeLocked(namespace api.NamespaceID) {
 	f.unsent[uint64(namespace)] = struct{}{}
 	wait.SendSignal(f.changed)
@@ -62,14 +91,15 @@ func (f *FeedFilter) ConfirmAdditions(ctx context.Context) {
 
 // takeSnapshot returns the filter of a new stream. No other stream may be delivering. That confirms
 // every addition: the stream resumes at a position that any later read observes.
-func (f *FeedFilter) takeSnapshot() []uint64 {
+func (f *FeedFilter) takeSnapshot() (namespaces []uint64, limits deliveryLimits) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	clear(f.unsent)
 	close(f.sentConfirmation)
 	close(f.unsentConfirmation)
 	f.unsentConfirmation, f.sentConfirmation = make(chan struct{}), make(chan struct{})
-	return slices.Collect(maps.Keys(f.namespaces))
+	f.areLimitsUnsent = false
+	return slices.Collect(maps.Keys(f.namespaces)), f.limits
 }
 
 // sendChanges passes the changes after takeSnapshot to send, one request at a time, until ctx ends
@@ -81,7 +111,7 @@ func (f *FeedFilter) sendChanges(ctx context.Context, send func(*shardpb.FilterU
 			return ctx.Err()
 		case <-f.changed:
 		}
-		if update := f.takeChanges(); len(update.Added)+len(update.Removed) > 0 {
+		if update := f.takeChanges(); len(update.Added)+len(update.Removed) > 0 || update.ReplacesDeliveryLimits {
 			if err := send(update); err != nil {
 				return err
 			}
@@ -97,6 +127,9 @@ func (f *FeedFilter) takeChanges() *shardpb.FilterUpdate {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	update := &shardpb.FilterUpdate{}
+	if f.areLimitsUnsent {
+		update.ReplacesDeliveryLimits, update.DeliveryLimits, f.areLimitsUnsent = true, f.limits, false
+	}
 	for namespace := range f.unsent {
 		if _, isSelected := f.namespaces[namespace]; isSelected {
 			update.Added = append(update.Added, namespace)

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 
 	"github.com/tessera-drive/tessera/api/wire"
@@ -11,34 +13,68 @@ import (
 
 // feedSelection is the server's copy of a FeedFilter.
 type feedSelection struct {
+	filterID      uint64
+	maxEntryBytes int
+	commands      *proposer
+
 	mutex      sync.Mutex
+	isClosed   bool
 	namespaces map[uint64]struct{}
-	frames     []wire.EntryFrame
+	// frames and buffer are reused by filterMessage.
+	frames []wire.EntryFrame
+	buffer []byte
 }
 
-func (s *feedSelection) applyUpdate(added, removed []uint64) {
+// newFeedSelection returns a selection whose delivery limits apply to commands until its close.
+func newFeedSelection(request *shardpb.FeedRequest, commands *proposer) *feedSelection {
+	selection := &feedSelection{
+		filterID: request.FilterId, maxEntryBytes: int(cmp.Or(request.MaxEntryBytes, math.MaxInt32)), commands: commands,
+		namespaces: make(map[uint64]struct{}, len(request.Namespaces)),
+	}
+	selection.applyUpdate(&shardpb.FilterUpdate{Added: request.Namespaces, ReplacesDeliveryLimits: true, DeliveryLimits: request.DeliveryLimits})
+	return selection
+}
+
+func (s *feedSelection) applyUpdate(update *shardpb.FilterUpdate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, namespace := range added {
+	for _, namespace := range update.Added {
 		s.namespaces[namespace] = struct{}{}
 	}
-	for _, namespace := range removed {
+	for _, namespace := range update.Removed {
 		delete(s.namespaces, namespace)
+	}
+	if update.ReplacesDeliveryLimits && !s.isClosed {
+		s.commands.setDeliveryLimits(s.filterID, update.DeliveryLimits)
 	}
 }
 
-// appendSelectedFrames appends the frames of the selected namespaces in encoded to buffer.
-func (s *feedSelection) appendSelectedFrames(buffer, encoded []byte) (_ []byte, err error) {
+func (s *feedSelection) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.frames, _, err = wire.ParseFrames(s.frames[:0], encoded)
+	s.isClosed = true
+	s.commands.setDeliveryLimits(s.filterID, nil)
+}
+
+// filterMessage keeps the entries of the selected namespaces, and replaces the long ones with
+// omissions. The frames of message are then valid until the next call.
+func (s *feedSelection) filterMessage(message *shardpb.FeedMessage) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.frames, _, err = wire.ParseFrames(s.frames[:0], message.Frames)
+	s.buffer = s.buffer[:0]
 	for _, frame := range s.frames {
-		if _, isSelected := s.namespaces[uint64(frame.Namespace)]; isSelected {
-			buffer = frame.AppendTo(buffer)
+		switch _, isSelected := s.namespaces[uint64(frame.Namespace)]; {
+		case !isSelected:
+		case len(frame.Encoded) > s.maxEntryBytes:
+			message.Omissions = append(message.Omissions, &shardpb.Omission{Namespace: uint64(frame.Namespace), Seq: uint64(frame.Seq), Size: uint32(len(frame.Encoded))})
+		default:
+			s.buffer = frame.AppendTo(s.buffer)
 		}
 	}
 	clear(s.frames)
-	return buffer, err
+	message.Frames = s.buffer
+	return err
 }
 
 func (s *Service) updateFeedFilter(_ context.Context, update *shardpb.FilterUpdate) (rpc.Bytes, error) {
@@ -46,6 +82,6 @@ func (s *Service) updateFeedFilter(_ context.Context, update *shardpb.FilterUpda
 	if !isOpen {
 		return nil, rpc.Errorf(rpc.FailedPrecondition, "no open feed has filter_id %d", update.FilterId)
 	}
-	selection.(*feedSelection).applyUpdate(update.Added, update.Removed)
+	selection.(*feedSelection).applyUpdate(update)
 	return nil, nil
 }

@@ -18,7 +18,8 @@ const roundsPerFeedMessage = 4
 // A feed whose message has minUndelayedFeedBytes is cheap per entry, and continues after one round.
 const minUndelayedFeedBytes = 4 << 10
 
-func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *shardpb.FeedRequest, send func(*shardpb.FeedMessage) error) error {
+func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, commands *proposer, request *shardpb.FeedRequest,
+	send func(*shardpb.FeedMessage) error) error {
 	id := multiraft.GroupID(request.Group)
 	source := s.getReplica(id)
 	if source == nil {
@@ -37,8 +38,8 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 	defer s.metrics.feeds.Dec()
 	var selection *feedSelection
 	if request.FilterId != 0 {
-		selection = &feedSelection{namespaces: make(map[uint64]struct{}, len(request.Namespaces))}
-		selection.applyUpdate(request.Namespaces, nil)
+		selection = newFeedSelection(request, commands)
+		defer selection.close()
 		s.feedSelections.Store(request.FilterId, selection)
 		defer s.feedSelections.Delete(request.FilterId)
 	}
@@ -46,21 +47,20 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, request *
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return confirmPeriodically(ctx, group, confirmations) })
 	tasks.Go(func() error {
-		var frames []byte
 		startTime := time.Now()
-		return sendEvents(ctx, host, source, request.AfterPosition, confirmations, func(message *shardpb.FeedMessage) (err error) {
+		return sendEvents(ctx, host, source, request.AfterPosition, confirmations, func(message *shardpb.FeedMessage) error {
 			if selection != nil {
-				if frames, err = selection.appendSelectedFrames(frames[:0], message.Frames); err != nil {
+				if err := selection.filterMessage(message); err != nil {
 					return err
 				}
-				message.Frames = frames
 			}
-			if !message.IsConfirmed && !message.IsReset && len(message.Frames)+len(message.Removals)+len(message.Purges) == 0 {
+			if !message.IsConfirmed && !message.IsReset && len(message.Frames)+len(message.Removals)+len(message.Purges)+len(message.Omissions) == 0 {
 				return nil
 			}
 			if status := group.Status(); message.IsConfirmed && status.Role != multiraft.RoleLeader {
 				message.LeaderAddress = status.Leader.Address
 			}
+			commands.reportDelays(message, time.Duration(message.RoundIntervalNs))
 			message.StreamAgeNs = int64(time.Since(startTime))
 			return send(message)
 		})

@@ -5,18 +5,29 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 // maxBatchesInFlight bounds the unapplied Raft entries of a shard, so that a
 // backlog waits in the admission queue, where the order is fair.
 const maxBatchesInFlight = 4
 
+// creditCheckInterval is how often a queue whose commands all wait for deliveries is examined.
+const creditCheckInterval = 10 * time.Millisecond
+
+// appliedBatch is the result of a Raft entry.
+type appliedBatch struct {
+	results []*journalpb.Result
+	frames  []byte // journal.Events.Frames
+}
+
 // proposeFunc is multiraft.Group.ProposeDeferred.
 type proposeFunc func(build func() []byte, done func(result any, err error))
 
 // proposer packs the commands of one shard into Raft entries. It has no
-// goroutine: an arrival or a completion proposes the next batch.
+// goroutine: an arrival, a completion or new credit proposes the next batch.
 type proposer struct {
 	propose     proposeFunc
 	encodeBatch func([]pendingCommand) []byte
@@ -30,6 +41,8 @@ type proposer struct {
 	isBatchRequested bool
 	// hasDeferredCommands is set if the last batch exhausted its budget. Only one is then in flight, so that an arrival waits for no more.
 	hasDeferredCommands bool
+	// isCreditCheckPending is set while the timer of checkCredit runs.
+	isCreditCheckPending bool
 }
 
 func newProposer(propose proposeFunc, encodeBatch func([]pendingCommand) []byte, replies *replyQueue, metrics *serviceMetrics) *proposer {
@@ -48,7 +61,11 @@ func (p *proposer) submitCommand(namespace uint64, command pendingCommand) error
 // requestBatch proposes an entry for the queued commands, unless one is already requested or too many are in flight.
 func (p *proposer) requestBatch() {
 	p.mutex.Lock()
-	if p.isBatchRequested || p.inFlightCount == maxBatchesInFlight || p.hasDeferredCommands && p.inFlightCount > 0 || p.queue.isEmpty() {
+	if !p.isCreditCheckPending && !p.queue.isEmpty() && len(p.queue.deliveries.buckets) > 0 {
+		p.isCreditCheckPending = true
+		time.AfterFunc(creditCheckInterval, p.checkCredit)
+	}
+	if !p.canRequestBatchLocked() {
 		p.mutex.Unlock()
 		return
 	}
@@ -56,20 +73,48 @@ func (p *proposer) requestBatch() {
 	p.inFlightCount++
 	p.mutex.Unlock()
 
-	var batch []pendingCommand
-	startTime := time.Now()
-	p.propose(func() []byte {
-		batch = p.takeBatch()
-		return p.encodeBatch(batch)
-	}, func(result any, err error) {
-		if batch == nil {
-			batch = p.takeBatch()
-		}
-		p.finishBatch(batch, startTime, result, err)
-	})
+	startTime, takeBatch := time.Now(), sync.OnceValue(p.takeBatch)
+	p.propose(func() []byte { return p.encodeBatch(takeBatch()) },
+		func(result any, err error) { p.finishBatch(takeBatch(), startTime, result, err) })
 }
 
-// takeBatch returns the commands of the requested batch, of which there is at least one.
+func (p *proposer) canRequestBatchLocked() bool {
+	if p.isBatchRequested || p.inFlightCount == maxBatchesInFlight || p.hasDeferredCommands && p.inFlightCount > 0 {
+		return false
+	}
+	_, isFound := p.queue.peekCommand(time.Now())
+	return isFound
+}
+
+// checkCredit refuses the commits that have waited too long for deliveries, and proposes those that have credit again.
+func (p *proposer) checkCredit() {
+	p.mutex.Lock()
+	p.isCreditCheckPending = false
+	expired := p.queue.removeExpired(time.Now())
+	p.mutex.Unlock()
+	for _, command := range expired {
+		p.metrics.shedRequests.Inc()
+		finishRequest(command.requester, nil, rpc.Errorf(rpc.Overloaded, "namespace %016x changes faster than its devices receive the entries", command.namespace))
+	}
+	p.requestBatch()
+}
+
+// setDeliveryLimits replaces the limits of the feed with filterID.
+func (p *proposer) setDeliveryLimits(filterID uint64, limits deliveryLimits) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queue.deliveries.setLimits(filterID, limits, time.Now())
+}
+
+// reportDelays adds the delays of the queue to message, less the roundInterval for which every command may wait.
+func (p *proposer) reportDelays(message *shardpb.FeedMessage, roundInterval time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	shardDelay, delaysByNamespace := p.queue.measureDelays(time.Now().Add(-roundInterval))
+	message.QueueDelayNs, message.NamespaceDelaysNs = int64(shardDelay), delaysByNamespace
+}
+
+// takeBatch returns the commands of the requested batch. There is none if its namespaces have lost their credit since the request.
 func (p *proposer) takeBatch() []pendingCommand {
 	p.replies.startBatch()
 	p.mutex.Lock()
@@ -81,8 +126,10 @@ func (p *proposer) takeBatch() []pendingCommand {
 }
 
 func (p *proposer) finishBatch(batch []pendingCommand, startTime time.Time, result any, err error) {
-	results, _ := result.([]*journalpb.Result)
+	applied, _ := result.(appliedBatch)
+	results := applied.results
 	p.mutex.Lock()
+	p.queue.deliveries.correctEstimates(batch, applied.frames, time.Now())
 	p.inFlightCount--
 	p.hasDeferredCommands = err == nil && p.queue.requeueDeferred(batch, results)
 	p.mutex.Unlock()

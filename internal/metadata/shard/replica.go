@@ -63,13 +63,13 @@ func (r *replica) getFormatVersion() uint32 {
 	return r.formatVersion.Load()
 }
 
-// Apply implements multiraft.StateMachine. It returns []*journalpb.Result.
+// Apply implements multiraft.StateMachine. It returns an appliedBatch.
 func (r *replica) Apply(state kv.ReadWriter, _ uint64, entry []byte) any {
 	results, events := r.machine.Apply(state, entry)
 	if !events.IsEmpty() {
 		r.unpublished = append(r.unpublished, events)
 	}
-	return results
+	return appliedBatch{results, events.Frames}
 }
 
 // Publish implements multiraft.Observer.

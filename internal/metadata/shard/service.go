@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/clock"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
@@ -110,7 +111,11 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 	})
 	rpc.HandleUnary(s.server, methodUpdateFilter, s.updateFeedFilter)
 	rpc.HandleStream(s.server, methodFeed, func(ctx context.Context, request *shardpb.FeedRequest, send func(*shardpb.FeedMessage) error) error {
-		return s.serveFeed(ctx, host, request, send)
+		target, err := getEndpoint(request.Group)
+		if err != nil {
+			return err
+		}
+		return s.serveFeed(ctx, host, target.proposer, request, send)
 	})
 	s.startScanWorkers(ctx)
 	s.workers.Go(func() { s.recordHistories(ctx, getEndpoint) })
@@ -186,7 +191,10 @@ func enqueueCommand(request *rpc.Request, getEndpoint func(group uint32) (*endpo
 		request.Reply(&journalpb.Result{Refusal: refusal}, nil)
 		return nil
 	}
-	return target.proposer.submitCommand(input.Namespace, pendingCommand{encoded: input.Command, cost: int(input.Cost), requester: request, formatVersion: formatVersion})
+	return target.proposer.submitCommand(input.Namespace, pendingCommand{
+		encoded: input.Command, cost: int(input.Cost), class: workclass.Class(min(input.WorkClass, uint32(workclass.Background))), isCommit: input.IsCommit,
+		requester: request, formatVersion: formatVersion,
+	})
 }
 
 // advanceAgesPeriodically expires idempotency records in the shards that this node leads, until ctx ends.

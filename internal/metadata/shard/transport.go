@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/fault"
 	"github.com/tessera-drive/tessera/internal/base/pacing"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
@@ -49,7 +50,7 @@ func NewClient(pool *rpc.Pool, router *route.Router, getCluster func() Cluster) 
 	return NewClientWithListingPool(pool, pool, router, getCluster)
 }
 
-// NewClientWithListingPool is NewClient whose large listings use listingPool, so that feeds and commits do not wait behind them.
+// NewClientWithListingPool is NewClient whose large listings and journal pages use listingPool, so that feeds and commits do not wait behind them.
 func NewClientWithListingPool(pool, listingPool *rpc.Pool, router *route.Router, getCluster func() Cluster) *Client {
 	return NewClientWithTransport(&rpcTransport{pool: pool, listingPool: listingPool, router: router, getCluster: getCluster}, getCluster)
 }
@@ -67,6 +68,8 @@ type rpcTransport struct {
 	lastRoundInterval atomic.Int64
 	callCount         atomic.Int32
 	requests          burstQueue
+	// queueReports maps a group to its last *queueReport.
+	queueReports sync.Map
 }
 
 // GetRoundInterval returns the time between rounds that a feed has last reported. It is 0 on a quiet cluster.
@@ -143,7 +146,10 @@ func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalp
 		return &journalpb.Result{Refusal: refusal}, nil
 	}
 	group, cost := getGroup(shard), uint32(journal.EstimateCost(command))
-	request, err := (&shardpb.ExecuteRequest{Group: group, Namespace: command.Namespace, Cost: cost, Command: encoded, ClusterVersion: clusterVersion}).MarshalVT()
+	request, err := (&shardpb.ExecuteRequest{
+		Group: group, Namespace: command.Namespace, Cost: cost, Command: encoded, ClusterVersion: clusterVersion,
+		WorkClass: uint32(workclass.FromContext(ctx)), IsCommit: command.GetCommit() != nil,
+	}).MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +194,8 @@ func (t *rpcTransport) Query(ctx context.Context, shard int, query *journalpb.Qu
 }
 
 func (t *rpcTransport) selectPool(query *journalpb.Query) *rpc.Pool {
-	if slices.Contains(listingTypes, query.Type) && (query.Limit == 0 || query.Limit > maxSmallListingLength) {
+	isLargeListing := slices.Contains(listingTypes, query.Type) && (query.Limit == 0 || query.Limit > maxSmallListingLength)
+	if isLargeListing || query.Type == journalpb.Query_READ_JOURNAL {
 		return t.listingPool
 	}
 	return t.pool

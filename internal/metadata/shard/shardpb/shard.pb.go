@@ -30,6 +30,8 @@ type ExecuteRequest struct {
 	Cost           uint32                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`                                           // See journal.EstimateCost.
 	Command        []byte                 `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`                                      // An encoded tessera.journal.v1.Command.
 	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // That of the sender's map, which may be ahead of the leader's.
+	WorkClass      uint32                 `protobuf:"varint,6,opt,name=work_class,json=workClass,proto3" json:"work_class,omitempty"`                // A workclass.Class.
+	IsCommit       bool                   `protobuf:"varint,7,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`                   // Makes the command wait for the deliveries of its namespace.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -97,6 +99,20 @@ func (x *ExecuteRequest) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ExecuteRequest) GetWorkClass() uint32 {
+	if x != nil {
+		return x.WorkClass
+	}
+	return 0
+}
+
+func (x *ExecuteRequest) GetIsCommit() bool {
+	if x != nil {
+		return x.IsCommit
+	}
+	return false
 }
 
 // QueryRequest is answered with a tessera.journal.v1.Answer.
@@ -168,8 +184,11 @@ type FeedRequest struct {
 	AfterPosition *uint64 `protobuf:"varint,2,opt,name=after_position,json=afterPosition,proto3,oneof" json:"after_position,omitempty"`
 	HistoryId     string  `protobuf:"bytes,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"` // As in tessera.journal.v1.Command.
 	// Names the feed in a FilterUpdate. With 0, the feed has the entries of all namespaces.
-	FilterId      uint64   `protobuf:"fixed64,4,opt,name=filter_id,json=filterId,proto3" json:"filter_id,omitempty"`
-	Namespaces    []uint64 `protobuf:"fixed64,5,rep,packed,name=namespaces,proto3" json:"namespaces,omitempty"`
+	FilterId       uint64            `protobuf:"fixed64,4,opt,name=filter_id,json=filterId,proto3" json:"filter_id,omitempty"`
+	Namespaces     []uint64          `protobuf:"fixed64,5,rep,packed,name=namespaces,proto3" json:"namespaces,omitempty"`
+	DeliveryLimits map[uint64]uint64 `protobuf:"bytes,6,rep,name=delivery_limits,json=deliveryLimits,proto3" json:"delivery_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // As in FilterUpdate.
+	// A feed with a filter reports longer entries in FeedMessage.omissions. 0 sends all.
+	MaxEntryBytes uint32 `protobuf:"varint,7,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,14 +258,31 @@ func (x *FeedRequest) GetNamespaces() []uint64 {
 	return nil
 }
 
+func (x *FeedRequest) GetDeliveryLimits() map[uint64]uint64 {
+	if x != nil {
+		return x.DeliveryLimits
+	}
+	return nil
+}
+
+func (x *FeedRequest) GetMaxEntryBytes() uint32 {
+	if x != nil {
+		return x.MaxEntryBytes
+	}
+	return 0
+}
+
 // FilterUpdate changes the namespaces of an open feed. Its reply is empty.
 type FilterUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FilterId      uint64                 `protobuf:"fixed64,1,opt,name=filter_id,json=filterId,proto3" json:"filter_id,omitempty"`
-	Added         []uint64               `protobuf:"fixed64,2,rep,packed,name=added,proto3" json:"added,omitempty"`
-	Removed       []uint64               `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	FilterId               uint64                 `protobuf:"fixed64,1,opt,name=filter_id,json=filterId,proto3" json:"filter_id,omitempty"`
+	Added                  []uint64               `protobuf:"fixed64,2,rep,packed,name=added,proto3" json:"added,omitempty"`
+	Removed                []uint64               `protobuf:"fixed64,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	ReplacesDeliveryLimits bool                   `protobuf:"varint,4,opt,name=replaces_delivery_limits,json=replacesDeliveryLimits,proto3" json:"replaces_delivery_limits,omitempty"`
+	// By namespace, the bytes of entries per second that the gateway can deliver to each subscriber.
+	DeliveryLimits map[uint64]uint64 `protobuf:"bytes,5,rep,name=delivery_limits,json=deliveryLimits,proto3" json:"delivery_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FilterUpdate) Reset() {
@@ -300,6 +336,20 @@ func (x *FilterUpdate) GetRemoved() []uint64 {
 	return nil
 }
 
+func (x *FilterUpdate) GetReplacesDeliveryLimits() bool {
+	if x != nil {
+		return x.ReplacesDeliveryLimits
+	}
+	return false
+}
+
+func (x *FilterUpdate) GetDeliveryLimits() map[uint64]uint64 {
+	if x != nil {
+		return x.DeliveryLimits
+	}
+	return nil
+}
+
 type FeedMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Position    uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -313,9 +363,13 @@ type FeedMessage struct {
 	// The time between the rounds of the sender, or 0 while it starts them at once.
 	RoundIntervalNs int64 `protobuf:"varint,8,opt,name=round_interval_ns,json=roundIntervalNs,proto3" json:"round_interval_ns,omitempty"`
 	// The time from the start of the stream to this message, on the sender's monotonic clock.
-	StreamAgeNs   int64 `protobuf:"varint,9,opt,name=stream_age_ns,json=streamAgeNs,proto3" json:"stream_age_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StreamAgeNs int64       `protobuf:"varint,9,opt,name=stream_age_ns,json=streamAgeNs,proto3" json:"stream_age_ns,omitempty"`
+	Omissions   []*Omission `protobuf:"bytes,10,rep,name=omissions,proto3" json:"omissions,omitempty"`
+	// The time for which a typical command has waited in the shard's queue, and the namespaces that wait longer.
+	QueueDelayNs      int64            `protobuf:"varint,11,opt,name=queue_delay_ns,json=queueDelayNs,proto3" json:"queue_delay_ns,omitempty"`
+	NamespaceDelaysNs map[uint64]int64 `protobuf:"bytes,12,rep,name=namespace_delays_ns,json=namespaceDelaysNs,proto3" json:"namespace_delays_ns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedMessage) Reset() {
@@ -411,6 +465,88 @@ func (x *FeedMessage) GetStreamAgeNs() int64 {
 	return 0
 }
 
+func (x *FeedMessage) GetOmissions() []*Omission {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
+func (x *FeedMessage) GetQueueDelayNs() int64 {
+	if x != nil {
+		return x.QueueDelayNs
+	}
+	return 0
+}
+
+func (x *FeedMessage) GetNamespaceDelaysNs() map[uint64]int64 {
+	if x != nil {
+		return x.NamespaceDelaysNs
+	}
+	return nil
+}
+
+// Omission stands for an entry that the gateway must read from the journal.
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Omission) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *Omission) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Omission) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type Purge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -421,7 +557,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +569,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +582,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Purge) GetNamespace() uint64 {
@@ -474,7 +610,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +622,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +635,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Removal) GetNamespace() uint64 {
@@ -527,17 +663,20 @@ var File_internal_metadata_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\"\x9b\x01\n" +
+	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\"\xd7\x01\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\rR\x04cost\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12'\n" +
-	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"~\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x1d\n" +
+	"\n" +
+	"work_class\x18\x06 \x01(\rR\tworkClass\x12\x1b\n" +
+	"\tis_commit\x18\a \x01(\bR\bisCommit\"~\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x05query\x18\x02 \x01(\v2\x19.tessera.journal.v1.QueryR\x05query\x12'\n" +
-	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\"\xbe\x01\n" +
+	"\x0fallows_follower\x18\x03 \x01(\bR\x0eallowsFollower\"\x85\x03\n" +
 	"\vFeedRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x0eafter_position\x18\x02 \x01(\x04H\x00R\rafterPosition\x88\x01\x01\x12\x1d\n" +
@@ -546,12 +685,22 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tfilter_id\x18\x04 \x01(\x06R\bfilterId\x12\x1e\n" +
 	"\n" +
 	"namespaces\x18\x05 \x03(\x06R\n" +
-	"namespacesB\x11\n" +
-	"\x0f_after_position\"[\n" +
+	"namespaces\x12Z\n" +
+	"\x0fdelivery_limits\x18\x06 \x03(\v21.tessera.shard.v1.FeedRequest.DeliveryLimitsEntryR\x0edeliveryLimits\x12&\n" +
+	"\x0fmax_entry_bytes\x18\a \x01(\rR\rmaxEntryBytes\x1aA\n" +
+	"\x13DeliveryLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
+	"\x0f_after_position\"\xb5\x02\n" +
 	"\fFilterUpdate\x12\x1b\n" +
 	"\tfilter_id\x18\x01 \x01(\x06R\bfilterId\x12\x14\n" +
 	"\x05added\x18\x02 \x03(\x06R\x05added\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\x06R\aremoved\"\xde\x02\n" +
+	"\aremoved\x18\x03 \x03(\x06R\aremoved\x128\n" +
+	"\x18replaces_delivery_limits\x18\x04 \x01(\bR\x16replacesDeliveryLimits\x12[\n" +
+	"\x0fdelivery_limits\x18\x05 \x03(\v22.tessera.shard.v1.FilterUpdate.DeliveryLimitsEntryR\x0edeliveryLimits\x1aA\n" +
+	"\x13DeliveryLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x04\n" +
 	"\vFeedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x125\n" +
@@ -561,7 +710,18 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x06 \x01(\tR\rleaderAddress\x12/\n" +
 	"\x06purges\x18\a \x03(\v2\x17.tessera.shard.v1.PurgeR\x06purges\x12*\n" +
 	"\x11round_interval_ns\x18\b \x01(\x03R\x0froundIntervalNs\x12\"\n" +
-	"\rstream_age_ns\x18\t \x01(\x03R\vstreamAgeNs\"7\n" +
+	"\rstream_age_ns\x18\t \x01(\x03R\vstreamAgeNs\x128\n" +
+	"\tomissions\x18\n" +
+	" \x03(\v2\x1a.tessera.shard.v1.OmissionR\tomissions\x12$\n" +
+	"\x0equeue_delay_ns\x18\v \x01(\x03R\fqueueDelayNs\x12d\n" +
+	"\x13namespace_delays_ns\x18\f \x03(\v24.tessera.shard.v1.FeedMessage.NamespaceDelaysNsEntryR\x11namespaceDelaysNs\x1aD\n" +
+	"\x16NamespaceDelaysNsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
+	"\bOmission\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"7\n" +
 	"\x05Purge\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"b\n" +
@@ -582,26 +742,34 @@ func file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_metadata_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_metadata_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_metadata_shard_shardpb_shard_proto_goTypes = []any{
 	(*ExecuteRequest)(nil),  // 0: tessera.shard.v1.ExecuteRequest
 	(*QueryRequest)(nil),    // 1: tessera.shard.v1.QueryRequest
 	(*FeedRequest)(nil),     // 2: tessera.shard.v1.FeedRequest
 	(*FilterUpdate)(nil),    // 3: tessera.shard.v1.FilterUpdate
 	(*FeedMessage)(nil),     // 4: tessera.shard.v1.FeedMessage
-	(*Purge)(nil),           // 5: tessera.shard.v1.Purge
-	(*Removal)(nil),         // 6: tessera.shard.v1.Removal
-	(*journalpb.Query)(nil), // 7: tessera.journal.v1.Query
+	(*Omission)(nil),        // 5: tessera.shard.v1.Omission
+	(*Purge)(nil),           // 6: tessera.shard.v1.Purge
+	(*Removal)(nil),         // 7: tessera.shard.v1.Removal
+	nil,                     // 8: tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
+	nil,                     // 9: tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
+	nil,                     // 10: tessera.shard.v1.FeedMessage.NamespaceDelaysNsEntry
+	(*journalpb.Query)(nil), // 11: tessera.journal.v1.Query
 }
 var file_internal_metadata_shard_shardpb_shard_proto_depIdxs = []int32{
-	7, // 0: tessera.shard.v1.QueryRequest.query:type_name -> tessera.journal.v1.Query
-	6, // 1: tessera.shard.v1.FeedMessage.removals:type_name -> tessera.shard.v1.Removal
-	5, // 2: tessera.shard.v1.FeedMessage.purges:type_name -> tessera.shard.v1.Purge
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	11, // 0: tessera.shard.v1.QueryRequest.query:type_name -> tessera.journal.v1.Query
+	8,  // 1: tessera.shard.v1.FeedRequest.delivery_limits:type_name -> tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
+	9,  // 2: tessera.shard.v1.FilterUpdate.delivery_limits:type_name -> tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
+	7,  // 3: tessera.shard.v1.FeedMessage.removals:type_name -> tessera.shard.v1.Removal
+	6,  // 4: tessera.shard.v1.FeedMessage.purges:type_name -> tessera.shard.v1.Purge
+	5,  // 5: tessera.shard.v1.FeedMessage.omissions:type_name -> tessera.shard.v1.Omission
+	10, // 6: tessera.shard.v1.FeedMessage.namespace_delays_ns:type_name -> tessera.shard.v1.FeedMessage.NamespaceDelaysNsEntry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_shard_shardpb_shard_proto_init() }
@@ -616,7 +784,7 @@ func file_internal_metadata_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_shard_shardpb_shard_proto_rawDesc), len(file_internal_metadata_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
