@@ -13,7 +13,7 @@ DISK_BOUND_PACKAGES := $(addprefix ./test/,independent httpapi sync)
 # Each seed runs on one thread, so the race detector would only add time and memory.
 SIMULATIONS := ./internal/raft/simulation ./test/repairsim
 # These run on one thread with the race detector, so they run again without it.
-THREADED_PACKAGES := ./internal/cluster/control/... ./internal/metadata/shard
+THREADED_PACKAGES := ./internal/gateway/fanout ./internal/cluster/control/... ./internal/metadata/shard
 
 list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list -tags faults $(1)))
 

@@ -15,9 +15,11 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/testing/racedetector"
 )
 
 func runWithHarness(t *testing.T, ringBytes int, test func(*testing.T, *harness)) {
+	defer racedetector.LimitThreads()()
 	synctest.Test(t, func(t *testing.T) { test(t, newHarness(t, ringBytes)) })
 }
 
