@@ -117,7 +117,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Retention of displaced files](displaced-file-retention.md)
 - [The fork seq: merging after a cluster restore](fork-seq.md)
 - [Sync client: design, and what the random test found](sync-design.md). **Partly superseded** by [supersession-marks](supersession-marks.md).
-- [One conflict policy, and a sync engine in components](device-structure.md)
+- [One conflict policy, and a sync engine in components](device-structure.md). **Partly superseded** by [engine-components](engine-components.md).
+- [The sync engine as packages, with a final planner and one commit queue](engine-components.md)
 - [Sync client: speed, memory and chunking](sync-performance.md)
 - [The base of a save is what was read](sync-read-base.md). **Superseded** by [supersession-marks](supersession-marks.md).
 - [Files that are valid only together](sync-file-groups.md)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/saves"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
@@ -68,8 +69,8 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 	if slices.Contains(arguments, "") {
 		return newUsageError("NAMESPACE and DIRECTORY must not be empty")
 	}
-	if config.SettleDelay < engine.MinSettleDelay || min(config.RemovalDelay, config.OpenFileTimeout) < 0 || config.MaxDeletionCount < 0 {
-		return newUsageError("--settle-delay must be at least %v, and the other delays and --max-deletes must not be negative", engine.MinSettleDelay)
+	if config.SettleDelay < saves.MinSettleDelay || min(config.RemovalDelay, config.OpenFileTimeout) < 0 || config.MaxDeletionCount < 0 {
+		return newUsageError("--settle-delay must be at least %v, and the other delays and --max-deletes must not be negative", saves.MinSettleDelay)
 	}
 	config.KeepsLocalNames = config.IsOnce
 	if config.IsOnce && !command.Flags().Changed("delete-delay") {

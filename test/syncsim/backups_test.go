@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
@@ -85,7 +86,7 @@ func TestStatusOfAStoppedClientWritesNoState(t *testing.T) {
 	database, err := statedb.Open(ben.stateFS, "", logger)
 	require.NoError(t, err)
 	defer database.Close()
-	inspector, err := engine.New(engine.Config{Options: ben.options, Database: database, Filesystem: ben.disk, Logger: logger, Now: w.getTime, IsReadOnly: true}, engine.NewInbox())
+	inspector, err := engine.New(engine.Config{Options: ben.options, Database: database, Filesystem: ben.disk, Logger: logger, Now: w.getTime, IsReadOnly: true}, inbox.New())
 	require.NoError(t, err)
 	report, err := inspector.BuildOfflineReport()
 	require.NoError(t, err)

@@ -19,6 +19,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/memfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
@@ -40,7 +42,7 @@ type device struct {
 	stateFS  *vfs.MemFS
 	options  engine.Options
 	rootID   api.FileID
-	siblings *engine.Siblings
+	siblings *siblings.Registry
 	// intercept, if set, is called before each disk operation and request of the client.
 	intercept func(operation, path string) error
 	isOffline bool
@@ -108,7 +110,7 @@ func (d *device) startClient() {
 	var err error
 	d.database, err = statedb.Open(d.stateFS, "", logger)
 	require.NoError(d.world.t, err)
-	inbox := engine.NewInbox()
+	events := inbox.New()
 	d.accesses = &accessSource{disk: d.disk}
 	var accesses accesswatch.Tracker
 	if !d.isPolling {
@@ -116,7 +118,7 @@ func (d *device) startClient() {
 	}
 	d.disk.OnChange = func(entryPath string, isRecursive bool) {
 		if !strings.HasPrefix(entryPath, names.StateDirectory) {
-			inbox.RequestScan(entryPath, isRecursive)
+			events.RequestScan(entryPath, isRecursive)
 			d.accesses.recordChange(entryPath)
 		}
 	}
@@ -141,7 +143,7 @@ func (d *device) startClient() {
 		},
 		ResolveLinks: d.resolveLinks,
 		StartJob:     func(job func()) { d.jobs = append(d.jobs, job) },
-	}, inbox)
+	}, events)
 	require.NoError(d.world.t, err)
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/ignore"
-	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 )
 
 func TestUnavailableSaveDoesNotStopIncomingChanges(t *testing.T) {
@@ -32,7 +32,7 @@ func TestUnavailableSaveDoesNotStopIncomingChanges(t *testing.T) {
 func TestEngineIsNotSettledWhileASiblingMayNeedIt(t *testing.T) {
 	w, _ := newSimulatedWorld(t, 1)
 	ana := w.devices[0]
-	ana.siblings = engine.NewSiblings([]api.NamespaceID{w.namespace, w.namespace + 1})
+	ana.siblings = siblings.NewRegistry([]api.NamespaceID{w.namespace, w.namespace + 1})
 	ana.startClient()
 	w.runFor(time.Second)
 	require.False(t, ana.engine.IsSettled())
@@ -55,10 +55,10 @@ func TestMoveBetweenDirectoriesOfOneProcessWaitsForItsDestination(t *testing.T) 
 			films, _ := newSimulatedWorld(t, 2)
 			archive, _ := newSimulatedWorld(t, 2)
 			archive.namespace++
-			siblings := engine.NewSiblings([]api.NamespaceID{films.namespace, archive.namespace})
+			registry := siblings.NewRegistry([]api.NamespaceID{films.namespace, archive.namespace})
 			source, _ := films.startWithFiles(snapshot{"master.mov": "r1"})
 			destination, _ := archive.startWithFiles(nil)
-			source.siblings, destination.siblings = siblings, siblings
+			source.siblings, destination.siblings = registry, registry
 			for _, current := range []*device{source, destination} {
 				current.restartClient()
 				current.world.runFor(time.Second)

@@ -14,6 +14,9 @@ type Delays struct {
 	OpenDocumentDelay, OpenFileTimeout time.Duration
 }
 
+// MinSettleDelay covers the granularity of the kernel's file timestamps, within which a write can go unnoticed.
+const MinSettleDelay = 20 * time.Millisecond
+
 // NewDefaultDelays returns the defaults. settleDelay depends on how precisely the caller learns of the end of a write.
 func NewDefaultDelays(settleDelay time.Duration) Delays {
 	return Delays{SettleDelay: settleDelay, RemovalDelay: 3 * time.Second, OpenDocumentDelay: 5 * time.Second, OpenFileTimeout: 10 * time.Minute}

@@ -32,6 +32,31 @@ type Item struct {
 	Reason string `json:"reason"`
 }
 
+// AddPending counts an entry, and lists it in Pending up to MaxItemCount.
+func (r *Report) AddPending(path, reason string) { addItem(&r.Pending, &r.PendingCount, path, reason) }
+
+// AddBlocked counts an entry, and lists it in Blocked up to MaxItemCount.
+func (r *Report) AddBlocked(path, reason string) { addItem(&r.Blocked, &r.BlockedCount, path, reason) }
+
+// AddLocked counts an entry, and lists it in Locked up to MaxItemCount.
+func (r *Report) AddLocked(path, reason string) { addItem(&r.Locked, &r.LockedCount, path, reason) }
+
+// AddLocalOnly counts an entry, and lists it in LocalOnly up to MaxItemCount.
+func (r *Report) AddLocalOnly(path, reason string) {
+	addItem(&r.LocalOnly, &r.LocalOnlyCount, path, reason)
+}
+
+// AddConflict counts an entry, and lists it in Conflicts up to MaxItemCount.
+func (r *Report) AddConflict(path, reason string) {
+	addItem(&r.Conflicts, &r.ConflictCount, path, reason)
+}
+
+func addItem(items *[]Item, count *int, path, reason string) {
+	if *count++; len(*items) < MaxItemCount {
+		*items = append(*items, Item{Path: path, Reason: reason})
+	}
+}
+
 // Notice tells the user about a decision of the client or a change by someone else.
 type Notice struct {
 	Time    time.Time `json:"time"`

@@ -19,7 +19,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/status"
-	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 )
 
@@ -40,8 +40,8 @@ func newDestinationFinder(shared *process, sourcePath string) *destinationFinder
 }
 
 // findDestinations does not wait for its search after ctx has ended, because another directory may be on a volume that hangs.
-func (f *destinationFinder) findDestinations(ctx context.Context, historyID string, departures []scanner.Departure) (map[uint64]engine.Destination, error) {
-	result := make(chan map[uint64]engine.Destination, 1)
+func (f *destinationFinder) findDestinations(ctx context.Context, historyID string, departures []scanner.Departure) (map[uint64]holds.Destination, error) {
+	result := make(chan map[uint64]holds.Destination, 1)
 	if ctx.Err() == nil {
 		go func() { result <- f.searchDirectories(ctx, historyID, departures) }()
 	}
@@ -53,7 +53,7 @@ func (f *destinationFinder) findDestinations(ctx context.Context, historyID stri
 	}
 }
 
-func (f *destinationFinder) searchDirectories(ctx context.Context, historyID string, departures []scanner.Departure) map[uint64]engine.Destination {
+func (f *destinationFinder) searchDirectories(ctx context.Context, historyID string, departures []scanner.Departure) map[uint64]holds.Destination {
 	others := map[string]*otherDirectory{}
 	for _, rootPath := range listRegisteredPaths(historyID) {
 		if _, isOwn := f.rootPaths.Load(rootPath); isOwn {
@@ -64,11 +64,11 @@ func (f *destinationFinder) searchDirectories(ctx context.Context, historyID str
 			defer other.filesystem.Close()
 		}
 	}
-	destinations, previous := map[uint64]engine.Destination{}, f.arrivals
+	destinations, previous := map[uint64]holds.Destination{}, f.arrivals
 	f.arrivals = map[uint64]arrival{}
 	addArrival := func(departure scanner.Departure, found arrival, isPending bool) {
 		f.arrivals[departure.Identity] = found
-		destinations[departure.Identity] = engine.Destination{Path: filepath.Join(found.rootPath, found.entryPath), IsPending: isPending}
+		destinations[departure.Identity] = holds.Destination{Path: filepath.Join(found.rootPath, found.entryPath), IsPending: isPending}
 	}
 	var unlocated []scanner.Departure
 	for _, departure := range departures {

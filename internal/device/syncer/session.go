@@ -16,6 +16,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/watcher"
 )
@@ -45,8 +46,8 @@ type session struct {
 }
 
 func (s *supervisor) runSession(ctx context.Context) (err error) {
-	inbox := engine.NewInbox()
-	current := &session{supervisor: s, watcher: watcher.NewInactive(errPollingRequested, inbox.RequestScan)}
+	events := inbox.New()
+	current := &session{supervisor: s, watcher: watcher.NewInactive(errPollingRequested, events.RequestScan)}
 	current.loginCount = s.logins.replacementCount.Load()
 	if current.marker, err = os.Stat(s.directory.getStatePath(processLockName)); err != nil {
 		return errRootMissing
@@ -54,7 +55,7 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	var jobs sync.WaitGroup
 	config := engine.Config{Options: s.config.Options, Server: s.config.Client, Logger: s.logger, StartJob: jobs.Go, Siblings: s.siblings, MaxConcurrentFsyncs: maxConcurrentFsyncs}
 	if !s.config.IsOnce && !s.config.IsPolling {
-		current.watcher = watcher.Start(s.directory.Path, inbox.RequestScan)
+		current.watcher = watcher.Start(s.directory.Path, events.RequestScan)
 		defer current.watcher.Close()
 		config.WatchDirectory = current.watcher.WatchDirectory
 		config.IsWatched = func() bool { return current.watcher.GetFailure() == nil }
@@ -89,7 +90,7 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	}
 	config.IsConfirmed, s.hasStarted = config.IsConfirmed && !s.hasStarted, true
 	stateFS := &localdb.FailStopFS{FS: s.stateFS}
-	opener := workspaceOpener{directory: s.directory, stateFS: stateFS, hasWindowsNames: s.config.HasWindowsNames, config: config, inbox: inbox}
+	opener := workspaceOpener{directory: s.directory, stateFS: stateFS, hasWindowsNames: s.config.HasWindowsNames, config: config, inbox: events}
 	if current.workspace, err = opener.openWorkspace(ctx); errors.Is(err, statedb.ErrCorrupt) && stateFS.GetFailure() == nil {
 		s.logger.Warn("rebuilding the sync state from the disk and the server; nothing is deleted", "error", err)
 		if err = os.RemoveAll(s.directory.getStatePath(databaseName)); err == nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/base/wait"
-	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 )
 
 const (
@@ -31,7 +31,7 @@ type stream struct {
 
 type subscriber struct {
 	cursor api.Cursor
-	inbox  *engine.Inbox
+	inbox  *inbox.Inbox
 	// refusal is set from a refusal of cursor until the next attempt.
 	refusal error
 }
@@ -42,7 +42,7 @@ func newStream(sdk *client.Client, logger *slog.Logger) *stream {
 	return s
 }
 
-func (s *stream) updateSubscriber(cursor api.Cursor, inbox *engine.Inbox) {
+func (s *stream) updateSubscriber(cursor api.Cursor, inbox *inbox.Inbox) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if previous := s.subscribers[cursor.Namespace]; previous != nil && previous.inbox == inbox && previous.cursor.HistoryID == cursor.HistoryID {

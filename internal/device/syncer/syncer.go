@@ -22,6 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 )
 
 // MaxDirectoryCount bounds Config.Directories. Each has its own database, watcher and periodic scan.
@@ -67,7 +68,7 @@ func Run(ctx context.Context, config Config) ([]status.Report, error) {
 		for _, directory := range config.Directories {
 			namespaces = append(namespaces, directory.Namespace)
 		}
-		shared.siblings = engine.NewSiblings(namespaces)
+		shared.siblings = siblings.NewRegistry(namespaces)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	reports := make([]status.Report, len(config.Directories))
@@ -102,7 +103,7 @@ type process struct {
 	config   Config
 	stream   *stream
 	logins   *loginFollower
-	siblings *engine.Siblings
+	siblings *siblings.Registry
 	losses   lossPoller
 	// rootPaths has the paths of the directories as keys.
 	rootPaths sync.Map

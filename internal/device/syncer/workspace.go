@@ -18,6 +18,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 )
 
@@ -47,7 +48,7 @@ type workspaceOpener struct {
 	stateFS         vfs.FS
 	hasWindowsNames bool
 	config          engine.Config
-	inbox           *engine.Inbox
+	inbox           *inbox.Inbox
 }
 
 // openWorkspace waits, until ctx ends, for any other process that has the database open.
@@ -105,7 +106,7 @@ func inspectStoppedClient(ctx context.Context, directory string) (status.Report,
 	defer cancel()
 	config := engine.Config{Options: engine.NewDefaultOptions(), Logger: slog.Default(), IsReadOnly: true}
 	config.KeepsLocalNames = true // The last run may have had --once.
-	opened, err := workspaceOpener{directory: Directory{Path: directory, Binding: binding}, stateFS: vfs.Default, config: config, inbox: engine.NewInbox()}.openWorkspace(ctx)
+	opened, err := workspaceOpener{directory: Directory{Path: directory, Binding: binding}, stateFS: vfs.Default, config: config, inbox: inbox.New()}.openWorkspace(ctx)
 	if err != nil {
 		return status.Report{}, err
 	}

@@ -1,116 +1,220 @@
 package engine
 
 import (
-	"context"
-	"maps"
-	"time"
-
 	"github.com/tessera-drive/tessera/internal/device/localfs"
-	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/access"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/classifier"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/commits"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/copies"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/follower"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/ignorefile"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/install"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/jobs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/marks"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/observer"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/permissions"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/predecessors"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/recovery"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/remote"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/restorecheck"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/scrub"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/selection"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/stale"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/uploads"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/usage"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
+	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
+	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
-// addComponents creates the components in the order of their dependencies, which have no cycle.
-func (e *Engine) addComponents(aliasedFilesystem *localfs.AliasedFilesystem) {
-	directory := e.syncedDirectory
-	e.predecessors, e.marks = newPredecessorLog(e.config, e.state), markTable{&e.config, e.state}
-	e.classifier = newSaveClassifier(&e.config, e.trees, &e.remote, e.predecessors, directory.lostChanges)
-	e.classifier.renamedSaves, e.classifier.links = newRenamedSaves(directory), &externalLinks{syncedDirectory: directory, checks: map[*tree.Node]*linkCheck{}}
-	e.usage = &usageMonitor{syncedDirectory: directory, writers: newWriterState(), lastUses: map[*tree.Node]usage{}}
-	e.holds = newChangeGuard(directory)
-	e.destinations = &destinationTracker{syncedDirectory: directory, holds: e.holds, searches: map[*tree.Node]*destinationSearch{}, retryTime: never}
-	e.permissions = &permissionKeeper{syncedDirectory: directory, readOnlyIdentities: map[*tree.Node]uint64{}}
-	e.selection = &pathSelection{syncedDirectory: directory}
-	e.jobs = newJobScheduler(directory, e.usage, e.holds)
-	e.restoration = &restoreDetector{
-		syncedDirectory: directory, holds: e.holds, jobs: e.jobs, watchedEdits: findWatchedEdits(directory.state),
-		watchEndTime: max(directory.state.PresenceTime, directory.state.StopTime),
-	}
-	e.copies = newCopyRegistry(directory, e.usage)
-	e.aliases = &aliasTable{syncedDirectory: directory, copies: e.copies, filesystem: aliasedFilesystem}
-	e.commits = &committer{syncedDirectory: directory, destinations: e.destinations, jobs: e.jobs}
-	e.saves = &saveChecker{
-		commits:         e.commits,
-		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, copies: e.copies, stagedChanges: map[*tree.Node]map[bool]stagedChange{},
-	}
-	e.saves.deleteExpiredSteps()
-	e.disk = &diskWriter{commits: e.commits, syncedDirectory: directory, usage: e.usage, jobs: e.jobs, copies: e.copies, saves: e.saves}
-	e.journal = &journalFollower{syncedDirectory: directory, permissions: e.permissions, selection: e.selection, commits: e.commits, restoration: e.restoration}
-	e.downloads = &packageDownloader{
-		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, jobs: e.jobs, copies: e.copies,
-		disk: e.disk, versions: map[*tree.Node]packageVersion{},
-	}
-	e.conflicts = &conflictResolver{
-		syncedDirectory: directory, usage: e.usage, permissions: e.permissions, jobs: e.jobs, restoration: e.restoration,
-		copies: e.copies, disk: e.disk, downloads: e.downloads, waitCounts: map[*tree.Node]int{},
-	}
-	e.uploads = newUploader(directory, e.holds, e.jobs, e.saves, e.commits)
-	e.rules = &ruleLoader{syncedDirectory: directory, holds: e.holds, copies: e.copies}
-	e.executor = &executor{
-		syncedDirectory: directory, usage: e.usage, holds: e.holds, jobs: e.jobs, restoration: e.restoration,
-		aliases: e.aliases, saves: e.saves, disk: e.disk, commits: e.commits, downloads: e.downloads, conflicts: e.conflicts,
-		uploads: e.uploads, rules: e.rules, copies: e.copies,
-	}
-	e.executor.conditions = &conditions{directory, e.usage, e.holds, e.jobs, e.restoration, e.saves, e.commits, e.uploads, newRenamedFiles()}
-	e.local = &localObserver{syncedDirectory: directory, usage: e.usage, holds: e.holds, selection: e.selection, rules: e.rules}
-	e.reporter = &reporter{
-		syncedDirectory: directory, usage: e.usage, holds: e.holds, permissions: e.permissions, jobs: e.jobs,
-		copies: e.copies, uploads: e.uploads, local: e.local,
-	}
-
-	directory.isBusy = e.executor.conditions.IsBusy
-	e.classifier.startJob = func(ctx context.Context, node *tree.Node, classification *transfer.Classification) error {
-		if e.jobs.isRunning(node) {
-			return errPostponed
-		}
-		file := e.jobs.describeFile(classifyJob, node)
-		file.Classification = classification
-		return e.jobs.startFileJob(ctx, classifyJob, node, file)
-	}
-	e.accesses.onDescriptorEvent = e.usage.handleDescriptorEvent
-	e.accesses.onUnpin = func(document *tree.Node) {
-		e.copies.releaseOwnCopy(document)
-		e.saves.releaseFormerPaths(document)
-	}
-	maps.Copy(e.scanner.Deselections, e.state.Deselections)
-	e.state.Deselections = e.scanner.Deselections
-	e.scanner.GetPresenceTime = func() int64 { return e.state.PresenceTime }
-	e.scanner.OnDirectory, e.scanner.OnProgress = e.local.watchDirectory, e.local.saveScanProgress
+// components lists the parts of an Engine. Each depends only on earlier ones.
+type components struct {
+	state        *statedb.State
+	trees        *tree.Tree
+	scanner      *scanner.Scanner
+	transfers    *transfer.Manager
+	lostChanges  *fork.Tracker
+	retained     *retention.Store
+	queue        *workqueue.Queue
+	store        *checkpoint.Store
+	session      *remote.Session
+	selection    *selection.Selection
+	copies       *copies.Registry
+	writers      *access.WriterPoller
+	accesses     *access.Log
+	volumes      *volumes.Table
+	usage        *usage.Monitor
+	predecessors *predecessors.Log
+	holds        *holds.Guard
+	destinations *holds.DestinationTracker
+	rules        *ignorefile.Loader
+	jobs         *jobs.Scheduler
+	renames      *classifier.RenameMatcher
+	links        *classifier.LinkChecker
+	classifier   *classifier.Classifier
+	marks        *marks.Table
+	commits      *commits.Queue
+	permissions  *permissions.Keeper
+	saves        *stale.Checker
+	resolutions  *stale.ResolutionTracker
+	uploads      *uploads.Uploader
+	restoration  *restorecheck.Detector
+	renamedFiles *renamedFiles
+	conditions   *conditions
+	disk         *install.Writer
+	downloads    *install.PackageDownloader
+	conflicts    *install.ConflictResolver
+	aliases      *install.AliasTable
+	recovery     *recovery.Recoverer
+	journal      *follower.Follower
+	scrubber     *scrub.Scrubber
+	local        *observer.Observer
 }
 
-// UpdateLocalTree applies the accesses and changes that applications have made. RunStep calls it.
-func (e *Engine) UpdateLocalTree() error { return e.local.updateLocalTree() }
-
-// SetSelection replaces ExcludedPaths and OnlyPaths. The caller stores them.
-func (e *Engine) SetSelection(excludedPaths, onlyPaths []string) {
-	e.selection.setSelection(excludedPaths, onlyPaths)
+// addComponents gives each component what it uses, and nothing else. aliasedFilesystem is nil without Options.KeepsLocalNames.
+func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.AliasedFilesystem) {
+	config, runJob := e.config, e.NewJobRunner(e.config.StartJob)
+	e.state, e.trees, e.scanner = state, state.Trees, scanner.New(config.Filesystem, state.Trees)
+	e.transfers = &transfer.Manager{
+		Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem, Database: config.Database, LookupPath: e.trees.LookupLocalPath,
+	}
+	e.lostChanges = fork.NewTracker(e.trees, &state.LostChanges, config.Database)
+	e.retained = retention.NewStore(retention.Config{
+		Filesystem: config.Filesystem, Now: config.Now, FindBlockList: config.Database.FindListByContentKey, HashedFiles: &state.RetainedFiles, StartJob: runJob,
+	})
+	e.queue = workqueue.New(workqueue.Config{Inbox: e.Inbox, Logger: config.Logger, Now: config.Now})
+	e.store = checkpoint.NewStore(checkpoint.Config{
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Database: config.Database, Filesystem: config.Filesystem, Logger: config.Logger,
+		Now: config.Now, MaxConcurrentFsyncs: config.MaxConcurrentFsyncs, IsReadOnly: config.IsReadOnly,
+	})
+	e.session = &remote.Session{State: e.state, Server: config.Server, Now: config.Now, Namespace: config.Namespace}
+	e.selection = &selection.Selection{
+		Trees: e.trees, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Filesystem: config.Filesystem,
+		StoreExclusions: config.StoreExclusions, StoreOnlyPaths: config.StoreOnlyPaths, ExcludedPaths: config.ExcludedPaths, OnlyPaths: config.OnlyPaths,
+	}
+	e.copies = copies.NewRegistry(copies.Config{
+		Trees: e.trees, State: e.state, Queue: e.queue, Store: e.store, Session: e.session, Logger: config.Logger, Now: config.Now,
+	})
+	e.writers = access.NewWriterPoller(access.WriterPollerConfig{Trees: e.trees, Inbox: e.Inbox, Filesystem: config.Filesystem, Now: config.Now})
+	e.accesses = access.NewLog(access.Config{
+		Trees: e.trees, State: e.state, Copies: e.copies, Writers: e.writers, Database: config.Database, Filesystem: config.Filesystem,
+		Tracker: config.Accesses, Now: config.Now, IsWatched: config.IsWatched,
+	})
+	e.volumes = volumes.NewTable(volumes.Config{
+		Trees: e.trees, Scanner: e.scanner, Retained: e.retained, Accesses: e.accesses, Filesystem: config.Filesystem,
+		AllowsUnsafeRenames: config.AllowsUnsafeRenames,
+	})
+	e.usage = usage.NewMonitor(usage.Config{
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, Retained: e.retained, Inbox: e.Inbox, Queue: e.queue, Accesses: e.accesses,
+		Volumes: e.volumes, Filesystem: config.Filesystem, Now: config.Now, Delays: config.Delays, RemovalDelay: config.RemovalDelay,
+	})
+	e.predecessors = predecessors.NewLog(predecessors.Config{Trees: e.trees, State: e.state, Database: config.Database})
+	e.holds = holds.NewGuard(holds.Config{
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store,
+		Session: e.session, Copies: e.copies, Accesses: e.accesses, Volumes: e.volumes, Predecessors: e.predecessors, Database: config.Database,
+		Siblings: config.Siblings, Now: config.Now, Namespace: config.Namespace, RemovalDelay: config.RemovalDelay, MaxDeletionCount: config.MaxDeletionCount,
+		IsStartConfirmed: config.IsConfirmed,
+	})
+	e.destinations = holds.NewDestinationTracker(holds.DestinationTrackerConfig{
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Queue: e.queue, Holds: e.holds, Now: config.Now, RunJob: runJob,
+		FindDestinations: config.FindDestinations, IsStartConfirmed: config.IsConfirmed,
+	})
+	e.rules = &ignorefile.Loader{
+		Trees: e.trees, Scanner: e.scanner, Transfers: e.transfers, Queue: e.queue, Selection: e.selection, Copies: e.copies, Holds: e.holds,
+		Filesystem: config.Filesystem, Now: config.Now, RemovalDelay: config.RemovalDelay,
+	}
+	e.jobs = jobs.NewScheduler(jobs.Config{
+		Trees: e.trees, State: e.state, Transfers: e.transfers, Retained: e.retained, Queue: e.queue, Store: e.store, Copies: e.copies, Accesses: e.accesses,
+		Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Logger: config.Logger, Now: config.Now, RunJob: runJob, SettleDelay: config.SettleDelay,
+		OpenFileTimeout: config.OpenFileTimeout,
+	})
+	comparer := &classifier.Comparer{Jobs: e.jobs, Logger: config.Logger}
+	e.renames = classifier.NewRenameMatcher(classifier.RenameMatcherConfig{
+		Trees: e.trees, State: e.state, Transfers: e.transfers, Queue: e.queue, Session: e.session, Predecessors: e.predecessors, Comparer: comparer,
+		Database: config.Database, RunJob: runJob,
+	})
+	e.links = classifier.NewLinkChecker(classifier.LinkCheckerConfig{
+		Trees: e.trees, State: e.state, Queue: e.queue, Predecessors: e.predecessors, Logger: config.Logger, RunJob: runJob, ResolveLinks: config.ResolveLinks,
+	})
+	e.classifier = classifier.NewClassifier(classifier.Config{
+		Trees: e.trees, State: e.state, LostChanges: e.lostChanges, Session: e.session, Predecessors: e.predecessors,
+		Comparer: comparer, Renames: e.renames, Links: e.links,
+	})
+	e.marks = &marks.Table{Trees: e.trees, State: e.state, Session: e.session, IsSubdirectory: config.RootID != 0}
+	e.commits = &commits.Queue{
+		Trees: e.trees, State: e.state, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store,
+		Session: e.session, Selection: e.selection, Jobs: e.jobs, Classifier: e.classifier,
+		Database: config.Database, Server: config.Server, RunJob: runJob, Namespace: config.Namespace,
+	}
+	e.permissions = permissions.NewKeeper(permissions.Config{
+		Trees: e.trees, State: e.state, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session, Accesses: e.accesses, Volumes: e.volumes,
+		Filesystem: config.Filesystem,
+	})
+	e.saves = stale.NewChecker(stale.Config{
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, LostChanges: e.lostChanges, Queue: e.queue, Store: e.store,
+		Session: e.session, Selection: e.selection, Copies: e.copies, Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Predecessors: e.predecessors,
+		Classifier: e.classifier, Marks: e.marks, Commits: e.commits, Permissions: e.permissions,
+	})
+	e.resolutions = stale.NewResolutionTracker(stale.ResolutionTrackerConfig{
+		Trees: e.trees, State: e.state, Copies: e.copies, Accesses: e.accesses, Usage: e.usage, Predecessors: e.predecessors,
+	})
+	e.uploads = uploads.NewUploader(uploads.Config{
+		Trees: e.trees, State: e.state, LostChanges: e.lostChanges, Queue: e.queue, Session: e.session, Selection: e.selection, Copies: e.copies,
+		Accesses: e.accesses, Volumes: e.volumes, Predecessors: e.predecessors, Holds: e.holds, Destinations: e.destinations, Jobs: e.jobs,
+		Classifier: e.classifier, Commits: e.commits, Saves: e.saves, Renames: e.renames, Filesystem: config.Filesystem, Now: config.Now,
+		RemovalDelay: config.RemovalDelay, MaxPackageOperationCount: config.MaxPackageOperationCount,
+	})
+	e.restoration = restorecheck.NewDetector(restorecheck.Config{
+		Trees: e.trees, State: e.state, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session, Selection: e.selection,
+		Copies: e.copies, Volumes: e.volumes, Predecessors: e.predecessors, Holds: e.holds, Jobs: e.jobs, Filesystem: config.Filesystem, Now: config.Now,
+	})
+	e.renamedFiles = newRenamedFiles()
+	e.conditions = &conditions{
+		State: e.state, Scanner: e.scanner, LostChanges: e.lostChanges, Queue: e.queue, Selection: e.selection, Accesses: e.accesses, Volumes: e.volumes,
+		Usage: e.usage, Holds: e.holds, Jobs: e.jobs, Commits: e.commits, Saves: e.saves, Uploads: e.uploads, Restoration: e.restoration,
+		RenamedFiles: e.renamedFiles, HasAliases: config.KeepsLocalNames,
+	}
+	e.disk = &install.Writer{
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Copies: e.copies,
+		Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Predecessors: e.predecessors, Jobs: e.jobs, Commits: e.commits, Saves: e.saves,
+		Filesystem: config.Filesystem,
+	}
+	e.downloads = install.NewPackageDownloader(install.PackageDownloaderConfig{
+		Trees: e.trees, Scanner: e.scanner, Retained: e.retained, Inbox: e.Inbox, Store: e.store, Selection: e.selection, Accesses: e.accesses,
+		Volumes: e.volumes, Usage: e.usage, Jobs: e.jobs, Permissions: e.permissions, Disk: e.disk, Filesystem: config.Filesystem, IsBusy: e.conditions.IsBusy,
+	})
+	e.conflicts = install.NewConflictResolver(install.ConflictResolverConfig{
+		Trees: e.trees, State: e.state, Transfers: e.transfers, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Copies: e.copies,
+		Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Predecessors: e.predecessors, Jobs: e.jobs, Permissions: e.permissions,
+		Restoration: e.restoration, Disk: e.disk, Downloads: e.downloads, Database: config.Database, Filesystem: config.Filesystem,
+		IsBusy: e.conditions.IsBusy,
+	})
+	e.aliases = &install.AliasTable{
+		Trees: e.trees, Inbox: e.Inbox, Copies: e.copies, Filesystem: config.Filesystem, AliasedFilesystem: aliasedFilesystem,
+	}
+	e.recovery = &recovery.Recoverer{
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Transfers: e.transfers, Retained: e.retained, Inbox: e.Inbox, Store: e.store, Copies: e.copies,
+		Volumes: e.volumes, Disk: e.disk, Database: config.Database, Filesystem: config.Filesystem, Now: config.Now,
+	}
+	e.journal = &follower.Follower{
+		Trees: e.trees, State: e.state, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session,
+		Selection: e.selection, Copies: e.copies, Predecessors: e.predecessors, Marks: e.marks, Commits: e.commits, Permissions: e.permissions,
+		Resolutions: e.resolutions, Restoration: e.restoration, Database: config.Database, StoreRootID: config.StoreRootID, RootID: config.RootID,
+	}
+	e.scrubber = &scrub.Scrubber{
+		Trees: e.trees, Volumes: e.volumes, Database: config.Database, Filesystem: config.Filesystem, Now: config.Now, RunJob: runJob,
+	}
+	e.local = &observer.Observer{
+		Restoration: e.restoration,
+		Trees:       e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Writers: e.writers,
+		Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Rules: e.rules, Disk: e.disk, Recovery: e.recovery,
+		Siblings: config.Siblings, Now: config.Now, IsWatched: config.IsWatched, WatchDirectory: config.WatchDirectory, Namespace: config.Namespace,
+	}
 }
-
-// VerifyLocalTree finds every change made before the call, without relying on notifications.
-func (e *Engine) VerifyLocalTree() error { return e.local.verifyLocalTree() }
-
-// RejectHeldChanges undoes the uncommitted deletions and the held rewrites and renames.
-// A rewritten file moves into the state directory, because it may be a real edit.
-func (e *Engine) RejectHeldChanges() error { return e.holds.rejectHeldChanges() }
-
-// ConfirmDeletions lets the held changes, and the deletions caused by a mount change, proceed.
-func (e *Engine) ConfirmDeletions() {
-	e.holds.confirmDeletions()
-	e.destinations.confirmSearches()
-}
-
-// RestoreDeletions cancels all uncommitted local deletions, so the entries are downloaded again.
-func (e *Engine) RestoreDeletions() { e.holds.restoreDeletions() }
-
-// BuildOfflineReport returns the status of a stopped client, without contacting the server or saving. The engine is then discarded.
-func (e *Engine) BuildOfflineReport() (status.Report, error) { return e.reporter.buildOfflineReport() }
-
-// BuildReport returns the current status. Its cost is linear in the number of entries.
-func (e *Engine) BuildReport() status.Report { return e.reporter.buildReport() }
-
-// IsRescanDue reports whether the last full scan is older than interval, and much older than it took.
-func (e *Engine) IsRescanDue(interval time.Duration) bool { return e.local.isRescanDue(interval) }
-
-// ScanChanges updates the local tree from the inbox. RunStep calls it.
-func (e *Engine) ScanChanges() error { return e.local.scanChanges() }

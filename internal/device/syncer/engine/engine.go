@@ -1,5 +1,6 @@
 // Package engine syncs one directory: it feeds scans and journal entries into
-// the trees, asks the planner for actions, and executes them.
+// the trees, asks the planner for actions, and executes them. Each package beneath
+// it is a component that owns its state; docs/contributors/sync-engine.md describes them.
 //
 // The engine has no goroutine or timer. Its owner calls RunStep repeatedly and
 // supplies the filesystem, server, clock and job runner, so that a test can
@@ -19,31 +20,27 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/masschange"
 	"github.com/tessera-drive/tessera/internal/device/saves"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
-	"github.com/tessera-drive/tessera/internal/device/syncer/fork"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/commits"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/remote"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
-// Server is the part of *client.Client that the engine uses.
+// Server is the part of *client.Client that the engine uses. Each component gets only its own part.
 type Server interface {
 	transfer.Server
-	GetIdentity(ctx context.Context) (api.Identity, error)
-	ListPage(ctx context.Context, namespace api.NamespaceID, kind client.ListingKind, query client.Query) (api.Listing, error)
-	ReadJournal(ctx context.Context, cursor api.Cursor, limit int) (api.JournalPage, error)
-	Stat(ctx context.Context, namespace api.NamespaceID, query client.Query) (api.FileInfo, error)
-	GetNamespace(ctx context.Context, namespace api.NamespaceID) (api.Namespace, error)
-	ListForks(ctx context.Context, namespace api.NamespaceID) (api.ForkList, error)
-	FindSeq(ctx context.Context, namespace api.NamespaceID, instant time.Time) (api.Seq, error)
-	ListConflictsAndMarks(ctx context.Context, namespace api.NamespaceID) ([]api.Conflict, error)
-	ListLocks(ctx context.Context, namespace api.NamespaceID) ([]api.Lock, error)
-	Commit(ctx context.Context, namespace api.NamespaceID, commit client.Commit) (api.CommitResult, error)
+	remote.Server
+	commits.Server
 }
 
 // Options are the settings that a user may change.
@@ -63,9 +60,6 @@ type Options struct {
 	// OnlyPaths, if there are any, exclude everything but themselves, their descendants and their ancestors.
 	OnlyPaths []string
 }
-
-// MinSettleDelay covers the granularity of the kernel's file timestamps, within which a write can go unnoticed.
-const MinSettleDelay = 20 * time.Millisecond
 
 // NewDefaultOptions returns the default settings.
 func NewDefaultOptions() Options {
@@ -105,45 +99,26 @@ type Config struct {
 	// StoreRootID does the same for RootID, when a restored server lacks that directory.
 	StoreRootID func(rootID api.FileID) error
 	// Siblings is shared by the engines of one process, or nil if there is one engine.
-	Siblings *Siblings
-	// FindDestinations, if set, runs in a job. It searches the directories that other processes sync with the
-	// history historyID, and returns the uncommitted entries by the identity of their departure. It fails only when ctx ends.
-	FindDestinations func(ctx context.Context, historyID string, departures []scanner.Departure) (map[uint64]Destination, error)
+	Siblings *siblings.Registry
+	// FindDestinations, if set, runs in a job.
+	FindDestinations holds.DestinationFinder
 	// ResolveLinks, if set, runs in a job. It is localfs.LinkResolver.ResolveLinks for the synced directory.
 	ResolveLinks func(ctx context.Context, linkPaths []string) (targetPaths []string, err error)
 }
 
 // Engine syncs one directory by running its components in turn. Except for those of Inbox, its methods belong to one goroutine.
 type Engine struct {
-	*syncedDirectory
-	usage        *usageMonitor
-	holds        *changeGuard
-	destinations *destinationTracker
-	permissions  *permissionKeeper
-	selection    *pathSelection
-	jobs         *jobScheduler
-	restoration  *restoreDetector
-	copies       *copyRegistry
-	aliases      *aliasTable
-	saves        *saveChecker
-	disk         *diskWriter
-	commits      *committer
-	journal      *journalFollower
-	downloads    *packageDownloader
-	conflicts    *conflictResolver
-	uploads      *uploader
-	rules        *ruleLoader
-	executor     *executor
-	local        *localObserver
-	reporter     *reporter
-	scrubber     *scrubber
+	*inbox.Inbox
+	components
+	config Config
 
-	// formerListTime is when deleteFormerLists last ran.
-	formerListTime time.Time
+	// deselectedEdits is the last result of the scanner, and nextVerificationCount the one that outdates it.
+	deselectedEdits       []scanner.DeselectedEdit
+	nextVerificationCount int
 }
 
 // New loads the state and returns an engine whose first step scans the whole directory.
-func New(config Config, inbox *Inbox) (*Engine, error) {
+func New(config Config, inbox *inbox.Inbox) (*Engine, error) {
 	state, err := config.Database.Load()
 	if err != nil {
 		return nil, err
@@ -159,34 +134,25 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 		aliases = localfs.NewAliasedFilesystem(config.Filesystem)
 		config.Filesystem = aliases
 	}
-	e := &Engine{syncedDirectory: &syncedDirectory{
-		Inbox: inbox, config: config, trackingStartTime: config.Now(), state: state, trees: state.Trees,
-		lostChanges: fork.NewTracker(state.Trees, &state.LostChanges, config.Database),
-		scanner:     scanner.New(config.Filesystem, state.Trees),
-		transfers: &transfer.Manager{
-			Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem,
-			Database: config.Database, LookupPath: state.Trees.LookupLocalPath,
-		},
-		queue: newWorkQueue(), accesses: newAccessLog(config, state.Trees), remote: remoteState{needsJournalRead: true},
-		mountPoints: tree.Set{}, unsyncedDirectories: tree.Set{}, editedDirectories: tree.Set{},
-	}}
-	e.retained, e.capabilities, e.scrubber = newRetentionStore(config, inbox, state), capabilityCache{}, newScrubber(e.syncedDirectory)
-	e.addComponents(aliases)
-	state.IsRestoreCheckPending = state.HasRemoteTree && !config.IsConfirmed
-	config.Siblings.startEngine(config.Namespace)
-	e.scheduleVerifications()
+	e := &Engine{Inbox: inbox, config: config}
+	e.addComponents(state, aliases)
+	e.predecessors.MigrateState()
+	e.accesses.DeleteExpiredSteps()
+	e.restoration.ScheduleCheck(state.HasRemoteTree && !config.IsConfirmed)
+	config.Siblings.StartEngine(config.Namespace)
+	e.local.StartRun()
 	e.trees.OnChange = e.handleNodeChange
 	for node := range e.trees.All() {
 		e.handleNodeChange(node)
 	}
-	e.aliases.restoreAliases()
-	e.accesses.restoreBases()
-	e.usage.dropClosedEditors()
+	e.aliases.RestoreAliases()
+	e.accesses.RestoreBases()
+	e.usage.DropClosedEditors()
 	if !config.IsReadOnly {
-		e.local.recoverDisplacedEntries()
-		e.conflicts.finishGroupRename()
-		e.disk.removeTemporaryLinks()
-		e.disk.removeDownloadedLocks()
+		e.recovery.RecoverDisplacedEntries()
+		e.conflicts.FinishGroupRename()
+		e.disk.RemoveTemporaryLinks()
+		e.disk.RemoveDownloadedLocks()
 	}
 	e.RequestScan(".", true)
 	return e, nil
@@ -194,96 +160,134 @@ func New(config Config, inbox *Inbox) (*Engine, error) {
 
 // handleNodeChange keeps the engine's indexes in step with the trees.
 func (e *Engine) handleNodeChange(node *tree.Node) {
-	e.queue.hasProgress = true
+	e.queue.ReportProgress()
 	if !node.IsInSync() || node.Local == nil || node.HasFlag(tree.UnsentConflict|tree.OverwrittenByMove) {
-		e.queue.pushNode(node)
+		e.queue.PushNode(node)
 	} else if node.IsVerificationDue() {
-		e.queue.addVerification(node)
+		e.queue.AddVerification(node)
 	}
 	e.lostChanges.TrackNode(node)
-	e.restoration.trackDirectory(node)
-	e.trackLocalChange(node)
-	e.holds.trackRemoval(node)
-	e.copies.trackConflict(node)
-	e.jobs.trackGrowth(node)
-	e.usage.writers.trackNode(node)
-	e.executor.conditions.renamedFiles.trackNode(node)
-	e.accesses.trackNode(node)
-	e.predecessors.trackNode(node)
-	e.classifier.trackNode(node)
-	e.mountPoints.SetMembership(node, node.Local != nil && node.HasFlag(tree.MountPoint))
-	e.config.Siblings.trackNode(e.config.Namespace, node, e.config.Now, e.scanner.DescribeDeparture)
-	e.destinations.trackNode(node)
+	e.restoration.TrackDirectory(node)
+	e.store.TrackLocalChange(node)
+	e.holds.TrackRemoval(node)
+	e.copies.TrackNode(node)
+	e.resolutions.TrackConflict(node)
+	e.jobs.TrackGrowth(node)
+	e.writers.TrackNode(node)
+	e.usage.TrackNode(node)
+	e.renamedFiles.trackNode(node)
+	e.accesses.TrackNode(node)
+	e.predecessors.TrackNode(node)
+	e.classifier.TrackNode(node)
+	e.volumes.TrackMountPoint(node)
+	e.config.Siblings.TrackNode(e.config.Namespace, node, e.config.Now, e.scanner.DescribeDeparture)
+	e.destinations.TrackNode(node)
 }
-
-// maxIdleTime is the longest time between steps.
-const maxIdleTime = time.Second
 
 // RunStep does a bounded amount of work. The owner calls it again after the returned
 // time, or when Wakeups delivers. An error means that the state cannot be saved;
 // the engine must then be discarded. Network failures are not errors.
 func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error) {
-	for _, complete := range e.takeCompletions() {
+	for _, complete := range e.TakeCompletions() {
 		complete()
 	}
-	e.holds.updateAlarm()
-	if err := e.local.updateLocalTree(); err != nil {
+	e.holds.UpdateAlarm()
+	if err := e.local.UpdateLocalTree(); err != nil {
 		return 0, err
 	}
-	if e.local.pauseError != nil || !e.journal.updateRemoteTree(ctx) {
-		return maxIdleTime, e.saveState()
+	if e.local.GetPauseError() != nil || !e.journal.UpdateRemoteTree(ctx) {
+		return workqueue.MaxIdleTime, e.store.SaveState()
 	}
-	if e.state.Cursor != e.durableCursor {
-		if err := e.saveState(); err != nil {
+	if !e.store.IsCursorDurable() {
+		if err := e.store.SaveState(); err != nil {
 			return 0, err
 		}
 	}
-	e.selection.dropReplacedExclusions() // After a crash they would hide what is about to be downloaded.
-	e.executor.planActions(ctx)
-	e.uploads.deleteAbandonedPackages()
-	e.holds.reportMassChange()
-	if err := e.permissions.updateLockedPermissions(); err != nil {
+	e.selection.DropReplacedExclusions() // After a crash they would hide what is about to be downloaded.
+	e.planActions(ctx)
+	e.uploads.DeleteAbandonedPackages()
+	e.holds.ReportMassChange()
+	if err := e.permissions.UpdateLockedPermissions(); err != nil {
 		return 0, err
 	}
-	e.permissions.applyPendingModes()
-	e.jobs.launchBatchedJobs(ctx)
-	e.destinations.launchSearch(ctx)
-	e.classifier.renamedSaves.launchSearches(ctx)
-	e.classifier.links.launchResolution(ctx)
-	e.scrubber.runStep(ctx)
-	idleTime = e.examineRetainedFiles(ctx, maxIdleTime)
-	if e.state.Commit = e.commits.takeCommit(); e.state.Commit != nil {
-		return 0, e.saveState() // The next step sends it.
+	e.permissions.ApplyPendingModes()
+	e.jobs.LaunchBatchedJobs(ctx)
+	e.destinations.LaunchSearch(ctx)
+	e.renames.LaunchSearches(ctx)
+	e.links.LaunchResolution(ctx)
+	e.scrubber.RunStep(ctx)
+	idleTime = e.recovery.ExamineRetainedFiles(ctx, workqueue.MaxIdleTime)
+	if e.commits.SealBatch() {
+		return 0, e.store.SaveState() // The next step sends it.
 	}
 	e.releaseIdleResources()
-	if e.hasChanges() || e.remote.needsJournalRead && !e.state.IsRestoreCheckPending || len(e.queue.stack) > 0 && e.jobs.hasCapacity() {
-		return 0, e.saveState()
+	if e.HasChanges() || e.session.NeedsJournalRead() && !e.state.IsRestoreCheckPending || e.queue.HasReadyNodes() && e.jobs.HasCapacity() {
+		return 0, e.store.SaveState()
 	}
-	return min(idleTime, e.queue.getWakeTime().Sub(e.config.Now())), e.saveState()
+	return min(idleTime, e.queue.GetWakeTime().Sub(e.config.Now())), e.store.SaveState()
 }
 
 // releaseIdleResources cleans up once everything is in sync.
 func (e *Engine) releaseIdleResources() {
-	if len(e.holds.removals.startTimes) == 0 {
+	if e.holds.CountRemovals() == 0 {
 		e.scanner.ForgetVanished()
 	}
-	if e.jobs.mayHaveLeftovers && e.IsSettled() && len(e.queue.delays) == 0 && len(e.queue.deferred) == 0 {
-		e.jobs.removeLeftoverDownloads()
+	if e.jobs.MayHaveLeftoverDownloads() && e.IsSettled() && !e.queue.HasWaitingNodes() {
+		e.jobs.RemoveLeftoverDownloads()
 	}
-	if len(e.jobs.running) == 0 {
-		e.deleteFormerLists()
+	if e.jobs.IsIdle() {
+		e.recovery.DeleteFormerLists()
 	}
 }
 
 // IsSettled reports whether no work remains that will complete without an outside event.
 func (e *Engine) IsSettled() bool {
-	if len(e.jobs.running) > 0 || e.destinations.isRunning || e.classifier.renamedSaves.isRunning || e.classifier.links.isRunning ||
-		e.hasChanges() || e.config.Siblings.mayNeedAnswer(e.config.Namespace) {
+	if !e.jobs.IsIdle() || e.destinations.IsSearching() || e.renames.IsSearching() || e.links.IsResolving() ||
+		e.HasChanges() || e.config.Siblings.MayNeedAnswer(e.config.Namespace) {
 		return false
 	}
-	if e.local.pauseError != nil || e.remote.offlineError != nil {
+	if e.local.GetPauseError() != nil || e.session.GetOfflineError() != nil {
 		return true
 	}
-	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && len(e.uploads.uploads) == 0 && !e.remote.needsJournalRead &&
-		e.queue.isSettled() && len(e.queue.verifications) == 0 && e.queue.holdEndTime.Equal(never) && !e.rules.hasUnloadedRules() && e.retained.IsSettled()
+	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && !e.uploads.HasUploads() && !e.session.NeedsJournalRead() &&
+		e.queue.IsSettled() && !e.queue.HasVerifications() && !e.queue.HasDeadline() && !e.rules.HasUnloadedRules() && e.retained.IsSettled()
 }
+
+// GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.
+func (e *Engine) GetCursor() (cursor api.Cursor, isValid bool) { return e.session.GetCursor() }
+
+// Stop records a clean shutdown. No step may follow it.
+func (e *Engine) Stop() error {
+	e.local.EndRun()
+	return e.store.SaveStateDurably()
+}
+
+// UpdateLocalTree applies the accesses and changes that applications have made. RunStep calls it.
+func (e *Engine) UpdateLocalTree() error { return e.local.UpdateLocalTree() }
+
+// SetSelection replaces ExcludedPaths and OnlyPaths. The caller stores them.
+func (e *Engine) SetSelection(excludedPaths, onlyPaths []string) {
+	e.selection.SetSelection(excludedPaths, onlyPaths)
+}
+
+// VerifyLocalTree finds every change made before the call, without relying on notifications.
+func (e *Engine) VerifyLocalTree() error { return e.local.VerifyLocalTree() }
+
+// RejectHeldChanges undoes the uncommitted deletions and the held rewrites and renames.
+// A rewritten file moves into the state directory, because it may be a real edit.
+func (e *Engine) RejectHeldChanges() error { return e.holds.RejectHeldChanges() }
+
+// ConfirmDeletions lets the held changes, and the deletions caused by a mount change, proceed.
+func (e *Engine) ConfirmDeletions() {
+	e.holds.ConfirmDeletions()
+	e.destinations.ConfirmSearches()
+}
+
+// RestoreDeletions cancels all uncommitted local deletions, so the entries are downloaded again.
+func (e *Engine) RestoreDeletions() { e.holds.RestoreDeletions() }
+
+// IsRescanDue reports whether the last full scan is older than interval, and much older than it took.
+func (e *Engine) IsRescanDue(interval time.Duration) bool { return e.local.IsRescanDue(interval) }
+
+// ScanChanges updates the local tree from the inbox. RunStep calls it.
+func (e *Engine) ScanChanges() error { return e.local.ScanChanges() }

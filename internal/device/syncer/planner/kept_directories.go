@@ -6,11 +6,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
-// isRemovedDirectory reports whether the server has deleted the unchanged local directory node, or moved it to an excluded path.
-func (p *Planner) isRemovedDirectory(node *tree.Node) bool {
-	return node.IsDirectory() && node.Local != nil && node.Local == node.Synced && (node.Remote == nil || p.conditions.IsExcluded(node))
-}
-
 // isKeptDirectory reports whether the removal of node is applied as far as omitted entries allow. It is then no pending change of its package.
 func (p *Planner) isKeptDirectory(node *tree.Node) bool {
 	return p.isEmptiedDirectory(node) && slices.ContainsFunc(p.trees.ListSubtree(tree.Local, node), p.conditions.HasOmittedEntries)
@@ -18,7 +13,7 @@ func (p *Planner) isKeptDirectory(node *tree.Node) bool {
 
 // isEmptiedDirectory reports whether every synced entry of the subtree node is a removed directory.
 func (p *Planner) isEmptiedDirectory(node *tree.Node) bool {
-	return p.isRemovedDirectory(node) &&
+	return node.IsRemovedDirectory(p.conditions.IsExcluded) &&
 		!slices.ContainsFunc(p.trees.ListChildren(tree.Local, node), func(child *tree.Node) bool { return !child.IsNew() && !p.isEmptiedDirectory(child) })
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
 // Vacancy describes how an entry last left a remote path. Times are Unix nanoseconds.
@@ -56,4 +57,18 @@ func (d *Database) HasSupersededData(fileID api.FileID, dataID block.Hash) bool 
 		}
 	}
 	return false
+}
+
+// GetDataID identifies the bytes of a file, or the target of a symlink.
+func GetDataID(content tree.Content) block.Hash {
+	if content.Target != "" {
+		return block.Sum([]byte(content.Target))
+	}
+	return content.ID
+}
+
+// NewVacancy describes the remote entry of node as having left its path at removalTime.
+func NewVacancy(node *tree.Node, removalTime int64) Vacancy {
+	content := node.Remote.Content
+	return Vacancy{RemovalTime: removalTime, ModifiedTime: content.ModifiedTime, FileID: node.FileID, Size: content.Size, DataID: GetDataID(content)}
 }

@@ -94,3 +94,28 @@ func (t *Tree) DiscardContentID(node *Node) {
 func (t *Tree) HasRemoteChange(root *Node, isExcluded func(*Node) bool) bool {
 	return slices.ContainsFunc(t.ListSubtree(Remote, root), func(member *Node) bool { return member.Remote.DiffersFrom(member.Synced) && !isExcluded(member) })
 }
+
+// ConvertContent returns the content of file. Without an mtime, it keeps that of previous, which may be nil, for the same data.
+func ConvertContent(file api.FileInfo, previous *Entry) Content {
+	switch file.Kind {
+	case api.KindDirectory:
+		return Content{}
+	case api.KindSymlink:
+		return Content{Target: file.Target}
+	}
+	content := Content{ID: file.ContentID, Size: file.Size, IsExecutable: file.IsExecutable}
+	switch {
+	case !file.ModifiedTime.IsZero():
+		content.ModifiedTime = localfs.ConvertTime(file.ModifiedTime)
+	case previous != nil && previous.HasSameData(content):
+		content.ModifiedTime = previous.ModifiedTime
+	default:
+		content.ModifiedTime = localfs.ConvertTime(file.Time)
+	}
+	return content
+}
+
+// IsRemovedDirectory reports whether the server has deleted the unchanged local directory n, or moved it to an excluded path.
+func (n *Node) IsRemovedDirectory(isExcluded func(*Node) bool) bool {
+	return n.IsDirectory() && n.ID != RootID && n.Local != nil && n.Local == n.Synced && (n.Remote == nil || isExcluded(n))
+}

@@ -1,0 +1,151 @@
+package jobs
+
+import (
+	"context"
+	"iter"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// Kind is the type of a job, as status shows it.
+type Kind string
+
+const (
+	Hash     Kind = "hashing"
+	Verify   Kind = "verifying"
+	Compare  Kind = "comparing"
+	Classify Kind = "checking for a conflict"
+	Upload   Kind = "uploading"
+	Download Kind = "downloading"
+)
+
+// Job is the files that one goroutine hashes, compares or transfers.
+type Job struct {
+	kind  Kind
+	nodes []*tree.Node
+	files []*transfer.File
+	size  int64
+	// sequenceSize is that of the first file; see getSequenceSize.
+	sequenceSize int64
+	// startStates has one element for each node.
+	startStates []tree.State
+	// isPackage marks the result of PreparePackageJob, which only its caller cancels.
+	isPackage    bool
+	onCompletion func()
+	cancel       context.CancelFunc
+	lane         lane
+}
+
+func (j *Job) addFile(node *tree.Node, file *transfer.File) {
+	j.nodes, j.files, j.size = append(j.nodes, node), append(j.files, file), j.size+file.Content.Size
+	j.startStates = append(j.startStates, node.CaptureState())
+}
+
+// FindFile returns the file of node in j, or nil.
+func (j *Job) FindFile(node *tree.Node) *transfer.File {
+	if index := slices.Index(j.nodes, node); index >= 0 {
+		return j.files[index]
+	}
+	return nil
+}
+
+// ListFiles yields each node of j with its file.
+func (j *Job) ListFiles() iter.Seq2[*tree.Node, *transfer.File] {
+	return func(yield func(*tree.Node, *transfer.File) bool) {
+		for index := 0; index < len(j.nodes) && yield(j.nodes[index], j.files[index]); index++ {
+		}
+	}
+}
+
+// CancelTransfer ends a launched job early. It still completes.
+func (j *Job) CancelTransfer() { j.cancel() }
+
+type lane struct {
+	kind    Kind
+	maxSize int64
+}
+
+// batchLane is shared by all batches of small files.
+var batchLane lane
+
+// batchKey keeps a save out of the batches of a long sequence, whose priority it would share.
+type batchKey struct {
+	kind             Kind
+	isInLongSequence bool
+}
+
+const (
+	// Files of up to maxBatchedFileSize share a job.
+	maxBatchedFileSize = 16 << 20
+	maxFilesPerBatch   = 128
+	maxBytesPerBatch   = 4 << 20
+	maxBatchJobCount   = 8
+	// A larger file has its own job, in a lane by kind and size, so that it never waits for a much larger one.
+	maxJobsPerLane = 2
+	laneSizeFactor = 16
+	// maxUploadsWithBlocks bounds the files whose blocks wait in memory for a commit, apart from running jobs.
+	maxUploadsWithBlocks = 16
+)
+
+// selectLane returns the lane for a job of size bytes. One of a long sequence leaves room for others.
+func (s *Scheduler) selectLane(kind Kind, size int64, isInLongSequence bool) (selected lane, hasCapacity bool) {
+	if size <= maxBatchedFileSize {
+		return batchLane, s.HasCapacity() || !isInLongSequence && s.HasPriorityCapacity()
+	}
+	for selected = (lane{kind, maxBatchedFileSize}); selected.maxSize < size; {
+		selected.maxSize *= laneSizeFactor
+	}
+	return selected, s.laneCounts[selected] < maxJobsPerLane || !isInLongSequence && s.laneCounts[selected] == maxJobsPerLane
+}
+
+// HasCapacity reports whether another batch of small files may start.
+func (s *Scheduler) HasCapacity() bool { return s.laneCounts[batchLane] < maxBatchJobCount }
+
+// HasPriorityCapacity is HasCapacity for a small change, which may overtake a bulk transfer.
+func (s *Scheduler) HasPriorityCapacity() bool {
+	return s.laneCounts[batchLane] < 2*maxBatchJobCount
+}
+
+// A sequence is the files of one directory that have one extension, such as the frames of a render.
+// It is scheduled as one transfer, so that a project file overtakes it even if that is larger than a frame.
+
+// The sums are kept for lifetimePerEntry times the number of summed entries. That bounds
+// their cost, and lets the size of a short sequence follow its frames as they arrive.
+const lifetimePerEntry = 10 * time.Microsecond
+
+type sequenceKey struct {
+	side      tree.Side
+	directory *tree.Node
+}
+
+type sequenceCache struct {
+	sizes     map[sequenceKey]map[string]int64 // By extension.
+	resetTime time.Time
+}
+
+// getSequenceSize returns about how many bytes remain to be transferred in the sequence of node.
+func (s *Scheduler) getSequenceSize(kind Kind, node *tree.Node) int64 {
+	side := tree.Local
+	if kind == Download {
+		side = tree.Remote
+	}
+	if now := s.Now(); !now.Before(s.sequences.resetTime) {
+		s.sequences = sequenceCache{map[sequenceKey]map[string]int64{}, now}
+	}
+	entry := node.GetEntry(side)
+	key := sequenceKey{side, entry.Parent}
+	if s.sequences.sizes[key] == nil {
+		s.sequences.sizes[key] = map[string]int64{}
+		for _, sibling := range s.Trees.ListChildren(side, entry.Parent) {
+			s.sequences.resetTime = s.sequences.resetTime.Add(lifetimePerEntry)
+			if other := sibling.GetEntry(side); other.DiffersFrom(sibling.Synced) {
+				s.sequences.sizes[key][path.Ext(other.Name)] += other.Size
+			}
+		}
+	}
+	return max(entry.Size, s.sequences.sizes[key][path.Ext(entry.Name)])
+}
