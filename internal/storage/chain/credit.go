@@ -257,13 +257,17 @@ func (q *creditQueue) isOvertaken(startTime time.Time) bool {
 	return startTime.Before(q.overtakenTime)
 }
 
-// getLongestWait returns for how long the oldest waiter has waited, or 0.
-func (q *creditQueue) getLongestWait() (longest time.Duration) {
+// getLongestWait returns for how long the oldest waiter has waited, or 0, without the ignoredCount oldest.
+func (q *creditQueue) getLongestWait(ignoredCount int) time.Duration {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	now := time.Now()
-	for _, waiter := range q.waiters {
-		longest = max(longest, now.Sub(waiter.startTime))
+	now, waits := time.Now(), make([]time.Duration, len(q.waiters))
+	for index, waiter := range q.waiters {
+		waits[index] = now.Sub(waiter.startTime)
 	}
-	return longest
+	q.mutex.Unlock()
+	if len(waits) <= ignoredCount {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[len(waits)-1-ignoredCount]
 }

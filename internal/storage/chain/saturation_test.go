@@ -51,9 +51,10 @@ func TestSaturatedDisksFinishEveryBulkWriteWithoutExtraCopies(t *testing.T) {
 			cluster.refreshClient()
 			cluster.setDiskRate(bulkBlockCount * bulkBlockSize / int64(diskTime.Seconds()))
 			blocks := cluster.makeBlocks(bulkBlockCount, bulkBlockSize)
-			time.AfterFunc(3*time.Second, func() { assert.Equal(t, 3*time.Second, cluster.client.GetCreditWait(workclass.Bulk)) })
+			queue := &cluster.client.writes[workclass.Bulk].credit
+			time.AfterFunc(3*time.Second, func() { assert.Equal(t, 3*time.Second, queue.getLongestWait(0)) })
 			require.Less(t, cluster.writeConcurrently(blocks), diskTime*21/20)
-			require.Zero(t, cluster.client.GetCreditWait(workclass.Bulk))
+			require.Zero(t, queue.getLongestWait(0))
 			require.Zero(t, cluster.nodes["d"].store.Count(0))
 			for _, id := range testNodeIDs[:3] {
 				require.Equal(t, bulkBlockCount, cluster.nodes[id].store.Count(0))

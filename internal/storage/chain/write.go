@@ -17,6 +17,8 @@ const (
 	maxGroupBlocks = 4096
 	// maxParallelGroupCount groups of one call wait or are in flight.
 	maxParallelGroupCount = 8
+	// bulkLookaheadCount waiting groups are needed so that one of them fits whichever disks have credit.
+	bulkLookaheadCount = 24
 	// blockOverhead is the credit that a block costs besides its bytes.
 	blockOverhead = 2 << 10
 )
@@ -38,8 +40,12 @@ func (c *Client) Write(ctx context.Context, blocks []Block) (epoch uint64, err e
 }
 
 // GetCreditWait returns for how long the oldest write of class that has no credit yet has waited, or 0.
+// It ignores bulkLookaheadCount writes of a lower class.
 func (c *Client) GetCreditWait(class workclass.Class) time.Duration {
-	return c.writes[class].credit.getLongestWait()
+	if class == workclass.Interactive {
+		return c.writes[class].credit.getLongestWait(0)
+	}
+	return c.writes[class].credit.getLongestWait(bulkLookaheadCount)
 }
 
 func (c *Client) writeGroups(ctx context.Context, writes []blockWrite) (epoch uint64, err error) {

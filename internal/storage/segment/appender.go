@@ -11,7 +11,7 @@ import (
 
 const (
 	writeCategory vfs.DiskWriteCategory = "segment"
-	// bufferedWriteSize bounds one buffered write, so that the kernel copies it from the CPU cache.
+	// bufferedWriteSize bounds one write of gathered records, so that the kernel copies it from the CPU cache.
 	bufferedWriteSize = 256 << 10
 	// directWriteSize is one huge page, which the disk receives as one contiguous range.
 	directWriteSize = 2 << 20
@@ -72,6 +72,9 @@ func (a *appender) appendRecord(appended Block) error {
 }
 
 func (a *appender) appendBytes(data []byte) error {
+	if a.alignedMemory == nil && len(data) >= bufferedWriteSize {
+		return a.appendWithoutCopy(data)
+	}
 	limit := max(bufferedWriteSize, len(a.alignedMemory))
 	for len(data) > 0 {
 		if len(a.buffer) == limit {
@@ -85,11 +88,30 @@ func (a *appender) appendBytes(data []byte) error {
 	return nil
 }
 
-func (a *appender) flush() error {
-	if size := a.getSize(); size > a.allocatedSize && size/preallocationDivisor >= minPreallocationSize {
+// appendWithoutCopy writes the whole pages of data from where they are, and buffers the rest.
+func (a *appender) appendWithoutCopy(data []byte) error {
+	start := -len(a.buffer) & (directAlignment - 1)
+	end := start + (len(data)-start)&^(directAlignment-1)
+	a.buffer = append(a.buffer, data[:start]...)
+	a.preallocate(a.getSize() + int64(end-start))
+	if err := a.flush(); err != nil {
+		return err
+	}
+	err := a.writeAt(data[start:end], a.bufferOffset, false)
+	a.bufferOffset += int64(end - start)
+	a.buffer, a.fileSize = append(a.buffer, data[end:]...), max(a.fileSize, a.bufferOffset)
+	return err
+}
+
+func (a *appender) preallocate(size int64) {
+	if size > a.allocatedSize && size/preallocationDivisor >= minPreallocationSize {
 		a.allocatedSize = size + size/preallocationDivisor
 		_ = a.file.Preallocate(a.bufferOffset, a.allocatedSize-a.bufferOffset) // The write works without it.
 	}
+}
+
+func (a *appender) flush() error {
+	a.preallocate(a.getSize())
 	data, offset := a.buffer[a.writtenCount:], a.bufferOffset+int64(a.writtenCount)
 	if a.alignedMemory != nil {
 		data, offset = a.buffer[:(len(a.buffer)+directAlignment-1)&^(directAlignment-1)], a.bufferOffset
