@@ -110,6 +110,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 		GetTargetLatency: func() time.Duration { return max(TargetLatency.Get(runtime.Settings), time.Millisecond) },
 		GetDelay:         g.getQueueingDelay,
 	})
+	g.listener.Admission = g.admission
 	shardPool := runtime.NewPool()
 	g.shards = shard.NewClientWithListingPool(shardPool, runtime.NewPool(), g.control.Router(), func() shard.Cluster {
 		clusterMap := g.control.Map()

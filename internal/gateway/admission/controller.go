@@ -80,7 +80,7 @@ func NewController(config Config) *Controller {
 }
 
 // Acquire returns a slot that the caller must release, or else ErrTooManyRequests, ErrOverloaded or the cause of the end of ctx.
-// It takes over granted, which is the zero value or a result of ReserveRetry. A request with a grant never waits.
+// It takes over granted, which is the zero value or a result of Reserve. A request with a grant never waits.
 func (c *Controller) Acquire(ctx context.Context, request Request, granted Credit) (Slot, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -103,12 +103,12 @@ func (c *Controller) Acquire(ctx context.Context, request Request, granted Credi
 	return Slot{pending.credit, request.Tenant}, nil
 }
 
-// ReserveRetry waits for the credit of a request that waits on its device. It fails only when ctx ends.
+// Reserve waits for the credit of a request that has not arrived: a retry, or a handshake. It fails only when ctx ends.
 // The caller must release the result or pass it to Acquire.
-func (c *Controller) ReserveRetry(ctx context.Context, request Request) (Credit, error) {
+func (c *Controller) Reserve(ctx context.Context, request Request, priority Priority) (Credit, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	pending := &reservation{request: request, priority: PriorityRetry}
+	pending := &reservation{request: request, priority: priority}
 	if !c.advanceLocked(pending) && !c.waitLocked(ctx, pending) {
 		return Credit{}, ctx.Err()
 	}

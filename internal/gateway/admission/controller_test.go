@@ -176,7 +176,7 @@ func TestRetriesUseSpareCapacityWithoutDelayingNewRequests(t *testing.T) {
 		var retryCount atomic.Int64
 		for namespace := range 2000 {
 			retries.Go(func() {
-				granted, err := controller.ReserveRetry(t.Context(), newSave(namespace))
+				granted, err := controller.Reserve(t.Context(), newSave(namespace), PriorityRetry)
 				require.NoError(t, err)
 				slot, err := controller.Acquire(t.Context(), newSave(namespace), granted)
 				require.NoError(t, err)
@@ -215,7 +215,7 @@ func TestCanceledRequestsReturnAllCredit(t *testing.T) {
 					defer cancel()
 					var granted Credit
 					if isRetry {
-						if granted, _ = controller.ReserveRetry(ctx, request); granted != (Credit{}) {
+						if granted, _ = controller.Reserve(ctx, request, PriorityRetry); granted != (Credit{}) {
 							defer granted.Repeat(2)[1].Release()
 						}
 					}

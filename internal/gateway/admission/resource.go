@@ -15,12 +15,16 @@ const (
 	kindCount
 )
 
-// Priority is a workclass.Class, or PriorityRetry.
+// Priority is a workclass.Class, or one of the constants below.
 type Priority uint8
 
-// PriorityRetry is that of the interactive requests that have waited on their devices. New requests
-// precede them, so that a device without a backlog has normal latency as soon as an overload ends.
-const PriorityRetry = Priority(workclass.Count)
+const (
+	// PriorityRetry is that of the interactive requests that have waited on their devices. New requests
+	// precede them, so that a device without a backlog has normal latency as soon as an overload ends.
+	PriorityRetry = Priority(workclass.Count) + iota
+	// PriorityHandshake is that of TLS key exchanges, which use the processor time that connected devices leave.
+	PriorityHandshake
+)
 
 // Resource identifies one semaphore.
 type Resource struct {

@@ -25,6 +25,7 @@ var policies = [...]struct {
 	workclass.Bulk:        {4, 2, 16},
 	workclass.Background:  {8, 1, 4},
 	PriorityRetry:         {4, 2, 8},
+	PriorityHandshake:     {4, 2, 8},
 }
 
 // semaphore bounds the requests of one priority that use one resource. Namespaces take turns among its waiters.

@@ -77,7 +77,7 @@ func (c *connection) requestGrant() {
 	c.mutex.Lock()
 	request := c.retries.request
 	c.mutex.Unlock()
-	credit, err := c.server.config.Admission.ReserveRetry(c.ctx, request)
+	credit, err := c.server.config.Admission.Reserve(c.ctx, request, admission.PriorityRetry)
 	if err != nil {
 		return // The channel has closed.
 	}

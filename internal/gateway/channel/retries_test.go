@@ -33,7 +33,7 @@ func startOverloadedGateway(t *testing.T) *overloadedGateway {
 	g, busyRequest := new(overloadedGateway), admission.Request{IsCommit: true, Namespace: busyNamespace}
 	g.isOverloaded.Store(true)
 	controller := startController(t, func(admission.Resource) time.Duration { return time.Hour })
-	credit, err := controller.ReserveRetry(t.Context(), busyRequest)
+	credit, err := controller.Reserve(t.Context(), busyRequest, admission.PriorityRetry)
 	require.NoError(t, err)
 	g.heldCredit = credit.Repeat(100)
 	g.Server, g.url = startTestServer(t, func(writer http.ResponseWriter, request *http.Request) {

@@ -8,18 +8,19 @@ import (
 	"syscall"
 
 	"github.com/tessera-drive/tessera/internal/base/netio"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
 
 // connection can divert writes to memory; see Socket.
 type connection struct {
 	*netio.Conn
-	socket           *net.TCPConn
-	raw              syscall.RawConn
-	listener         *Listener
-	capture          atomic.Pointer[outputBuffer]
-	isClosed         atomic.Bool
-	hasFailedWrite   atomic.Bool
-	hasHandshakeSlot bool
+	socket          *net.TCPConn
+	raw             syscall.RawConn
+	listener        *Listener
+	capture         atomic.Pointer[outputBuffer]
+	isClosed        atomic.Bool
+	hasFailedWrite  atomic.Bool
+	handshakeCredit admission.Credit
 
 	idleElement *list.Element // guarded by listener.mu
 }
@@ -28,7 +29,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	if capture := c.capture.Load(); capture != nil {
 		return capture.Write(data)
 	}
-	c.releaseHandshakeSlot()
+	c.releaseHandshakeCredit()
 	// crypto/tls sends its closing alert even after a partial record, which the peer would then fail to authenticate.
 	if c.hasFailedWrite.Load() {
 		return 0, net.ErrClosed

@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tessera-drive/tessera/internal/base/netio"
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
 
 const (
@@ -29,14 +29,15 @@ const (
 // Listener accepts devices for an HTTP server.
 type Listener struct {
 	net.Listener
+	// Admission admits the TLS handshakes, if it is set before RunServer.
+	Admission *admission.Controller
 	// FullHandshakeCount and ResumedHandshakeCount count the completed TLS handshakes.
 	FullHandshakeCount, ResumedHandshakeCount atomic.Int64
 
-	ctx        context.Context // ends on Close
-	cancel     context.CancelFunc
-	tlsConfig  *tls.Config
-	handshakes handshakeGate
-	storm      stormDetector
+	ctx       context.Context // ends on Close
+	cancel    context.CancelFunc
+	tlsConfig *tls.Config
+	storm     stormDetector
 
 	readyConnections chan net.Conn
 	acceptErrors     chan error
@@ -54,7 +55,6 @@ func NewListener(inner net.Listener, tlsConfig *tls.Config, connectionLimit int6
 	listener := &Listener{
 		Listener:         inner,
 		tlsConfig:        tlsConfig.Clone(),
-		handshakes:       handshakeGate{freeSlots: max(1, runtime.GOMAXPROCS(0)/2)},
 		storm:            stormDetector{limiter: rate.NewLimiter(stormRate, stormPendingCount)},
 		readyConnections: make(chan net.Conn),
 		acceptErrors:     make(chan error),
