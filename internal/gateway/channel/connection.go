@@ -32,6 +32,10 @@ type connection struct {
 	authorization             []string
 	user, host, remoteAddress string
 
+	// commits is created by the first commit, because most devices only watch.
+	commits     CommitHandler
+	commitsOnce sync.Once
+
 	mutex   sync.Mutex
 	queue   devicewire.Queue
 	streams map[uint32]*Stream

@@ -1,8 +1,8 @@
 // Package channel serves the device channel, one WebSocket for all of a device's small requests
 // and subscriptions; see package devicewire.
 //
-// A request on a channel runs through the same handler as one over HTTP, so it is
-// authenticated, admitted and measured by the same code. An idle channel holds one goroutine,
+// A commit goes to a CommitHandler, and any other request to the same handler as one over HTTP.
+// An idle channel holds one goroutine,
 // which reads. Whoever has something to send writes it, without blocking.
 package channel
 
@@ -48,6 +48,8 @@ type Config struct {
 	Buffers *admission.Budget
 	// Admission has the credit for deferred requests.
 	Admission *admission.Controller
+	// NewCommitHandler takes the Authorization field of a channel. If it is nil, commits are served like other requests.
+	NewCommitHandler func(authorization []string) CommitHandler
 	// IsInStorm reports that many devices are still connecting.
 	IsInStorm func() bool
 }

@@ -30,12 +30,12 @@ type Stream struct {
 	cancel     context.CancelFunc
 
 	// Owned by the handler once the body is complete.
-	body                  []byte // pooled
-	isReserved, isRefused bool
-	header                http.Header
-	status                int
-	hasSentHead           bool
-	output                []byte // pooled
+	body                    []byte // pooled
+	isReserved, isRefused   bool
+	header                  http.Header
+	status                  int
+	hasSentHead, hasSentEnd bool
+	output                  []byte // pooled
 
 	// Guarded by connection.mutex.
 	missingByteCount int
@@ -73,15 +73,16 @@ func (s *Stream) serveRequest() {
 	defer s.finishRequest()
 	// A handler aborts a response with a panic, as under net/http. It logs any other panic itself.
 	defer func() { _ = recover() }()
-	s.header = make(http.Header)
 	if s.isRefused {
-		s.header.Set("Retry-After", "1")
+		s.Header().Set("Retry-After", "1")
 		s.WriteHeader(errBuffersFull.Status)
 		_, _ = s.Write(encodeProblem(errBuffersFull)) // It is buffered.
+	} else if commit, isCommit := s.parseCommit(); isCommit {
+		s.connection.getCommitHandler().ServeCommit(s.ctx, s, commit)
 	} else {
 		s.connection.server.handler.ServeHTTP(s, s.newRequest())
 	}
-	if s.subscription == nil {
+	if s.subscription == nil && !s.hasSentEnd {
 		_ = s.sendOutput(true, s.removeLocked) // A device that is gone needs no response.
 	}
 }
@@ -152,7 +153,12 @@ func encodeProblem(problem *api.Problem) []byte {
 }
 
 // Header implements http.ResponseWriter.
-func (s *Stream) Header() http.Header { return s.header }
+func (s *Stream) Header() http.Header {
+	if s.header == nil {
+		s.header = make(http.Header)
+	}
+	return s.header
+}
 
 // WriteHeader implements http.ResponseWriter.
 func (s *Stream) WriteHeader(status int) { s.status = cmp.Or(s.status, status) }
@@ -193,8 +199,7 @@ func (s *Stream) SetWriteDeadline(deadline time.Time) error {
 	return nil
 }
 
-// sendOutput returns once the buffered output is sent. If onLastFrame is set, it is called
-// under the mutex, and the credit of the request returns in the same write.
+// sendOutput returns once the buffered output is sent; see sendMessage.
 func (s *Stream) sendOutput(isFinal bool, onLastFrame func()) error {
 	var head []byte
 	if !s.hasSentHead {
@@ -204,6 +209,14 @@ func (s *Stream) sendOutput(isFinal bool, onLastFrame func()) error {
 			RetryAfter: s.header.Get("Retry-After"), HistoryID: s.header.Get(api.HeaderHistoryID),
 		}).AppendTo(make([]byte, 0, 64))
 	}
+	data := s.output
+	s.output = s.output[:0]
+	return s.sendMessage(head, data, isFinal, onLastFrame)
+}
+
+// sendMessage returns once head and data are sent. If onLastFrame is set, it is called
+// under the mutex, and the credit of the request returns in the same write.
+func (s *Stream) sendMessage(head, data []byte, isFinal bool, onLastFrame func()) error {
 	c := s.connection
 	c.mutex.Lock()
 	if !s.isOpenLocked() {
@@ -211,7 +224,7 @@ func (s *Stream) sendOutput(isFinal bool, onLastFrame func()) error {
 		return context.Canceled
 	}
 	var sent chan struct{}
-	s.parts[0], s.output = s.output, s.output[:0]
+	s.parts[0] = data
 	s.message.Head, s.message.Parts, s.message.IsFinal = head, s.parts[:], isFinal
 	s.message.OnSent = func() {
 		if onLastFrame != nil {

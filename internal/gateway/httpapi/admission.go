@@ -59,8 +59,8 @@ func (c *call) classifyDownload(ctx context.Context, byteCount int64) (context.C
 }
 
 func (h *Handler) describeRequest(route *endpoint, call *call) admission.Request {
-	request := admission.Request{Tenant: h.members.selectTenant(call), Class: classifyRequest(route, call), WritesBlocks: route.writesBlocks, MaxWait: maxHTTPWait}
-	if namespace, err := api.ParseNamespaceID(call.request.PathValue("namespace")); route.isCommit && err == nil {
+	request := admission.Request{Tenant: h.members.selectTenant(call), Class: classifyRequest(route, call), WritesBlocks: route.writesBlocks && !call.hasNoBlocks, MaxWait: maxHTTPWait}
+	if namespace, err := api.ParseNamespaceID(call.namespace); route.isCommit && err == nil {
 		request.IsCommit, request.Namespace, request.Shard = true, namespace, h.shards.GetShard(namespace)
 	}
 	return request

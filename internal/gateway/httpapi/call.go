@@ -24,6 +24,12 @@ type call struct {
 	writer   http.ResponseWriter
 	request  *http.Request
 	identity accounts.Identity
+	// disconnected is closed once the client cannot receive the response.
+	disconnected <-chan struct{}
+	// namespace is the {namespace} of the endpoint's pattern, if it has one.
+	namespace, idempotencyKey string
+	// hasNoBlocks is set for a commit whose body is known to have none.
+	hasNoBlocks bool
 	// isDetached is that of the endpoint.
 	isDetached bool
 	// scope is set for endpoints under namespacePath.
@@ -55,12 +61,10 @@ var (
 )
 
 func (c *call) newFileRequest() files.Request {
-	return files.Request{Scope: c.scope, User: c.identity.User, Monitor: &c.watchdog, Disconnected: c.request.Context().Done()}
+	return files.Request{Scope: c.scope, User: c.identity.User, Monitor: &c.watchdog, Disconnected: c.disconnected}
 }
 
-func (c *call) getIdempotencyKey() string {
-	return c.request.Header.Get(api.HeaderIdempotencyKey)
-}
+func (c *call) getIdempotencyKey() string { return c.idempotencyKey }
 
 // getFilePath returns the validated {path...} of the endpoint's pattern.
 func (c *call) getFilePath() (string, error) {

@@ -10,8 +10,12 @@ import (
 
 const commitLengthSize = 4
 
-func init() {
-	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/commits", handle: bindHandler(fileEndpoints.createCommit), isDetached: true, isCommit: true, writesBlocks: true})
+const commitPattern = "POST " + namespacePath + "/commits"
+
+func init() { registerEndpoint(newCommitEndpoint(fileEndpoints.createCommit)) }
+
+func newCommitEndpoint(handle func(fileEndpoints, context.Context, *call) error) endpoint {
+	return endpoint{pattern: commitPattern, handle: bindHandler(handle), isDetached: true, isCommit: true, writesBlocks: true}
 }
 
 func (h fileEndpoints) createCommit(ctx context.Context, call *call) error {
@@ -19,18 +23,23 @@ func (h fileEndpoints) createCommit(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
+	return call.writeResult(h.runCommit(ctx, call, encoded, frames))
+}
+
+// runCommit takes the JSON and the block frames of a commit.
+func (h fileEndpoints) runCommit(ctx context.Context, call *call, encoded, frames []byte) (result api.CommitResult, err error) {
 	var request api.CommitRequest
 	if err := decodeJSON(encoded, &request); err != nil {
-		return err
+		return result, err
 	}
 	if err := call.requireHistory(request.HistoryID); err != nil {
-		return err
+		return result, err
 	}
 	attached, err := files.ParseBlockFrames(frames)
 	if err != nil {
-		return err
+		return result, err
 	}
-	return call.writeResult(h.files.Commit(ctx, call.newFileRequest(), request, attached))
+	return h.files.Commit(ctx, call.newFileRequest(), request, attached)
 }
 
 // readCommitBody returns the JSON and the block frames of a commit.

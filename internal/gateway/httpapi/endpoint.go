@@ -111,19 +111,27 @@ func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.R
 }
 
 func (h *Handler) serveEndpoint(route *endpoint, writer http.ResponseWriter, request *http.Request) {
-	now := time.Now()
-	call := &call{handler: h, access: route.access, isDetached: route.isDetached, writer: writer, request: request, startTime: now, accessCheckTime: now}
 	ctx := request.Context()
-	stream, isOnChannel := writer.(*channel.Stream)
-	if isOnChannel {
+	call := &call{
+		writer: writer, request: request, disconnected: ctx.Done(),
+		namespace: request.PathValue("namespace"), idempotencyKey: request.Header.Get(api.HeaderIdempotencyKey),
+	}
+	if stream, isOnChannel := writer.(*channel.Stream); isOnChannel {
 		call.completeBody = stream.GetBody()
 	} else if route.isDetached {
 		var release func()
 		ctx, release = h.detached.detach(request)
 		defer release()
 	}
+	h.serveCall(ctx, route, call)
+}
+
+// serveCall authorizes, admits, monitors and measures every request, whichever way it has arrived.
+func (h *Handler) serveCall(ctx context.Context, route *endpoint, call *call) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	call.handler, call.access, call.isDetached, call.startTime = h, route.access, route.isDetached, time.Now()
+	call.accessCheckTime = call.startTime
 	call.ctx = ctx
 	call.watchdog.usesStorage = route.usesStorage()
 	if !route.isLongRunning {
@@ -144,7 +152,7 @@ func (h *Handler) serveEndpoint(route *endpoint, writer http.ResponseWriter, req
 	if call.hasResponded {
 		panic(http.ErrAbortHandler) // The client must not take a truncated body for a whole one.
 	}
-	if isOnChannel && problem == admission.ErrOverloaded {
+	if stream, isOnChannel := call.writer.(*channel.Stream); isOnChannel && problem == admission.ErrOverloaded {
 		stream.Defer(call.admission)
 		return
 	}
@@ -183,8 +191,8 @@ func (h *Handler) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 }
 
 func (h *Handler) runHandler(ctx context.Context, route *endpoint, call *call) error {
-	if namespace := call.request.PathValue("namespace"); namespace != "" {
-		if err := h.resolveScope(ctx, call, namespace); err != nil {
+	if call.namespace != "" {
+		if err := h.resolveScope(ctx, call, call.namespace); err != nil {
 			return err
 		}
 	}

@@ -74,7 +74,9 @@ func NewHandler(config Config) *Handler {
 		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(),
 		detached: newDetachedRequests(),
 	}
-	h.channels, h.mux = channel.NewServer(h, channel.Config{Buffers: config.Buffers, Admission: config.Admission, IsInStorm: config.IsInStorm}), h.newMux()
+	h.channels, h.mux = channel.NewServer(h, channel.Config{
+		Buffers: config.Buffers, Admission: config.Admission, NewCommitHandler: h.newChannelCommits, IsInStorm: config.IsInStorm,
+	}), h.newMux()
 	return h
 }
 

@@ -38,7 +38,7 @@ func (m knownMembers) selectTenant(call *call) admission.Tenant {
 	if token := call.request.PathValue("token"); token != "" {
 		return admission.Tenant{User: shareLinkUser, Namespace: shareLinkUser + "/" + token}
 	}
-	namespace, err := api.ParseNamespaceID(call.request.PathValue("namespace"))
+	namespace, err := api.ParseNamespaceID(call.namespace)
 	if err != nil {
 		return admission.Tenant{User: user, Namespace: user}
 	}
@@ -52,9 +52,12 @@ func (m knownMembers) selectTenant(call *call) admission.Tenant {
 // recordOutcome takes the result of a request's handler.
 func (m knownMembers) recordOutcome(call *call, err error) {
 	switch key := (memberKey{call.scope.Namespace, call.identity.User}); {
-	case call.request.PathValue("namespace") == "":
+	case call.namespace == "":
 	case err == nil:
-		m.startTimes.Add(key, call.startTime)
+		// Add takes the cache's exclusive lock, so a recent time is kept.
+		if startTime, _ := m.startTimes.Peek(key); call.startTime.Sub(startTime) > knownMemberLifetime/2 {
+			m.startTimes.Add(key, call.startTime)
+		}
 	case api.GetCode(err) == api.CodeNamespaceNotFound:
 		m.startTimes.Remove(key)
 	}
