@@ -6,6 +6,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
 )
 
 // saturatedDelay exceeds every target delay.
@@ -17,7 +18,11 @@ func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 	case admission.KindNamespace:
 		return g.shards.GetNamespaceWait(api.NamespaceID(resource.ID))
 	case admission.KindShard:
-		return g.shards.GetShardWait(int(resource.ID))
+		// The requests for an unreachable shard must fail, so that their devices try another gateway.
+		if wait := g.shards.GetShardWait(int(resource.ID)); wait < httpapi.WatchdogInterval || !g.isIsolated(int(resource.ID)) {
+			return wait
+		}
+		return 0
 	case admission.KindDisks:
 		return g.files.GetStorageWait(workclass.Class(resource.ID))
 	default:
