@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -54,11 +53,12 @@ func DownloadGroup(ctx context.Context, source Source, plan api.BackupPlan, grou
 	}
 }
 
-// EncodeHeader returns the first frame of the file of plan. The frames of its groups follow, in descending order.
-func EncodeHeader(plan api.BackupPlan) []byte {
-	var encoded bytes.Buffer
-	_ = writeFrame(&encoded, func(messages *messageWriter) error { return messages.writeMessage(makeHeader(plan)) }) // A buffer accepts every write.
-	return encoded.Bytes()
+// ReadGroupChunks passes each chunk in the frame of group to receive.
+func ReadGroupChunks(input io.Reader, group int, receive func(*Chunk) error) error {
+	return readFrames(input, func(messages *bufio.Reader) error {
+		_, err := readGroup(messages, uint32(group), receive)
+		return err
+	})
 }
 
 // ReadGroupPairs calls visit for each whole pair in the frame of group, in key order. The slices are valid during the call.
@@ -86,8 +86,5 @@ func ReadGroupPairs(input io.Reader, group int, visit func(key, value []byte) er
 		}
 		return nil
 	}
-	return readFrames(input, func(messages *bufio.Reader) error {
-		_, err := readGroup(messages, uint32(group), receive)
-		return err
-	})
+	return ReadGroupChunks(input, group, receive)
 }

@@ -14,11 +14,22 @@ import (
 // importChunkTimeout ends an import into a group that has lost its quorum.
 const importChunkTimeout = 2 * time.Minute
 
-// Import copies the backup that summary describes from input into empty groups,
+// ChunkSource passes all chunks of a backup to receive. Those of one group are in order, and those of different groups may be concurrent.
+type ChunkSource func(receive func(*Chunk) error) error
+
+// NewFileSource returns the chunks of a backup file.
+func NewFileSource(input io.Reader) ChunkSource {
+	return func(receive func(*Chunk) error) error {
+		_, err := ReadFile(input, receive)
+		return err
+	}
+}
+
+// Import copies the backup that summary describes from source into empty groups,
 // except for the keys that isExcluded selects. A group refuses all other commands
 // until it is complete. After a failure, a call with the same backup resumes.
-func Import(ctx context.Context, router *route.Router, input io.Reader, summary Summary, isExcluded func(group uint32, key []byte) bool) error {
-	chunkCounts := map[uint32]uint64{}
+func Import(ctx context.Context, router *route.Router, source ChunkSource, summary Summary, isExcluded func(group uint32, key []byte) bool) error {
+	chunkCounts := make([]uint64, summary.GroupCount)
 	isIncluded := func(group uint32, key []byte) bool { return !isExcluded(group, key) }
 	importChunk := func(chunk *Chunk) error {
 		ctx, cancel := context.WithTimeout(ctx, importChunkTimeout)
@@ -36,8 +47,7 @@ func Import(ctx context.Context, router *route.Router, input io.Reader, summary 
 			return err
 		}
 	}
-	_, err := ReadFile(input, importChunk)
-	return err
+	return source(importChunk)
 }
 
 // FilterChunk returns a chunk with the pairs of chunk that isIncluded selects.

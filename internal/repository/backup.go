@@ -192,7 +192,6 @@ func (b *Backup) listUsableLocations(ctx context.Context, locations *externalsor
 
 func (b *Backup) copyBlocks(ctx context.Context, missing *externalsort.Table) (err error) {
 	b.purgedBlocks = b.repository.newStreamWriter(ctx)
-	buffers := newBufferPool(b.repository.ParallelCount)
 	tasks, taskContext := b.repository.newTaskGroup(ctx)
 	var batch block.List
 	var batchBytes int
@@ -200,7 +199,7 @@ func (b *Backup) copyBlocks(ctx context.Context, missing *externalsort.Table) (e
 		refs := batch
 		batch, batchBytes = nil, 0
 		tasks.Go(func() error {
-			return buffers.useBuffer(pack{refs: refs}.getSize(), func(buffer []byte) error { return b.copyPack(taskContext, refs, buffer) })
+			return useBuffer(pack{refs: refs}.getSize(), func(buffer []byte) error { return b.copyPack(taskContext, refs, buffer) })
 		})
 	}
 	for cursor := missing.NewCursor(); taskContext.Err() == nil && cursor.Next(); {

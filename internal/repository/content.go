@@ -117,7 +117,7 @@ type locatedBlock struct {
 // CopyBlocks passes every readable block to destination. It returns the number of those without an intact copy, and the error of one of them.
 func (c *Content) CopyBlocks(ctx context.Context, destination Destination, progress *Progress) (damagedCount int64, damage, err error) {
 	progress.TotalBytes.Store(c.TotalBytes)
-	copier := &packCopier{reader: c.reader, destination: destination, buffers: newBufferPool(c.reader.repository.ParallelCount), progress: progress}
+	copier := &packCopier{reader: c.reader, destination: destination, progress: progress}
 	tasks, taskContext := c.reader.repository.newTaskGroup(ctx)
 	var batch []locatedBlock
 	startBatch := func() {
@@ -145,7 +145,6 @@ func (c *Content) CopyBlocks(ctx context.Context, destination Destination, progr
 type packCopier struct {
 	reader       *BlockReader
 	destination  Destination
-	buffers      bufferPool
 	progress     *Progress
 	damagedCount atomic.Int64
 	damage       atomic.Pointer[error]
@@ -163,7 +162,7 @@ func (c *packCopier) copyPack(ctx context.Context, blocks []locatedBlock) error 
 	}
 	if blocks = slices.DeleteFunc(blocks, func(located locatedBlock) bool { return !isMissing[located.ref.Hash] }); len(blocks) > 0 {
 		last := blocks[len(blocks)-1]
-		err = c.buffers.useBuffer(int64(last.offset+getSealedSize(last.ref)-blocks[0].offset), func(buffer []byte) error {
+		err = useBuffer(int64(last.offset+getSealedSize(last.ref)-blocks[0].offset), func(buffer []byte) error {
 			opened, err := c.readBlocks(ctx, blocks, buffer)
 			if err != nil {
 				return err

@@ -246,9 +246,6 @@ func restorePoint(ctx context.Context, store objectstore.Store, selector string,
 		return 0, err
 	}
 	defer content.Close()
-	if _, err := backup.ReadFile(point.OpenMetadata(ctx), nil); err != nil {
-		return 0, err
-	}
 	damagedCount, _, err := content.CopyBlocks(ctx, &memoryDestination{blocks: blocks}, new(Progress))
 	return content.MissingBlockCount + damagedCount, err
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 )
 
 // A pack is:
@@ -170,4 +171,11 @@ func decodeIndex(index []byte) (packs []pack, err error) {
 		packs, index = append(packs, entry), index[blockCount*block.PackedRefSize:]
 	}
 	return packs, nil
+}
+
+// useBuffer passes size bytes to use, which must not retain them.
+func useBuffer(size int64, use func(buffer []byte) error) error {
+	buffer := bufferpool.Get(int(size))
+	defer bufferpool.Put(buffer)
+	return use(buffer)
 }

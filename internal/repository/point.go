@@ -2,7 +2,6 @@ package repository
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -15,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/backup"
@@ -161,14 +159,11 @@ func (r *Repository) ListPoints(ctx context.Context) (summaries []Summary, damag
 // GetGroupCount counts the shards and the control group, which is group 0.
 func (p *Point) GetGroupCount() int { return len(p.Groups) }
 
-// OpenMetadata returns the point's metadata in the format of backup.ReadFile.
-func (p *Point) OpenMetadata(ctx context.Context) io.Reader {
-	header := backup.EncodeHeader(api.BackupPlan{BackupID: p.ID, ClusterID: p.ClusterID, HistoryID: p.HistoryID, StartTime: p.StartTime, GroupCount: len(p.Groups)})
-	var parts stream
-	for _, group := range slices.Backward(p.Groups) {
-		parts = append(parts, group...)
-	}
-	return io.MultiReader(bytes.NewReader(header), p.repository.newStreamReader(ctx, parts))
+// ReadGroupChunks passes each chunk of group to receive.
+func (p *Point) ReadGroupChunks(ctx context.Context, group int, receive func(*backup.Chunk) error) error {
+	input := p.repository.newStreamReader(ctx, p.Groups[group])
+	err := backup.ReadGroupChunks(input, group, receive)
+	return cmp.Or(input.err, err)
 }
 
 // ReadGroup calls visit for each pair of group, in key order. The slices are valid during the call.

@@ -72,14 +72,13 @@ func (r *Repository) Verify(ctx context.Context, options VerifyOptions, progress
 	}
 	var locationSorter externalsort.Sorter
 	defer locationSorter.Close()
-	buffers := newBufferPool(r.ParallelCount)
 	tasks, taskContext := r.newTaskGroup(ctx)
 	err = r.scanPacks(taskContext, &damage, func(stored pack, state packState) error {
 		if _, isRecorded := recordedDamage[stored.getName()]; options.IsIndexOnly && state != packResized && !isRecorded {
 			return addPackLocations(&locationSorter, stored)
 		}
 		tasks.Go(func() error {
-			return buffers.useBuffer(stored.getSize(), func(buffer []byte) error {
+			return useBuffer(stored.getSize(), func(buffer []byte) error {
 				return r.verifyPack(taskContext, stored, buffer, &damage, func(ref block.Ref, source location) error {
 					progress.DoneBytes.Add(int64(ref.Size))
 					return addLocation(&locationSorter, ref, source)

@@ -62,7 +62,7 @@ func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nod
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return RestoreResult{}, err
 	}
-	historyID, err := importBackup(ctx, pool, nodes, file, summary, backedUp, &planned, newLineage(multiraft.Lineage(backedUp.Lineage)))
+	historyID, err := importBackup(ctx, pool, nodes, backup.NewFileSource(file), summary, backedUp, &planned, newLineage(multiraft.Lineage(backedUp.Lineage)))
 	return RestoreResult{Backup: summary, HistoryID: historyID}, err
 }
 
@@ -76,15 +76,15 @@ func planRestoredGroups(spec BootstrapSpec, backedUp *clustermap.Map) (clusterma
 	return planned, nil
 }
 
-// importBackup creates the groups of planned in lineage, unless it resumes another, fills them from file, and commits the first map.
-func importBackup(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, file io.Reader, summary backup.Summary,
+// importBackup creates the groups of planned in lineage, unless it resumes another, fills them from source, and commits the first map.
+func importBackup(ctx context.Context, pool *rpc.Pool, nodes []BootstrapNode, source backup.ChunkSource, summary backup.Summary,
 	backedUp, planned *clustermap.Map, lineage multiraft.Lineage) (historyID string, err error) {
 	isResumable := func(existing multiraft.Lineage) bool { return existing.Supersedes(multiraft.Lineage(backedUp.Lineage)) }
 	router, err := createEmptyGroups(ctx, pool, nodes, planned, lineage, isResumable)
 	if err != nil {
 		return "", fmt.Errorf("a restore requires running metadata nodes with empty data directories: %w", err)
 	}
-	if err := backup.Import(ctx, router, file, summary, isReplacedKey); err != nil {
+	if err := backup.Import(ctx, router, source, summary, isReplacedKey); err != nil {
 		return "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootstrapStepTimeout)
@@ -102,17 +102,24 @@ func isMapKey(group uint32, key []byte) bool {
 }
 
 // readBackupMap verifies file and returns the cluster map in it.
-func readBackupMap(file io.Reader) (backup.Summary, *clustermap.Map, error) {
+func readBackupMap(file io.Reader) (summary backup.Summary, backedUp *clustermap.Map, err error) {
+	backedUp, err = extractMap(func(receive func(*backup.Chunk) error) (err error) {
+		summary, err = backup.ReadFile(file, receive)
+		return err
+	})
+	return summary, backedUp, err
+}
+
+// extractMap returns the cluster map in source, which must be sequential.
+func extractMap(source backup.ChunkSource) (*clustermap.Map, error) {
 	controlState := kv.NewMemory()
-	summary, err := backup.ReadFile(file, func(chunk *backup.Chunk) error {
+	if err := source(func(chunk *backup.Chunk) error {
 		backup.StoreChunk(controlState, backup.FilterChunk(chunk, isMapKey))
 		return nil
-	})
-	if err != nil {
-		return summary, nil, err
+	}); err != nil {
+		return nil, err
 	}
-	backedUp, err := statemachine.ReadStoredMap(controlState)
-	return summary, backedUp, err
+	return statemachine.ReadStoredMap(controlState)
 }
 
 // checkNodesAreStopped refuses a restore while a node may have cached the lost

@@ -3,29 +3,36 @@ package server
 import (
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessera-drive/tessera/internal/backup"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// RestoreSource is the metadata of a restore point.
+// importsPerNode keeps each node busy while other groups wait for their Raft rounds.
+const importsPerNode = 3
+
+// RestoreSource is the metadata of a restore point, which the caller has verified.
 type RestoreSource struct {
-	PointID string
-	// OpenFile returns a reader of the metadata as a backup file, from its start.
-	OpenFile func() io.Reader
+	PointID    string
+	GroupCount int
+	// ReadGroup passes each chunk of group to receive. It is called concurrently.
+	ReadGroup func(ctx context.Context, group int, receive func(*backup.Chunk) error) error
 }
 
 // RestoreOntoNewNodes is Restore for a cluster that has lost its storage nodes too. The first map has only the nodes of spec, no
 // partition table, and the point as its pending restore. spec.Settings override the stored ones. The shard count and the version are the backup's.
 // hasNewAuthority says that no former node can connect.
 func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec, source RestoreSource, hasNewAuthority bool) error {
-	summary, backedUp, err := readBackupMap(source.OpenFile())
+	backedUp, err := extractMap(func(receive func(*backup.Chunk) error) error { return source.ReadGroup(ctx, control.GroupID, receive) })
 	if err != nil {
 		return err
 	}
@@ -49,6 +56,14 @@ func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec
 	maps.Copy(first.Settings, spec.Settings)
 	first.Settings[clustermap.PendingRestore.Key] = source.PointID
 	lineage := multiraft.Lineage(backedUp.Lineage).NewSuccessor(time.Now(), rand.Uint32())
-	_, err = importBackup(ctx, pool, spec.Nodes, source.OpenFile(), summary, &first, &planned, lineage)
+	readAllGroups := func(receive func(*backup.Chunk) error) error {
+		imports, ctx := errgroup.WithContext(ctx)
+		imports.SetLimit(min(importsPerNode*len(spec.Nodes), backup.MaxParallelCount))
+		for group := range source.GroupCount {
+			imports.Go(func() error { return source.ReadGroup(ctx, group, receive) })
+		}
+		return imports.Wait()
+	}
+	_, err = importBackup(ctx, pool, spec.Nodes, readAllGroups, backup.Summary{BackupID: source.PointID, GroupCount: source.GroupCount}, &first, &planned, lineage)
 	return err
 }

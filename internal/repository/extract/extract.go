@@ -200,6 +200,8 @@ type pendingFile struct {
 	localPath, temporaryPath string
 	// open creates the file in the task that needs it first.
 	open func() (*os.File, error)
+	// writeMutex makes writers sleep. They would otherwise spin on the kernel's lock of the inode.
+	writeMutex sync.Mutex
 	// holderCount counts the unfinished blocks, and startFile while it may add more.
 	holderCount, writtenBytes atomic.Int64
 	err                       atomic.Pointer[error]
@@ -239,7 +241,9 @@ func (w *treeWriter) writeBlock(ctx context.Context, file *pendingFile, offset i
 	defer bufferpool.Put(buffer)
 	data, err := w.blocks.ReadBlock(ctx, ref, buffer)
 	if err == nil {
+		file.writeMutex.Lock()
 		_, err = output.WriteAt(data, offset)
+		file.writeMutex.Unlock()
 	}
 	if err == nil {
 		file.writtenBytes.Add(int64(ref.Size))

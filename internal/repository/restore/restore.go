@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -132,7 +131,7 @@ func (j *Job) restoreMetadata(ctx context.Context, pool *rpc.Pool, cluster *admi
 	}
 	if !isResumed {
 		j.ReportStep("Restoring the metadata.")
-		source := metadata.RestoreSource{PointID: j.Point.ID, OpenFile: func() io.Reader { return j.Point.OpenMetadata(ctx) }}
+		source := metadata.RestoreSource{PointID: j.Point.ID, GroupCount: j.Point.GetGroupCount(), ReadGroup: j.Point.ReadGroupChunks}
 		err := metadata.RestoreOntoNewNodes(ctx, pool, target.Spec, source, target.HasNewAuthority)
 		// A restarted node shows its map only once it has applied its log.
 		if isResumed = rpc.GetCode(err) == rpc.GetCode(metadata.ErrAlreadyBootstrapped); err != nil && !isResumed {

@@ -112,6 +112,9 @@ func (m *Monitor) findDamage(ctx context.Context, selected map[placement.Partiti
 // RunRound checks some of the partitions that are due. Calls must not overlap.
 func (m *Monitor) RunRound(ctx context.Context) error {
 	clusterMap := m.Control.Map()
+	if clusterMap.GetPendingRestore() != "" {
+		return nil // The blocks that it has yet to write are not lost.
+	}
 	isDue, backoffs := m.selectPartitions(clusterMap)
 	if len(isDue) == 0 && (clusterMap.Losses.Summary == nil || m.Environment.Now().Before(m.reviewTime)) {
 		return nil
