@@ -47,7 +47,7 @@ const (
 	maxObjectSize = 64 << 20
 
 	// DefaultParallelCount is the default of Repository.ParallelCount.
-	DefaultParallelCount = 8
+	DefaultParallelCount = 16
 )
 
 // DamageError reports an object that is missing or does not have the bytes that were written.

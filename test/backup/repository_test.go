@@ -243,6 +243,26 @@ func TestBackupDeviceCanOnlyReadBackups(t *testing.T) {
 	}
 }
 
+func TestBackupWaitsForTheBackgroundRateAndPassesAPausedNode(t *testing.T) {
+	t.Parallel()
+	const rate, size = 256 << 10, 5 << 20
+	f := newFixture(t)
+	f.requireRevision("render", 0, 1, size)
+	_, err := f.Admin.UpdateSettings(t.Context(), map[string]string{
+		"repair.min_rate": fmt.Sprint(rate), "repair.max_rate": fmt.Sprint(rate), "storage.request_timeout": "10ms", "gateway.buffer_size": "16MiB",
+	})
+	require.NoError(t, err)
+	storageNodes := f.ListNodes(node.RoleStorage)
+	var startTime time.Time
+	summary, err := f.runDelayedBackup(t.TempDir(), func() error {
+		startTime = time.Now()
+		return storageNodes[0].Pause()
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, size, summary.NewBlockBytes)
+	require.Greater(t, time.Since(startTime).Seconds(), float64(size)/rate/float64(len(storageNodes))/2, "the reads exceed the rate")
+}
+
 func TestContentBackupWaitsForTheFinalization(t *testing.T) {
 	t.Parallel()
 	f := newFixtureWithOptions(t, localcluster.Options{ClusterVersion: 3})

@@ -51,13 +51,15 @@ func (h clusterEndpoints) fetchBackupBlocks(ctx context.Context, call *call) err
 	if err == nil {
 		err = h.auditContentBackup(ctx, call)
 	}
-	if err == nil {
-		err = h.files.ReserveBuffer(ctx, call.identity.User, refs.Size())
-	}
 	if err != nil {
 		return err
 	}
-	defer h.buffers.Release(call.identity.User, refs.Size())
+	// A backup holds its buffers for long, so it does not share them with its user. No user's name has a slash.
+	const tenant = "/backup"
+	if !h.buffers.Acquire(ctx, tenant, refs.Size(), backupReadTimeout) {
+		return api.NewProblem(api.CodeOverloaded, "backups have too many bytes in transfer (gateway.buffer_size); lower --parallel")
+	}
+	defer h.buffers.Release(tenant, refs.Size())
 	ctx, cancel := context.WithTimeout(ctx, backupReadTimeout)
 	defer cancel()
 	blocks, err := h.files.ReadBlocksForBackup(ctx, refs)

@@ -20,6 +20,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/accounts/revocations"
 	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/control/admin"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
@@ -159,7 +160,7 @@ func (j *Job) restoreBlocks(ctx context.Context, cluster *admin.Operator, target
 	}
 	blocks := chain.NewClient(runtime, cluster)
 	defer blocks.Close()
-	damagedCount, damage, err := j.content.CopyBlocks(ctx, storageDestination{blocks, isResumed}, &j.Progress)
+	damagedCount, damage, err := j.content.CopyBlocks(workclass.NewContext(ctx, workclass.Bulk), storageDestination{blocks, isResumed}, &j.Progress)
 	if err == nil && damagedCount > 0 && !j.AllowsDamage {
 		err = fmt.Errorf("%w: %d blocks were not restored; %w", ErrDamaged, damagedCount, damage)
 	}
@@ -195,10 +196,10 @@ func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.
 	return cluster.FinishRestore(ctx)
 }
 
+// retryStep repeats step for stepTimeout after its first failure. An attempt has its own timeouts, and may take long on a slow link.
 func retryStep(ctx context.Context, isRetryable func(error) bool, step func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	return retry.Do(ctx, retryDelay, isRetryable, func() error { return step(ctx) })
+	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(stepTimeout) })
+	return retry.Do(ctx, retryDelay, func(err error) bool { return isRetryable(err) && time.Now().Before(getDeadline()) }, func() error { return step(ctx) })
 }
 
 // storageDestination implements repository.Destination.

@@ -4,14 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/storage/segment"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 // methodReadInBackground is methodReadForPin through the disk's background scheduler. It needs cluster version 4.
 const methodReadInBackground rpc.Method = 420
+
+const (
+	maxBackgroundWait     = 2 * time.Minute
+	livenessCheckInterval = time.Second
+)
 
 // HandleBackgroundReads serves Client.ReadInBackground from store. admit blocks until the disk may read byteCount bytes.
 func HandleBackgroundReads(server *rpc.Server, store *segment.Store, admit func(ctx context.Context, byteCount int) error) {
@@ -37,10 +44,8 @@ func (c *Client) ReadInBackground(ctx context.Context, ref block.Ref, shouldAskD
 	request := rpc.Bytes(ref.AppendPacked(nil))
 	failure := fmt.Errorf("%w: hash %s, size %d", ErrNotFound, ref.Hash, ref.Size)
 	for _, source := range c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes) {
-		var data rpc.Bytes
-		callContext, cancel := context.WithTimeout(ctx, RequestTimeout.Get(c.settings))
-		err := c.backgroundPool.Call(callContext, source.Address, methodReadInBackground, request, &data)
-		if cancel(); c.verifyReply(ref, request, readReply{source: source, data: data, err: err}) {
+		data, err := c.callInBackground(ctx, source, request)
+		if c.verifyReply(ref, request, readReply{source: source, data: data, err: err}) {
 			return data, nil
 		}
 		if err != nil && rpc.GetCode(err) != rpc.NotFound {
@@ -48,4 +53,17 @@ func (c *Client) ReadInBackground(ctx context.Context, ref block.Ref, shouldAskD
 		}
 	}
 	return nil, failure
+}
+
+// callInBackground waits for as long as the node is up, within maxBackgroundWait: at the lowest rate, its queue takes longer than RequestTimeout.
+func (c *Client) callInBackground(ctx context.Context, source holder, request rpc.Bytes) (data rpc.Bytes, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxBackgroundWait)
+	defer cancel()
+	defer time.AfterFunc(livenessCheckInterval, func() {
+		for c.cluster.Map().IsUp(source.ID) && wait.Sleep(ctx, livenessCheckInterval) == nil {
+		}
+		cancel()
+	}).Stop()
+	err = c.backgroundPool.Call(ctx, source.Address, methodReadInBackground, request, &data)
+	return data, err
 }
