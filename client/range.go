@@ -28,3 +28,37 @@ func (c *Client) ReadRange(ctx context.Context, namespace api.NamespaceID, file 
 		return nil
 	})
 }
+
+// ContentReader reads any part of one revision's content. It holds no state, and is safe for concurrent use.
+type ContentReader struct {
+	ctx       context.Context
+	client    *Client
+	namespace api.NamespaceID
+	file      api.FileInfo
+}
+
+// NewContentReader returns an io.ReaderAt for file, a result of Stat or a listing. It makes no request. Later saves,
+// moves and deletions of the file do not affect it, and a read never returns bytes of another content ID.
+func (c *Client) NewContentReader(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) *ContentReader {
+	return &ContentReader{ctx: ctx, client: c, namespace: namespace, file: file}
+}
+
+// Size returns the length of the content.
+func (r *ContentReader) Size() int64 { return r.file.Size }
+
+// ReadAt implements io.ReaderAt with one call of ReadRange.
+func (r *ContentReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.file.Kind != api.KindFile || offset < 0 {
+		return 0, api.NewProblem(api.CodeInvalidRequest, "cannot read the %s %q at offset %d", r.file.Kind, r.file.Path, offset)
+	}
+	count := int(min(int64(len(buffer)), max(r.file.Size-offset, 0)))
+	if count > 0 {
+		if err := r.client.ReadRange(r.ctx, r.namespace, r.file, buffer[:count], offset); err != nil {
+			return 0, err
+		}
+	}
+	if count < len(buffer) {
+		return count, io.EOF
+	}
+	return count, nil
+}

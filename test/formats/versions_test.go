@@ -148,7 +148,7 @@ func raiseSummaryVersion(t *testing.T, path string) { editFile(t, path, raiseMag
 
 // raiseMagicVersion changes a record header or a summary. Both end with their checksum.
 func raiseMagicVersion(encoded []byte) {
-	encoded[3] = 2
+	encoded[3] = 3
 	checksumOffset := len(encoded) - 4
 	binary.LittleEndian.PutUint32(encoded[checksumOffset:], crc32.Checksum(encoded[:checksumOffset], castagnoliTable))
 }

@@ -1,93 +1,155 @@
-// Package blockcache keeps recently read blocks in memory and lets concurrent
-// readers of one block share one fetch. Blocks are immutable, so an entry never
-// becomes stale. The cache does no authorization.
+// Package blockcache lets all readers of a block at one gateway share one fetch and one buffer.
+// Blocks are immutable, so an entry never becomes stale. The cache does no authorization.
+//
+// A reader holds a Lease, whose memory the reader accounts for. An entry without leases is idle, and is in one of
+// two least-recently-used queues. Only entries that were requested more than once may fill the capacity, so one large
+// download neither grows the process nor evicts a file that many devices read. See journal/shared-fetches.md.
 package blockcache
 
 import (
-	"container/list"
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
-const (
-	// entryOverheadBytes approximates the memory of an entry apart from its data.
-	entryOverheadBytes = 320
-	// maxEntryCount keeps small blocks from filling the capacity. Collaborators read
-	// them within a second of the commit, so older ones are rarely hit.
-	maxEntryCount = 2048
-)
-
-// FetchFunc reads a verified block from storage.
-type FetchFunc func(ctx context.Context, ref block.Ref) ([]byte, error)
-
-type entry struct {
-	ref     block.Ref
-	done    chan struct{} // closed once data and err are set
-	data    []byte
-	err     error
-	element *list.Element // nil during the fetch
-	// isAbandoned reports that the fetching reader was cancelled, so a waiting one takes over.
-	isAbandoned bool
+// Key is the bytes that one fetch reads.
+type Key struct {
+	Ref  block.Ref
+	Span chain.Span
 }
 
-// Cache is a least-recently-used cache with a capacity in bytes.
+// NewBlockKey returns the key of all of ref.
+func NewBlockKey(ref block.Ref) Key { return Key{Ref: ref, Span: chain.Span{End: ref.Size}} }
+
+// FetchFunc reads verified bytes from storage. The cache owns the result, and may pass it to bufferpool.Put.
+type FetchFunc func(ctx context.Context, ref block.Ref, span chain.Span) ([]byte, error)
+
+// Cache is safe for concurrent use.
 type Cache struct {
-	fetch               FetchFunc
-	getCapacity         func() int64
-	hitCount, missCount atomic.Int64
+	fetch                             FetchFunc
+	getCapacity                       func() int64
+	hitCount, missCount, fetchedBytes atomic.Int64
 
 	mu struct {
 		sync.Mutex
-		entries   map[block.Ref]*entry
-		order     list.List // of *entry, least recently used first
-		usedBytes int64
+		entries        map[Key]*entry
+		single, shared idleQueue
+		// evictedKeys remembers the last entries of single, so that a late second reader makes them shared.
+		evictedKeys *simplelru.LRU[Key, struct{}]
+		// expiryTimer runs while an entry is idle.
+		expiryTimer *time.Timer
 	}
 }
 
-// New returns an empty cache. getCapacity is read at each insertion.
+// New returns an empty cache. getCapacity bounds the idle entries, and is read whenever one is added.
 func New(fetch FetchFunc, getCapacity func() int64) *Cache {
 	cache := &Cache{fetch: fetch, getCapacity: getCapacity}
-	cache.mu.entries = make(map[block.Ref]*entry)
+	cache.mu.entries = make(map[Key]*entry)
+	cache.mu.evictedKeys, _ = simplelru.NewLRU[Key, struct{}](maxQueueLength, nil) // Only a size below 1 fails.
 	return cache
 }
 
-// Read returns the block's bytes, which the caller must not modify.
-func (c *Cache) Read(ctx context.Context, ref block.Ref) ([]byte, error) {
-	for {
-		cached, isNew := c.findOrInsert(ref)
-		if isNew {
-			c.missCount.Add(1)
-			cached.data, cached.err = c.fetch(ctx, ref)
-			cached.isAbandoned = cached.err != nil && ctx.Err() != nil
-			c.completeFetch(cached)
-			return cached.data, cached.err
+// Lease keeps the bytes of one key in memory until Release.
+type Lease struct {
+	cache *Cache
+	entry *entry
+}
+
+// Acquire does not block. It returns a lease on key, or on its whole block if that is in memory, and starts a fetch unless
+// one has run or is running. The fetch has the values of ctx, and is cancelled only when its last lease is released.
+func (c *Cache) Acquire(ctx context.Context, key Key) Lease {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leased := c.mu.entries[key]
+	if whole := c.mu.entries[NewBlockKey(key.Ref)]; whole != nil && whole.isFetched {
+		leased = whole
+	}
+	if leased == nil {
+		c.missCount.Add(1)
+		leased = &entry{key: key, done: make(chan struct{}), isShared: c.mu.evictedKeys.Remove(key)}
+		ctx, leased.cancelFetch = context.WithCancel(context.WithoutCancel(ctx))
+		c.mu.entries[key] = leased
+		go c.runFetch(ctx, leased)
+	} else {
+		c.hitCount.Add(1)
+		if leased.leaseCount == 0 {
+			c.getQueueLocked(leased).remove(leased)
 		}
-		select {
-		case <-cached.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if !cached.isAbandoned {
-			c.hitCount.Add(1)
-			return cached.data, cached.err
-		}
+		leased.isShared = true
+	}
+	leased.leaseCount++
+	return Lease{cache: c, entry: leased}
+}
+
+func (c *Cache) runFetch(ctx context.Context, fetched *entry) {
+	defer close(fetched.done)
+	fetched.data, fetched.err = c.fetch(ctx, fetched.key.Ref, fetched.key.Span)
+	c.fetchedBytes.Add(int64(len(fetched.data)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fetched.cancelFetch()
+	if fetched.isFetched, fetched.cancelFetch = fetched.err == nil, nil; !fetched.isFetched {
+		c.forgetLocked(fetched)
 	}
 }
 
-// Find returns the block's bytes if they are in memory, and otherwise nil.
-func (c *Cache) Find(ref block.Ref) []byte {
+// forgetLocked makes the next reader fetch again.
+func (c *Cache) forgetLocked(forgotten *entry) {
+	if c.mu.entries[forgotten.key] == forgotten {
+		delete(c.mu.entries, forgotten.key)
+	}
+}
+
+// Wait returns span of the block, which lies within the acquired key. The bytes are read-only, and valid until Release.
+func (l Lease) Wait(ctx context.Context, span chain.Span) ([]byte, error) {
+	select {
+	case <-l.entry.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if l.entry.err != nil {
+		return nil, l.entry.err
+	}
+	return l.entry.data[span.Start-l.entry.key.Span.Start:][:span.GetLength()], nil
+}
+
+// PreventReuse keeps the bytes valid after Release, for a reader that cannot tell when it stops using them.
+func (l Lease) PreventReuse() { l.entry.isReusePrevented.Store(true) }
+
+// Release ends the lease. It must be called once.
+func (l Lease) Release() {
+	c, released, capacity := l.cache, l.entry, l.cache.getCapacity()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	cached := c.mu.entries[ref]
-	if cached == nil || cached.element == nil {
-		return nil
+	if released.leaseCount--; released.leaseCount > 0 {
+		return
 	}
-	c.hitCount.Add(1)
-	c.mu.order.MoveToBack(cached.element)
-	return cached.data
+	if released.isFetched {
+		c.getQueueLocked(released).push(released)
+		c.trimLocked(capacity)
+	} else if released.cancelFetch != nil {
+		released.cancelFetch()
+		c.forgetLocked(released)
+	}
+}
+
+func (c *Cache) evictLocked(queue *idleQueue) {
+	evicted := queue.getOldest()
+	queue.remove(evicted)
+	c.forgetLocked(evicted)
+	if !evicted.isShared {
+		c.mu.evictedKeys.Add(evicted.key, struct{}{})
+	}
+	if !evicted.isReusePrevented.Load() {
+		bufferpool.Put(evicted.data)
+	}
 }
 
 // GetHitCount returns the number of reads served from memory or by another reader's fetch.
@@ -96,34 +158,12 @@ func (c *Cache) GetHitCount() int64 { return c.hitCount.Load() }
 // GetMissCount returns the number of fetches.
 func (c *Cache) GetMissCount() int64 { return c.missCount.Load() }
 
-func (c *Cache) findOrInsert(ref block.Ref) (cached *entry, isNew bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if cached = c.mu.entries[ref]; cached == nil {
-		cached = &entry{ref: ref, done: make(chan struct{})}
-		c.mu.entries[ref] = cached
-		return cached, true
-	}
-	if cached.element != nil {
-		c.mu.order.MoveToBack(cached.element)
-	}
-	return cached, false
-}
+// GetFetchedBytes returns the sum of the lengths of all fetches.
+func (c *Cache) GetFetchedBytes() int64 { return c.fetchedBytes.Load() }
 
-func (c *Cache) completeFetch(fetched *entry) {
-	defer close(fetched.done)
-	capacity := c.getCapacity()
+// GetIdleBytes returns the memory of the entries without a lease.
+func (c *Cache) GetIdleBytes() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if fetched.err != nil {
-		delete(c.mu.entries, fetched.ref)
-		return
-	}
-	fetched.element = c.mu.order.PushBack(fetched)
-	c.mu.usedBytes += int64(fetched.ref.Size) + entryOverheadBytes
-	for c.mu.usedBytes > max(capacity, 0) || c.mu.order.Len() > maxEntryCount {
-		evicted := c.mu.order.Remove(c.mu.order.Front()).(*entry)
-		delete(c.mu.entries, evicted.ref)
-		c.mu.usedBytes -= int64(evicted.ref.Size) + entryOverheadBytes
-	}
+	return c.mu.single.byteCount + c.mu.shared.byteCount
 }

@@ -26,7 +26,7 @@ type Pusher struct {
 	DeviceID string
 	// IsBusy makes the device download instead, under admission control.
 	IsBusy func() bool
-	// ReadBlocks calls receive for a prefix of refs.
+	// ReadBlocks calls receive for a prefix of refs. data is valid only during that call.
 	ReadBlocks func(ctx context.Context, refs block.List, receive func(data []byte))
 }
 
@@ -67,16 +67,16 @@ func (s *subscription) startPushLocked(refs block.List) {
 		defer c.server.pushSlots.Release(1)
 		ctx, cancel := context.WithTimeout(context.Background(), pushTimeout)
 		defer cancel()
-		var contents [][]byte
-		s.pusher.ReadBlocks(ctx, refs, func(data []byte) { contents = append(contents, data) })
+		var payloads [][]byte
+		s.pusher.ReadBlocks(ctx, refs, func(data []byte) { payloads = append(payloads, append(refs[len(payloads)].AppendPacked(nil), data...)) })
 
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		maySend := ctx.Err() == nil && s.source.GetCloseReason() == nil && c.socket.IsWritable() && c.queue.IsEmpty()
 		for index, ref := range refs {
 			payload := ref.AppendPacked(nil)
-			if maySend && index < len(contents) {
-				payload = append(payload, contents[index]...)
+			if maySend && index < len(payloads) {
+				payload = payloads[index]
 				c.server.pushedBlockCount.Add(1)
 			}
 			c.queue.Control = devicewire.AppendFrame(c.queue.Control, devicewire.KindPush, 0, payload)

@@ -23,6 +23,10 @@ func registerMetrics(registerer prometheus.Registerer, cache *blockcache.Cache) 
 		func() float64 { return float64(cache.GetHitCount()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "cache_misses_total", Help: "Block reads from storage nodes."},
 		func() float64 { return float64(cache.GetMissCount()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "fetched_bytes_total", Help: "Verified bytes that downloads have read from storage nodes."},
+		func() float64 { return float64(cache.GetFetchedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Memory of the cached blocks that no download is using."},
+		func() float64 { return float64(cache.GetIdleBytes()) })
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}

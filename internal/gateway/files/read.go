@@ -6,13 +6,14 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
+	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
 // Sink receives the blocks of a download in order.
 type Sink struct {
 	// CheckAccess fails if the caller may no longer read the content. It tells a purged block from a lost one.
 	CheckAccess func(context.Context) error
-	// Write must not modify data.
+	// Write must not modify data, or use it after returning.
 	Write func(ref block.Ref, data []byte) error
 }
 
@@ -29,33 +30,26 @@ func (s *Service) CheckBlocksAreReferenced(ctx context.Context, scope shard.Scop
 
 // SendBlocks writes refs to sink, reading ahead. The caller has authorized the read.
 func (s *Service) SendBlocks(ctx context.Context, request Request, refs block.List, sink Sink) error {
-	sender := &blockSender{service: s, ctx: ctx, request: request, sink: sink}
+	sender := s.newBlockSender(ctx, request, sink, block.MaxSize)
 	defer sender.close()
 	for _, ref := range refs {
-		if err := sender.addBlock(ref); err != nil {
+		if err := sender.addSpan(ref, chain.Span{End: ref.Size}); err != nil {
 			return err
 		}
 	}
 	return sender.sendRemaining()
 }
 
-// SendRange writes the bytes of content from offset start up to end to sink. The first and last block may be partial.
+// SendRange writes the bytes of content from offset start up to end to sink. Of the first and last block,
+// it reads only the pieces that the range needs. The caller has authorized the read.
 func (s *Service) SendRange(ctx context.Context, request Request, content shard.Content, start, end int64, sink Sink) error {
-	var writeOffset int64 // of the next block to write
-	sender := &blockSender{service: s, ctx: ctx, request: request, sink: Sink{CheckAccess: sink.CheckAccess, Write: func(ref block.Ref, data []byte) error {
-		selected := data[max(start-writeOffset, 0):min(end-writeOffset, int64(ref.Size))]
-		writeOffset += int64(ref.Size)
-		return sink.Write(ref, selected)
-	}}}
+	sender := s.newBlockSender(ctx, request, sink, end-start+2*chain.PieceSize)
 	defer sender.close()
 	isSelected := func(offset, size int64) bool { return offset < end && offset+size > start }
 	queueBlocks := func(refs block.List, offset int64) error {
 		for _, ref := range refs {
-			if offset <= start {
-				writeOffset = offset
-			}
-			if isSelected(offset, int64(ref.Size)) {
-				if err := sender.addBlock(ref); err != nil {
+			if size := int64(ref.Size); isSelected(offset, size) {
+				if err := sender.addSpan(ref, chain.Span{Start: uint32(max(start-offset, 0)), End: uint32(min(end-offset, size))}); err != nil {
 					return err
 				}
 			}
@@ -69,7 +63,7 @@ func (s *Service) SendRange(ctx context.Context, request Request, content shard.
 	var offset int64
 	for _, page := range content.Pages {
 		if isSelected(offset, page.Size) {
-			refs, err := s.readContentPage(ctx, request.Scope, page.Hash)
+			refs, err := s.readCachedPage(ctx, request.Scope, page.Hash)
 			if err == nil {
 				err = queueBlocks(refs, offset)
 			}
@@ -80,15 +74,6 @@ func (s *Service) SendRange(ctx context.Context, request Request, content shard.
 		offset += page.Size
 	}
 	return sender.sendRemaining()
-}
-
-// readContentPage reads a page of a committed revision, which only a purge removes.
-func (s *Service) readContentPage(ctx context.Context, scope shard.Scope, page block.Hash) (block.List, error) {
-	refs, err := s.shards.ReadPage(ctx, scope, page)
-	if api.GetCode(err) == api.CodeMissingBlocks {
-		return nil, api.NewProblem(api.CodePurged, "the file was purged during the request")
-	}
-	return refs, err
 }
 
 // ReadBlockList returns the references of a file from index offset to the end of that page.

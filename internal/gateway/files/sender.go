@@ -2,9 +2,10 @@ package files
 
 import (
 	"context"
-	"sync"
+	"errors"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/gateway/blockcache"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
@@ -14,13 +15,17 @@ const (
 	readAheadBytes  = 32 << 20
 )
 
-// pendingRead is a block in a blockSender's queue.
+// pendingRead is a span of a block in a blockSender's queue.
 type pendingRead struct {
-	ref  block.Ref
-	done chan struct{} // nil if the read starts only when the block is sent
-	data []byte
-	err  error
+	span chain.Span
+	// key has the whole pieces that cover span.
+	key   blockcache.Key
+	lease blockcache.Lease
+	// spareBytes is the buffer space of a read-ahead, or 0 for the read that reservedBytes covers.
+	spareBytes int64
 }
+
+func (r *pendingRead) getSize() int64 { return int64(r.key.Span.GetLength()) }
 
 // blockSender writes blocks to a sink in order, while it reads later ones.
 // Read-ahead uses only spare buffer space; without any, blocks are read one by one.
@@ -30,76 +35,101 @@ type blockSender struct {
 	request Request
 	sink    Sink
 
-	queue       []*pendingRead
+	queue       []pendingRead
 	queuedBytes int64
-	// reservedBytes covers the one large block that is not read ahead.
+	// reservedBytes covers the one large read that is not a read-ahead. No read of pieces exceeds maxReadSize.
+	maxReadSize   int64
 	reservedBytes int64
-	reads         sync.WaitGroup
 }
 
-// addBlock queues ref, after sending as many earlier blocks as the bounds require.
-func (s *blockSender) addBlock(ref block.Ref) error {
-	if s.reservedBytes == 0 && ref.Size > UnreservedBytes {
-		if err := s.service.ReserveBuffer(s.ctx, s.request.User, int64(ref.Size)); err != nil {
+func (s *Service) newBlockSender(ctx context.Context, request Request, sink Sink, maxReadSize int64) *blockSender {
+	return &blockSender{service: s, ctx: chain.WithTenant(ctx, uint64(request.Scope.Namespace)), request: request, sink: sink, maxReadSize: maxReadSize}
+}
+
+// addSpan starts the read of span of ref, after sending as many earlier ones as the bounds require.
+func (s *blockSender) addSpan(ref block.Ref, span chain.Span) error {
+	if s.reservedBytes == 0 {
+		if err := s.reserveBuffer(min(int64(ref.Size), s.maxReadSize)); err != nil {
 			return err
 		}
-		s.reservedBytes = int64(ref.Size)
 	}
-	read := &pendingRead{ref: ref}
-	for len(s.queue) > 0 && !s.tryReadAhead(read) {
+	read := pendingRead{span: span, key: blockcache.Key{Ref: ref, Span: span.Align(ref.Size)}}
+	for len(s.queue) > 0 && !s.tryReserveReadAhead(&read) {
 		if err := s.sendFirst(); err != nil {
 			return err
 		}
 	}
+	read.lease = s.service.cache.Acquire(s.ctx, read.key)
 	s.queue = append(s.queue, read)
-	s.queuedBytes += int64(ref.Size)
+	s.queuedBytes += read.getSize()
 	return nil
 }
 
-func (s *blockSender) tryReadAhead(read *pendingRead) bool {
-	if len(s.queue) >= readAheadBlocks || s.queuedBytes >= readAheadBytes ||
-		!s.service.buffers.TryAcquireSpare(s.request.User, int64(read.ref.Size)) {
+// reserveBuffer makes reservedBytes cover size. It releases first, so that two senders never wait for each other's reservation.
+func (s *blockSender) reserveBuffer(size int64) error {
+	if size <= max(UnreservedBytes, s.reservedBytes) {
+		return nil
+	}
+	s.releaseBuffer()
+	err := s.service.ReserveBuffer(s.ctx, s.request.User, size)
+	if err == nil {
+		s.reservedBytes = size
+	}
+	return err
+}
+
+func (s *blockSender) releaseBuffer() {
+	if s.reservedBytes > 0 {
+		s.service.ReleaseBuffer(s.request.User, s.reservedBytes)
+		s.reservedBytes = 0
+	}
+}
+
+func (s *blockSender) tryReserveReadAhead(read *pendingRead) bool {
+	if len(s.queue) >= readAheadBlocks || s.queuedBytes >= readAheadBytes || !s.service.buffers.TryAcquireSpare(s.request.User, read.getSize()) {
 		return false
 	}
-	read.done = make(chan struct{})
-	if read.data = s.service.cache.Find(read.ref); read.data != nil {
-		close(read.done)
-		return true
-	}
-	s.reads.Go(func() {
-		s.fetchBlock(read)
-		close(read.done)
-	})
+	read.spareBytes = read.getSize()
 	return true
 }
 
-func (s *blockSender) fetchBlock(read *pendingRead) {
-	read.data, read.err = s.service.cache.Read(chain.WithTenant(s.ctx, uint64(s.request.Scope.Namespace)), read.ref)
+// waitForData reads the whole block if its copy was stored without a piece table.
+func (s *blockSender) waitForData(read *pendingRead) ([]byte, error) {
+	data, err := read.lease.Wait(s.ctx, read.span)
+	if !errors.Is(err, chain.ErrNoPieceTable) {
+		return data, err
+	}
+	if err := s.reserveBuffer(int64(read.key.Ref.Size)); err != nil {
+		return nil, err
+	}
+	read.lease.Release()
+	read.lease = s.service.cache.Acquire(s.ctx, blockcache.NewBlockKey(read.key.Ref))
+	return read.lease.Wait(s.ctx, read.span)
 }
 
 func (s *blockSender) sendFirst() error {
-	read := s.queue[0]
+	read := &s.queue[0]
 	defer s.removeFirst()
-	if read.done != nil {
-		<-read.done
-	} else if read.data = s.service.cache.Find(read.ref); read.data == nil {
-		s.fetchBlock(read)
+	data, err := s.waitForData(read)
+	if err != nil {
+		return s.service.explainReadError(s.ctx, read.key.Ref, err, s.sink.CheckAccess)
 	}
-	if read.err != nil {
-		return s.service.explainReadError(s.ctx, read.ref, read.err, s.sink.CheckAccess)
-	}
-	s.service.metrics.downloadedBytes.Add(float64(read.ref.Size))
+	s.service.metrics.downloadedBytes.Add(float64(len(data)))
 	s.request.Monitor.StartTransfer()
 	s.request.Monitor.RecordProgress()
-	return s.sink.Write(read.ref, read.data)
+	if err = s.sink.Write(read.key.Ref, data); err != nil {
+		read.lease.PreventReuse() // A failed write of HTTP/2 can return while its connection still reads data.
+	}
+	return err
 }
 
 func (s *blockSender) removeFirst() {
 	read := s.queue[0]
-	s.queue[0], s.queue = nil, s.queue[1:]
-	s.queuedBytes -= int64(read.ref.Size)
-	if read.done != nil {
-		s.service.buffers.Release(s.request.User, int64(read.ref.Size))
+	s.queue[0], s.queue = pendingRead{}, s.queue[1:]
+	s.queuedBytes -= read.getSize()
+	read.lease.Release()
+	if read.spareBytes > 0 {
+		s.service.buffers.Release(s.request.User, read.spareBytes)
 	}
 }
 
@@ -113,11 +143,8 @@ func (s *blockSender) sendRemaining() error {
 }
 
 func (s *blockSender) close() {
-	s.reads.Wait()
 	for len(s.queue) > 0 {
 		s.removeFirst()
 	}
-	if s.reservedBytes > 0 {
-		s.service.buffers.Release(s.request.User, s.reservedBytes)
-	}
+	s.releaseBuffer()
 }

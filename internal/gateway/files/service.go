@@ -31,7 +31,7 @@ const (
 
 var errBuffersFull = api.NewProblem(api.CodeOverloaded, "too many bytes are in transfer (gateway.buffer_size); retry later")
 
-var cacheSize = settings.Bytes("gateway.cache_size", 128<<20, "Memory of one gateway for recently downloaded blocks.")
+var cacheSize = settings.Bytes("gateway.cache_size", 1<<30, "Memory of one gateway for the blocks of the last minute's downloads. Those that had only one reader take at most 128 MiB.")
 
 // Monitor observes one request. Its methods may be called concurrently.
 type Monitor interface {
@@ -71,6 +71,7 @@ type Service struct {
 	shards  *shard.Client
 	blocks  *chain.Client
 	cache   *blockcache.Cache
+	pages   *pageCache
 	buffers *admission.Budget
 	editors *editorCache
 	losses  lossReporter
@@ -90,7 +91,8 @@ func NewService(runtime *node.Runtime, controlClient Control, shards *shard.Clie
 	s.blocks, s.verifications = chain.NewClient(runtime, controlClient), newVerificationCache()
 	// A gateway's own request rate is no measure of load, because gateways are added with devices.
 	s.blocks.SetPollInterval(func() time.Duration { return shards.GetRoundInterval() / pollsPerRound })
-	s.cache = blockcache.New(s.blocks.Read, func() int64 { return cacheSize.Get(runtime.Settings) })
+	s.cache = blockcache.New(s.blocks.ReadSpan, func() int64 { return cacheSize.Get(runtime.Settings) })
+	s.pages = newPageCache()
 	s.metrics = registerMetrics(runtime.Metrics, s.cache)
 	controlClient.AddStatsSource(newSaveLatencySource(s.metrics.saveDuration))
 	return s

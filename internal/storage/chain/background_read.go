@@ -41,11 +41,11 @@ func HandleBackgroundReads(server *rpc.Server, store *segment.Store, admit func(
 // ReadInBackground is Read at the priority of maintenance. It asks each holder of the cached map once, one at a time, so
 // the caller decides whether to retry. It does not affect the latency history of other reads, and leaves a block in the trash.
 func (c *Client) ReadInBackground(ctx context.Context, ref block.Ref, shouldAskDownNodes bool) ([]byte, error) {
-	request := rpc.Bytes(ref.AppendPacked(nil))
+	request := newBlockRequest(methodReadInBackground, ref)
 	failure := fmt.Errorf("%w: hash %s, size %d", ErrNotFound, ref.Hash, ref.Size)
 	for _, source := range c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes) {
-		data, err := c.callInBackground(ctx, source, request)
-		if c.verifyReply(ref, request, readReply{source: source, data: data, err: err}) {
+		data, err := c.callInBackground(ctx, source, request.encode())
+		if c.verifyReply(request, readReply{source: source, data: data, err: err}) {
 			return data, nil
 		}
 		if err != nil && rpc.GetCode(err) != rpc.NotFound {

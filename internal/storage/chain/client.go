@@ -63,6 +63,9 @@ type Client struct {
 	readCredits [workclass.Count]creditQueue
 	readHedges  readHedgeLimiter
 
+	// interactiveReads carries the reads of up to about 1 MiB.
+	interactiveReads lane
+
 	hedgeCount        *prometheus.CounterVec
 	standbyWriteCount prometheus.Counter
 	pinCopyCount      prometheus.Counter
@@ -76,7 +79,8 @@ func NewClient(runtime *node.Runtime, cluster Cluster) *Client {
 	client := &Client{
 		nodeID: runtime.NodeID, site: runtime.Site, cluster: cluster, settings: runtime.Settings,
 		pins: lane{pool: latencyPool}, reads: lane{pool: runtime.NewPool()}, backgroundPool: runtime.NewPool(),
-		readHedges: readHedgeLimiter{budget: byteBudget{limit: maxHedgedReadBytes}},
+		readHedges:       readHedgeLimiter{budget: byteBudget{limit: maxHedgedReadBytes}},
+		interactiveReads: lane{pool: runtime.NewPool()},
 		hedgeCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tessera_block_hedges_total", Help: "Block requests that exceeded the hedge delay.",
 		}, []string{"operation"}),
@@ -106,6 +110,7 @@ func (c *Client) Close() {
 	c.smallWrites.pool.Close()
 	c.writes[workclass.Bulk].pool.Close()
 	c.reads.pool.Close()
+	c.interactiveReads.pool.Close()
 	c.backgroundPool.Close()
 }
 
@@ -132,10 +137,6 @@ func (c *Client) getHedgeDelay(traffic *lane) time.Duration {
 		minDelay = max(minDelay, minBulkHedgeDelay)
 	}
 	return traffic.latency.getHedgeDelay(minDelay)
-}
-
-func (c *Client) getReadQueue(ctx context.Context, byteCount uint32) *creditQueue {
-	return &c.readCredits[max(workclass.FromContext(ctx), workclass.ClassifySize(int64(byteCount)))]
 }
 
 func (c *Client) mayExtendDeadline(deadline time.Time) bool {

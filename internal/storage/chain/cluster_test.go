@@ -53,6 +53,7 @@ type testNode struct {
 	store      *segment.Store
 	clusterMap *cachedMap
 	service    *Service
+	server     *rpc.Server
 	kill       func()
 }
 
@@ -114,14 +115,14 @@ func (c *testCluster) newRuntime(id string) (runtime *node.Runtime, closePools f
 }
 
 func (c *testCluster) openStore(disk vfs.FS) *segment.Store {
-	store, err := segment.Open(segment.Options{FS: disk, Directory: segmenttest.Directory, PartitionCount: 1, SegmentSize: 64 << 10})
+	store, err := segment.Open(segment.Options{FS: disk, Directory: segmenttest.Directory, PartitionCount: 1, SegmentSize: 64 << 10, AllowsPieceTables: func() bool { return true }})
 	require.NoError(c.t, err)
 	return store
 }
 
 func (c *testCluster) startNode(id string, disk *segmenttest.Disk) {
 	runtime, closePools := c.newRuntime(id)
-	started := &testNode{disk: disk, store: c.openStore(disk), clusterMap: c.newCachedMap()}
+	started := &testNode{disk: disk, store: c.openStore(disk), server: runtime.Server, clusterMap: c.newCachedMap()}
 	started.service = RegisterService(runtime, NewGuard(id, started.clusterMap), started.store)
 	ctx, cancel := context.WithCancel(context.Background())
 	listener := c.network.Listen(id)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
-	"github.com/tessera-drive/tessera/internal/storage/segment"
 )
 
 // PinMode selects the evidence on which a node confirms a copy.
@@ -124,10 +123,15 @@ func (c *Client) copyBlocks(ctx context.Context, batch []pendingPin, result *Pin
 		write := &writes[len(writes)-1]
 		hasDownNodeConfirmed := confirmed&^pending.pin.list.selectCurrent(holder.IsUp) != 0
 		readers.Go(func() error {
-			data, err := c.readBlock(readContext, methodReadForPin, pending.pin.ref, hasDownNodeConfirmed)
+			data, err := c.readBlock(readContext, newBlockRequest(methodReadForPin, pending.pin.ref), hasDownNodeConfirmed)
 			switch {
 			case err == nil:
-				write.block.Data, write.block.Checksum = data, segment.ComputeChecksum(data)
+				// Hashing again binds the piece table to bytes that are known to be right.
+				if copied := NewBlock(data); copied.Hash == write.block.Hash {
+					write.block = copied
+				} else {
+					return fmt.Errorf("%w: block %s changed in memory", ErrUnavailable, write.block.Hash)
+				}
 			case errors.Is(err, errUnreadable):
 				hasUnreadableBlocks.Store(true)
 			case !errors.Is(err, ErrNotFound):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -24,29 +25,30 @@ var errUnreadable = fmt.Errorf("%w: the holders of the block cannot read it", Er
 // Read returns the bytes of a block from the first holder whose copy has the right SHA-256. The
 // caller owns the result.
 func (c *Client) Read(ctx context.Context, ref block.Ref) ([]byte, error) {
-	return c.readBlock(ctx, methodRead, ref, true)
+	return c.readBlock(ctx, newBlockRequest(methodRead, ref), true)
 }
 
 // readBlock returns ErrNotFound only after two passes over the holders, the second under a current
 // map: during one pass a rebalance can move the block to a node that has already answered.
-func (c *Client) readBlock(ctx context.Context, method rpc.Method, ref block.Ref, shouldAskDownNodes bool) (data []byte, err error) {
+func (c *Client) readBlock(ctx context.Context, request readRequest, shouldAskDownNodes bool) (data []byte, err error) {
+	ref := request.ref
 	if err := ref.Validate(); err != nil {
 		return nil, err
 	}
-	queue, credit := c.getReadQueue(ctx, ref.Size), &ticket{byteCount: int64(ref.Size)}
+	queue, credit := &c.readCredits[request.classify(ctx)], &ticket{byteCount: int64(request.getSize())}
 	if err := queue.acquire(ctx, credit, RequestTimeout.Get(c.settings)); err != nil {
 		return nil, err
 	}
 	defer func() { queue.release(credit, err == nil) }()
 	err = c.runWithRetries(ctx, func(view *clusterView, deadline time.Time) (err error) {
-		data, err = c.readFromHolders(ctx, method, ref, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
+		data, err = c.readFromHolders(ctx, request, view.locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
 		if !errors.Is(err, ErrNotFound) && !errors.Is(err, errUnreadable) {
 			return err
 		}
 		if err := c.refreshMap(ctx, deadline); err != nil {
 			return err
 		}
-		data, err = c.readFromHolders(ctx, method, ref, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
+		data, err = c.readFromHolders(ctx, request, c.getView().locateHolders(ref.Hash).orderForRead(ref.Hash, shouldAskDownNodes), deadline)
 		return err
 	})
 	return data, err
@@ -83,16 +85,14 @@ type readReply struct {
 }
 
 // readFromHolders asks the next holder after each failure and, within the limit of c.readHedges, each hedge delay.
-func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref block.Ref, holders []holder, deadline time.Time) ([]byte, error) {
-	request := rpc.Bytes(ref.AppendPacked(make([]byte, 0, block.PackedRefSize)))
+func (c *Client) readFromHolders(ctx context.Context, request readRequest, holders []holder, deadline time.Time) ([]byte, error) {
+	ref, size, encoded := request.ref, request.getSize(), request.encode()
+	class := request.classify(ctx)
+	traffic, pool := c.selectReadLane(class, size)
 	replies := make(chan readReply, len(holders))
-	allHolders, delay := holders, c.getHedgeDelay(&c.reads)+estimateDiskTime(int64(ref.Size))
+	allHolders, delay := holders, c.getHedgeDelay(traffic)+estimateDiskTime(int64(size))
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
-	pool := c.reads.pool
-	if ref.Size <= maxSmallReadSize {
-		pool = c.smallWrites.pool
-	}
 	var failure error
 	absence := ErrNotFound
 	firstStartTime, nextReservedBytes, shouldAskNext := time.Now(), 0, true
@@ -100,7 +100,7 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 		if len(holders) > 0 && shouldAskNext {
 			source, startTime, reservedBytes := holders[0], time.Now(), nextReservedBytes
 			holders = holders[1:]
-			pool.Start(source.Address, method, request, func(body []byte, err error) {
+			pool.Start(source.Address, request.method, encoded, func(body []byte, err error) {
 				c.readHedges.finishHedge(reservedBytes)
 				source.health.recordResult(startTime, err)
 				replies <- readReply{source, body, err, time.Since(startTime)}
@@ -109,8 +109,8 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 		select {
 		case reply := <-replies:
 			unansweredCount, nextReservedBytes, shouldAskNext = unansweredCount-1, 0, true
-			if c.verifyReply(ref, request, reply) {
-				c.reads.latency.observe(reply.latency)
+			if c.verifyReply(request, reply) {
+				traffic.latency.observe(reply.latency)
 				return reply.data, nil
 			}
 			if reply.err != nil && rpc.GetCode(reply.err) != rpc.NotFound {
@@ -120,7 +120,7 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 				absence = errUnreadable
 			}
 		case <-timer.C:
-			isOverdue := c.isReadOverdue(c.getReadQueue(ctx, ref.Size), firstStartTime)
+			isOverdue := c.isReadOverdue(&c.readCredits[class], firstStartTime)
 			if time.Until(deadline) <= 0 && (isOverdue || !c.mayExtendDeadline(deadline)) {
 				return nil, errTimeout
 			}
@@ -128,7 +128,7 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 				return nil, errIsolated
 			}
 			if len(holders) > 0 {
-				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(ref.Size, isOverdue); shouldAskNext {
+				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(size, isOverdue); shouldAskNext {
 					c.hedgeCount.WithLabelValues("read").Inc()
 				}
 			}
@@ -143,22 +143,35 @@ func (c *Client) readFromHolders(ctx context.Context, method rpc.Method, ref blo
 	return nil, fmt.Errorf("%w: hash %s, size %d", absence, ref.Hash, ref.Size)
 }
 
+// selectReadLane keeps the replies of interactive reads from waiting behind large blocks on a connection.
+func (c *Client) selectReadLane(class workclass.Class, size uint32) (*lane, *rpc.Pool) {
+	traffic := &c.reads
+	if class == workclass.Interactive {
+		traffic = &c.interactiveReads
+	}
+	if size <= maxSmallReadSize {
+		return traffic, c.smallWrites.pool
+	}
+	return traffic, traffic.pool
+}
+
 // isReaderIsolated reports whether the control group reaches one of holders and this client reaches none.
 func isReaderIsolated(holders []holder) bool {
 	return slices.ContainsFunc(holders, holder.IsUp) &&
 		!slices.ContainsFunc(holders, func(candidate holder) bool { return candidate.IsUp() && !candidate.health.isUnreachable() })
 }
 
-// verifyReply reports whether reply holds the block. It tells a node that returned other bytes to check its copy.
-func (c *Client) verifyReply(ref block.Ref, request rpc.Bytes, reply readReply) bool {
+// verifyReply reports whether reply answers request. It tells a node that returned other bytes to check its copy.
+func (c *Client) verifyReply(request readRequest, reply readReply) bool {
 	if reply.err != nil {
 		return false
 	}
-	if block.Sum(reply.data) != ref.Hash {
-		_ = c.reads.pool.Send(reply.source.Address, methodVerify, request) // If this is lost, the scrubber finds the copy.
+	if !request.isAnsweredBy(reply.data) {
+		// If this is lost, the scrubber finds the copy.
+		_ = c.reads.pool.Send(reply.source.Address, methodVerify, newBlockRequest(methodVerify, request.ref).encode())
 		return false
 	}
-	return len(reply.data) == int(ref.Size)
+	return true
 }
 
 // estimateDiskTime returns the time in which a slow but working disk reads byteCount bytes.

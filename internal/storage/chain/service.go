@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -45,6 +44,8 @@ type Service struct {
 	readBudget          byteBudget
 	writeMeter          *pacing.Meter
 	trashReadCount      atomic.Uint64
+	// interactiveReadBudget is for pieces, so that large reads cannot exclude them.
+	interactiveReadBudget byteBudget
 	// ScrubQueue holds the blocks of pins with PinAndScrub.
 	ScrubQueue ScrubQueue
 	// Fence is raised by each mark of the garbage collector.
@@ -68,12 +69,14 @@ func RegisterService(runtime *node.Runtime, guard *Guard, store *segment.Store) 
 	for class := range service.writeBudgets {
 		service.writeBudgets[class].limit = maxPendingWriteBytes
 	}
+	service.interactiveReadBudget.limit = maxPendingReadBytes
 	loop := eventloop.New(func() time.Duration { return service.writeMeter.GetInterval(busyPollInterval) })
 	runtime.Server.SetEventLoop(loop)
 	service.smallPool.SetEventLoop(loop)
 	runtime.Server.Handle(methodWrite, service.handleWrite)
 	runtime.Server.Handle(methodPin, service.handlePin)
 	runtime.Server.Handle(methodRead, newRefHandler(service.handleRead))
+	runtime.Server.Handle(methodReadPieces, service.handleReadPieces)
 	runtime.Server.Handle(methodReadForPin, newRefHandler(service.handleReadForPin))
 	runtime.Server.Handle(methodVerify, newRefHandler(service.handleVerify))
 	return service
@@ -84,12 +87,16 @@ func (s *Service) CountTrashReads() uint64 { return s.trashReadCount.Load() }
 
 // runInBackground runs work that reads size bytes from the disk or waits for the control group.
 func (s *Service) runInBackground(request *rpc.Request, size int, work func()) {
-	if !s.readBudget.tryAcquire(size) {
+	s.runWithinBudget(&s.readBudget, request, size, work)
+}
+
+func (s *Service) runWithinBudget(budget *byteBudget, request *rpc.Request, size int, work func()) {
+	if !budget.tryAcquire(size) {
 		request.Reply(nil, rpc.Errorf(rpc.Overloaded, "node %s has reached its limit of %d bytes of reads in progress", s.guard.nodeID, maxPendingReadBytes))
 		return
 	}
 	go func() {
-		defer s.readBudget.release(size)
+		defer budget.release(size)
 		work()
 	}()
 }
@@ -195,60 +202,4 @@ func (s *Service) pinBlocks(message *chainpb.PinRequest, refs block.List, pinBlo
 		}
 	}
 	return response
-}
-
-// newRefHandler returns the handler of a request that consists of one packed reference.
-func newRefHandler(handle func(*rpc.Request, block.Ref)) func(*rpc.Request) {
-	return func(request *rpc.Request) {
-		refs, err := block.UnpackList(request.Body)
-		if err != nil || len(refs) != 1 {
-			request.Reply(nil, rpc.Errorf(rpc.InvalidArgument, "request of %d bytes is not one valid block reference", len(request.Body)))
-			return
-		}
-		handle(request, refs[0])
-	}
-}
-
-func (s *Service) handleRead(request *rpc.Request, ref block.Ref) {
-	if !s.store.TryViewCached(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) }) {
-		s.runInBackground(request, int(ref.Size), func() {
-			s.restoreIfTrashed(ref)
-			s.serveRead(request, ref)
-		})
-	}
-}
-
-func (s *Service) handleReadForPin(request *rpc.Request, ref block.Ref) {
-	s.runInBackground(request, int(ref.Size), func() { s.serveRead(request, ref) })
-}
-
-func (s *Service) handleVerify(request *rpc.Request, ref block.Ref) {
-	s.runInBackground(request, int(ref.Size), func() { s.verifyHash(ref) })
-}
-
-func (s *Service) restoreIfTrashed(ref block.Ref) {
-	if info, _ := s.store.Lookup(ref.Hash); info.IsTrashed && s.store.Pin(ref, s.guard.cluster.Map().GCEpoch) {
-		s.trashReadCount.Add(1)
-		s.logger.Error("a read restored a block from the trash", "hash", ref.Hash)
-	}
-}
-
-// serveRead ignores roles and versions: any copy whose hash verifies is right.
-func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
-	err := s.store.View(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) })
-	if err != nil && (errors.Is(err, segment.ErrUnreadable) || s.store.GetIndexError() != nil) {
-		request.Reply(nil, &rpc.Error{Code: rpc.NotFound, Message: fmt.Sprintf("node %s: %v", s.guard.nodeID, err), Hint: unreadableHint})
-	} else if err != nil {
-		request.Reply(nil, rpc.Errorf(rpc.NotFound, "node %s: %v", s.guard.nodeID, err))
-	}
-}
-
-// verifyHash quarantines a copy that passes its checksum but not its SHA-256.
-func (s *Service) verifyHash(ref block.Ref) {
-	// View itself quarantines a copy that it cannot return.
-	_ = s.store.View(ref.Hash, func(stored Block) {
-		if block.Sum(stored.Data) != ref.Hash {
-			s.store.Quarantine(ref.Hash)
-		}
-	})
 }

@@ -52,7 +52,7 @@ func (s *Service) handleWrite(request *rpc.Request) {
 		request.Release()
 		return
 	}
-	write.blocks[0] = Block{Hash: block.Hash(write.message.Hash), Data: write.message.Data, Checksum: write.message.Checksum}
+	write.blocks[0] = getWrittenBlock(&write.message)
 	write.blocks[0].IsReadExpected = write.message.IsBulk // Other devices download a large file as soon as it is committed.
 	if s.guard.isBehind(write.blocks[0].Hash, write.message.PartitionVersion, write.message.GcEpoch) {
 		go func() {
@@ -78,6 +78,10 @@ func getWriteClass(message *chainpb.WriteRequest) workclass.Class {
 	}
 }
 
+func getWrittenBlock(message *chainpb.WriteRequest) Block {
+	return Block{Hash: block.Hash(message.Hash), Data: message.Data, Checksum: message.Checksum, PieceTable: message.PieceTable}
+}
+
 func decodeWriteRequest(body []byte, message *chainpb.WriteRequest) error {
 	if err := message.UnmarshalVTUnsafe(body); err != nil {
 		return rpc.Errorf(rpc.InvalidArgument, "decode write request: %v", err)
@@ -86,7 +90,7 @@ func decodeWriteRequest(body []byte, message *chainpb.WriteRequest) error {
 		return rpc.Errorf(rpc.InvalidArgument, "write request has a hash of %d bytes and receiver_index %d in a chain of %d nodes",
 			len(message.Hash), message.ReceiverIndex, len(message.Chain))
 	}
-	if len(message.Data) > 0 && (len(message.Data) != int(message.Size) || segment.ComputeChecksum(message.Data) != message.Checksum) {
+	if len(message.Data) > 0 && (len(message.Data) != int(message.Size) || !getWrittenBlock(message).MatchesChecksums()) {
 		return rpc.Errorf(rpc.InvalidArgument, "data of block %x does not match its size %d and checksum %08x", message.Hash, message.Size, message.Checksum)
 	}
 	return nil

@@ -189,6 +189,9 @@ func (a *writeAttempt) sendLocked(pool *rpc.Pool, write *blockWrite, nodes nodeS
 	if shouldIncludeData {
 		request.Data = write.block.Data
 	}
+	if request.PieceTable = nil; shouldIncludeData && a.view.GetClusterVersion() >= 4 {
+		request.PieceTable = write.block.PieceTable
+	}
 	chain := write.list.appendChain(make([]holder, 0, placement.MemberCount), nodes)
 	for _, receiver := range chain {
 		request.Chain = append(request.Chain, receiver.ID)

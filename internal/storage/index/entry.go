@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/storage/pieces"
 )
 
 // Flags are the states of an entry. All but FlagTrashed end with the process.
@@ -19,15 +20,26 @@ const (
 	// transient, so the record is still listed and read, but it does not count as a copy.
 	FlagUnreadable
 
-	sizeMask  = 1<<28 - 1
-	entrySize = block.HashSize + 24
+	// On disk, Size shares 32 bits with the flags and HasPieceTable.
+	pieceTableBit = 1 << 27
+	sizeMask      = pieceTableBit - 1
+	entrySize     = block.HashSize + 24
 )
 
 // Entry is the state of one block. With Size 0 it means that the block is absent.
 type Entry struct {
 	Hash                    block.Hash
 	SegmentID, Offset, Size uint32
+	// HasPieceTable tells that the record ends with the table of package pieces.
+	HasPieceTable bool
 	Volatile
+}
+
+func (e *Entry) getPieceTableSize() int64 {
+	if !e.HasPieceTable {
+		return 0
+	}
+	return int64(pieces.GetTableSize(e.Size))
 }
 
 // Volatile is the part of an entry that is zero after Open, except for FlagTrashed and TrashTime.
@@ -51,7 +63,11 @@ func (e *Entry) encode(buffer []byte) {
 	fields := buffer[copy(buffer, e.Hash[:]):entrySize]
 	binary.LittleEndian.PutUint32(fields, e.SegmentID)
 	binary.LittleEndian.PutUint32(fields[4:], e.Offset)
-	binary.LittleEndian.PutUint32(fields[8:], e.Size|uint32(e.Flags))
+	sizeAndFlags := e.Size | uint32(e.Flags)
+	if e.HasPieceTable {
+		sizeAndFlags |= pieceTableBit
+	}
+	binary.LittleEndian.PutUint32(fields[8:], sizeAndFlags)
 	binary.LittleEndian.PutUint32(fields[12:], e.Stamp)
 	binary.LittleEndian.PutUint64(fields[16:], uint64(e.TrashTime))
 }
@@ -61,7 +77,8 @@ func (e *Entry) decode(buffer []byte, origin runOrigin) {
 	sizeAndFlags := binary.LittleEndian.Uint32(fields[8:])
 	e.Hash, e.Size, e.Volatile = block.Hash(buffer), sizeAndFlags&sizeMask, Volatile{}
 	e.SegmentID, e.Offset = binary.LittleEndian.Uint32(fields), binary.LittleEndian.Uint32(fields[4:])
-	switch flags, trashTime := Flags(sizeAndFlags&^sizeMask), int64(binary.LittleEndian.Uint64(fields[16:])); {
+	e.HasPieceTable = sizeAndFlags&pieceTableBit != 0
+	switch flags, trashTime := Flags(sizeAndFlags&^(sizeMask|pieceTableBit)), int64(binary.LittleEndian.Uint64(fields[16:])); {
 	case origin == thisProcess:
 		e.Volatile = Volatile{binary.LittleEndian.Uint32(fields[12:]), flags, trashTime}
 	case flags&FlagTrashed != 0:

@@ -86,7 +86,7 @@ func TestIndexMatchesMapAndForgetsVolatileStateAtRestart(t *testing.T) {
 			default:
 				previous := expected[hash]
 				previous.Hash = hash
-				updated := Entry{hash, random.Uint32N(9), random.Uint32(), random.Uint32N(4) << 22, Volatile{random.Uint32(), Flags(random.Uint32N(8) << 29), random.Int64()}}
+				updated := Entry{hash, random.Uint32N(9), random.Uint32(), random.Uint32N(4) << 22, random.IntN(2) == 0, Volatile{random.Uint32(), Flags(random.Uint32N(8) << 29), random.Int64()}}
 				require.NoError(t, actual.Update(hash, func(found *Entry) {
 					assert.Equal(t, previous, *found)
 					*found = updated

@@ -173,6 +173,7 @@ func (x *Index) loadManifest() error {
 	for _, row := range loaded.segments {
 		x.segments[row.ID] = row.State
 		x.totals.SegmentBytes += row.State.Size - row.State.FreedBytes
+		x.totals.ReferencedBytes += row.State.ByteCount
 	}
 	return nil
 }

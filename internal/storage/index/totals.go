@@ -33,7 +33,7 @@ func (s *Summary) addSummary(other Summary, sign int64) {
 
 // Segment is what the index keeps about one segment file.
 type Segment struct {
-	// BlockCount and ByteCount cover the entries that refer to the segment. The index maintains them.
+	// BlockCount and ByteCount cover the entries that refer to the segment, with their piece tables. The index maintains them.
 	BlockCount, ByteCount int64
 	// Size is the length of the records and of any torn bytes after them.
 	Size int64
@@ -54,6 +54,8 @@ type Totals struct {
 	Stored Summary
 	// SegmentBytes is the sum of Size minus FreedBytes over all segments.
 	SegmentBytes int64
+	// ReferencedBytes is the sum of ByteCount over all segments.
+	ReferencedBytes int64
 }
 
 type partitionTotals struct{ live, held, stored Summary }
@@ -94,7 +96,9 @@ func (x *Index) countLocked(counted *Entry, sign int64) {
 	}
 	segment := x.segments[counted.SegmentID]
 	segment.BlockCount += sign
-	segment.ByteCount += sign * int64(counted.Size)
+	byteCount := sign * (int64(counted.Size) + counted.getPieceTableSize())
+	segment.ByteCount += byteCount
+	x.totals.ReferencedBytes += byteCount
 	x.segments[counted.SegmentID] = segment
 }
 

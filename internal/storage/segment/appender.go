@@ -65,10 +65,12 @@ func (a *appender) setAligned(isAligned bool) {
 }
 
 func (a *appender) appendRecord(appended Block) error {
-	if err := a.appendBytes(appendHeader(a.header[:0], recordHeader{Ref: appended.Ref(), checksum: appended.Checksum}, uint32(a.getSize()))); err != nil {
-		return err
+	for _, part := range [...][]byte{appendHeader(a.header[:0], appended.getHeader(), uint32(a.getSize())), appended.Data, appended.PieceTable} {
+		if err := a.appendBytes(part); err != nil {
+			return err
+		}
 	}
-	return a.appendBytes(appended.Data)
+	return nil
 }
 
 func (a *appender) appendBytes(data []byte) error {

@@ -223,7 +223,7 @@ func TestRecordsFoundAfterProcessCrashAreSyncedBeforeTheyArePinned(t *testing.T)
 	file, err := disk.OpenReadWrite("/segments/0000000001.seg", writeCategory)
 	require.NoError(t, err)
 	const offset = headerSize + 1
-	_, err = file.WriteAt(append(appendHeader(nil, recordHeader{stored.Ref(), stored.Checksum}, offset), stored.Data...), offset)
+	_, err = file.WriteAt(append(appendHeader(nil, stored.getHeader(), offset), stored.Data...), offset)
 	require.NoError(t, err)
 
 	require.True(t, openTestStore(t, disk).Pin(stored.Ref(), 1))

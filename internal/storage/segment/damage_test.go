@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/storage/pieces"
 )
 
 // writeUnsealedSegment returns a disk on which blocks are in segment 1, which has no summary.
@@ -58,7 +59,7 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 	disk := writeUnsealedSegment(t, makeBlocks(newRandom(1), 1, 60))
 	openTestStore(t, disk).Close()
 	encoded := getFileBytes(t, disk, 1, summarySuffix)
-	encoded[len(summaryMagic)-1]++
+	encoded[versionIndex] = pieceTableVersion + 1
 	binary.LittleEndian.PutUint32(encoded[len(encoded)-4:], ComputeChecksum(encoded[:len(encoded)-4]))
 	_, err := Open(newTestOptions(disk))
 	require.ErrorIs(t, err, ErrUnknownFormat)
@@ -82,7 +83,7 @@ func TestPutReplacesCorruptCopy(t *testing.T) {
 func TestScanIgnoresRecordImitatedInBlockData(t *testing.T) {
 	genuine, otherData := NewBlock([]byte("genuine")), []byte("altered")
 	outerOffset := uint32(headerSize + len(genuine.Data))
-	imitation := appendHeader(nil, recordHeader{genuine.Ref(), ComputeChecksum(otherData)}, outerOffset+headerSize)
+	imitation := appendHeader(nil, recordHeader{Ref: genuine.Ref(), checksum: ComputeChecksum(otherData)}, outerOffset+headerSize)
 	disk := writeUnsealedSegment(t, []Block{genuine, NewBlock(append(imitation, otherData...))})
 	getFileBytes(t, disk, 1, segmentSuffix)[outerOffset] ^= 1
 	requireRecoverable(t, disk, []Block{genuine})
@@ -126,19 +127,23 @@ func TestScanFileResumesWhileFileGrows(t *testing.T) {
 
 func FuzzScanRecords(f *testing.F) {
 	f.Add(getFileBytes(f, writeUnsealedSegment(f, makeBlocks(newRandom(1), 3, 40)), 1, segmentSuffix))
+	f.Add(getFileBytes(f, writeUnsealedSegment(f, []Block{makeBlock(newRandom(1), pieces.Size+1)}), 1, segmentSuffix))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, err := scanRecords(bytes.NewReader(data), int64(len(data)))
 		require.NoError(t, err)
 		for found := range entries.iterateRecords(1) {
 			header, isValid := decodeHeader(data[found.offset:], found.offset)
 			require.True(t, isValid)
+			require.LessOrEqual(t, found.getEnd(), int64(len(data)))
 			require.Equal(t, header.checksum, ComputeChecksum(data[found.offset+headerSize:][:found.Size]))
 		}
 	})
 }
 
 func FuzzDecodeSummary(f *testing.F) {
-	f.Add(summary{}.add(NewBlock([]byte("a")).Ref(), 0).encode())
+	for _, hasPieceTable := range []bool{false, true} {
+		f.Add(summary{}.add(record{Ref: NewBlock([]byte("a")).Ref(), hasPieceTable: hasPieceTable}).encode())
+	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if entries, err := decodeSummary(encoded); err == nil {
 			require.Equal(t, encoded, entries.encode())

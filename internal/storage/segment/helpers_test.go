@@ -25,7 +25,7 @@ func openTestStore(t testing.TB, filesystem vfs.FS) *Store {
 }
 
 func newTestOptions(filesystem vfs.FS) Options {
-	return Options{FS: filesystem, Directory: "/segments", PartitionCount: testPartitionCount, SegmentSize: 32 << 10}
+	return Options{FS: filesystem, Directory: "/segments", PartitionCount: testPartitionCount, SegmentSize: 32 << 10, AllowsPieceTables: func() bool { return true }}
 }
 
 func newRandom(seed int) *rand.Rand { return rand.New(rand.NewPCG(uint64(seed), 0)) }

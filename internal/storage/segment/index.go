@@ -34,7 +34,7 @@ type Info struct {
 func (i Info) Ref() block.Ref { return block.Ref{Hash: i.Hash, Size: i.Size} }
 
 func getRecord(found *index.Entry) record {
-	return record{Ref: block.Ref{Hash: found.Hash, Size: found.Size}, location: location{found.SegmentID, found.Offset}}
+	return record{Ref: block.Ref{Hash: found.Hash, Size: found.Size}, location: location{found.SegmentID, found.Offset}, hasPieceTable: found.HasPieceTable}
 }
 
 func getInfo(found *index.Entry) Info {
@@ -81,7 +81,7 @@ func (s *Store) visitRecord(stored record, visit func(*index.Entry)) (isCurrent 
 func (s *Store) insertRecord(stored record, epoch uint64) error {
 	return s.index.Update(stored.Hash, func(found *index.Entry) {
 		if found.Size == 0 || getRecord(found).compare(stored.location) < 0 {
-			found.SegmentID, found.Offset, found.Size = stored.segmentID, stored.offset, stored.Size
+			found.SegmentID, found.Offset, found.Size, found.HasPieceTable = stored.segmentID, stored.offset, stored.Size, stored.hasPieceTable
 			found.Volatile = index.Volatile{Stamp: found.Stamp}
 			raiseStamp(found, epoch)
 		}

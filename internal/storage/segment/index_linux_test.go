@@ -65,7 +65,7 @@ func TestPinChecksTheSegmentFile(t *testing.T) {
 		"deleted":   os.Remove,
 		"truncated": func(path string) error { return os.Truncate(path, headerSize) },
 		"replaced": func(path string) error {
-			if err := os.WriteFile(path+".new", append(appendHeader(nil, recordHeader{foreign.Ref(), foreign.Checksum}, 0), foreign.Data...), 0o600); err != nil {
+			if err := os.WriteFile(path+".new", append(appendHeader(nil, foreign.getHeader(), 0), foreign.Data...), 0o600); err != nil {
 				return err
 			}
 			return os.Rename(path+".new", path)

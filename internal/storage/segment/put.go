@@ -56,7 +56,21 @@ func (s *Store) putAll(request *writeRequest) {
 		request.finish(err)
 		return
 	}
+	request.blocks = s.dropForbiddenTables(request.blocks)
 	s.writer.enqueue(request)
+}
+
+// dropForbiddenTables returns blocks, or a copy without piece tables if the cluster version does not permit them.
+func (s *Store) dropForbiddenTables(blocks []Block) []Block {
+	hasTable := func(candidate Block) bool { return len(candidate.PieceTable) > 0 }
+	if !slices.ContainsFunc(blocks, hasTable) || s.options.AllowsPieceTables != nil && s.options.AllowsPieceTables() {
+		return blocks
+	}
+	blocks = slices.Clone(blocks)
+	for position := range blocks {
+		blocks[position].PieceTable = nil
+	}
+	return blocks
 }
 
 // writeRequest is one unit of work for the writer.
@@ -77,7 +91,7 @@ type writeRequest struct {
 
 func (r *writeRequest) getDiskSize() (size int64) {
 	for position := range r.blocks {
-		size += headerSize + int64(len(r.blocks[position].Data))
+		size += headerSize + int64(len(r.blocks[position].Data)+len(r.blocks[position].PieceTable))
 	}
 	return size
 }
@@ -105,6 +119,9 @@ func (r *writeRequest) validate() error {
 	for position := range r.blocks {
 		if err := r.blocks[position].Ref().Validate(); err != nil {
 			return err
+		}
+		if written := &r.blocks[position]; len(written.Data)+len(written.PieceTable) != written.getHeader().getBodySize() {
+			return fmt.Errorf("block %s of %d bytes cannot have a piece table of %d bytes", written.Hash, len(written.Data), len(written.PieceTable))
 		}
 	}
 	return nil

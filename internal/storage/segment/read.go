@@ -21,6 +21,7 @@ const (
 	maxCachedViewSize = 128 << 10
 	// Each read that a hung disk blocks holds a buffer and a thread, and the Go runtime exits at
 	// 10,000 threads. A read counts as at least minReadWeight bytes, so at most 128 are in progress.
+	// Interactive reads of pieces have a second such allowance, so that they do not wait behind whole blocks.
 	maxConcurrentReadBytes = 128 << 20
 	minReadWeight          = 1 << 20
 )
@@ -146,8 +147,10 @@ func readAndVerify(stored record, buffer []byte, readAt readFunc) (Block, error)
 // verifyRecord returns the block in buffer if that is an intact copy of stored.
 func verifyRecord(stored record, buffer []byte) (Block, error) {
 	header, isValid := decodeHeader(buffer, stored.offset)
-	if data := buffer[headerSize:]; isValid && header.Ref == stored.Ref && ComputeChecksum(data) == header.checksum {
-		return Block{Hash: stored.Hash, Data: data, Checksum: header.checksum}, nil
+	if isValid && header.locate(stored.location) == stored {
+		if decoded, isIntact := header.decodeBody(buffer[headerSize:]); isIntact {
+			return decoded, nil
+		}
 	}
 	return Block{}, errChecksumMismatch
 }

@@ -2,8 +2,9 @@
 //
 // A segment file (NUMBER.seg) is a sequence of records. Integers are little-endian and checksums are CRC32C:
 //
-//	| "TSB" | format version (1) | data size (4) | data checksum (4) | hash (32) | header checksum (4) | data |
+//	| "TSB" | format version (1) | data size (4) | data checksum (4) | hash (32) | header checksum (4) | data | piece table |
 //
+// Only a record of version 2 has the table of package pieces, with which a part of the data can be verified.
 // The header checksum is seeded with the record's offset, so a scan that resumes after damage does
 // not mistake a segment file stored inside a block for records.
 //
@@ -11,7 +12,8 @@
 //
 //	| "TSS" | format version (1) | { hash (32) | offset (4) | data size (4) }... | checksum (4) |
 //
-// A summary is only a cache: if it is missing or damaged, the segment is scanned.
+// In a summary of version 2, the highest bit of a size marks a record of version 2. A summary is only a cache:
+// if it is missing or damaged, the segment is scanned.
 //
 // Invariants:
 //  1. A record enters the index only after an fsync that covers it has succeeded.
@@ -30,13 +32,17 @@ import (
 	"hash/crc32"
 
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/storage/pieces"
 )
 
 const (
-	// The last byte of each magic string is the format version.
-	recordMagic  = "TSB\x01"
-	summaryMagic = "TSS\x01"
+	// The format version follows each magic string.
+	recordMagic  = "TSB"
+	summaryMagic = "TSS"
 	versionIndex = 3
+
+	plainVersion      = 1
+	pieceTableVersion = 2
 
 	headerSize           = 48
 	headerChecksumOffset = headerSize - 4
@@ -44,21 +50,32 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Block is a block's bytes with the two digests that protect them.
+// Block is a block's bytes with the digests that protect them.
 type Block struct {
 	Hash block.Hash
 	Data []byte
 	// Checksum is the CRC32C of Data.
 	Checksum uint32
+	// PieceTable holds the checksums of package pieces, or is empty.
+	PieceTable []byte
 	// IsReadExpected is a hint to write the block through the page cache. It is not stored.
 	IsReadExpected bool
 }
 
-// NewBlock computes the checksum of data and then its hash. In that order, a hash that the caller
-// finds correct also vouches for the bytes that the checksum covers. The block aliases data.
+// NewBlock computes the checksums of data and then its hash. In that order, a hash that the caller
+// finds correct also vouches for the bytes that the checksums cover. The block aliases data.
 func NewBlock(data []byte) Block {
-	checksum := ComputeChecksum(data)
-	return Block{Hash: block.Sum(data), Data: data, Checksum: checksum}
+	hash, checksum, table := pieces.Digest(data)
+	return Block{Hash: hash, Data: data, Checksum: checksum, PieceTable: table}
+}
+
+// MatchesChecksums reports whether Data matches Checksum and any PieceTable, in one pass.
+func (b Block) MatchesChecksums() bool {
+	if len(b.PieceTable) == 0 {
+		return ComputeChecksum(b.Data) == b.Checksum
+	}
+	checksum, isIntact := pieces.Verify(b.Ref(), pieces.Span{End: b.Ref().Size}, b.Data, b.PieceTable)
+	return isIntact && checksum == b.Checksum
 }
 
 // ComputeChecksum returns the CRC32C of data.
@@ -69,7 +86,32 @@ func (b Block) Ref() block.Ref { return block.Ref{Hash: b.Hash, Size: uint32(len
 
 type recordHeader struct {
 	block.Ref
-	checksum uint32
+	checksum      uint32
+	hasPieceTable bool
+}
+
+func (b Block) getHeader() recordHeader {
+	return recordHeader{Ref: b.Ref(), checksum: b.Checksum, hasPieceTable: len(b.PieceTable) > 0}
+}
+
+// locate returns the record that has this header at position.
+func (h recordHeader) locate(position location) record {
+	return record{Ref: h.Ref, location: position, hasPieceTable: h.hasPieceTable}
+}
+
+// getBodySize returns the length of the data and the piece table.
+func (h recordHeader) getBodySize() int { return int(h.locate(location{}).getDiskSize()) - headerSize }
+
+// decodeBody reports whether body, the bytes after the header, starts with the block that h describes.
+func (h recordHeader) decodeBody(body []byte) (Block, bool) {
+	if len(body) < h.getBodySize() {
+		return Block{}, false
+	}
+	decoded := Block{Hash: h.Hash, Data: body[:h.Size], Checksum: h.checksum}
+	if h.hasPieceTable {
+		decoded.PieceTable = body[h.Size:h.getBodySize()]
+	}
+	return decoded, decoded.MatchesChecksums()
 }
 
 // location is the position of a record.
@@ -82,9 +124,15 @@ type location struct {
 type record struct {
 	block.Ref
 	location
+	hasPieceTable bool
 }
 
-func (r record) getDiskSize() int64 { return headerSize + int64(r.Size) }
+func (r record) getDiskSize() int64 {
+	if r.hasPieceTable {
+		return headerSize + int64(r.Size) + int64(pieces.GetTableSize(r.Size))
+	}
+	return headerSize + int64(r.Size)
+}
 
 func (r record) getEnd() int64 { return int64(r.offset) + r.getDiskSize() }
 
@@ -94,7 +142,7 @@ func (l location) compare(other location) int {
 
 func appendHeader(buffer []byte, header recordHeader, offset uint32) []byte {
 	start := len(buffer)
-	buffer = append(buffer, recordMagic...)
+	buffer = append(append(buffer, recordMagic...), selectVersion(header.hasPieceTable))
 	buffer = binary.LittleEndian.AppendUint32(buffer, header.Size)
 	buffer = binary.LittleEndian.AppendUint32(buffer, header.checksum)
 	buffer = append(buffer, header.Hash[:]...)
@@ -103,12 +151,13 @@ func appendHeader(buffer []byte, header recordHeader, offset uint32) []byte {
 
 // decodeHeader reports whether buffer starts with a header that was written at offset.
 func decodeHeader(buffer []byte, offset uint32) (recordHeader, bool) {
-	if len(buffer) < headerSize || string(buffer[:len(recordMagic)]) != recordMagic {
+	if len(buffer) < headerSize || string(buffer[:len(recordMagic)]) != recordMagic || !isKnownVersion(buffer[versionIndex]) {
 		return recordHeader{}, false
 	}
 	header := recordHeader{
-		Ref:      block.Ref{Size: binary.LittleEndian.Uint32(buffer[4:]), Hash: block.Hash(buffer[12:])},
-		checksum: binary.LittleEndian.Uint32(buffer[8:]),
+		Ref:           block.Ref{Size: binary.LittleEndian.Uint32(buffer[4:]), Hash: block.Hash(buffer[12:])},
+		checksum:      binary.LittleEndian.Uint32(buffer[8:]),
+		hasPieceTable: buffer[versionIndex] == pieceTableVersion,
 	}
 	return header, hasValidHeaderChecksum(buffer, offset) && header.Validate() == nil
 }
@@ -120,13 +169,25 @@ func hasValidHeaderChecksum(header []byte, offset uint32) bool {
 // checkFormatVersion returns ErrUnknownFormat if a segment starts with an intact header of another
 // version. Only offset 0 is evidence: after damage, any later offset can be inside a user's data.
 func checkFormatVersion(prefix []byte) error {
-	if len(prefix) < headerSize || string(prefix[:versionIndex]) != recordMagic[:versionIndex] ||
-		prefix[versionIndex] == recordMagic[versionIndex] || !hasValidHeaderChecksum(prefix, 0) {
+	if len(prefix) < headerSize || string(prefix[:versionIndex]) != recordMagic ||
+		isKnownVersion(prefix[versionIndex]) || !hasValidHeaderChecksum(prefix, 0) {
 		return nil
 	}
-	return newVersionError("segment", prefix[versionIndex], recordMagic[versionIndex])
+	return newVersionError("segment", prefix[versionIndex])
 }
 
-func newVersionError(fileKind string, actual, expected byte) error {
-	return fmt.Errorf("%w: %s has format version %d, and this release reads version %d", ErrUnknownFormat, fileKind, actual, expected)
+func newVersionError(fileKind string, actual byte) error {
+	return fmt.Errorf("%w: %s has format version %d, and this release reads version %d and earlier", ErrUnknownFormat, fileKind, actual, pieceTableVersion)
+}
+
+func isKnownVersion(version byte) bool {
+	return version == plainVersion || version == pieceTableVersion
+}
+
+// selectVersion returns the lowest version that can describe a record, so that an earlier release still reads the others.
+func selectVersion(hasPieceTable bool) byte {
+	if hasPieceTable {
+		return pieceTableVersion
+	}
+	return plainVersion
 }

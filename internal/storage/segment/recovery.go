@@ -254,7 +254,7 @@ func (s *Store) noteSkippedBytes(file io.ReaderAt, entries summary, fileSize int
 	byteCount, _ := file.ReadAt(tail, end) // The scan has read these bytes.
 	switch header, isValid := decodeHeader(tail, uint32(end)); {
 	case !slices.ContainsFunc(tail, func(value byte) bool { return value != 0 }):
-	case byteCount < headerSize || (isValid && end+headerSize+int64(header.Size) > fileSize):
+	case byteCount < headerSize || (isValid && end+headerSize+int64(header.getBodySize()) > fileSize):
 	default:
 		s.noteLostRecords()
 	}

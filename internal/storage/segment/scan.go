@@ -75,20 +75,19 @@ func scanRecords(file io.ReaderAt, fileSize int64) (summary, error) {
 		if err != nil {
 			return nil, err
 		}
-		data, err := reader.peek(offset+headerSize, int(header.Size))
+		body, err := reader.peek(offset+headerSize, header.getBodySize())
 		if err != nil {
 			return nil, err
 		}
 		// After a skip the scan may be inside a user's data, which can imitate a header with any hash.
 		hasSkippedBytes = hasSkippedBytes || offset != nextOffset
-		isIntact := len(data) >= int(header.Size) && ComputeChecksum(data[:header.Size]) == header.checksum &&
-			(!hasSkippedBytes || block.Sum(data[:header.Size]) == header.Hash)
-		if isIntact {
-			entries = entries.add(header.Ref, uint32(offset))
+		decoded, isIntact := header.decodeBody(body)
+		if isIntact = isIntact && (!hasSkippedBytes || block.Sum(decoded.Data) == header.Hash); isIntact {
+			entries = entries.add(header.locate(location{offset: uint32(offset)}))
 		}
 		nextOffset = offset + headerSize
 		if isIntact || !hasSkippedBytes {
-			nextOffset += int64(header.Size)
+			nextOffset += int64(header.getBodySize())
 		}
 	}
 }
@@ -105,7 +104,7 @@ func ScanFile(file io.ReaderAt, offset int64, visit func(hash block.Hash, dataOf
 		if err != nil {
 			return offset, err
 		}
-		endOffset := headerOffset + headerSize + int64(header.Size)
+		endOffset := headerOffset + headerSize + int64(header.getBodySize())
 		if lastByte, err := reader.peek(endOffset-1, 1); len(lastByte) == 0 {
 			return offset, err
 		}

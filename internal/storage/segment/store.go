@@ -69,6 +69,8 @@ type Options struct {
 	AllowsDirectWrites func() bool
 	// AllowsTrashLog, if set, reports whether the cluster version permits the format of trash_log.go.
 	AllowsTrashLog func() bool
+	// AllowsPieceTables, if set, reports whether the cluster version permits records of version 2.
+	AllowsPieceTables func() bool
 	// WriteCacheSize is how many of the newest written bytes stay in the page cache. 0 means no limit.
 	WriteCacheSize int64
 	// CheckDirectory, if set, fails while a restart would not find Directory. The store then pins nothing.
@@ -145,8 +147,8 @@ type Store struct {
 	summaryMutex sync.Mutex
 	// isPunchUnsupported is guarded by compactionSlot.
 	isPunchUnsupported bool
-	// readSemaphore holds maxConcurrentReadBytes.
-	readSemaphore *semaphore.Weighted
+	// readSemaphore and interactiveReadSemaphore each hold maxConcurrentReadBytes.
+	readSemaphore, interactiveReadSemaphore *semaphore.Weighted
 	// compactionSlot holds a token while Compact or PunchHoles runs.
 	compactionSlot chan struct{}
 	closeOnce      sync.Once
@@ -183,6 +185,7 @@ func Open(options Options) (*Store, error) {
 		readSemaphore:    semaphore.NewWeighted(maxConcurrentReadBytes),
 		compactionSlot:   make(chan struct{}, 1),
 	}
+	store.interactiveReadSemaphore = semaphore.NewWeighted(maxConcurrentReadBytes)
 	store.index = index.Open(index.Options{
 		FS: options.FS, ManifestDirectory: options.Directory, RunDirectory: options.IndexDirectory,
 		PartitionCount: options.PartitionCount, MemtableLength: options.IndexMemtableLength, Logger: options.Logger,
@@ -254,7 +257,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		BlockCount: totals.Live.BlockCount, LiveBytes: totals.Live.ByteCount,
 		TrashedCount: totals.Trashed.BlockCount, TrashedBytes: totals.Trashed.ByteCount,
-		DiskBytes: totals.SegmentBytes, DeadBytes: max(totals.SegmentBytes-totals.Stored.ByteCount-headerSize*totals.Stored.BlockCount, 0),
+		DiskBytes: totals.SegmentBytes, DeadBytes: max(totals.SegmentBytes-totals.ReferencedBytes-headerSize*totals.Stored.BlockCount, 0),
 	}
 	stats.AvailableBytes, stats.IsFull = s.space.getStatus()
 	stats.WriteError = s.GetWriteError()

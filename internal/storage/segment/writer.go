@@ -244,10 +244,10 @@ func (w *writer) indexBatch(batch []*writeRequest) error {
 	w.store.index.UpdateSegment(w.active.id, func(state *index.Segment) { state.Size = w.appender.getSize() })
 	for _, request := range batch {
 		for position, written := range request.blocks {
-			stored := record{Ref: written.Ref(), location: location{segmentID: w.active.id, offset: uint32(offset)}}
+			stored := written.getHeader().locate(location{segmentID: w.active.id, offset: uint32(offset)})
 			offset, records = stored.getEnd(), append(records, stored)
 			w.trimmer.addRecord(stored)
-			w.entries = w.entries.add(stored.Ref, stored.offset)
+			w.entries = w.entries.add(stored)
 			if request.sources != nil {
 				w.store.moveRecord(request.sources[position], stored.location)
 			} else if err := w.store.insertRecord(stored, request.epoch); err != nil {

@@ -72,6 +72,7 @@ func serveBlocks(ctx context.Context, runtime *node.Runtime, controlClient *agen
 		BusySyncInterval:   busySyncInterval,
 		AllowsDirectWrites: func() bool { return DirectWrites.Get(runtime.Settings) },
 		AllowsTrashLog:     func() bool { return controlClient.Map().GetClusterVersion() >= 4 },
+		AllowsPieceTables:  func() bool { return controlClient.Map().GetClusterVersion() >= 4 },
 		WriteCacheSize:     writeCacheSize,
 		CheckDirectory:     runtime.Disk.CheckPath,
 		Logger:             runtime.Logger,

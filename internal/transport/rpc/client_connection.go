@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/transport/eventloop"
 )
@@ -182,6 +183,15 @@ func (c *clientConnection) enforceDialTimeout(ctx context.Context) {
 	c.fail(fmt.Errorf("not established within %s", dialTimeout))
 }
 
+// allocateBody lets the receiver of a large reply recycle it. A smaller one may be retained, and so gets no spare capacity.
+func allocateBody(size int) []byte {
+	const minPooledBodySize = 64 << 10
+	if size >= minPooledBodySize {
+		return bufferpool.Get(size)
+	}
+	return make([]byte, size)
+}
+
 func (c *clientConnection) readFrames(reader *bufio.Reader) error {
 	var scratch [headerSize]byte
 	for {
@@ -192,7 +202,7 @@ func (c *clientConnection) readFrames(reader *bufio.Reader) error {
 		c.silentTickCount.Store(0)
 		c.hasSentSinceReceive.Store(false)
 		c.incomingCallID.Store(frame.callID)
-		body := make([]byte, size)
+		body := allocateBody(size)
 		for part := range slices.Chunk(body, livenessChunkSize) {
 			if _, err := io.ReadFull(reader, part); err != nil {
 				return err

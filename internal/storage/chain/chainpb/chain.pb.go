@@ -30,6 +30,8 @@ type WriteRequest struct {
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC32C of data.
 	Checksum uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// From cluster version 4: the table of package pieces for data, or empty.
+	PieceTable []byte `protobuf:"bytes,15,opt,name=piece_table,json=pieceTable,proto3" json:"piece_table,omitempty"`
 	// Node IDs, from the head to the tail.
 	Chain            []string `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
 	PartitionVersion uint64   `protobuf:"varint,6,opt,name=partition_version,json=partitionVersion,proto3" json:"partition_version,omitempty"`
@@ -103,6 +105,13 @@ func (x *WriteRequest) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetPieceTable() []byte {
+	if x != nil {
+		return x.PieceTable
+	}
+	return nil
 }
 
 func (x *WriteRequest) GetChain() []string {
@@ -354,12 +363,14 @@ var File_internal_storage_chain_chainpb_chain_proto protoreflect.FileDescriptor
 
 const file_internal_storage_chain_chainpb_chain_proto_rawDesc = "" +
 	"\n" +
-	"*internal/storage/chain/chainpb/chain.proto\x12\rtessera.chain\"\xc6\x02\n" +
+	"*internal/storage/chain/chainpb/chain.proto\x12\rtessera.chain\"\xe7\x02\n" +
 	"\fWriteRequest\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x14\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x1f\n" +
+	"\vpiece_table\x18\x0f \x01(\fR\n" +
+	"pieceTable\x12\x14\n" +
 	"\x05chain\x18\x05 \x03(\tR\x05chain\x12+\n" +
 	"\x11partition_version\x18\x06 \x01(\x04R\x10partitionVersion\x12\x19\n" +
 	"\bgc_epoch\x18\a \x01(\x04R\agcEpoch\x12\x17\n" +
