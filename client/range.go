@@ -31,7 +31,6 @@ func (c *Client) ReadRange(ctx context.Context, namespace api.NamespaceID, file 
 
 // ContentReader reads any part of one revision's content. It holds no state, and is safe for concurrent use.
 type ContentReader struct {
-	ctx       context.Context
 	client    *Client
 	namespace api.NamespaceID
 	file      api.FileInfo
@@ -39,21 +38,26 @@ type ContentReader struct {
 
 // NewContentReader returns an io.ReaderAt for file, a result of Stat or a listing. It makes no request. Later saves,
 // moves and deletions of the file do not affect it, and a read never returns bytes of another content ID.
-func (c *Client) NewContentReader(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) *ContentReader {
-	return &ContentReader{ctx: ctx, client: c, namespace: namespace, file: file}
+func (c *Client) NewContentReader(namespace api.NamespaceID, file api.FileInfo) *ContentReader {
+	return &ContentReader{client: c, namespace: namespace, file: file}
 }
 
 // Size returns the length of the content.
 func (r *ContentReader) Size() int64 { return r.file.Size }
 
-// ReadAt implements io.ReaderAt with one call of ReadRange.
+// ReadAt implements io.ReaderAt.
 func (r *ContentReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.ReadAtContext(context.Background(), buffer, offset)
+}
+
+// ReadAtContext is ReadAt that ends with ctx. It makes at most one call of ReadRange.
+func (r *ContentReader) ReadAtContext(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	if r.file.Kind != api.KindFile || offset < 0 {
 		return 0, api.NewProblem(api.CodeInvalidRequest, "cannot read the %s %q at offset %d", r.file.Kind, r.file.Path, offset)
 	}
 	count := int(min(int64(len(buffer)), max(r.file.Size-offset, 0)))
 	if count > 0 {
-		if err := r.client.ReadRange(r.ctx, r.namespace, r.file, buffer[:count], offset); err != nil {
+		if err := r.client.ReadRange(ctx, r.namespace, r.file, buffer[:count], offset); err != nil {
 			return 0, err
 		}
 	}

@@ -49,7 +49,7 @@ func TestContentReaderIsAReaderAtThatOutlastsItsFile(t *testing.T) {
 	_, err = owner.Apply(ctx, namespace, api.Operation{Op: api.OpDelete, Path: "clip", BaseRevision: saved.Revision})
 	require.NoError(t, err)
 
-	reader := owner.NewContentReader(ctx, namespace, file)
+	reader := owner.NewContentReader(namespace, file)
 	require.NoError(t, iotest.TestReader(io.NewSectionReader(reader, 0, reader.Size()), content))
 	for offset, expectedCount := range map[int64]int{15: 5, 20: 0, math.MaxInt64: 0} {
 		count, err := reader.ReadAt(make([]byte, 10), offset)

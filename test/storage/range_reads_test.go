@@ -89,7 +89,7 @@ func (c *cluster) saveForRanges(path string, content []byte) []rangeReader {
 	return []rangeReader{
 		func(offset, length int) error {
 			data := make([]byte, length)
-			_, err := c.Admin.NewContentReader(ctx, c.namespace, file).ReadAt(data, int64(offset))
+			_, err := c.Admin.NewContentReader(c.namespace, file).ReadAtContext(ctx, data, int64(offset))
 			return compareBytes(data, offset, length, err)
 		},
 		newHTTPReader(fmt.Sprintf("%s/v1/namespaces/%s/files/%s", c.Gateways[0], c.namespace, path), c.AdminToken),
