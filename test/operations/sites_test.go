@@ -116,3 +116,34 @@ func TestClusterGainsSitesUnderLoad(t *testing.T) {
 	f.saveFiles(20)
 	f.verifyFiles()
 }
+
+func TestDestroyedSiteIsReplacedByANewOne(t *testing.T) {
+	f := startFixture(t, threeSites)
+	f.waitUntilEverySiteLossIsSurvived()
+	lost := f.ListSites()[0]
+	require.NoError(t, localcluster.ForEachNode(lost, (*localcluster.Node).Wipe))
+	f.runUnderLoad(func() {
+		for _, member := range lost {
+			added, err := f.PlanNode(member.Role, "new-"+member.Domain)
+			require.NoError(t, err)
+			added.Site, added.Command = "site-new", append(added.Command, "--site", "site-new")
+			require.NoError(t, added.Start())
+		}
+		f.waitForCluster("the new site is up, the lost one is down, and no partition is critical", func(cluster api.Cluster) bool {
+			isLostNodeUp := slices.ContainsFunc(cluster.Nodes, func(member api.Node) bool { return member.Site == "site-0" && member.State == "up" })
+			return len(cluster.Sites) == 4 && cluster.Sites[3].UpNodeCount == len(lost) && !isLostNodeUp && cluster.Partitions.Critical == 0
+		})
+		for _, member := range lost {
+			// A removal is refused while a partition of the node reconciles after the previous one.
+			testcluster.WaitUntil(t, "the removal of "+member.ID+" is accepted", func() bool {
+				result := f.RunCLI(f.AdminToken, "node", "remove", member.ID)
+				require.True(t, result.ExitCode == 0 || strings.Contains(result.Stderr, "may hold the last copy"), result.Stderr)
+				return result.ExitCode == 0
+			})
+		}
+		f.waitUntilEverySiteLossIsSurvived()
+	})
+	require.NoError(t, localcluster.ForEachNode(f.ListSites()[1], (*localcluster.Node).Wipe))
+	f.saveFiles(20)
+	f.verifyFiles()
+}
