@@ -54,3 +54,34 @@ No commit is lost in it, because four of six voters include one outside any site
 - A gateway reads from the member in its site. A chain starts there and enters each site once.
 - The hedge delay of writes and pins ignores replies from the gateway's own site. It is bounded by ten times the lower quartile of all replies, which local replies would set. From the code, not measured: above 30 ms between sites every write would then be hedged.
 - Every gateway uses every shard, so no leader is near all of them. Leaders only avoid sites without a gateway.
+
+## Measurements
+
+All runs use `site-loss.json` on one 32-core machine, with one fault that lasts 10 s. No run had a failed save. Figures are seconds outside the SLO, counted for the whole run in the last two rows, and from the second of the fault in the others, which can omit one.
+
+| Build | Scale | Fault | Seconds | Note |
+|---|--:|---|--:|---|
+| First | 0.3 | Pause | 2 | |
+| First | 0.5 | Partition | 3 | No cost at the return |
+| First | 0.5 | Kill | 5, 6 | p99 of 0.4 to 0.7 s from 3 s after the return |
+| First | 0.5 | Pause | 6, 7, 10 | p99 of up to 2.7 s from 3 s after the return |
+| First | 0.75 | Pause, with six gateways | 12 | 17 deliveries exceeded 5 s |
+| First | 1 | Kill | | The run ended without a report; the cause was not recorded |
+| First | 0.5 | Kill of only the gateway; storage nodes; metadata nodes | 3; 0; 1 | |
+| Final | 0.5 | Kill | 3, 3, 6 | The host withheld half a core in the last |
+| Final | 0.5 | Pause | 5, 5, 5 | |
+
+Storage and Raft cost little. The loss is dominated by the 10,000 devices that reconnect, and after a pause by their heartbeat timeout.
+
+The first guess for the cost of the return was the replacement of voters under the benchmark's `repair.out_delay` of 5 s. It stayed with 10 minutes, and with the data in memory.
+Per-gateway counters showed that rebalancing starts 3 s after the return, and moved the channels with a request in progress first: the returned gateway served half of all saves with a fifth of the devices.
+Only urgent shedding now uses that order. The final build also has the new admission controller and disk credit, so this change's own gain was not measured.
+
+## The recorded history
+
+`check-history --sites` kills, pauses, wipes and rolls back whole sites, and blocks the links between them. It also checks each `survives_loss` against the disks, and that the other sites answer every commit from 5 s after the fault.
+
+- Four runs of 400 to 600 s, with seeds 1 to 4 and 775,000 requests, have no violation. One of them first reported an unexplained entry. The checker had ignored the seq of a successful replay, and so matched another request whose content a purge had masked.
+- The first form of the availability check required a commit in each namespace. It failed when the only writer of a quiet namespace kept choosing the paused gateway, so it now judges each attempt at the other gateways.
+- An earlier run of seed 1, on a machine whose load average reached 170, got 129 replies of 503 from 9 s after one site's loss, and one reply of an isolated gateway took over 4 s. It recorded no reasons, and neither recurred.
+  A group without a spare voter stops while any voter stalls, which would explain the first. That is not confirmed: voters are replaced at about the same time.
