@@ -34,6 +34,8 @@ type Identity struct {
 	Time time.Time `json:"time"`
 	// ClusterVersion is absent, and means BaseClusterVersion, if the gateway's release has no later one.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	// CacheURL is the office cache of the network from which the device connects, if that has one.
+	CacheURL string `json:"cache_url,omitempty"`
 }
 
 // CreateNamespaceRequest names a new namespace. Names need not be unique.

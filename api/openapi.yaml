@@ -406,6 +406,70 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/blocks/grant:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: grantBlocks
+      tags: [Blocks]
+      summary: Get a grant for an office cache
+      description: >-
+        Returns a grant that an office cache honours for 2 seconds, and the keys of its blocks. The namespace must reference
+        every block, unless `fill` is set. It needs a bearer token and cluster version 4.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CacheGrantRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CacheGrant"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/blocks/encrypted:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: fetchEncryptedBlocks
+      tags: [Blocks]
+      summary: Download blocks for an office cache
+      description: >-
+        Returns the selected blocks of a read grant, encrypted and concatenated. The request is authorized like a download
+        of the device to which the grant was issued.
+      security:
+        - cacheGrant: []
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/EncryptedBlockQuery"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/vnd.tessera.encrypted-blocks.v1: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
+  /v1/cache/verifier:
+    get:
+      operationId: getCacheVerifier
+      tags: [Blocks]
+      summary: Get the public key and the time with which an office cache checks grants
+      security: []
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/CacheVerifier"}}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/pages:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -1573,6 +1637,10 @@ paths:
         "default": {$ref: "#/components/responses/Failure"}
 components:
   securitySchemes:
+    cacheGrant:
+      type: http
+      scheme: Grant
+      description: The `token` of a CacheGrant. It downloads only encrypted blocks.
     deviceToken: {type: http, scheme: bearer}
     session:
       type: apiKey
@@ -2641,6 +2709,56 @@ components:
         path: {type: string}
         file_id: {$ref: "#/components/schemas/FileID"}
         revision: {$ref: "#/components/schemas/Seq"}
+    CacheGrantRequest:
+      description: Names the blocks of a grant.
+      type: object
+      required: [blocks]
+      properties:
+        blocks:
+          type: array
+          items: {$ref: "#/components/schemas/BlockClaim"}
+        fill:
+          description: Requests a grant to store the blocks in a cache. Each block then needs its upload token.
+          type: boolean
+    CacheGrant:
+      description: Lets its holder read blocks from an office cache, or store them there.
+      type: object
+      required: [token, blocks, keys]
+      properties:
+        token: {type: string}
+        blocks:
+          description: For each block, its encrypted ID (32 bytes) and its size (4 bytes).
+          type: string
+          format: byte
+        keys:
+          description: For each block, its AES-256-CTR key (32 bytes). Never send it to the cache.
+          type: string
+          format: byte
+    EncryptedBlockQuery:
+      description: Selects blocks of a grant.
+      type: object
+      required: [blocks, indexes]
+      properties:
+        blocks:
+          description: The `blocks` of the grant.
+          type: string
+          format: byte
+        indexes:
+          type: array
+          items: {type: integer}
+    CacheVerifier:
+      description: What an office cache needs to check grants. It is not secret.
+      type: object
+      required: [public_key, time]
+      properties:
+        public_key:
+          description: An Ed25519 key.
+          type: string
+          format: byte
+        time:
+          description: The cluster's time, to which the expiry of a grant refers.
+          type: string
+          format: date-time
     Identity:
       description: "Describes the caller, and the cluster settings that a device needs."
       type: object
@@ -2662,6 +2780,9 @@ components:
           description: The cluster's time, to which journal times and expiries refer.
           type: string
           format: date-time
+        cache_url:
+          description: The office cache of the network from which the device connects, if that has one.
+          type: string
         cluster_id:
           description: Identifies the cluster, and stays the same through restores.
           type: string

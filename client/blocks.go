@@ -27,6 +27,9 @@ func (c *Client) UploadBlocks(ctx context.Context, namespace api.NamespaceID, bl
 		result, err := callCheckedJSON(ctx, c, call, nil, func(result api.UploadResult) error {
 			return checkCount("upload tokens", len(result.Tokens), len(blocks))
 		})
+		if err == nil {
+			c.fillCache(namespace, blocks, result.Tokens)
+		}
 		if len(blocks) <= 1 || api.GetCode(err) != api.CodeTooLarge || !c.isLikelyRefused(call.getBodySize()) {
 			return result.Tokens, err
 		}
@@ -75,7 +78,7 @@ func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, ref
 	if err := receivePushed(); err != nil {
 		return err
 	}
-	return c.requestBlocks(ctx, namespace, missing, func(data []byte) error {
+	return c.fetchRemoteBlocks(ctx, namespace, missing, func(data []byte) error {
 		if err := receive(nextIndex, data); err != nil {
 			return err
 		}

@@ -51,6 +51,10 @@ type Config struct {
 	OnGatewaysChanged func(gateways []string)
 	// OnCorruptBlock, if set, is called concurrently for each received block that fails its hash check. The client fetches it again.
 	OnCorruptBlock func(err error)
+	// CacheURL is the base URL of an office cache, or NoCache. If it is empty, the cluster's setting selects the cache.
+	CacheURL string
+	// OnCacheFailure, if set, is called when the client suspends its use of the cache. Gateways then serve its downloads.
+	OnCacheFailure func(err error)
 	// DialContext replaces the TCP dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -75,6 +79,7 @@ type Client struct {
 	// refusedBodySize is the smallest request body that a proxy has refused, or 0.
 	refusedBodySize atomic.Int64
 
+	cache   cacheSelector
 	pushed  pushedBlocks
 	session sessionCache
 	gateway atomic.Pointer[gateway]
@@ -115,6 +120,9 @@ func newClient(config Config, proxy *forwardProxy) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := client.configureCache(config); err != nil {
+		return nil, err
+	}
 	client.gateway.Store(client.newGateway(baseURLs[0]))
 	if config.Chunking != (block.Chunking{}) {
 		client.chunking.Store(new(config.Chunking))
@@ -124,6 +132,7 @@ func newClient(config Config, proxy *forwardProxy) (*Client, error) {
 
 // Close closes each connection as soon as it is idle. Calls in flight end with their contexts.
 func (c *Client) Close() {
+	c.closeCache()
 	c.cancelSearch()
 	c.gateway.Load().retireChannel()
 	c.login.Load().transport.CloseIdleConnections()

@@ -112,7 +112,7 @@ func (e *exchange) newRequest(ctx context.Context) *http.Request {
 	e.requestID = cryptorand.Text()
 	for _, field := range [...][2]string{
 		{api.HeaderRequestID, e.requestID}, {"Cache-Control", "no-cache, no-store, no-transform"},
-		{"Authorization", e.client.login.Load().authorization}, {"Content-Type", e.call.contentType},
+		{"Authorization", e.client.getAuthorization(e.call)}, {"Content-Type", e.call.contentType},
 		{"Accept", e.call.accept}, {api.HeaderIdempotencyKey, e.call.idempotencyKey},
 	} {
 		if field[1] != "" {

@@ -23,6 +23,7 @@ func (c *Client) GetIdentity(ctx context.Context) (api.Identity, error) {
 		c.chunking.Store(new(identity.Chunking))
 		c.user.Store(new(identity.User))
 		c.cacheClusterVersion(identity.ClusterVersion)
+		c.recordCacheURL(identity.CacheURL)
 		c.followGateways(identity.Gateways)
 	}
 	return identity, err

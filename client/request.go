@@ -46,6 +46,8 @@ type request struct {
 	accept string
 	// idempotencyKey is generated for any method other than GET, if it is empty.
 	idempotencyKey string
+	// grantToken replaces the device's token. Such a request is not scheduled, because the device that waits for it was.
+	grantToken string
 	// isLongRunning disables progressTimeout, for operations such as a GC cycle.
 	isLongRunning bool
 	// waitsForJob makes the time for which an attempt waits not count toward the retry timeout.

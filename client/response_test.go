@@ -112,13 +112,14 @@ func callEveryMethod(ctx context.Context, sdk *Client) iter.Seq2[string, error] 
 		Snapshot{Namespace: 1, Seq: 1, Root: api.FileInfo{FileState: api.FileState{Kind: api.KindDirectory}}},
 		SaveRequest{Path: "name", Source: bytes.NewReader(content.Data), Size: int64(content.Size)},
 		api.FileInfo{FileState: api.FileState{Kind: api.KindFile, Path: "name", Size: int64(content.Size), ContentID: block.Sum(nil)}},
+		api.EncryptedBlockQuery{Blocks: list.Pack(), Indexes: []int{0}},
 		func(io.Reader) error { return nil }, func(int, []byte) error { return nil },
 	}
 	return func(yield func(string, error) bool) {
 		for method, function := range reflect.ValueOf(sdk).Methods() {
 			signature := function.Type()
-			// GetChunking has its answer from Config.
-			if signature.NumIn() == 0 || signature.In(0) != reflect.TypeFor[context.Context]() || method.Name == "Watch" || method.Name == "GetChunking" {
+			// GetChunking has its answer from Config, and FindCache returns no error.
+			if signature.NumIn() == 0 || signature.In(0) != reflect.TypeFor[context.Context]() || slices.Contains([]string{"Watch", "GetChunking", "FindCache"}, method.Name) {
 				continue
 			}
 			var arguments []reflect.Value

@@ -16,6 +16,9 @@ func (r *request) isBulkUpload() bool { return r.contentType == api.MediaTypeBlo
 
 // scheduleAttempt calls transmit when the link has room for call. Only block transfers wait; a commit never does.
 func (c *Client) scheduleAttempt(ctx context.Context, call *request, transmit func(*flow.Request) error) error {
+	if call.grantToken != "" {
+		return transmit(nil)
+	}
 	if call.contentType == api.MediaTypeBlocks {
 		return c.uploads.Run(ctx, int64(call.getBodySize()), transmit)
 	}

@@ -11,6 +11,7 @@ scripts:
 contents:
   - {src: "dist/staging/linux-${ARCH}/tessera", dst: /usr/bin/tessera, expand: true}
   - {src: deploy/systemd/tessera-server@.service, dst: /usr/lib/systemd/system/tessera-server@.service}
+  - {src: deploy/systemd/tessera-cache.service, dst: /usr/lib/systemd/system/tessera-cache.service}
   - {src: deploy/systemd/tessera-sync@.service, dst: /usr/lib/systemd/user/tessera-sync@.service}
   - {src: dist/staging/completion.bash, dst: /usr/share/bash-completion/completions/tessera}
   - {src: dist/staging/completion.zsh, dst: /usr/share/zsh/vendor-completions/_tessera}

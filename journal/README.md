@@ -46,6 +46,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The block index on disk](block-index.md)
 - [CPU time of the block path](block-path-cpu.md)
 - [Large files and large trees](large-files.md)
+- [The office cache](office-cache.md)
 - [Equal bytes with different block lists](equal-bytes.md)
 - [Repair time against copysets](copysets.md)
 - [Placement by bytes, and copy before the switch](placement-by-bytes.md)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
+	"github.com/tessera-drive/tessera/internal/base/terminal"
 )
 
 const profileFormatVersion = 1
@@ -83,8 +84,13 @@ func (p profile) saveGateways(gateways []string) {
 
 func (p profile) newConfig() (client.Config, error) {
 	tlsConfig, err := client.LoadTLSConfig(p.CAFile)
-	return client.Config{Gateways: strings.Split(p.URL, ","), Token: p.Token, TLS: tlsConfig, OnGatewaysChanged: p.onGatewaysChanged}, err
+	return client.Config{
+		Gateways: strings.Split(p.URL, ","), Token: p.Token, TLS: tlsConfig, OnGatewaysChanged: p.onGatewaysChanged,
+		CacheURL: trimToken(os.Getenv("TESSERA_CACHE_URL")), OnCacheFailure: printCacheFailure,
+	}, err
 }
+
+func printCacheFailure(err error) { fmt.Fprintln(os.Stderr, "Warning:", terminal.Escape(err.Error())) }
 
 func (p profile) newClient() (*client.Client, error) {
 	config, err := p.newConfig()

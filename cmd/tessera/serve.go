@@ -19,11 +19,16 @@ import (
 	storage "github.com/tessera-drive/tessera/internal/storage/server"
 )
 
+const optionSourcesHelp = `Each option can also be a key of the TOML file given by --config, or an
+environment variable such as TESSERA_NODE_DATA_DIRECTORY. A flag overrides the
+environment, which overrides the file.`
+
 func init() {
-	rootCommand.AddCommand(newParentCommand("serve", "Run one node of a cluster", groupOperation,
+	rootCommand.AddCommand(newParentCommand("serve", "Run one node of a cluster, or an office cache", groupOperation,
 		newServeCommand(node.RoleMetadata, 7410, metadata.Run),
 		newServeCommand(node.RoleStorage, 7420, storage.Run),
 		newServeCommand(node.RoleGateway, 7430, gateway.Run),
+		newServeCacheCommand(),
 	))
 }
 
@@ -36,9 +41,7 @@ func newServeCommand(role node.Role, defaultPort int, runRole func(context.Conte
 		Short: fmt.Sprintf("Run a %s node", role),
 		Long: fmt.Sprintf(`Run a %s node until SIGINT or SIGTERM.
 
-Each option can also be a key of the TOML file given by --config, or an
-environment variable such as TESSERA_NODE_DATA_DIRECTORY. A flag overrides the
-environment, which overrides the file.`, role),
+`, role) + optionSourcesHelp,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := errors.Join(applyEnvironment(command.Flags()), applyConfigFile(command.Flags(), &configFile)); err != nil {

@@ -99,7 +99,12 @@ func findOrRefresh[Key, Value any](ctx context.Context, c *Client, find func(Key
 // Authenticate returns the device that owns token. An error other than ErrInvalidToken means that
 // the token is not cached and the control group is unavailable. Gateways only.
 func (c *Client) Authenticate(ctx context.Context, token string) (Identity, error) {
-	return findOrRefresh(ctx, c, c.cache.findIdentity, sha256.Sum256([]byte(token)), ErrInvalidToken)
+	return c.AuthenticateHash(ctx, sha256.Sum256([]byte(token)))
+}
+
+// AuthenticateHash is Authenticate for a token hash that a gateway has signed. A hash alone proves nothing.
+func (c *Client) AuthenticateHash(ctx context.Context, tokenHash [sha256.Size]byte) (Identity, error) {
+	return findOrRefresh(ctx, c, c.cache.findIdentity, tokenHash, ErrInvalidToken)
 }
 
 // GetUser returns the user called name. Gateways only.

@@ -43,19 +43,20 @@ var allowedImports = map[string][]string{
 	},
 	"internal/gateway": {
 		"internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/metadata/shard",
-		"internal/storage/chain", "internal/storage/gc", "internal/storage/fsck",
+		"internal/storage/chain", "internal/storage/gc", "internal/storage/fsck", "internal/officecache/grant",
 		"internal/device/names", // A resolution recognizes packages and names copies as sync does.
 	},
 	"internal/repository": {
 		"internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/metadata", "internal/raft/kv", "internal/storage/chain",
 	},
+	"internal/officecache":  {"internal/cluster/node"},
 	"internal/device":       {"client"},
 	"internal/localcluster": {"client", "internal/transport", "internal/cluster", "internal/accounts", "internal/gateway", "internal/metadata/server", "internal/storage/server"},
 	"internal/bench":        {"client", "workloads", "internal/localcluster", "internal/cluster/node", "internal/storage/segment", "internal/device"},
 	"internal/testing":      {"client", "internal/localcluster", "internal/accounts/openid"},
 	"cmd/tessera": {
 		"client", "internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/repository", "internal/device", "internal/localcluster",
-		"internal/gateway", "internal/metadata/server", "internal/storage/server",
+		"internal/gateway", "internal/metadata/server", "internal/storage/server", "internal/officecache",
 	},
 	"cmd/tessera-bench": {"client", "internal/bench", "internal/localcluster"},
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// newMonitoringServer sets runtime.Metrics and runtime.SetReady, and returns
+// NewMonitoringServer sets runtime.Metrics and runtime.SetReady, and returns
 // the server for metrics, health, readiness and profiles. It has no
 // authentication, so it never shares a listener with devices.
-func newMonitoringServer(runtime *Runtime) *http.Server {
+func NewMonitoringServer(runtime *Runtime) *http.Server {
 	var readiness atomic.Int32
 	runtime.SetReady = func(isReady bool) {
 		if isReady {

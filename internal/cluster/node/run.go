@@ -115,7 +115,7 @@ func startServices(runtime *Runtime, sockets listeners, peerTLS *tls.Config) (st
 	var services sync.WaitGroup
 	runtime.Server = rpc.NewServer(rpc.ServerOptions{ClusterID: runtime.ClusterID, TLS: peerTLS, Authorize: runtime.Peers.authorizeMethod, Logger: runtime.Logger})
 	runtime.NewPool = newPoolFactory(ctx, runtime, peerTLS)
-	monitoring := newMonitoringServer(runtime)
+	monitoring := NewMonitoringServer(runtime)
 	services.Go(func() { fault.PollConditions(ctx) })
 	services.Go(func() { runtime.Server.Serve(ctx, sockets.peers) })
 	if sockets.monitoring != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 	"github.com/tessera-drive/tessera/internal/gateway/httpstream"
+	"github.com/tessera-drive/tessera/internal/gateway/offices"
 	"github.com/tessera-drive/tessera/internal/transport/latency"
 )
 
@@ -188,7 +189,7 @@ func (s *Server) Accept(writer http.ResponseWriter, request *http.Request, user 
 		return errUpgradeRequired
 	}
 	accepted := &connection{
-		server: s, openTime: s.readClock(), user: user, authorization: []string{request.Header.Get("Authorization")}, host: request.Host, remoteAddress: request.RemoteAddr,
+		server: s, openTime: s.readClock(), user: user, authorization: []string{request.Header.Get("Authorization")}, host: request.Host, remoteAddress: offices.GetDeviceAddress(request),
 		group: s.groups[s.acceptedCount.Add(1)%int64(len(s.groups))], credit: devicewire.InitialCredit, streams: map[uint32]*Stream{},
 	}
 	if accepted.isYielding() {

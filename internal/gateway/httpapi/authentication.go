@@ -60,7 +60,10 @@ func (h *Handler) identifyCaller(ctx context.Context, request *http.Request) (ac
 }
 
 func (h *Handler) authenticateToken(ctx context.Context, token string) (accounts.Identity, error) {
-	identity, err := h.accounts.Authenticate(ctx, token)
+	return convertAuthentication(h.accounts.Authenticate(ctx, token))
+}
+
+func convertAuthentication(identity accounts.Identity, err error) (accounts.Identity, error) {
 	if errors.Is(err, accounts.ErrInvalidToken) {
 		return identity, ErrInvalidToken
 	}

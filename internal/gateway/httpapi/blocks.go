@@ -69,13 +69,6 @@ func (h fileEndpoints) fetchBlocks(ctx context.Context, call *call) error {
 	if err := files.CheckBatchLimits(len(refs), refs.Size()); err != nil {
 		return err
 	}
-	if ctx, err = call.classifyDownload(ctx, refs.Size()); err != nil {
-		return err
-	}
-	checkAccess := func(ctx context.Context) error { return h.files.CheckBlocksAreReferenced(ctx, call.scope, refs) }
-	if err := checkAccess(ctx); err != nil {
-		return err
-	}
 	header := make([]byte, 0, block.PackedRefSize)
 	writeFrame := func(ref block.Ref, data []byte) error {
 		if !call.hasResponded {
@@ -86,7 +79,19 @@ func (h fileEndpoints) fetchBlocks(ctx context.Context, call *call) error {
 		_, _ = call.writer.Write(ref.AppendPacked(header)) // An error repeats in the next write.
 		return call.writeContent(data)
 	}
-	return call.streamBlocks(ctx, checkAccess, writeFrame, func(sink files.Sink) error {
+	return h.serveBlocks(ctx, call, refs, writeFrame)
+}
+
+// serveBlocks authorizes a download of refs, and passes each block to write.
+func (h fileEndpoints) serveBlocks(ctx context.Context, call *call, refs block.List, write func(block.Ref, []byte) error) (err error) {
+	if ctx, err = call.classifyDownload(ctx, refs.Size()); err != nil {
+		return err
+	}
+	checkAccess := func(ctx context.Context) error { return h.files.CheckBlocksAreReferenced(ctx, call.scope, refs) }
+	if err := checkAccess(ctx); err != nil {
+		return err
+	}
+	return call.streamBlocks(ctx, checkAccess, write, func(sink files.Sink) error {
 		return h.files.SendBlocks(ctx, call.newFileRequest(), refs, sink)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
+	"github.com/tessera-drive/tessera/internal/gateway/offices"
 )
 
 const clusterStatusPattern = "GET /v1/cluster"
@@ -68,6 +69,11 @@ func (h clusterEndpoints) updateSettings(ctx context.Context, call *call) error 
 	var values map[string]string
 	if err := call.readJSON(&values); err != nil {
 		return err
+	}
+	if _, hasCaches := values[offices.Caches.Key]; hasCaches {
+		if err := h.checkCacheVersion(); err != nil {
+			return err
+		}
 	}
 	var events []*accounts.AuditEvent
 	for _, key := range slices.Sorted(maps.Keys(values)) {

@@ -24,6 +24,8 @@ const (
 	accessAdministrator
 	// accessBackup admits every device of an administrator, including a backup device.
 	accessBackup
+	// accessGrant admits an office cache, with the identity of the device whose grant it shows.
+	accessGrant
 	accessPublic
 )
 

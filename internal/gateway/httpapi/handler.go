@@ -5,6 +5,7 @@ package httpapi
 
 import (
 	"net/http"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -62,6 +63,7 @@ type Handler struct {
 	buffers     *admission.Budget
 	members     knownMembers
 	detached    *detachedRequests
+	grantIssuer atomic.Pointer[cachedIssuer]
 }
 
 // NewHandler returns the handler of all endpoints. The caller must run the server that Channels returns.

@@ -60,6 +60,7 @@ func (h namespaceEndpoints) getIdentity(_ context.Context, call *call) error {
 		Gateways:        h.control.Map().ListGatewayURLs(),
 		ClusterID:       h.runtime.ClusterID,
 		ClusterVersion:  h.control.Map().GetClusterVersion(),
+		CacheURL:        call.findCacheURL(),
 		Time:            h.control.Clock.Now().UTC(),
 	})
 }

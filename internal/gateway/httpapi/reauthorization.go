@@ -31,6 +31,9 @@ func (c *call) authorize(ctx context.Context) (identity accounts.Identity, err e
 	if err := c.updateAccounts(ctx); err != nil {
 		return identity, err
 	}
+	if c.access == accessGrant {
+		return c.authenticateGrant(ctx)
+	}
 	identity, err = c.handler.authenticate(ctx, c.request)
 	if err == nil && identity.IsAdministrator && !identity.IsOperator && c.isAvailableWithoutQuorum() {
 		if err := c.handler.refreshForRecovery(ctx); err != nil {

@@ -1,0 +1,84 @@
+package api
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// The protocol of office caches; docs/contributors/office-cache.md describes it.
+const (
+	// CacheClusterVersion is the first cluster version that has office caches.
+	CacheClusterVersion = 4
+	// CacheGrantLifetime is the time for which a cache honours a grant. It is the bound within which a download ends after a revocation or a purge.
+	CacheGrantLifetime = 2 * time.Second
+	// CacheKeySize is the length of one block's key in CacheGrant.Keys.
+	CacheKeySize = 32
+	// CacheGrantScheme precedes CacheGrant.Token in an Authorization header.
+	CacheGrantScheme = "Grant "
+
+	// MediaTypeEncryptedBlocks is the concatenation of blocks that ApplyCacheCipher has encrypted, without frames.
+	MediaTypeEncryptedBlocks = "application/vnd.tessera.encrypted-blocks.v1"
+	// HeaderCacheShared is "true" in a cache's response that waits for a fetch which another request started.
+	HeaderCacheShared = "Tessera-Cache-Shared"
+
+	// CacheReadPath and CacheFillPath are the endpoints of a cache. The body of both starts with CacheGrant.Blocks.
+	CacheReadPath = "/v1/cache/read"
+	CacheFillPath = "/v1/cache/fill"
+)
+
+// CacheGrantRequest names the blocks of a grant.
+type CacheGrantRequest struct {
+	Blocks []BlockClaim `json:"blocks"`
+	// IsFill requests a grant to store the blocks in a cache, instead of one to read them. Each block then needs its upload token.
+	IsFill bool `json:"fill,omitempty"`
+}
+
+// CacheGrant lets its holder read blocks from an office cache, or store them there, for CacheGrantLifetime.
+type CacheGrant struct {
+	Token string `json:"token"`
+	// Blocks is the packed list of the blocks, with an encrypted ID in place of each hash.
+	Blocks []byte `json:"blocks"`
+	// Keys has the key of each block. A device never sends it to the cache.
+	Keys []byte `json:"keys"`
+}
+
+// GetKey returns the key of the block at index.
+func (g CacheGrant) GetKey(index int) [CacheKeySize]byte {
+	return [CacheKeySize]byte(g.Keys[index*CacheKeySize:])
+}
+
+// EncryptedBlockQuery selects blocks of a grant.
+type EncryptedBlockQuery struct {
+	// Blocks is CacheGrant.Blocks.
+	Blocks  []byte `json:"blocks"`
+	Indexes []int  `json:"indexes"`
+}
+
+// CacheVerifier is what a cache needs to check grants. It is not secret.
+type CacheVerifier struct {
+	// PublicKey is an Ed25519 key.
+	PublicKey []byte `json:"public_key"`
+	// Time is the cluster's time, to which the expiry of a grant refers.
+	Time time.Time `json:"time"`
+}
+
+// ApplyCacheCipher encrypts or decrypts one whole block with AES-256-CTR. destination may be source.
+// The counter starts at zero because each key belongs to one plaintext. The block's hash authenticates the result.
+func ApplyCacheCipher(key [CacheKeySize]byte, destination, source []byte) {
+	blockCipher, _ := aes.NewCipher(key[:]) // It fails only for an invalid key size.
+	cipher.NewCTR(blockCipher, make([]byte, aes.BlockSize)).XORKeyStream(destination, source)
+}
+
+// NormalizeCacheURL validates the base URL of a cache, and returns it without surrounding spaces or a final slash.
+func NormalizeCacheURL(text string) (string, error) {
+	normalized := strings.TrimRight(strings.TrimSpace(text), "/")
+	parsed, err := url.Parse(normalized)
+	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.User != nil || strings.ContainsAny(normalized, "?#") {
+		return "", fmt.Errorf("cache URL %q does not have the form http://HOST:PORT or https://HOST:PORT", text)
+	}
+	return normalized, nil
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/wait"
+)
+
+// A timeout cannot tell a slow cache from a slow link of the office, and leaving a healthy cache multiplies that link's
+// load. So when a read is late, the device requests the same blocks from a gateway too. It leaves the cache only if
+// that one request delivers them before all of its reads together have received as many bytes from the cache.
+const (
+	initialHedgeDelay = time.Second
+	// maxHedgeDoublings bounds the delay at 64 s.
+	maxHedgeDoublings = 6
+	hedgePollInterval = 20 * time.Millisecond
+)
+
+var errCacheSlow = errors.New("a gateway delivers faster")
+
+// cacheHedging allows a cacheSession one hedge at a time.
+type cacheHedging struct {
+	isRunning atomic.Bool
+	// lostCount is the number of hedges that the cache has won since its last prompt read. Each doubles the delay.
+	lostCount atomic.Int32
+}
+
+// cacheHedge monitors one cacheRead.
+type cacheHedge struct {
+	read      *cacheRead
+	refs      block.List
+	startTime time.Time
+	// isReceiving is set while the read waits for its caller instead of the cache.
+	isReceiving atomic.Bool
+	cancel      context.CancelFunc
+	finished    chan struct{}
+}
+
+func (r *cacheRead) startHedge(ctx context.Context) *cacheHedge {
+	hedge := &cacheHedge{read: r, refs: r.refs, startTime: time.Now(), finished: make(chan struct{})}
+	ctx, hedge.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(hedge.finished)
+		hedge.monitorRead(ctx)
+	}()
+	return hedge
+}
+
+func (h *cacheHedge) stop() {
+	h.cancel()
+	<-h.finished
+	if time.Since(h.startTime) < initialHedgeDelay {
+		h.read.session.hedging.lostCount.Store(0)
+	}
+}
+
+// monitorRead hedges whenever the read is late. While the cache sends bytes, a read that shares a fetch
+// leaves the hedge to the device that started it. Otherwise every device of the office would hedge the same block.
+func (h *cacheHedge) monitorRead(ctx context.Context) {
+	session := h.read.session
+	previousBytes, previousTime := session.receivedBytes.Load(), h.startTime
+	for delay := initialHedgeDelay; wait.Sleep(ctx, delay) == nil; delay = hedgePollInterval {
+		hedgeDelay := initialHedgeDelay << min(session.hedging.lostCount.Load(), maxHedgeDoublings)
+		if receivedBytes := session.receivedBytes.Load(); receivedBytes != previousBytes {
+			previousBytes, previousTime = receivedBytes, time.Now()
+		}
+		isStalled := time.Since(previousTime) >= initialHedgeDelay
+		isLate := time.Since(h.startTime) >= hedgeDelay && !h.read.isShared.Load()
+		if (isStalled || isLate) && !h.isReceiving.Load() && session.hedging.isRunning.CompareAndSwap(false, true) {
+			if h.raceGateway(ctx) {
+				h.read.client.suspendCache(session, errCacheSlow, time.Since(h.startTime))
+			}
+			session.hedging.lostCount.Add(1)
+			session.hedging.isRunning.Store(false)
+			previousTime = time.Now()
+		}
+	}
+}
+
+// raceGateway reports whether a gateway delivered the blocks before the cache sent as many bytes.
+func (h *cacheHedge) raceGateway(ctx context.Context) (hasWon bool) {
+	session := h.read.session
+	targetBytes := session.receivedBytes.Load() + h.refs.Size()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() {
+		result <- h.read.client.requestBlocks(ctx, h.read.namespace, h.refs, func([]byte) error { return nil })
+	}()
+	ticker := time.NewTicker(hedgePollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-result:
+			return err == nil && session.receivedBytes.Load() < targetBytes && !h.isReceiving.Load()
+		case <-ticker.C:
+			if session.receivedBytes.Load() >= targetBytes {
+				cancel()
+			}
+		}
+	}
+}
