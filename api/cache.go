@@ -22,6 +22,8 @@ const (
 
 	// MediaTypeEncryptedBlocks is the concatenation of blocks that ApplyCacheCipher has encrypted, without frames.
 	MediaTypeEncryptedBlocks = "application/vnd.tessera.encrypted-blocks.v1"
+	// HeaderCacheURL has Identity.CacheURL, if that is set, in a gateway's HTTP responses to a device.
+	HeaderCacheURL = "Tessera-Cache-Url"
 	// HeaderCacheShared is "true" in a cache's response that waits for a fetch which another request started.
 	HeaderCacheShared = "Tessera-Cache-Shared"
 
@@ -44,6 +46,8 @@ type CacheGrant struct {
 	Blocks []byte `json:"blocks"`
 	// Keys has the key of each block. A device never sends it to the cache.
 	Keys []byte `json:"keys"`
+	// CacheURL is Identity.CacheURL, from which a device that only uses its cache learns of a change.
+	CacheURL string `json:"cache_url,omitempty"`
 }
 
 // GetKey returns the key of the block at index.

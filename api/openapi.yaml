@@ -2734,6 +2734,9 @@ components:
           description: For each block, its AES-256-CTR key (32 bytes). Never send it to the cache.
           type: string
           format: byte
+        cache_url:
+          description: The office cache of the network from which the device connects, if that has one.
+          type: string
     EncryptedBlockQuery:
       description: Selects blocks of a grant.
       type: object

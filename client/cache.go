@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/flow"
@@ -26,8 +24,6 @@ const NoCache = "off"
 const (
 	// minCachedSize is the smallest transfer that uses a cache. For a smaller one, the round trip for the grant outweighs the bytes.
 	minCachedSize = flow.MinScheduledSize
-	// cacheLookupInterval is the age at which a transfer refreshes the cache's URL, in the background.
-	cacheLookupInterval = time.Minute
 	// cacheResponseTimeout bounds the connection to a cache and its response header, which never waits for the office's link.
 	cacheResponseTimeout = time.Second
 	// A failed cache is suspended for suspensionFactor times as long as the failure took, so failures cost a negligible share of any period.
@@ -45,11 +41,8 @@ type cacheSelector struct {
 	// configuredURL is Config.CacheURL.
 	configuredURL string
 	onFailure     func(err error)
-	lookups       singleflight.Group
 
 	mutex sync.Mutex
-	// lookupTime is zero until the first lookup has ended.
-	lookupTime time.Time
 	// current is nil if the device has no cache.
 	current *cacheSession
 }
@@ -93,7 +86,7 @@ func (c *Client) newCacheSession(baseURL string) *cacheSession {
 	return session
 }
 
-// recordCacheURL applies the api.Identity.CacheURL of a gateway's response.
+// recordCacheURL applies the cache that a gateway has named, or "" for none. Discovery costs no request of its own.
 func (c *Client) recordCacheURL(text string) {
 	if c.cache.configuredURL != "" {
 		return
@@ -101,51 +94,15 @@ func (c *Client) recordCacheURL(text string) {
 	baseURL, err := api.NormalizeCacheURL(text)
 	c.cache.mutex.Lock()
 	defer c.cache.mutex.Unlock()
-	if c.cache.lookupTime = time.Now(); err != nil {
+	if err != nil {
 		c.cache.current = nil
 	} else if c.cache.current == nil || c.cache.current.baseURL != baseURL {
 		c.cache.current = c.newCacheSession(baseURL)
 	}
 }
 
-// FindCache returns the URL of the office cache that downloads use now, or "". The first large download of a client
-// waits one round trip for this lookup, unless FindCache or GetIdentity has been called earlier.
-func (c *Client) FindCache(ctx context.Context) string {
-	if session := c.getCacheSession(ctx); session != nil {
-		return session.baseURL
-	}
-	return ""
-}
-
-// getCacheSession returns nil if the device has no cache, or that is suspended. Only the first lookup is awaited, and only briefly.
-func (c *Client) getCacheSession(ctx context.Context) *cacheSession {
-	c.cache.mutex.Lock()
-	lookupTime := c.cache.lookupTime
-	c.cache.mutex.Unlock()
-	if c.cache.configuredURL == "" && (lookupTime.IsZero() || time.Since(lookupTime) > cacheLookupInterval) {
-		if finished := c.cache.lookups.DoChan("", c.lookUpCache); lookupTime.IsZero() {
-			select {
-			case <-finished:
-			case <-time.After(cacheResponseTimeout):
-			case <-ctx.Done():
-			}
-		}
-	}
-	return c.getKnownCacheSession()
-}
-
-func (c *Client) lookUpCache() (any, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), c.retryTimeout)
-	defer cancel()
-	_, _ = c.GetIdentity(ctx) // It calls recordCacheURL. After a failure, the known cache stays.
-	c.cache.mutex.Lock()
-	defer c.cache.mutex.Unlock()
-	c.cache.lookupTime = time.Now()
-	return nil, nil
-}
-
-// getKnownCacheSession is getCacheSession without a lookup.
-func (c *Client) getKnownCacheSession() *cacheSession {
+// getCacheSession returns nil if the device has no cache, or that is suspended.
+func (c *Client) getCacheSession() *cacheSession {
 	c.cache.mutex.Lock()
 	defer c.cache.mutex.Unlock()
 	if current := c.cache.current; current != nil && current.ctx.Err() != nil {
@@ -175,7 +132,7 @@ func (c *Client) suspendCache(session *cacheSession, reason error, lostTime time
 
 // closeCache lets pending fills finish briefly.
 func (c *Client) closeCache() {
-	if session := c.getKnownCacheSession(); session != nil {
+	if session := c.getCacheSession(); session != nil {
 		session.fills.waitUntilIdle()
 		session.transport.CloseIdleConnections()
 	}

@@ -32,7 +32,7 @@ func (f *cacheFills) waitUntilIdle() {
 
 // fillCache copies blocks that have been uploaded with tokens, and sends them to the office cache in the background. It never waits.
 func (c *Client) fillCache(namespace api.NamespaceID, blocks []block.Block, tokens []string) {
-	session := c.getKnownCacheSession()
+	session := c.getCacheSession()
 	if session == nil {
 		return
 	}

@@ -15,8 +15,6 @@ import (
 // that one request delivers them before all of its reads together have received as many bytes from the cache.
 const (
 	initialHedgeDelay = time.Second
-	// maxHedgeDoublings bounds the delay at 64 s.
-	maxHedgeDoublings = 6
 	hedgePollInterval = 20 * time.Millisecond
 )
 
@@ -25,8 +23,8 @@ var errCacheSlow = errors.New("a gateway delivers faster")
 // cacheHedging allows a cacheSession one hedge at a time.
 type cacheHedging struct {
 	isRunning atomic.Bool
-	// lostCount is the number of hedges that the cache has won since its last prompt read. Each doubles the delay.
-	lostCount atomic.Int32
+	// delay is the time.Duration after which a read is late: twice the age of the last one that beat its hedge, until one is prompt.
+	delay atomic.Int64
 }
 
 // cacheHedge monitors one cacheRead.
@@ -54,7 +52,7 @@ func (h *cacheHedge) stop() {
 	h.cancel()
 	<-h.finished
 	if time.Since(h.startTime) < initialHedgeDelay {
-		h.read.session.hedging.lostCount.Store(0)
+		h.read.session.hedging.delay.Store(0)
 	}
 }
 
@@ -63,8 +61,8 @@ func (h *cacheHedge) stop() {
 func (h *cacheHedge) monitorRead(ctx context.Context) {
 	session := h.read.session
 	previousBytes, previousTime := session.receivedBytes.Load(), h.startTime
-	for delay := initialHedgeDelay; wait.Sleep(ctx, delay) == nil; delay = hedgePollInterval {
-		hedgeDelay := initialHedgeDelay << min(session.hedging.lostCount.Load(), maxHedgeDoublings)
+	for wait.Sleep(ctx, hedgePollInterval) == nil {
+		hedgeDelay := max(initialHedgeDelay, time.Duration(session.hedging.delay.Load()))
 		if receivedBytes := session.receivedBytes.Load(); receivedBytes != previousBytes {
 			previousBytes, previousTime = receivedBytes, time.Now()
 		}
@@ -74,7 +72,7 @@ func (h *cacheHedge) monitorRead(ctx context.Context) {
 			if h.raceGateway(ctx) {
 				h.read.client.suspendCache(session, errCacheSlow, time.Since(h.startTime))
 			}
-			session.hedging.lostCount.Add(1)
+			session.hedging.delay.Store(int64(2 * time.Since(h.startTime)))
 			session.hedging.isRunning.Store(false)
 			previousTime = time.Now()
 		}

@@ -17,7 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/flow"
 )
 
-// maxDiscardsPerRead bounds the round trips that one read spends on wrong blocks.
+// maxDiscardsPerRead bounds the round trips that one read spends on wrong blocks. A late read spends one, which heals the cache.
 const maxDiscardsPerRead = 2
 
 var (
@@ -29,7 +29,7 @@ var (
 func (c *Client) fetchRemoteBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(data []byte) error) error {
 	var session *cacheSession
 	if size := refs.Size(); size >= minCachedSize && size <= api.MaxBlockBytesPerBatch {
-		session = c.getCacheSession(ctx)
+		session = c.getCacheSession()
 	}
 	if session == nil {
 		return c.requestBlocks(ctx, namespace, refs, receive)
@@ -100,7 +100,7 @@ func (r *cacheRead) readAll(ctx context.Context) error {
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return err
-		case shouldDiscard && discardCount < maxDiscardsPerRead:
+		case shouldDiscard && discardCount < maxDiscardsPerRead && (discardCount == 0 || time.Since(r.hedge.startTime) < initialHedgeDelay):
 			discardCount++
 		case shouldDiscard || !isGrantExpiry(err) || time.Since(r.attemptTime) < api.CacheGrantLifetime/2:
 			return err
@@ -119,7 +119,9 @@ func (r *cacheRead) requestGrant(ctx context.Context) (api.CacheGrant, error) {
 		input.Blocks[index].Ref = ref
 	}
 	granted, err := r.client.GrantBlocks(ctx, r.namespace, input)
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		r.client.recordCacheURL(granted.CacheURL)
+	} else if ctx.Err() == nil {
 		if r.isGrantFailure = true; isRetryable(err) {
 			err = permanentError{err} // The retry timeout has passed.
 		}

@@ -98,8 +98,11 @@ func (e *exchange) transmit(ctx context.Context, handleResponse func(*http.Respo
 	return e.client.forwardProxy.convertError(e.gateway.baseURL, err)
 }
 
-// recordResponse detects a reverse proxy by the Server field, which a gateway never sends.
+// recordResponse learns of an office cache, and detects a reverse proxy by the Server field, which a gateway never sends.
 func (g *gateway) recordResponse(response *http.Response) {
+	if cacheURL := response.Header.Get(api.HeaderCacheURL); cacheURL != "" {
+		g.client.recordCacheURL(cacheURL)
+	}
 	if response.Header.Get("Server") != "" {
 		g.isProxied.Store(true)
 	}

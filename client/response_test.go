@@ -118,8 +118,8 @@ func callEveryMethod(ctx context.Context, sdk *Client) iter.Seq2[string, error] 
 	return func(yield func(string, error) bool) {
 		for method, function := range reflect.ValueOf(sdk).Methods() {
 			signature := function.Type()
-			// GetChunking has its answer from Config, and FindCache returns no error.
-			if signature.NumIn() == 0 || signature.In(0) != reflect.TypeFor[context.Context]() || slices.Contains([]string{"Watch", "GetChunking", "FindCache"}, method.Name) {
+			// GetChunking has its answer from Config.
+			if signature.NumIn() == 0 || signature.In(0) != reflect.TypeFor[context.Context]() || method.Name == "Watch" || method.Name == "GetChunking" {
 				continue
 			}
 			var arguments []reflect.Value

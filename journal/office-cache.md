@@ -27,4 +27,4 @@ The cache's own fetch is not cut off. The gateway authorizes it as the device's 
 ## A slow cache
 
 A timeout cannot tell a slow cache from a slow link, and the wrong guess is expensive: thirty devices that leave a healthy cache multiply the load of the link that made it look slow.
-So a late read is raced against one request to a gateway. On a saturated link that request gets one connection's share and loses. Each lost race doubles the delay of the next, and devices that wait for another device's fetch do not race while bytes arrive.
+So a late read is raced against one request to a gateway. On a saturated link that request gets one connection's share and loses. After a lost race, a read is late only at twice that age, and devices that wait for another device's fetch do not race while bytes arrive.

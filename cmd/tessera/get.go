@@ -32,7 +32,6 @@ Repeating an interrupted download resumes it. The exit status is 0 only if every
 		GroupID: groupFiles,
 		Args:    cobra.ExactArgs(2),
 		RunE: withRemote(0, func(command *cobra.Command, source remote, arguments []string) error {
-			go source.sdk.FindCache(command.Context()) // It overlaps the requests that precede the download.
 			if isRecursive {
 				return getTree(command.Context(), source, api.Seq(revision), arguments[1], hasWindowsNames)
 			}

@@ -149,7 +149,9 @@ func (c *Cache) runServer(ctx context.Context, message string, server *http.Serv
 	if server.Shutdown(shutdownContext) != nil {
 		_ = server.Close() // The only error is that of the closed listener.
 	}
-	<-failure
+	if err := <-failure; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return ctx.Err()
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/accounts"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
 	"github.com/tessera-drive/tessera/internal/gateway/offices"
 	"github.com/tessera-drive/tessera/internal/officecache/grant"
@@ -49,10 +50,20 @@ func (h *Handler) getGrantIssuer() (*grant.Issuer, error) {
 
 // findCacheURL returns the office cache of the caller, or "".
 func (c *call) findCacheURL() string {
-	if c.handler.checkCacheVersion() != nil {
+	table := offices.Caches.Get(c.handler.runtime.Settings)
+	if len(table) == 0 || c.handler.checkCacheVersion() != nil {
 		return ""
 	}
-	return offices.Caches.Get(c.handler.runtime.Settings).FindCacheURL(c.request)
+	return table.FindCacheURL(c.request)
+}
+
+// announceCache names the office cache in a response to a device. A channel has it in the response to its upgrade.
+func (c *call) announceCache() {
+	if _, isOnChannel := c.writer.(*channel.Stream); !isOnChannel && c.access == accessDevice {
+		if cacheURL := c.findCacheURL(); cacheURL != "" {
+			c.writer.Header().Set(api.HeaderCacheURL, cacheURL)
+		}
+	}
 }
 
 func (h fileEndpoints) getCacheVerifier(_ context.Context, call *call) error {
@@ -97,7 +108,9 @@ func (h fileEndpoints) grantBlocks(ctx context.Context, call *call) error {
 	if err != nil {
 		return err
 	}
-	return call.writeJSON(http.StatusOK, issuer.IssueGrant(request))
+	granted := issuer.IssueGrant(request)
+	granted.CacheURL = call.findCacheURL()
+	return call.writeJSON(http.StatusOK, granted)
 }
 
 // checkUploads fails unless the caller is an editor who has sent the bytes of every block.

@@ -171,6 +171,7 @@ func (h *Handler) runEndpoint(ctx context.Context, route *endpoint, call *call) 
 	if call.identity, err = call.authorize(ctx); err != nil {
 		return err
 	}
+	call.announceCache()
 	if length := len(call.getIdempotencyKey()); length > api.MaxIdempotencyKeyBytes {
 		return api.NewProblem(api.CodeInvalidRequest, "%s has %d bytes, the limit is %d", api.HeaderIdempotencyKey, length, api.MaxIdempotencyKeyBytes)
 	}

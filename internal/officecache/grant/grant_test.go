@@ -1,0 +1,75 @@
+package grant
+
+import (
+	"encoding/base64"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
+)
+
+var sampleRequest = Request{
+	Purpose: PurposeRead, Namespace: 7, DeviceTokenHash: block.Sum([]byte("token")), AuthorizationTime: time.UnixMilli(1_000_000),
+	Blocks: block.List{block.New([]byte("first")).Ref, block.New([]byte("second")).Ref},
+}
+
+func TestAnotherGatewayRecoversWhatAGrantHides(t *testing.T) {
+	issued, peer := NewIssuer([]byte("secret")).IssueGrant(sampleRequest), NewIssuer([]byte("secret"))
+	claims, err := Verify(peer.GetPublicKey(), issued.Token, PurposeRead)
+	require.NoError(t, err)
+	assert.Equal(t, sampleRequest.Namespace, claims.Namespace)
+	assert.Equal(t, sampleRequest.AuthorizationTime.Add(api.CacheGrantLifetime), claims.GetExpiry())
+	assert.NotEqual(t, sampleRequest.DeviceTokenHash, claims.EncryptedDevice)
+	assert.Equal(t, sampleRequest.DeviceTokenHash, peer.DecryptDevice(claims))
+	encrypted, err := claims.ParseBlocks(issued.Blocks)
+	require.NoError(t, err)
+	for index, ref := range sampleRequest.Blocks {
+		assert.NotEqual(t, ref.Hash, encrypted[index].Hash)
+		assert.Equal(t, ref, peer.DecryptRef(encrypted[index]))
+		assert.Equal(t, issued.GetKey(index), peer.DeriveBlockKey(ref))
+	}
+	assert.NotEqual(t, issued.GetKey(0), issued.GetKey(1))
+}
+
+func TestGrantHoldsOnlyForItsClusterPurposeAndBlocks(t *testing.T) {
+	issuer, foreign := NewIssuer([]byte("secret")), NewIssuer([]byte("another secret"))
+	issued := issuer.IssueGrant(sampleRequest)
+	assert.NotEqual(t, issued.Keys, foreign.IssueGrant(sampleRequest).Keys)
+	_, err := Verify(foreign.GetPublicKey(), issued.Token, PurposeRead)
+	assert.ErrorIs(t, err, ErrInvalid)
+	_, err = Verify(nil, issued.Token, PurposeRead)
+	assert.ErrorIs(t, err, ErrInvalid)
+	_, err = Verify(issuer.GetPublicKey(), issued.Token, PurposeFill)
+	assert.ErrorIs(t, err, ErrInvalid)
+	claims, err := Verify(issuer.GetPublicKey(), issued.Token, PurposeRead)
+	require.NoError(t, err)
+	_, err = claims.ParseBlocks(issued.Blocks[:block.PackedRefSize])
+	assert.ErrorIs(t, err, errOtherBlocks)
+
+	signed, err := base64.RawURLEncoding.DecodeString(issued.Token)
+	require.NoError(t, err)
+	for index := range signed {
+		signed[index] ^= 1
+		_, err := Verify(issuer.GetPublicKey(), base64.RawURLEncoding.EncodeToString(signed), PurposeRead)
+		assert.ErrorIs(t, err, ErrInvalid, "byte %d", index)
+		signed[index] ^= 1
+	}
+}
+
+func FuzzVerifyAcceptsNoOtherClaims(f *testing.F) {
+	issuer := NewIssuer([]byte("secret"))
+	validToken := issuer.IssueGrant(sampleRequest).Token
+	expected, err := Verify(issuer.GetPublicKey(), validToken, PurposeRead)
+	require.NoError(f, err)
+	f.Add(validToken)
+	f.Add(validToken[:40])
+	f.Fuzz(func(t *testing.T, token string) {
+		if claims, err := Verify(issuer.GetPublicKey(), token, PurposeRead); err == nil {
+			assert.Equal(t, expected, claims)
+		}
+	})
+}
