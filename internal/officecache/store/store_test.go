@@ -42,15 +42,15 @@ func TestStoreMatchesAnLRUModelAcrossRestarts(t *testing.T) {
 			chosen := blocks[random.IntN(len(blocks))]
 			isChosen := func(stored modelEntry) bool { return stored.Ref == chosen.Ref }
 			isStored := slices.ContainsFunc(model, isChosen)
-			switch operation := random.IntN(10); {
-			case operation == 0:
+			switch random.IntN(10) {
+			case 0:
 				require.NoError(t, subject.Close())
 				subject, err = Open(directory, capacity, now)
 				require.NoError(t, err)
-			case operation == 1:
+			case 1:
 				require.Equal(t, isStored, subject.Discard(chosen.Ref), "seed %d", seed)
 				model = slices.DeleteFunc(model, isChosen)
-			case operation == 2:
+			case 2:
 				cutoff := now.Add(-6 * timePrecision)
 				subject.DeleteUnused(cutoff)
 				model = slices.DeleteFunc(model, func(stored modelEntry) bool { return stored.grantTime.Before(cutoff) })
