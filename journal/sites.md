@@ -81,7 +81,8 @@ Only urgent shedding now uses that order. The final build also has the new admis
 
 `check-history --sites` kills, pauses, wipes and rolls back whole sites, and blocks the links between them. It also checks each `survives_loss` against the disks, and that the other sites answer every commit from 5 s after the fault.
 
-- Four runs of 400 to 600 s, with seeds 1 to 4 and 775,000 requests, have no violation. One of them first reported an unexplained entry. The checker had ignored the seq of a successful replay, and so matched another request whose content a purge had masked.
+- Five runs of 240 to 600 s, with seeds 1 to 5 and 861,000 requests, have no violation after two corrections of the checker. It had ignored the seq of a successful replay, and so matched another request whose content a purge had masked.
+  And it did not know that `cp --revision` follows a moved directory whose history lists that seq, as `StatRevision` documents.
 - The first form of the availability check required a commit in each namespace. It failed when the only writer of a quiet namespace kept choosing the paused gateway, so it now judges each attempt at the other gateways.
 - An earlier run of seed 1, on a machine whose load average reached 170, got 129 replies of 503 from 9 s after one site's loss, and one reply of an isolated gateway took over 4 s. It recorded no reasons, and neither recurred.
   A group without a spare voter stops while any voter stalls, which would explain the first. That is not confirmed: voters are replaced at about the same time.
