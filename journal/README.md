@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Backups and upgrades
 
 - [Metadata backup and restore](metadata-backup.md)
+- [A backup repository with content](backup-repository.md)
 - [Ending the wait for lost voters](lost-quorum.md)
 - [Format fixtures](format-fixtures.md)
 - [Upgrading from version 1](upgrade-from-version-1.md). **Partly superseded** by [rolling-upgrades](rolling-upgrades.md).
