@@ -9,9 +9,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
 )
 
-// saturatedDelay exceeds every target delay.
-const saturatedDelay = time.Hour
-
 // getQueueingDelay implements admission.Config.GetDelay.
 func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 	switch resource.Kind {
@@ -28,7 +25,7 @@ func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 	default:
 		// Entries have a deadline and requests do not, so deliveries and the handshakes of devices that await them come first.
 		if g.hub.IsLate() || resource.Priority == admission.PriorityRetry && g.listener.IsInStorm() {
-			return saturatedDelay
+			return admission.Saturated
 		}
 		return 0
 	}

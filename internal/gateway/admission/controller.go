@@ -253,6 +253,7 @@ func (c *Controller) addRunningLocked(credit Credit, count int) {
 	for _, held := range credit.semaphores {
 		if held != nil {
 			held.runningCount += count
+			held.recentCount += float64(max(-count, 0))
 			c.admitWaitersLocked(held)
 		}
 	}

@@ -117,6 +117,15 @@ func TestSlowRequestsAreNotLimitedWithoutAQueue(t *testing.T) {
 	})
 }
 
+func TestQueueOfOtherWorkDoesNotLimitFastRequests(t *testing.T) {
+	for delay, isLimited := range map[time.Duration]bool{time.Second: false, Saturated: true} {
+		runController(t, func(Resource) time.Duration { return delay }, func(t *testing.T, controller *Controller) {
+			latencies := offerLoad(t, controller, newSave(1), 5000, time.Millisecond, func() { time.Sleep(targetLatency / 4) })
+			require.Equal(t, isLimited, len(latencies) < 4800, "%d requests are admitted at the delay %s", len(latencies), delay)
+		})
+	}
+}
+
 // It is the regression test of M71.
 func TestStalledShardDoesNotDelayOtherShards(t *testing.T) {
 	getDelay := func(resource Resource) time.Duration {

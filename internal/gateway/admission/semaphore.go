@@ -7,25 +7,33 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/workclass"
 )
 
+// Saturated is the delay that lowers a limit to its minimum, however fast requests are.
+const Saturated = time.Hour
+
 const (
 	// minGrowth lets a small limit rise as fast as that of interactive requests.
 	minGrowth = 64
 	// largeWriteFactor gives bulk writes a target delay of 1 s, because it takes several waiting blocks to keep every hard disk busy.
 	largeWriteFactor = 20
+	// minShardLimit replaces a higher minLimit for namespaces and shards, whose minimums add up.
+	minShardLimit = 4
+	// guaranteedCount requests of each priority get CPU credit within each target latency.
+	guaranteedCount = 8
 )
 
-// policies implements priorities: a lower one reduces its limit at a shorter delay, but never below minLimit, its guaranteed share.
+// policies implements priorities: a lower one reduces its limit at a shorter delay. Times are fractions of Config.GetTargetLatency.
 var policies = [...]struct {
-	// The target delay is Config.GetTargetLatency divided by targetDivisor.
-	targetDivisor time.Duration
+	targetDelay float64
+	// A limit is not reduced while requests hold their credit for less than safeLatency.
+	safeLatency float64
 	// minLimit is small, because many gateways together must not overload a resource with it.
 	minLimit, initialLimit float64
 }{
-	workclass.Interactive: {2, 8, 64},
-	workclass.Bulk:        {4, 2, 16},
-	workclass.Background:  {8, 1, 4},
-	PriorityRetry:         {4, 2, 8},
-	PriorityHandshake:     {4, 2, 8},
+	workclass.Interactive: {1.0 / 2, 1, 32, 64},
+	workclass.Bulk:        {1.0 / 4, 0, 4, 16},
+	workclass.Background:  {1.0 / 8, 0, 1, 4},
+	PriorityRetry:         {1.0 / 4, 2.0 / 3, 2, 8},
+	PriorityHandshake:     {1.0 / 4, 0, 2, 8},
 }
 
 // semaphore bounds the requests of one priority that use one resource. Namespaces take turns among its waiters.
@@ -34,7 +42,9 @@ type semaphore struct {
 	resource     Resource
 	limit        float64
 	runningCount int
-	// owedCount is the number of admissions by which a semaphore of KindCPU is behind its guaranteed rate.
+	// recentCount is a moving average of the number of releases within the target latency.
+	recentCount float64
+	// owedCount is the number of admissions by which a semaphore of KindCPU is behind guaranteedCount.
 	owedCount float64
 	waiters   *fairqueue.Queue[string, *reservation] // nil until a request waits
 }
@@ -46,20 +56,27 @@ func newSemaphore(resource Resource) *semaphore {
 // adjustLimit is a proportional controller, and reports whether delay exceeds its target. Within targetLatency
 // the limit changes by up to its own size, in proportion to the difference between the two.
 func (s *semaphore) adjustLimit(delay, elapsed, targetLatency time.Duration) (isCongested bool) {
+	policy, runningCount := policies[s.resource.Priority], float64(s.runningCount)
 	if s.resource.Kind == KindDisks && workclass.Class(s.resource.ID) != workclass.Interactive {
 		targetLatency *= largeWriteFactor
+	} else if s.resource.Kind <= KindShard {
+		policy.minLimit = min(policy.minLimit, minShardLimit)
 	}
-	policy, runningCount := policies[s.resource.Priority], float64(s.runningCount)
 	step := min(float64(elapsed)/float64(targetLatency), 0.5)
-	headroom := max(1-float64(delay)/float64(targetLatency/policy.targetDivisor), -1)
+	headroom := max(1-float64(delay)/(policy.targetDelay*float64(targetLatency)), -1)
 	if headroom < 0 {
 		s.limit = max(policy.minLimit, min(s.limit, runningCount)*(1+headroom*step))
 	} else if 2*runningCount >= s.limit {
 		s.limit = max(s.limit, runningCount) + max(s.limit, minGrowth)*headroom*step
 	}
-	// Other work can keep the processors congested while slow devices hold all of minLimit. They use no CPU time.
+	// Other work also fills a queue, and fewer requests would then only lose throughput.
+	// By Little's law, this limit exceeds runningCount while requests take less than safeLatency.
+	if s.recentCount *= 1 - step; delay < Saturated {
+		s.limit = max(s.limit, s.recentCount*policy.safeLatency)
+	}
+	// Slow devices can hold all of minLimit without using CPU time.
 	if s.resource.Kind == KindCPU && s.hasWaiters() {
-		s.owedCount += policy.minLimit * step
+		s.owedCount += guaranteedCount * step
 	}
 	return headroom < 0
 }
