@@ -1510,7 +1510,7 @@ paths:
       tags: [Operation]
       summary: Download blocks of any namespace for a backup, as background traffic
       description: >-
-        Administrators and their backup devices only. `history_id` is required, and is that of the plan. Returns block frames in request order.
+        Backup devices only. `history_id` is required, and is that of the plan. Returns block frames in request order.
         A frame has size 0 if the block was collected and no namespace references it. Needs cluster version 4.
       parameters:
         - $ref: "#/components/parameters/history_id"
@@ -1533,7 +1533,7 @@ paths:
       operationId: listBackupRevocations
       tags: [Operation]
       summary: Download the revocations and purges that a restore repeats
-      description: Administrators and their backup devices only. `history_id` is required, and is that of the plan. Needs cluster version 4.
+      description: Backup devices only. `history_id` is required, and is that of the plan. Needs cluster version 4.
       parameters:
         - $ref: "#/components/parameters/history_id"
       responses:

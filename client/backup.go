@@ -44,7 +44,8 @@ func (c *Client) downloadBackupStream(ctx context.Context, call request, save fu
 	})
 }
 
-// ListBackupRevocations returns the revocations and purges that a restore repeats. It fails unless the history is historyID.
+// ListBackupRevocations returns the revocations and purges that a restore repeats. It requires a backup device,
+// and fails unless the history is historyID.
 func (c *Client) ListBackupRevocations(ctx context.Context, historyID string) (api.BackupRevocations, error) {
 	call := request{method: http.MethodGet, path: backupPath + "/revocations", query: url.Values{"history_id": {historyID}}, isLongRunning: true}
 	return callJSON[api.BackupRevocations](ctx, c, call, nil)
@@ -52,7 +53,7 @@ func (c *Client) ListBackupRevocations(ctx context.Context, historyID string) (a
 
 // FetchBackupBlocks calls receive once with the verified bytes of each of refs, in order. They are valid during the call,
 // and nil for a collected block that no namespace references. The cluster reads them as background traffic.
-// It requires an administrator, and fails unless the history is historyID. The limits are those of FetchBlocks.
+// It requires a backup device, and fails unless the history is historyID. The limits are those of FetchBlocks.
 func (c *Client) FetchBackupBlocks(ctx context.Context, historyID string, refs block.List, receive func(ref block.Ref, data []byte)) error {
 	for len(refs) > 0 {
 		call := request{

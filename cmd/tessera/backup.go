@@ -120,7 +120,7 @@ func newBackupRunCommand() *cobra.Command {
 		Long: `Copy the cluster's metadata, and the blocks that REPOSITORY lacks, while saves continue. An empty
 REPOSITORY is created. After an interruption, repeat the command: it keeps the blocks that were copied.
 
-The token must be an administrator's. "tessera device create NAME --backup" makes a read-only one.`,
+The token must be a backup device's. An administrator gets one from "tessera device create NAME --backup".`,
 		Args: cobra.ExactArgs(1),
 		RunE: withClient(func(command *cobra.Command, sdk *client.Client, arguments []string) error {
 			if retention < 0 {

@@ -55,7 +55,7 @@ func (b *Backup) Run(ctx context.Context) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	// This fails, before anything is written, at a cluster that cannot serve content.
+	// This fails, before anything is written, at a cluster that cannot serve content, or with a token that is not a backup device's.
 	if _, err := b.Source.ListBackupRevocations(ctx, plan.HistoryID); err != nil {
 		return Summary{}, err
 	}

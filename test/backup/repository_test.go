@@ -37,6 +37,12 @@ func (f *fixture) createBackupToken() string {
 	return device.Token
 }
 
+func (c *restoredCluster) createBackupToken() string {
+	device, err := c.admin.CreateBackupDevice(c.t.Context(), "admin", "backup-host")
+	require.NoError(c.t, err)
+	return device.Token
+}
+
 // startLoad saves revisions, purges files and collects garbage until stop is called. listSaved returns the revisions that are acknowledged.
 func (f *fixture) startLoad() (listSaved func() []savedRevision, stop func()) {
 	var mutex sync.Mutex
@@ -140,7 +146,7 @@ func TestRepositoryAloneRestoresEveryRevisionUserAndLinkOfABusyCluster(t *testin
 	f.requireReadable(alice, acknowledged[0], paged)
 	_, err = alice.WriteFile(ctx, f.namespace, "later", 0, []byte("saved after the restore"))
 	require.NoError(t, err)
-	require.EqualValues(t, 1, offline.withCluster(restored.Manifest, restored.AdminToken).runBackup().NewBlockCount)
+	require.EqualValues(t, 1, offline.withCluster(restored.Manifest, restored.createBackupToken()).runBackup().NewBlockCount)
 	environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", restored.Nodes[0].PID))
 	require.True(t, err != nil || !strings.Contains(string(environment), repositoryPassword), "a node has the repository's key")
 }
@@ -161,7 +167,7 @@ func (s delayedSource) FetchBackupBlocks(ctx context.Context, historyID string, 
 func (f *fixture) runDelayedBackup(location string, beforeFetch func() error) (repository.Summary, error) {
 	store, err := objectstore.Open(location, nil)
 	require.NoError(f.t, err)
-	return (&repository.Backup{Source: delayedSource{f.Admin, sync.OnceValue(beforeFetch)}, Store: store, Password: repositoryPassword}).Run(f.t.Context())
+	return (&repository.Backup{Source: delayedSource{f.Connect(f.createBackupToken()), sync.OnceValue(beforeFetch)}, Store: store, Password: repositoryPassword}).Run(f.t.Context())
 }
 
 func (f *fixture) purgeAndCollect(path string) error {
@@ -175,7 +181,7 @@ func (f *fixture) purgeAndCollect(path string) error {
 func TestPurgeDuringABackupHoldsInItsPointAndNotInEarlierOnes(t *testing.T) {
 	t.Parallel()
 	f, ctx := newFixtureWithOptions(t, eagerGCOptions), t.Context()
-	host := newBackupHost(t, t.TempDir(), nil).withCluster(&f.Manifest, f.AdminToken)
+	host := newBackupHost(t, t.TempDir(), nil).withCluster(&f.Manifest, f.createBackupToken())
 	kept, earlier := f.requireRevision("kept", 0, 1, 100_000), f.requireRevision("secret", 0, 2, 100_000)
 	host.runBackup()
 	f.requireRevision("secret", earlier.revision, 3, 3<<20)
@@ -243,6 +249,21 @@ func TestBackupDeviceCanOnlyReadBackups(t *testing.T) {
 	}
 }
 
+func TestOrdinaryAdministratorTokenCannotReadContentThroughABackup(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t), t.Context()
+	refs := block.List{block.New(f.requireRevision("file", 0, 1, 100).getContent()).Ref}
+	plan, err := f.Admin.PlanBackup(ctx)
+	require.NoError(t, err)
+	require.Equal(t, api.CodeForbidden, api.GetCode(f.Admin.FetchBackupBlocks(ctx, plan.HistoryID, refs, func(block.Ref, []byte) {})))
+	host := newBackupHost(t, filepath.Join(t.TempDir(), "repository"), nil).withCluster(&f.Manifest, f.AdminToken)
+	require.Contains(t, host.requireExitCode(1, "backup", "run", host.location).Stderr, "device create NAME --backup")
+	require.NoDirExists(t, host.location)
+
+	require.EqualValues(t, 1, host.withCluster(&f.Manifest, f.createBackupToken()).runBackup().NewBlockCount)
+	require.Regexp(t, `device.create .*backup=true`, f.RunCLI(f.AdminToken, "audit").Stdout)
+}
+
 func TestBackupWaitsForTheBackgroundRateAndPassesAPausedNode(t *testing.T) {
 	t.Parallel()
 	const rate, size = 256 << 10, 5 << 20
@@ -275,7 +296,7 @@ func TestContentBackupWaitsForTheFinalization(t *testing.T) {
 func TestDamagedPackStopsARestoreUntilItIsRepairedOrAllowed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	host := newBackupHost(t, t.TempDir(), nil).withCluster(&f.Manifest, f.AdminToken)
+	host := newBackupHost(t, t.TempDir(), nil).withCluster(&f.Manifest, f.createBackupToken())
 	damaged := f.requireRevision("damaged", 0, 1, 1000)
 	host.runBackup()
 	packPaths, err := filepath.Glob(filepath.Join(host.location, "packs", "*", "*"))
@@ -300,7 +321,7 @@ func TestDamagedPackStopsARestoreUntilItIsRepairedOrAllowed(t *testing.T) {
 	f.requireReadable(restored.connect(f.alice.Token), intact)
 	require.Contains(t, host.withCluster(restored.Manifest, restored.AdminToken).requireExitCode(1, "fsck").Stdout, damaged.path)
 	// That cluster has lost the block, so it cannot make a whole point.
-	require.Contains(t, host.withCluster(restored.Manifest, restored.AdminToken).requireExitCode(1, "backup", "run", host.location).Stderr, "tessera fsck")
+	require.Contains(t, host.withCluster(restored.Manifest, restored.createBackupToken()).requireExitCode(1, "backup", "run", host.location).Stderr, "tessera fsck")
 
 	require.EqualValues(t, 1, host.runBackup().NewBlockCount)
 	host.requireExitCode(0, "backup", "verify", host.location)

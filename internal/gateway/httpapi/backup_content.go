@@ -31,13 +31,17 @@ func init() {
 	})
 }
 
-// checkBackupHistory fails unless the cluster supports content backups, and its history is that of the request.
-func (h clusterEndpoints) checkBackupHistory(ctx context.Context, call *call) error {
+// checkContentBackup fails unless the cluster supports content backups, its history is that of the request, and the caller is
+// a backup device. An administrator's other devices read content only through a membership.
+func (h clusterEndpoints) checkContentBackup(ctx context.Context, call *call) error {
 	current, err := h.newBackupRelay().ReadMap(ctx, call.query.Get("history_id"))
 	if err != nil {
 		return err
 	}
-	return api.CheckClusterVersion(current.GetClusterVersion(), 4, "a backup with content")
+	if err := api.CheckClusterVersion(current.GetClusterVersion(), 4, "a backup with content"); err != nil || call.identity.IsBackup {
+		return err
+	}
+	return api.NewProblem(api.CodeForbidden, "device %q is not a backup device; use a token from \"tessera device create NAME --backup\"", call.identity.DeviceName)
 }
 
 func (h clusterEndpoints) fetchBackupBlocks(ctx context.Context, call *call) error {
@@ -46,7 +50,7 @@ func (h clusterEndpoints) fetchBackupBlocks(ctx context.Context, call *call) err
 		err = files.CheckBatchLimits(len(refs), refs.Size())
 	}
 	if err == nil {
-		err = h.checkBackupHistory(ctx, call)
+		err = h.checkContentBackup(ctx, call)
 	}
 	if err == nil {
 		err = h.auditContentBackup(ctx, call)
@@ -64,7 +68,7 @@ func (h clusterEndpoints) fetchBackupBlocks(ctx context.Context, call *call) err
 	defer cancel()
 	blocks, err := h.files.ReadBlocksForBackup(ctx, refs)
 	if err == nil {
-		err = h.checkBackupHistory(ctx, call) // A block may be unreferenced only because a new history lacks its revision.
+		err = h.checkContentBackup(ctx, call) // A block may be unreferenced only because a new history lacks its revision.
 	}
 	if err != nil {
 		return err
@@ -98,7 +102,7 @@ func (h clusterEndpoints) auditContentBackup(ctx context.Context, call *call) er
 }
 
 func (h clusterEndpoints) downloadRevocations(ctx context.Context, call *call) error {
-	if err := h.checkBackupHistory(ctx, call); err != nil {
+	if err := h.checkContentBackup(ctx, call); err != nil {
 		return err
 	}
 	grants, err := h.revocations.CollectGrants(ctx)
