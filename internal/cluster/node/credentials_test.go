@@ -30,8 +30,11 @@ func TestOneDamagedCopyOfTheCredentialsIsRestored(t *testing.T) {
 	expectedFiles := readFiles(t, directory)
 	for _, subdirectory := range []string{".", credentialsCopyName} {
 		for damage := range iterateDamage(t, filepath.Join(directory, subdirectory, pki.SecretFileName), 17) {
+			_, loadError := pki.Load(filepath.Join(directory, subdirectory))
 			requireCredentials(t, directory, authority, damage)
-			require.Equal(t, expectedFiles, readFiles(t, directory), damage)
+			if loadError != nil { // A flip of a padding bit of base64 changes no decoded byte.
+				require.Equal(t, expectedFiles, readFiles(t, directory), damage)
+			}
 		}
 	}
 }
