@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Load shedding](load-shedding.md)
 - [Admission by queueing delay](admission-by-queueing-delay.md)
 - [Credit from the disks](storage-credit.md)
+- [Resuming TLS sessions between nodes](node-session-resumption.md)
 - [Charging a commit for its deliveries](delivery-limits.md)
 - [Catching up from shared pages](shared-pages.md)
 - [Gateways that shed to each other](shedding-cascade.md)

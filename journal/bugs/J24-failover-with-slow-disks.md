@@ -17,3 +17,5 @@ It was not kept. It misses the budget too, and deposes a leader after any stall 
 
 No timer setting bounds this for all disks: a vote and a commit must both be durable, in that order, so two fsyncs of 1 s use the whole budget.
 Real processes did not exceed it in ten failovers with 100 ms, so the script delays each fsync by 1 s; with 500 ms a failover took 1.98 and 2.10 s.
+
+With the scheduler, three runs of the script took 3.4, 3.8 and 4.8 s. No design meets its budget of 2 s, but the floor is detection plus two fsyncs, or 2.7 to 3.4 s, so up to two further fsyncs are avoidable. No queue is involved, and the bug stays open.

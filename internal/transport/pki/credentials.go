@@ -55,6 +55,9 @@ func (c *Credentials) TLSCertificate() tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{c.Certificate.Raw}, PrivateKey: c.Key, Leaf: c.Certificate}
 }
 
+// maxPeerSessionCount exceeds the number of nodes of the largest cluster.
+const maxPeerSessionCount = 4096
+
 // NewPeerTLSConfig returns the mutual TLS configuration for both sides of a connection between nodes.
 func (c *Credentials) NewPeerTLSConfig() *tls.Config {
 	roots := x509.NewCertPool()
@@ -64,7 +67,9 @@ func (c *Credentials) NewPeerTLSConfig() *tls.Config {
 		Certificates: []tls.Certificate{c.TLSCertificate()},
 		RootCAs:      roots, ServerName: nodeDNSName,
 		ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
-		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		DynamicRecordSizingDisabled: true,
+		// Ticket keys are random and end with the process, so only the node that issued a ticket can resume its session.
+		ClientSessionCache: tls.NewLRUClientSessionCache(maxPeerSessionCount),
 	}
 }
 
