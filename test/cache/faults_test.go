@@ -57,7 +57,7 @@ func TestDamagedBlocksNeverReachAReaderAndAreReplaced(t *testing.T) {
 }
 
 // startProxy serves cache through changeBody.
-func startProxy(t *testing.T, cache *cacheProcess, changeBody func(body io.Reader) io.Reader) string {
+func startProxy(t testing.TB, cache *cacheProcess, changeBody func(body io.Reader) io.Reader) string {
 	target, err := url.Parse(cache.url)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -72,7 +72,7 @@ func startProxy(t *testing.T, cache *cacheProcess, changeBody func(body io.Reade
 	return startServer(t, proxy.ServeHTTP)
 }
 
-func startServer(t *testing.T, handler http.HandlerFunc) string {
+func startServer(t testing.TB, handler http.HandlerFunc) string {
 	server := httptest.NewServer(handler)
 	t.Cleanup(func() {
 		server.CloseClientConnections()
@@ -85,9 +85,9 @@ type readFunction func(buffer []byte) (int, error)
 
 func (f readFunction) Read(buffer []byte) (int, error) { return f(buffer) }
 
-func TestFailingCacheIsLeftOnceAndCostsNoSave(t *testing.T) {
-	o := startOffice(t, localcluster.Options{})
-	healthy, dead, paused := o.startCache(t.TempDir()), o.startCache(t.TempDir()), o.startCache(t.TempDir())
+// startFailingCaches returns the URL of a cache for each kind of failure.
+func (o *office) startFailingCaches(startCache func() *cacheProcess) map[string]string {
+	t, healthy, dead, paused := o.t, startCache(), startCache(), startCache()
 	require.NoError(t, paused.command.Process.Signal(syscall.SIGSTOP))
 	urls := map[string]string{
 		"dead": dead.url, "paused": paused.url,
@@ -117,8 +117,13 @@ func TestFailingCacheIsLeftOnceAndCostsNoSave(t *testing.T) {
 		}),
 	}
 	dead.kill()
-	seed := 0
-	for name, cacheURL := range urls {
+	return urls
+}
+
+// Package client checks on a fake clock how much time each failure costs.
+func TestFailingCacheIsLeftAndCostsNoSave(t *testing.T) {
+	o, seed := startOffice(t, localcluster.Options{}), 0
+	for name, cacheURL := range o.startFailingCaches(func() *cacheProcess { return o.startCache(t.TempDir()) }) {
 		seed++
 		sdk := o.connectWithCache(o.alice.Token, cacheURL)
 		o.checkDownload(sdk, o.saveFile(sdk.Client, seed, 20))

@@ -30,16 +30,23 @@ const blockSize = 256 << 10
 // office is a cluster with one namespace, whose owner is alice.
 type office struct {
 	*testcluster.Cluster
-	t         *testing.T
-	alice     testcluster.Device
-	namespace api.NamespaceID
+	t testing.TB
+	// gatewayURL is the address that caches use.
+	gatewayURL string
+	alice      testcluster.Device
+	namespace  api.NamespaceID
 }
 
 func startOffice(t *testing.T, options localcluster.Options) *office {
 	t.Parallel()
-	options.StorageNodeCount, options.MetadataNodeCount, options.ShardCount = 3, 3, 1
 	options.Settings = map[string]string{"purge.enabled": "true", "block.size": strconv.Itoa(blockSize)}
+	return newOffice(t, options)
+}
+
+func newOffice(t testing.TB, options localcluster.Options) *office {
+	options.StorageNodeCount, options.MetadataNodeCount, options.ShardCount = 3, 3, 1
 	o := &office{Cluster: testcluster.Start(t, options), t: t}
+	o.gatewayURL = o.Gateways[0]
 	o.alice = o.CreateDevice("alice", "laptop")
 	o.namespace = o.CreateNamespace(o.alice.Client, "project")
 	return o
@@ -104,7 +111,7 @@ func (o *office) grantRead(sdk *client.Client, refs block.List) (api.CacheGrant,
 }
 
 type cacheProcess struct {
-	t                             *testing.T
+	t                             testing.TB
 	command                       *exec.Cmd
 	directory, url, monitoringURL string
 	kill                          func()
@@ -122,7 +129,7 @@ func (o *office) launchCache(directory string, flags ...string) *cacheProcess {
 	require.NoError(o.t, err)
 	defer logFile.Close()
 	command := localcluster.NewChildCommand(o.t.Context(), o.Executable, append([]string{
-		"serve", "cache", "--json", "--url", strings.Join(o.Gateways, ","), "--ca-file", o.CAFile, "--data-directory", directory,
+		"serve", "cache", "--json", "--url", o.gatewayURL, "--ca-file", o.CAFile, "--data-directory", directory,
 		"--size", "1GiB", "--listen", "127.0.0.1:0", "--monitoring-listen", "127.0.0.1:0",
 	}, flags...)...)
 	command.Stderr = logFile
