@@ -3,10 +3,16 @@ package api
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/tessera-drive/tessera/block"
 )
 
 // The protocol of office caches; docs/contributors/office-cache.md describes it.
@@ -15,6 +21,9 @@ const (
 	CacheClusterVersion = 4
 	// CacheGrantLifetime is the time for which a cache honours a grant. It is the bound within which a download ends after a revocation or a purge.
 	CacheGrantLifetime = 2 * time.Second
+	// CachePrefetchLifetime is how long after its expiry a grant still lets a cache start a fetch. That extends no access:
+	// the gateway authorizes the fetch like a download of the grant's device, and the cache serves the blocks only for a new grant.
+	CachePrefetchLifetime = 30 * time.Second
 	// CacheKeySize is the length of one block's key in CacheGrant.Keys.
 	CacheKeySize = 32
 	// CacheGrantScheme precedes CacheGrant.Token in an Authorization header.
@@ -24,12 +33,13 @@ const (
 	MediaTypeEncryptedBlocks = "application/vnd.tessera.encrypted-blocks.v1"
 	// HeaderCacheURL has Identity.CacheURL, if that is set, in a gateway's HTTP responses to a device.
 	HeaderCacheURL = "Tessera-Cache-Url"
-	// HeaderCacheShared is "true" in a cache's response that waits for a fetch which another request started.
+	// HeaderCacheShared is "true" in a cache's response that waits for a fetch which another client started.
 	HeaderCacheShared = "Tessera-Cache-Shared"
 
-	// CacheReadPath and CacheFillPath are the endpoints of a cache. The body of both starts with CacheGrant.Blocks.
-	CacheReadPath = "/v1/cache/read"
-	CacheFillPath = "/v1/cache/fill"
+	// These are the endpoints of a cache. Each body starts with the result of CacheGrant.EncryptRefs.
+	CachePrefetchPath = "/v1/cache/prefetch"
+	CacheReadPath     = "/v1/cache/read"
+	CacheFillPath     = "/v1/cache/fill"
 )
 
 // CacheGrantRequest names the blocks of a grant.
@@ -42,10 +52,12 @@ type CacheGrantRequest struct {
 // CacheGrant lets its holder read blocks from an office cache, or store them there, for CacheGrantLifetime.
 type CacheGrant struct {
 	Token string `json:"token"`
-	// Blocks is the packed list of the blocks, with an encrypted ID in place of each hash.
-	Blocks []byte `json:"blocks"`
-	// Keys has the key of each block. A device never sends it to the cache.
+	// Keys has the key of each block. A device never sends it, or the two that follow, to the cache.
 	Keys []byte `json:"keys"`
+	// IDKey encrypts the hashes of the namespace.
+	IDKey block.Hash `json:"id_key"`
+	// PrefetchKey belongs to Token; see SignPrefetch.
+	PrefetchKey block.Hash `json:"prefetch_key"`
 	// CacheURL is Identity.CacheURL, from which a device that only uses its cache learns of a change.
 	CacheURL string `json:"cache_url,omitempty"`
 }
@@ -55,9 +67,28 @@ func (g CacheGrant) GetKey(index int) [CacheKeySize]byte {
 	return [CacheKeySize]byte(g.Keys[index*CacheKeySize:])
 }
 
+// EncryptRefs returns the packed list of refs with an ID in place of each hash, so that a cache can compare blocks but cannot test
+// them against a known file. The ID is the hash in AES-256-CBC, which needs no IV because distinct hashes differ in their first half.
+func (g CacheGrant) EncryptRefs(refs block.List) []byte {
+	blockCipher, _ := aes.NewCipher(g.IDKey[:]) // It fails only for an invalid key size.
+	packed := refs.Pack()
+	for ref := range slices.Chunk(packed, block.PackedRefSize) {
+		cipher.NewCBCEncrypter(blockCipher, make([]byte, aes.BlockSize)).CryptBlocks(ref[:block.HashSize], ref[:block.HashSize])
+	}
+	return packed
+}
+
+// SignPrefetch returns a token with which a cache can fetch, but not serve, other blocks of the grant's namespace.
+// packedBlocks is their result of EncryptRefs. The fetch then overlaps the request for their own grant.
+func (g CacheGrant) SignPrefetch(packedBlocks []byte) string {
+	mac := hmac.New(sha256.New, g.PrefetchKey[:])
+	mac.Write(packedBlocks)
+	return g.Token + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+}
+
 // EncryptedBlockQuery selects blocks of a grant.
 type EncryptedBlockQuery struct {
-	// Blocks is CacheGrant.Blocks.
+	// Blocks is the result of CacheGrant.EncryptRefs.
 	Blocks  []byte `json:"blocks"`
 	Indexes []int  `json:"indexes"`
 }

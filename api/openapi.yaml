@@ -2723,13 +2723,15 @@ components:
     CacheGrant:
       description: Lets its holder read blocks from an office cache, or store them there.
       type: object
-      required: [token, blocks, keys]
+      required: [token, keys, id_key, prefetch_key]
       properties:
         token: {type: string}
-        blocks:
-          description: For each block, its encrypted ID (32 bytes) and its size (4 bytes).
+        id_key:
+          description: The key, in hexadecimal, with which AES-256-CBC turns a hash of the namespace into a block's ID.
           type: string
-          format: byte
+        prefetch_key:
+          description: The key, in hexadecimal, with which HMAC-SHA-256 signs the list of a prefetch.
+          type: string
         keys:
           description: For each block, its AES-256-CTR key (32 bytes). Never send it to the cache.
           type: string
@@ -2743,7 +2745,7 @@ components:
       required: [blocks, indexes]
       properties:
         blocks:
-          description: The `blocks` of the grant.
+          description: For each block that the token names, its ID (32 bytes) and its size (4 bytes).
           type: string
           format: byte
         indexes:

@@ -1,11 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/flow"
 )
 
@@ -49,8 +49,8 @@ type cacheSelector struct {
 
 // cacheSession is the use of one cache until its first failure.
 type cacheSession struct {
-	baseURL   string
-	transport *http.Transport
+	baseURL, name string
+	transport     *http.Transport
 	// ctx ends with the failure, and so ends all requests to the cache.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -60,6 +60,8 @@ type cacheSession struct {
 	downloads flow.Window
 	hedging   cacheHedging
 	fills     cacheFills
+	// latestGrants holds a receivedGrant for each api.NamespaceID.
+	latestGrants sync.Map
 	// receivedBytes counts what all reads have received.
 	receivedBytes atomic.Int64
 }
@@ -76,7 +78,7 @@ func (c *Client) configureCache(config Config) (err error) {
 
 // newCacheSession uses no proxy, because the cache is on the device's network.
 func (c *Client) newCacheSession(baseURL string) *cacheSession {
-	session := &cacheSession{baseURL: baseURL, transport: &http.Transport{
+	session := &cacheSession{baseURL: baseURL, name: cryptorand.Text(), transport: &http.Transport{
 		DialContext: c.dialContext, MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
 	}}
 	if gatewayTLS := c.login.Load().tlsConfig; gatewayTLS != nil {
@@ -139,12 +141,22 @@ func (c *Client) closeCache() {
 }
 
 // newRequest returns a request to the cache. It carries the grant, and never the device's token or the blocks' keys.
-func (s *cacheSession) newRequest(ctx context.Context, path string, query url.Values, granted api.CacheGrant, body io.Reader) (*http.Request, error) {
-	query.Set("count", strconv.Itoa(len(granted.Blocks)/block.PackedRefSize))
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.baseURL+path+"?"+query.Encode(), body)
+func (s *cacheSession) newRequest(ctx context.Context, path string, query url.Values, grantToken string, blockCount int, body []byte) (*http.Request, error) {
+	query.Set("count", strconv.Itoa(blockCount))
+	query.Set("session", s.name)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.baseURL+path+"?"+query.Encode(), bytes.NewReader(body))
 	if err == nil {
-		request.Header.Set("Authorization", api.CacheGrantScheme+granted.Token)
+		request.Header.Set("Authorization", api.CacheGrantScheme+grantToken)
 		request.Header[api.HeaderIdempotencyKey] = nil // net/http then repeats the request if an idle connection was closed.
 	}
 	return request, err
+}
+
+// sendHint makes a request whose failure costs nothing: the cache fetches what it lacks, and reads detect its failures.
+func (s *cacheSession) sendHint(ctx context.Context, path, grantToken string, blockCount int, body []byte) {
+	if request, err := s.newRequest(ctx, path, url.Values{}, grantToken, blockCount, body); err == nil {
+		if response, err := s.transport.RoundTrip(request); err == nil {
+			response.Body.Close()
+		}
+	}
 }

@@ -1,11 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"net/http"
-	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -56,34 +52,23 @@ func (c *Client) fillCache(namespace api.NamespaceID, blocks []block.Block, toke
 		defer session.fills.pendingBytes.Add(-size)
 		ctx, cancel := context.WithTimeout(session.ctx, fillTimeout)
 		defer cancel()
-		_ = c.sendFill(ctx, session, namespace, input, body) // The cache fetches what it lacks, and reads detect its failure.
+		c.sendFill(ctx, session, namespace, input, body)
 	}()
 }
 
 // sendFill writes the grant's block list to the start of body, encrypts the blocks that follow it, and sends it.
-func (c *Client) sendFill(ctx context.Context, session *cacheSession, namespace api.NamespaceID, input api.CacheGrantRequest, body []byte) error {
+func (c *Client) sendFill(ctx context.Context, session *cacheSession, namespace api.NamespaceID, input api.CacheGrantRequest, body []byte) {
 	granted, err := c.GrantBlocks(ctx, namespace, input)
 	if err != nil {
-		return err
+		return
 	}
 	offset := len(input.Blocks) * block.PackedRefSize
-	copy(body[:offset], granted.Blocks)
+	var refs block.List
 	for index, claim := range input.Blocks {
 		data := body[offset:][:claim.Size]
 		api.ApplyCacheCipher(granted.GetKey(index), data, data)
-		offset += len(data)
+		offset, refs = offset+len(data), append(refs, claim.Ref)
 	}
-	request, err := session.newRequest(ctx, api.CacheFillPath, url.Values{}, granted, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	response, err := session.transport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusNoContent {
-		return fmt.Errorf("response has status %d, expected %d", response.StatusCode, http.StatusNoContent)
-	}
-	return nil
+	copy(body, granted.EncryptRefs(refs))
+	session.sendHint(ctx, api.CacheFillPath, granted.Token, len(refs), body)
 }

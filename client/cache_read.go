@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +85,7 @@ func (r *cacheRead) run(ctx context.Context) error {
 
 // readAll renews the grant until all blocks have arrived. The cache cuts a response off when its grant expires.
 func (r *cacheRead) readAll(ctx context.Context) error {
+	r.startPrefetch(ctx)
 	for discardCount, shouldDiscard := 0, false; ; {
 		r.attemptTime = time.Now()
 		granted, err := r.requestGrant(ctx)
@@ -108,6 +108,21 @@ func (r *cacheRead) readAll(ctx context.Context) error {
 	}
 }
 
+// receivedGrant is a grant without its blocks' keys.
+type receivedGrant struct {
+	api.CacheGrant
+	requestTime time.Time
+}
+
+// startPrefetch lets the cache fetch the blocks while the device requests their grant. A miss would otherwise take two round trips of the link.
+func (r *cacheRead) startPrefetch(ctx context.Context) {
+	value, _ := r.session.latestGrants.Load(r.namespace)
+	if earlier, isKnown := value.(receivedGrant); isKnown && time.Since(earlier.requestTime) < api.CachePrefetchLifetime {
+		packed := earlier.EncryptRefs(r.refs)
+		go r.session.sendHint(ctx, api.CachePrefetchPath, earlier.SignPrefetch(packed), len(r.refs), packed)
+	}
+}
+
 // isGrantExpiry reports whether err is one of the ways in which a cache answers once a grant has expired.
 func isGrantExpiry(err error) bool {
 	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, errGrantRefused)
@@ -121,6 +136,7 @@ func (r *cacheRead) requestGrant(ctx context.Context) (api.CacheGrant, error) {
 	granted, err := r.client.GrantBlocks(ctx, r.namespace, input)
 	if err == nil {
 		r.client.recordCacheURL(granted.CacheURL)
+		r.session.latestGrants.Store(r.namespace, receivedGrant{api.CacheGrant{Token: granted.Token, IDKey: granted.IDKey, PrefetchKey: granted.PrefetchKey}, r.attemptTime})
 	} else if ctx.Err() == nil {
 		if r.isGrantFailure = true; isRetryable(err) {
 			err = permanentError{err} // The retry timeout has passed.
@@ -138,7 +154,7 @@ func (r *cacheRead) readGranted(ctx context.Context, granted api.CacheGrant, sho
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	request, err := r.session.newRequest(ctx, api.CacheReadPath, query, granted, bytes.NewReader(granted.Blocks))
+	request, err := r.session.newRequest(ctx, api.CacheReadPath, query, granted.Token, len(r.refs), granted.EncryptRefs(r.refs))
 	if err != nil {
 		return err
 	}

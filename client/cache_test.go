@@ -33,7 +33,7 @@ const (
 	simulatedCacheURL  = "http://cache:7440"
 )
 
-// simulatedOffice is a gateway behind a link, and a cache, on a fake clock. A block's ID and key are its hash.
+// simulatedOffice is a gateway behind a link, and a cache, on a fake clock. A block's key is its hash.
 type simulatedOffice struct {
 	file    api.FileInfo
 	content []byte
@@ -68,7 +68,7 @@ func (o *simulatedOffice) serveGateway(writer http.ResponseWriter, request *http
 	time.Sleep(simulatedRoundTrip)
 	switch {
 	case strings.HasSuffix(request.URL.Path, "/blocks/grant"):
-		granted := api.CacheGrant{Token: "grant", Blocks: query.Blocks.Pack()}
+		granted := api.CacheGrant{Token: "grant"}
 		for _, ref := range query.Blocks {
 			granted.Keys = append(granted.Keys, ref.Hash[:]...)
 		}
@@ -92,7 +92,8 @@ func (o *simulatedOffice) serveGateway(writer http.ResponseWriter, request *http
 func (o *simulatedOffice) serveCache(writer http.ResponseWriter, request *http.Request) {
 	deadline := time.Now().Add(api.CacheGrantLifetime - simulatedRoundTrip)
 	packed, _ := io.ReadAll(request.Body)
-	refs, _ := block.UnpackList(packed)
+	index := slices.IndexFunc(o.file.Blocks, func(ref block.Ref) bool { return bytes.Equal(packed, api.CacheGrant{}.EncryptRefs(block.List{ref})) })
+	refs := o.file.Blocks[index:]
 	offset, _ := strconv.Atoi(request.URL.Query().Get("offset"))
 	encrypted := make([]byte, refs[0].Size)
 	api.ApplyCacheCipher(refs[0].Hash, encrypted, o.blocks[refs[0].Hash])

@@ -76,7 +76,7 @@ type Cache struct {
 
 	// mutex guards arrivals. A block leaves that only after it has entered the store.
 	mutex    sync.Mutex
-	arrivals map[block.Hash]*arrival
+	arrivals map[block.Ref]*arrival
 }
 
 // Run serves devices until ctx ends.
@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	c := &Cache{
 		gateways: config.Gateways, store: blocks, buffers: semaphore.NewWeighted(maxBufferedBytes), logger: config.Logger,
 		writeFailureLog: rate.Sometimes{Interval: failureLogInterval}, fetchFailureLog: rate.Sometimes{Interval: failureLogInterval},
-		fetchContext: ctx, arrivals: map[block.Hash]*arrival{},
+		fetchContext: ctx, arrivals: map[block.Ref]*arrival{},
 	}
 	monitoringRuntime := &node.Runtime{}
 	monitoringRuntime.Role = "cache"

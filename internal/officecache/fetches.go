@@ -23,7 +23,8 @@ var errFetchFailed = errors.New("the fetch of the block failed")
 // arrival is a block on its way from a gateway or a device to the disk. Requests read it while it grows.
 // Cache.arrivals holds at most one for each block, which makes the block cross the link once.
 type arrival struct {
-	ref block.Ref
+	ref   block.Ref
+	owner *grantedRequest
 
 	mutex sync.Mutex
 	// data only grows, so a reader may use its bytes without the mutex.
@@ -90,26 +91,27 @@ func (a *arrival) readFrom(source io.Reader) error {
 	return nil
 }
 
-// claimBlocks records a grant for refs, and returns the arrival of each, or nil for one that is stored.
-// The caller owns the arrivals at claimedIndexes, which are new, and must end each with storeArrival or abandonArrivals.
-func (c *Cache) claimBlocks(refs block.List) (arrivals []*arrival, claimedIndexes []int) {
-	arrivals = make([]*arrival, len(refs))
+// claimBlocks records a grant for the blocks of request from firstIndex on, and returns the arrival of each, or nil for one that is stored.
+// claimed are the new arrivals, at claimedIndexes of request.refs. The caller must pass them to receiveArrivals.
+func (c *Cache) claimBlocks(request *grantedRequest, firstIndex int) (arrivals, claimed []*arrival, claimedIndexes []int) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index, ref := range refs {
-		if arrivals[index] = c.arrivals[ref.Hash]; arrivals[index] == nil && !c.store.RecordGrant(ref, now) {
-			arrivals[index] = &arrival{ref: ref, changed: make(chan struct{})}
-			c.arrivals[ref.Hash], claimedIndexes = arrivals[index], append(claimedIndexes, index)
+	for index, ref := range request.refs[firstIndex:] {
+		current := c.arrivals[ref]
+		if current == nil && !c.store.RecordGrant(ref, now) {
+			current = &arrival{ref: ref, owner: request, changed: make(chan struct{})}
+			c.arrivals[ref], claimed, claimedIndexes = current, append(claimed, current), append(claimedIndexes, firstIndex+index)
 		}
+		arrivals = append(arrivals, current)
 	}
-	return arrivals, claimedIndexes
+	return arrivals, claimed, claimedIndexes
 }
 
 func (c *Cache) removeArrival(ended *arrival) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.arrivals, ended.ref.Hash)
+	delete(c.arrivals, ended.ref)
 }
 
 // storeArrival writes a complete arrival to the disk. Its requests do not wait for that, and a failure does not affect them.
@@ -161,9 +163,13 @@ func (c *Cache) receiveArrivals(ctx context.Context, claimed []*arrival, transfe
 	return err
 }
 
-// startFetch fetches claimed, the blocks at indexes of the grant of request. The fetch outlives the request,
+// fetchMissingBlocks returns the arrivals of claimBlocks, and starts to fetch the new ones. The fetch outlives the request,
 // because other devices may be waiting for it. The gateway ends it if the grant's device loses its access.
-func (c *Cache) startFetch(request *grantedRequest, claimed []*arrival, indexes []int) {
+func (c *Cache) fetchMissingBlocks(request *grantedRequest, firstIndex int) []*arrival {
+	arrivals, claimed, indexes := c.claimBlocks(request, firstIndex)
+	if len(claimed) == 0 {
+		return arrivals
+	}
 	query := api.EncryptedBlockQuery{Blocks: request.packedBlocks, Indexes: indexes}
 	c.fetches.Go(func() {
 		bufferContext, cancel := context.WithDeadline(c.fetchContext, request.deadline)
@@ -178,4 +184,5 @@ func (c *Cache) startFetch(request *grantedRequest, claimed []*arrival, indexes 
 			c.fetchFailureLog.Do(func() { c.logger.Warn("blocks were not fetched", "namespace", request.claims.Namespace, "error", err) })
 		}
 	})
+	return arrivals
 }

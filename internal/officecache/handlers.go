@@ -29,21 +29,24 @@ type grantedRequest struct {
 	deadline     time.Time
 	packedBlocks []byte
 	refs         block.List
+	// session is a random name that the client chose. It only decides api.HeaderCacheShared.
+	session string
 }
 
 // NewHandler returns the handler of the devices' requests.
 func (c *Cache) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+api.CacheReadPath, c.requireGrant(grant.PurposeRead, c.serveRead))
-	mux.HandleFunc("POST "+api.CacheFillPath, c.requireGrant(grant.PurposeFill, c.serveFill))
+	mux.HandleFunc("POST "+api.CacheReadPath, c.requireGrant(c.serveRead))
+	mux.HandleFunc("POST "+api.CachePrefetchPath, c.requireGrant(c.servePrefetch))
+	mux.HandleFunc("POST "+api.CacheFillPath, c.requireGrant(c.serveFill))
 	return mux
 }
 
 // requireGrant calls serve, which returns an error only before it has responded, once it has read the block list of a valid grant.
-func (c *Cache) requireGrant(purpose grant.Purpose, serve func(http.ResponseWriter, *http.Request, *grantedRequest) error) http.HandlerFunc {
+func (c *Cache) requireGrant(serve func(http.ResponseWriter, *http.Request, *grantedRequest) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(fillTimeout)) // It fails only on a closed connection.
-		granted, err := c.readGrant(request, purpose)
+		granted, err := c.readGrant(request)
 		if err == nil {
 			err = serve(writer, request, granted)
 		}
@@ -61,9 +64,17 @@ func (c *Cache) requireGrant(purpose grant.Purpose, serve func(http.ResponseWrit
 	}
 }
 
-func (c *Cache) readGrant(request *http.Request, purpose grant.Purpose) (granted *grantedRequest, err error) {
-	granted = &grantedRequest{token: grant.GetToken(request)}
-	if granted.claims, granted.deadline, err = c.verifier.checkGrant(granted.token, purpose, time.Now()); err != nil {
+func (c *Cache) readGrant(request *http.Request) (granted *grantedRequest, err error) {
+	granted = &grantedRequest{token: grant.GetToken(request), session: request.URL.Query().Get("session")}
+	switch request.URL.Path {
+	case api.CachePrefetchPath:
+		granted.claims, granted.deadline, err = c.verifier.checkGrant(grant.TrimPrefetch(granted.token), grant.PurposeRead, api.CachePrefetchLifetime, time.Now())
+	case api.CacheFillPath:
+		granted.claims, granted.deadline, err = c.verifier.checkGrant(granted.token, grant.PurposeFill, 0, time.Now())
+	default:
+		granted.claims, granted.deadline, err = c.verifier.checkGrant(granted.token, grant.PurposeRead, 0, time.Now())
+	}
+	if err != nil {
 		return nil, err
 	}
 	blockCount, err := parseParameter(request, "count", api.MaxBlocksPerRequest)
@@ -74,8 +85,20 @@ func (c *Cache) readGrant(request *http.Request, purpose grant.Purpose) (granted
 	if _, err := io.ReadFull(request.Body, granted.packedBlocks); err != nil {
 		return nil, api.NewProblem(api.CodeInvalidRequest, "read the list of %d blocks: %v", blockCount, err)
 	}
-	granted.refs, err = granted.claims.ParseBlocks(granted.packedBlocks)
+	if request.URL.Path != api.CachePrefetchPath {
+		granted.refs, err = granted.claims.ParseBlocks(granted.packedBlocks)
+	} else if granted.refs, err = block.UnpackList(granted.packedBlocks); granted.refs.Size() > api.MaxBlockBytesPerBatch {
+		err = api.NewProblem(api.CodeTooLarge, "the request's blocks have more than %d bytes", api.MaxBlockBytesPerBatch)
+	}
 	return granted, err
+}
+
+// servePrefetch starts to fetch the blocks that are missing. Only the gateway can check that the device named them.
+// The response does not reveal which blocks are stored.
+func (c *Cache) servePrefetch(writer http.ResponseWriter, _ *http.Request, granted *grantedRequest) error {
+	c.fetchMissingBlocks(granted, 0)
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // parseParameter returns the integer query parameter called name, which is 0 if absent.
@@ -103,7 +126,8 @@ func (c *Cache) serveRead(writer http.ResponseWriter, request *http.Request, gra
 	_ = response.controller.SetWriteDeadline(granted.deadline) // It fails only on a closed connection.
 	writer.Header().Set("Content-Type", api.MediaTypeEncryptedBlocks)
 	writer.Header().Set("Content-Length", strconv.FormatInt(granted.refs.Size()-offset, 10))
-	if response.claimRemainingBlocks() {
+	response.arrivals = c.fetchMissingBlocks(granted, 0)
+	if slices.ContainsFunc(response.arrivals, func(source *arrival) bool { return source != nil && source.owner.session != granted.session }) {
 		writer.Header().Set(api.HeaderCacheShared, "true")
 	}
 	if err := response.sendBlocks(ctx); err != nil {
@@ -124,28 +148,8 @@ type readResponse struct {
 	// The next byte to send is at offset in granted.refs[index].
 	index  int
 	offset int64
-	// arrivals is the result of claimBlocks for the blocks from index on.
+	// arrivals is the result of fetchMissingBlocks for the blocks from index on.
 	arrivals []*arrival
-	// ownArrivals are those that this request fetches.
-	ownArrivals map[*arrival]bool
-}
-
-// claimRemainingBlocks fetches the blocks that are neither stored nor arriving, and reports whether another request fetches any.
-func (r *readResponse) claimRemainingBlocks() (isShared bool) {
-	var indexes []int
-	r.arrivals, indexes = r.cache.claimBlocks(r.granted.refs[r.index:])
-	if r.ownArrivals == nil {
-		r.ownArrivals = make(map[*arrival]bool, len(indexes))
-	}
-	claimed := make([]*arrival, len(indexes))
-	for position, index := range indexes {
-		claimed[position], indexes[position] = r.arrivals[index], r.index+index
-		r.ownArrivals[claimed[position]] = true
-	}
-	if len(claimed) > 0 {
-		r.cache.startFetch(r.granted, claimed, indexes)
-	}
-	return slices.ContainsFunc(r.arrivals, func(current *arrival) bool { return current != nil && !r.ownArrivals[current] })
 }
 
 func (r *readResponse) sendBlocks(ctx context.Context) error {
@@ -161,8 +165,8 @@ func (r *readResponse) sendBlocks(ctx context.Context) error {
 		switch {
 		case err == nil:
 			r.index, r.offset, r.arrivals = r.index+1, 0, r.arrivals[1:]
-		case errors.Is(err, errBlockUnreadable), errors.Is(err, errFetchFailed) && !r.ownArrivals[source]:
-			r.claimRemainingBlocks() // The other request's device may have lost its access, so this grant gets its own attempt.
+		case errors.Is(err, errBlockUnreadable), errors.Is(err, errFetchFailed) && source.owner != r.granted:
+			r.arrivals = r.cache.fetchMissingBlocks(r.granted, r.index) // The other request's device may have lost its access, so this grant gets its own attempt.
 		default:
 			return err
 		}
@@ -214,11 +218,7 @@ func (r *readResponse) sendArrival(ctx context.Context, source *arrival) error {
 func (c *Cache) serveFill(writer http.ResponseWriter, request *http.Request, granted *grantedRequest) error {
 	ctx, cancel := context.WithDeadline(request.Context(), granted.deadline)
 	defer cancel()
-	arrivals, indexes := c.claimBlocks(granted.refs)
-	claimed := make([]*arrival, len(indexes))
-	for position, index := range indexes {
-		claimed[position] = arrivals[index]
-	}
+	_, claimed, indexes := c.claimBlocks(granted, 0)
 	err := c.receiveArrivals(ctx, claimed, func(receive func(io.Reader) error) (err error) {
 		for index := 0; index < len(granted.refs) && err == nil; index++ {
 			if _, isClaimed := slices.BinarySearch(indexes, index); isClaimed {

@@ -70,8 +70,8 @@ func (v *verifier) getState(now time.Time) *verifierState {
 	return nil
 }
 
-// checkGrant returns the claims of token, and the local time at which it expires.
-func (v *verifier) checkGrant(token string, purpose grant.Purpose, now time.Time) (claims grant.Claims, deadline time.Time, err error) {
+// checkGrant returns the claims of token, and the local time until which it holds: extension after its expiry, and at most one lifetime from now.
+func (v *verifier) checkGrant(token string, purpose grant.Purpose, extension time.Duration, now time.Time) (claims grant.Claims, deadline time.Time, err error) {
 	state := v.getState(now)
 	if state == nil {
 		return claims, deadline, errNoVerifier
@@ -79,7 +79,7 @@ func (v *verifier) checkGrant(token string, purpose grant.Purpose, now time.Time
 	if claims, err = grant.Verify(state.publicKey, token, purpose); err != nil {
 		return claims, deadline, err
 	}
-	remaining := claims.GetExpiry().Sub(state.getLatestClusterTime(now))
+	remaining := claims.GetExpiry().Sub(state.getLatestClusterTime(now)) + extension
 	if remaining <= 0 {
 		return claims, deadline, grant.ErrExpired
 	}

@@ -26,11 +26,11 @@ func TestGrantNeverOutlastsItsExpiryUnderAnyClockSkewAndDelay(t *testing.T) {
 			now = now.Add(outbound + inbound + drawDuration(verifierRefreshInterval))
 
 			token := issuer.IssueGrant(grant.Request{Purpose: grant.PurposeRead, AuthorizationTime: now.Add(skew)}).Token
-			_, deadline, err := checker.checkGrant(token, grant.PurposeRead, now)
+			_, deadline, err := checker.checkGrant(token, grant.PurposeRead, 0, now)
 			require.NoError(t, err, "seed %d", seed)
 			expiry := now.Add(api.CacheGrantLifetime)
 			assert.WithinRange(t, deadline, expiry.Add(-minRoundTrip-time.Millisecond), expiry, "seed %d", seed)
-			_, _, err = checker.checkGrant(token, grant.PurposeRead, expiry)
+			_, _, err = checker.checkGrant(token, grant.PurposeRead, 0, expiry)
 			assert.ErrorIs(t, err, grant.ErrExpired, "seed %d", seed)
 		}
 	}
@@ -44,6 +44,6 @@ func TestVerifierFollowsAStepOfTheClusterTimeAndRefusesWithoutSamples(t *testing
 		checker.recordSample(api.CacheVerifier{Time: now.Add(step)}, now, now)
 		assert.Equal(t, now.Add(step), checker.getState(now).getLatestClusterTime(now))
 	}
-	_, _, err := checker.checkGrant("", grant.PurposeRead, now.Add(maxVerifierAge+time.Second))
+	_, _, err := checker.checkGrant("", grant.PurposeRead, 0, now.Add(maxVerifierAge+time.Second))
 	assert.ErrorIs(t, err, errNoVerifier)
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // checkWithNewGrant repeats request with new grants for refs until the cache answers with expectedStatus, because a grant may expire first.
-func (o *office) checkWithNewGrant(refs block.List, expectedStatus int, request func(api.CacheGrant) (int, []byte)) (granted api.CacheGrant, body []byte) {
+func (o *office) checkWithNewGrant(refs block.List, expectedStatus int, request func(heldGrant) (int, []byte)) (granted heldGrant, body []byte) {
 	testcluster.WaitUntil(o.t, "the cache answers "+http.StatusText(expectedStatus), func() bool {
 		var err error
 		granted, err = o.grantRead(o.alice.Client, refs)
@@ -37,7 +37,7 @@ func TestCacheServesOnlyCiphertextAndOnlyForItsGrant(t *testing.T) {
 	file, cache := o.saveFile(o.alice.Client, 1, 2), o.startCache(t.TempDir())
 	o.downloadThroughCache(cache, file)
 	cache.waitForBlockCount(2)
-	readBlocks := func(granted api.CacheGrant) (int, []byte) { return cache.postGrant(api.CacheReadPath, granted, nil) }
+	readBlocks := func(granted heldGrant) (int, []byte) { return cache.postGrant(api.CacheReadPath, granted, nil) }
 
 	first, body := o.checkWithNewGrant(file.refs[:1], http.StatusOK, readBlocks)
 	assert.False(t, bytes.Contains(file.content, body[:32]))
@@ -50,21 +50,43 @@ func TestCacheServesOnlyCiphertextAndOnlyForItsGrant(t *testing.T) {
 		assert.NotRegexp(t, file.refs[0].Hash.String()+"|"+file.refs[1].Hash.String(), path)
 	}
 
-	o.checkWithNewGrant(file.refs[1:], http.StatusForbidden, func(second api.CacheGrant) (int, []byte) {
-		return readBlocks(api.CacheGrant{Token: second.Token, Blocks: first.Blocks})
+	o.checkWithNewGrant(file.refs[1:], http.StatusForbidden, func(second heldGrant) (int, []byte) {
+		return readBlocks(heldGrant{api.CacheGrant{Token: second.Token}, first.Blocks})
 	})
-	o.checkWithNewGrant(file.refs[:1], http.StatusUnauthorized, func(granted api.CacheGrant) (int, []byte) {
+	o.checkWithNewGrant(file.refs[:1], http.StatusUnauthorized, func(granted heldGrant) (int, []byte) {
 		return cache.postGrant(api.CacheFillPath, granted, nil)
 	})
 	for _, token := range []string{"", o.alice.Token, first.Token[:len(first.Token)-8] + "AAAAAAAA"} {
-		o.checkWithNewGrant(file.refs[:1], http.StatusUnauthorized, func(granted api.CacheGrant) (int, []byte) {
-			return readBlocks(api.CacheGrant{Token: token, Blocks: granted.Blocks})
+		o.checkWithNewGrant(file.refs[:1], http.StatusUnauthorized, func(granted heldGrant) (int, []byte) {
+			return readBlocks(heldGrant{api.CacheGrant{Token: token}, granted.Blocks})
 		})
 	}
 	_, err := o.alice.GrantBlocks(t.Context(), o.namespace, api.CacheGrantRequest{IsFill: true, Blocks: []api.BlockClaim{{Ref: file.refs[0]}}})
 	assert.Equal(t, api.CodeForbidden, api.GetCode(err), "a fill needs an upload token")
 	_, err = o.Connect(first.Token).GetIdentity(t.Context())
 	assert.Equal(t, api.CodeUnauthenticated, api.GetCode(err), "a grant is not a device token")
+}
+
+func TestPrefetchFetchesOnlySignedBlocksAndServesNothing(t *testing.T) {
+	o := startOffice(t, localcluster.Options{})
+	file, cache := o.saveFile(o.alice.Client, 1, 3), o.startCache(t.TempDir())
+	newPrefetch := func(earlier heldGrant, signedRefs block.List) heldGrant {
+		return heldGrant{api.CacheGrant{Token: earlier.SignPrefetch(earlier.EncryptRefs(signedRefs))}, earlier.EncryptRefs(file.refs[1:])}
+	}
+	o.checkWithNewGrant(file.refs[:1], http.StatusNoContent, func(earlier heldGrant) (int, []byte) {
+		return cache.postGrant(api.CachePrefetchPath, newPrefetch(earlier, file.refs[2:]), nil)
+	})
+	testcluster.WaitUntil(t, "the gateway refuses the fetch", func() bool { return cache.getMetric("tessera_cache_fetch_failures_total") > 0 })
+	assert.Zero(t, cache.getMetric("tessera_cache_fetched_bytes_total"))
+
+	o.checkWithNewGrant(file.refs[:1], http.StatusNoContent, func(earlier heldGrant) (int, []byte) {
+		return cache.postGrant(api.CachePrefetchPath, newPrefetch(earlier, file.refs[1:]), nil)
+	})
+	cache.waitForBlockCount(2)
+	o.checkWithNewGrant(file.refs[:1], http.StatusUnauthorized, func(earlier heldGrant) (int, []byte) {
+		return cache.postGrant(api.CacheReadPath, newPrefetch(earlier, file.refs[1:]), nil)
+	})
+	assert.Zero(t, cache.getMetric("tessera_cache_served_bytes_total"))
 }
 
 func TestHashGivesANonMemberNothing(t *testing.T) {

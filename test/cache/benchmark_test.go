@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -22,6 +23,8 @@ import (
 	"github.com/tessera-drive/tessera/internal/testing/testcluster"
 )
 
+var benchmarkBlockSize = flag.String("block-size", "4MiB", "block.size of the benchmarks' clusters")
+
 // remoteOffice is an office whose devices and caches reach the gateway across one link of 1 Gbit/s and 80 ms.
 type remoteOffice struct {
 	*office
@@ -29,7 +32,8 @@ type remoteOffice struct {
 }
 
 func startRemoteOffice(b *testing.B) *remoteOffice {
-	o := &remoteOffice{office: newOffice(b, localcluster.Options{Executable: testcluster.BuildReleaseCommand(b, "tessera")}), link: link.New(80*time.Millisecond, 125e6)}
+	options := localcluster.Options{Executable: testcluster.BuildReleaseCommand(b, "tessera"), Settings: map[string]string{"block.size": *benchmarkBlockSize}}
+	o := &remoteOffice{office: newOffice(b, options), link: link.New(80*time.Millisecond, 125e6)}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
 	b.Cleanup(func() {
@@ -61,9 +65,11 @@ func (o *remoteOffice) startRemoteCache() *cacheProcess {
 }
 
 // measure reports the duration of deviceCount concurrent calls of runDevice, and the bytes that cross the link toward the office.
-func (o *remoteOffice) measure(b *testing.B, name string, deviceCount int, runDevice func()) {
+// hasRun is false if -bench excludes name.
+func (o *remoteOffice) measure(b *testing.B, name string, deviceCount int, runDevice func()) (hasRun bool) {
 	b.Run(name, func(b *testing.B) {
 		require.Equal(b, 1, b.N, "pass -benchtime 1x")
+		hasRun = true
 		_, startBytes := o.link.CountBytes()
 		var devices sync.WaitGroup
 		for range deviceCount {
@@ -75,6 +81,7 @@ func (o *remoteOffice) measure(b *testing.B, name string, deviceCount int, runDe
 		b.ReportMetric(b.Elapsed().Seconds(), "s")
 		b.ReportMetric(float64(endBytes-startBytes)/(1<<20), "link-MiB")
 	})
+	return hasRun
 }
 
 func (o *remoteOffice) runCommand(cacheURL string, output io.Writer, arguments ...string) {
@@ -145,7 +152,9 @@ func BenchmarkSmallFiles(b *testing.B) {
 				cacheURL = o.startRemoteCache().url
 			}
 			destination := b.TempDir()
-			o.measure(b, command[0]+", "+mode, 1, func() { o.runCommand(cacheURL, io.Discard, append(command, "project:tree", destination)...) })
+			if !o.measure(b, command[0]+", "+mode, 1, func() { o.runCommand(cacheURL, io.Discard, append(command, "project:tree", destination)...) }) {
+				continue
+			}
 			for path, expected := range contents {
 				content, _ := os.ReadFile(filepath.Join(destination, path))
 				require.True(b, bytes.Equal(expected, content), path)

@@ -102,12 +102,19 @@ func (o *office) downloadThroughCache(cache *cacheProcess, file savedFile) {
 	})
 }
 
-func (o *office) grantRead(sdk *client.Client, refs block.List) (api.CacheGrant, error) {
+// heldGrant is a grant with the encrypted list of its blocks.
+type heldGrant struct {
+	api.CacheGrant
+	Blocks []byte
+}
+
+func (o *office) grantRead(sdk *client.Client, refs block.List) (heldGrant, error) {
 	var input api.CacheGrantRequest
 	for _, ref := range refs {
 		input.Blocks = append(input.Blocks, api.BlockClaim{Ref: ref})
 	}
-	return sdk.GrantBlocks(o.t.Context(), o.namespace, input)
+	granted, err := sdk.GrantBlocks(o.t.Context(), o.namespace, input)
+	return heldGrant{granted, granted.EncryptRefs(refs)}, err
 }
 
 type cacheProcess struct {
@@ -191,7 +198,7 @@ func (c *cacheProcess) listBlockFiles() (paths []string) {
 }
 
 // postGrant sends a request with the token and the block list of granted, followed by data. The status is 0 if the response was cut off.
-func (c *cacheProcess) postGrant(path string, granted api.CacheGrant, data []byte) (status int, body []byte) {
+func (c *cacheProcess) postGrant(path string, granted heldGrant, data []byte) (status int, body []byte) {
 	target := c.url + path + "?count=" + strconv.Itoa(len(granted.Blocks)/block.PackedRefSize)
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, target, io.MultiReader(bytes.NewReader(granted.Blocks), bytes.NewReader(data)))
 	require.NoError(c.t, err)

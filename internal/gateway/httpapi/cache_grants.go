@@ -19,10 +19,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/officecache/grant"
 )
 
-// grantFetchTime is how long after its expiry a cache may start a fetch with a grant, which covers a failover.
-// It extends no access, because the fetch is authorized like a download of the grant's device.
-const grantFetchTime = 30 * time.Second
-
 func init() {
 	registerEndpoint(endpoint{pattern: "GET /v1/cache/verifier", access: accessPublic, isUnlimited: true, handle: bindHandler(fileEndpoints.getCacheVerifier)})
 	registerEndpoint(endpoint{pattern: "POST " + namespacePath + "/blocks/grant", handle: bindHandler(fileEndpoints.grantBlocks)})
@@ -130,8 +126,8 @@ func (c *call) verifyGrant() (*grant.Issuer, grant.Claims, error) {
 	if err != nil {
 		return nil, grant.Claims{}, err
 	}
-	claims, err := grant.Verify(issuer.GetPublicKey(), grant.GetToken(c.request), grant.PurposeRead)
-	if err == nil && c.handler.control.Clock.Now().Sub(claims.GetExpiry()) > grantFetchTime+time.Since(c.startTime) {
+	claims, err := grant.Verify(issuer.GetPublicKey(), grant.TrimPrefetch(grant.GetToken(c.request)), grant.PurposeRead)
+	if err == nil && c.handler.control.Clock.Now().Sub(claims.GetExpiry()) > api.CachePrefetchLifetime+time.Since(c.startTime) {
 		err = grant.ErrExpired
 	}
 	return issuer, claims, err
@@ -163,7 +159,7 @@ func (c *call) readEncryptedBlockQuery() (issuer *grant.Issuer, refs block.List,
 	if err := c.readJSON(&query); err != nil {
 		return nil, nil, err
 	}
-	granted, err := claims.ParseBlocks(query.Blocks)
+	granted, err := issuer.DecryptBlocks(grant.GetToken(c.request), claims, query.Blocks)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -174,7 +170,7 @@ func (c *call) readEncryptedBlockQuery() (issuer *grant.Issuer, refs block.List,
 		if index < 0 || index >= len(granted) {
 			return nil, nil, api.NewProblem(api.CodeInvalidRequest, "index is %d, expected 0 to %d", index, len(granted)-1)
 		}
-		refs = append(refs, issuer.DecryptRef(granted[index]))
+		refs = append(refs, granted[index])
 	}
 	return issuer, refs, files.CheckBatchLimits(len(refs), refs.Size())
 }
@@ -192,7 +188,7 @@ func (h fileEndpoints) fetchEncryptedBlocks(ctx context.Context, call *call) err
 		}
 		encrypted := bufferpool.Get(len(data))
 		defer bufferpool.Put(encrypted)
-		api.ApplyCacheCipher(issuer.DeriveBlockKey(ref), encrypted, data)
+		api.ApplyCacheCipher(issuer.DeriveBlockKey(call.scope.Namespace, ref), encrypted, data)
 		return call.writeContent(encrypted)
 	})
 }

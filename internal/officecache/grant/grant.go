@@ -63,6 +63,12 @@ func GetToken(request *http.Request) string {
 	return ""
 }
 
+// TrimPrefetch returns token without the suffix that api.CacheGrant.SignPrefetch adds.
+func TrimPrefetch(token string) string {
+	token, _, _ = strings.Cut(token, ".")
+	return token
+}
+
 // Verify returns the claims of token if the owner of publicKey signed it for purpose. The caller checks the expiry.
 func Verify(publicKey ed25519.PublicKey, token string, purpose Purpose) (claims Claims, err error) {
 	signed, err := base64.RawURLEncoding.DecodeString(token)

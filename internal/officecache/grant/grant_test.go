@@ -25,12 +25,16 @@ func TestAnotherGatewayRecoversWhatAGrantHides(t *testing.T) {
 	assert.Equal(t, sampleRequest.AuthorizationTime.Add(api.CacheGrantLifetime), claims.GetExpiry())
 	assert.NotEqual(t, sampleRequest.DeviceTokenHash, claims.EncryptedDevice)
 	assert.Equal(t, sampleRequest.DeviceTokenHash, peer.DecryptDevice(claims))
-	encrypted, err := claims.ParseBlocks(issued.Blocks)
+	packed := issued.EncryptRefs(sampleRequest.Blocks)
+	encrypted, err := claims.ParseBlocks(packed)
 	require.NoError(t, err)
+	decrypted, err := peer.DecryptBlocks(issued.Token, claims, packed)
+	require.NoError(t, err)
+	assert.Equal(t, sampleRequest.Blocks, decrypted)
 	for index, ref := range sampleRequest.Blocks {
 		assert.NotEqual(t, ref.Hash, encrypted[index].Hash)
-		assert.Equal(t, ref, peer.DecryptRef(encrypted[index]))
-		assert.Equal(t, issued.GetKey(index), peer.DeriveBlockKey(ref))
+		assert.NotEqual(t, issued.GetKey(index), peer.DeriveBlockKey(sampleRequest.Namespace+1, ref))
+		assert.Equal(t, issued.GetKey(index), peer.DeriveBlockKey(sampleRequest.Namespace, ref))
 	}
 	assert.NotEqual(t, issued.GetKey(0), issued.GetKey(1))
 }
@@ -47,7 +51,7 @@ func TestGrantHoldsOnlyForItsClusterPurposeAndBlocks(t *testing.T) {
 	assert.ErrorIs(t, err, ErrInvalid)
 	claims, err := Verify(issuer.GetPublicKey(), issued.Token, PurposeRead)
 	require.NoError(t, err)
-	_, err = claims.ParseBlocks(issued.Blocks[:block.PackedRefSize])
+	_, err = claims.ParseBlocks(issued.EncryptRefs(sampleRequest.Blocks[:1]))
 	assert.ErrorIs(t, err, errOtherBlocks)
 
 	signed, err := base64.RawURLEncoding.DecodeString(issued.Token)
@@ -57,6 +61,24 @@ func TestGrantHoldsOnlyForItsClusterPurposeAndBlocks(t *testing.T) {
 		_, err := Verify(issuer.GetPublicKey(), base64.RawURLEncoding.EncodeToString(signed), PurposeRead)
 		assert.ErrorIs(t, err, ErrInvalid, "byte %d", index)
 		signed[index] ^= 1
+	}
+}
+
+func TestPrefetchTokenNamesOnlyTheBlocksThatItsDeviceSigned(t *testing.T) {
+	issuer := NewIssuer([]byte("secret"))
+	issued, refs := issuer.IssueGrant(sampleRequest), block.List{block.New([]byte("third")).Ref}
+	packed := issued.EncryptRefs(refs)
+	token := issued.SignPrefetch(packed)
+	_, err := Verify(issuer.GetPublicKey(), token, PurposeRead)
+	assert.ErrorIs(t, err, ErrInvalid, "it is no grant")
+	claims, err := Verify(issuer.GetPublicKey(), TrimPrefetch(token), PurposeRead)
+	require.NoError(t, err)
+	decrypted, err := issuer.DecryptBlocks(token, claims, packed)
+	require.NoError(t, err)
+	assert.Equal(t, refs, decrypted)
+	for _, other := range []string{issued.Token, issued.SignPrefetch(nil), api.CacheGrant{Token: issued.Token}.SignPrefetch(packed)} {
+		_, err = issuer.DecryptBlocks(other, claims, packed)
+		assert.ErrorIs(t, err, errOtherBlocks)
 	}
 }
 

@@ -14,26 +14,28 @@ import (
 	"github.com/tessera-drive/tessera/block"
 )
 
-// Issuer holds the keys that a gateway derives from the cluster's secret. It is safe for concurrent use.
+// Issuer derives the keys of grants from the cluster's secret. It is safe for concurrent use.
 type Issuer struct {
-	signingKey                  ed25519.PrivateKey
-	blockKeySecret              []byte
-	blockIDCipher, deviceCipher hashCipher
+	clusterSecret []byte
+	signingKey    ed25519.PrivateKey
 }
 
 // NewIssuer returns the same keys on every gateway that has clusterSecret.
 func NewIssuer(clusterSecret []byte) *Issuer {
-	deriveKey := func(label string) []byte { return computeMAC(clusterSecret, []byte("office cache\x00"+label)) }
-	return &Issuer{
-		signingKey: ed25519.NewKeyFromSeed(deriveKey("signature")), blockKeySecret: deriveKey("block key"),
-		blockIDCipher: newHashCipher(deriveKey("block ID")), deviceCipher: newHashCipher(deriveKey("device")),
-	}
+	issuer := &Issuer{clusterSecret: clusterSecret}
+	seed := issuer.deriveKey("signature", nil)
+	issuer.signingKey = ed25519.NewKeyFromSeed(seed[:])
+	return issuer
 }
 
-func computeMAC(key, message []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write(message)
-	return mac.Sum(nil)
+func (i *Issuer) deriveKey(label string, input []byte) block.Hash {
+	mac := hmac.New(sha256.New, i.clusterSecret)
+	mac.Write(append([]byte("office cache\x00"+label+"\x00"), input...))
+	return block.Hash(mac.Sum(nil))
+}
+
+func encodeNamespace(namespace api.NamespaceID) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(namespace))
 }
 
 // GetPublicKey returns the key for Verify.
@@ -52,50 +54,49 @@ type Request struct {
 
 // IssueGrant returns the signed grant, and the keys of its blocks.
 func (i *Issuer) IssueGrant(request Request) api.CacheGrant {
-	var issued api.CacheGrant
+	issued := api.CacheGrant{IDKey: i.deriveKey("block ID", encodeNamespace(request.Namespace))}
 	for _, ref := range request.Blocks {
-		key := i.DeriveBlockKey(ref)
+		key := i.DeriveBlockKey(request.Namespace, ref)
 		issued.Keys = append(issued.Keys, key[:]...)
-		issued.Blocks = block.Ref{Hash: i.blockIDCipher.encrypt(ref.Hash), Size: ref.Size}.AppendPacked(issued.Blocks)
 	}
-	encoded, _ := binary.Append(nil, binary.BigEndian, Claims{ // It fails only for a type without a fixed size.
+	claims := Claims{
 		Purpose: request.Purpose, Namespace: request.Namespace, ExpiryUnixMs: request.AuthorizationTime.Add(api.CacheGrantLifetime).UnixMilli(),
-		BlocksDigest: block.Sum(issued.Blocks), EncryptedDevice: i.deviceCipher.encrypt(request.DeviceTokenHash),
-	})
+		BlocksDigest: block.Sum(issued.EncryptRefs(request.Blocks)), EncryptedDevice: applyCBC(cipher.NewCBCEncrypter, i.deriveKey("device", nil), request.DeviceTokenHash),
+	}
+	encoded, _ := binary.Append(nil, binary.BigEndian, claims) // It fails only for a type without a fixed size.
 	issued.Token = base64.RawURLEncoding.EncodeToString(append(encoded, ed25519.Sign(i.signingKey, encoded)...))
+	issued.PrefetchKey = i.deriveKey("prefetch", []byte(issued.Token))
 	return issued
 }
 
 // DeriveBlockKey returns the key of ref for api.ApplyCacheCipher. It cannot be computed from the hash alone.
-func (i *Issuer) DeriveBlockKey(ref block.Ref) [api.CacheKeySize]byte {
-	return [api.CacheKeySize]byte(computeMAC(i.blockKeySecret, ref.AppendPacked(nil)))
+func (i *Issuer) DeriveBlockKey(namespace api.NamespaceID, ref block.Ref) [api.CacheKeySize]byte {
+	return i.deriveKey("block key", ref.AppendPacked(encodeNamespace(namespace)))
 }
 
-// DecryptRef returns the reference for an element of Claims.ParseBlocks.
-func (i *Issuer) DecryptRef(encrypted block.Ref) block.Ref {
-	return block.Ref{Hash: i.blockIDCipher.decrypt(encrypted.Hash), Size: encrypted.Size}
+// DecryptBlocks returns the references in packed, if token, whose claims Verify returned, names them or is their api.CacheGrant.SignPrefetch.
+func (i *Issuer) DecryptBlocks(token string, claims Claims, packed []byte) (block.List, error) {
+	grantToken := TrimPrefetch(token)
+	prefetchToken := api.CacheGrant{Token: grantToken, PrefetchKey: i.deriveKey("prefetch", []byte(grantToken))}.SignPrefetch(packed)
+	if hmac.Equal([]byte(token), []byte(prefetchToken)) {
+		claims.BlocksDigest = block.Sum(packed)
+	}
+	refs, err := claims.ParseBlocks(packed)
+	idKey := i.deriveKey("block ID", encodeNamespace(claims.Namespace))
+	for index := range refs {
+		refs[index].Hash = applyCBC(cipher.NewCBCDecrypter, idKey, refs[index].Hash)
+	}
+	return refs, err
 }
 
 // DecryptDevice returns the Request.DeviceTokenHash of claims.
 func (i *Issuer) DecryptDevice(claims Claims) block.Hash {
-	return i.deviceCipher.decrypt(claims.EncryptedDevice)
+	return applyCBC(cipher.NewCBCDecrypter, i.deriveKey("device", nil), claims.EncryptedDevice)
 }
 
-// hashCipher encrypts SHA-256 hashes deterministically, so that a cache can compare them but cannot test them against a known file.
-// CBC needs no IV here, because distinct hashes differ in their first half. The grant's signature authenticates the result.
-type hashCipher struct{ blockCipher cipher.Block }
-
-func newHashCipher(key []byte) hashCipher {
-	blockCipher, _ := aes.NewCipher(key) // It fails only for an invalid key size.
-	return hashCipher{blockCipher}
-}
-
-func (c hashCipher) encrypt(hash block.Hash) block.Hash {
-	cipher.NewCBCEncrypter(c.blockCipher, make([]byte, aes.BlockSize)).CryptBlocks(hash[:], hash[:])
-	return hash
-}
-
-func (c hashCipher) decrypt(hash block.Hash) block.Hash {
-	cipher.NewCBCDecrypter(c.blockCipher, make([]byte, aes.BlockSize)).CryptBlocks(hash[:], hash[:])
+// applyCBC encrypts or decrypts hash in the manner of api.CacheGrant.EncryptRefs.
+func applyCBC(newMode func(cipher.Block, []byte) cipher.BlockMode, key, hash block.Hash) block.Hash {
+	blockCipher, _ := aes.NewCipher(key[:]) // It fails only for an invalid key size.
+	newMode(blockCipher, make([]byte, aes.BlockSize)).CryptBlocks(hash[:], hash[:])
 	return hash
 }

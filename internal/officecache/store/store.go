@@ -212,6 +212,9 @@ func (s *Store) Put(ref block.Ref, data []byte, now time.Time) error {
 		s.usedBytes -= size
 		return err
 	}
+	if concurrent := s.elements[ref.Hash]; concurrent != nil { // It claimed another size for the same ID.
+		s.usedBytes -= getAllocatedSize(s.entries.Remove(concurrent).(*entry).ref)
+	}
 	s.elements[ref.Hash] = s.entries.PushBack(&entry{ref: ref, grantUnixNano: now.UnixNano(), fileUnixNano: now.UnixNano()})
 	return nil
 }
