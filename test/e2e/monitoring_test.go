@@ -25,7 +25,7 @@ func fetchText(t *testing.T, url string) string {
 }
 
 func TestAlertsAndDashboardUseMetricsThatDevicesCannotRead(t *testing.T) {
-	f := startFixture(t, localcluster.Options{IsPlaintext: true})
+	f := startFixture(t, localcluster.Options{IsPlaintext: true, SiteCount: 3})
 	f.saveFile("a", 0, 1)
 	f.WaitUntilHealthy()
 	// A job has a metric only while it runs. This one waits for its grace period.
