@@ -60,6 +60,8 @@ type Controller struct {
 	mutex      sync.Mutex
 	shares     requestShares
 	semaphores map[Resource]*semaphore
+	// runQueueDelay is a moving average, because a starved process alternates between long delays and none.
+	runQueueDelay time.Duration
 }
 
 // Credit is one unit of each semaphore that a request needs. The zero value holds none.
@@ -115,10 +117,12 @@ func (c *Controller) Reserve(ctx context.Context, request Request, priority Prio
 	return pending.credit, nil
 }
 
-// Repeat returns r and count-1 copies, each of which must be used or released. They may exceed the limits.
+// Repeat returns r and copies of it, up to count in all, each of which must be used or released. They may use twice the limit of KindCPU.
 func (r Credit) Repeat(count int) []Credit {
 	r.controller.mutex.Lock()
 	defer r.controller.mutex.Unlock()
+	shared := r.semaphores[KindCPU]
+	count = min(count, 1+max(0, 2*int(shared.limit)-shared.runningCount))
 	r.controller.addRunningLocked(r, count-1)
 	return slices.Repeat([]Credit{r}, count)
 }
@@ -178,6 +182,7 @@ func (c *Controller) adjustLimits(elapsed time.Duration) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	targetLatency, isOverloaded := c.config.GetTargetLatency(), false
+	c.runQueueDelay += time.Duration(float64(elapsed-samplingInterval-c.runQueueDelay) * computeStep(elapsed, targetLatency))
 	for resource, adjusted := range c.semaphores {
 		if adjusted.runningCount == 0 {
 			delete(c.semaphores, resource)
@@ -185,7 +190,7 @@ func (c *Controller) adjustLimits(elapsed time.Duration) bool {
 		}
 		delay := c.config.GetDelay(resource)
 		if resource.Kind == KindCPU {
-			delay += wakeupsPerRequest * (elapsed - samplingInterval)
+			delay += wakeupsPerRequest * c.runQueueDelay
 		}
 		isCongested := adjusted.adjustLimit(delay, elapsed, targetLatency)
 		c.admitWaitersLocked(adjusted)

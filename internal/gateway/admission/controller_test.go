@@ -126,6 +126,21 @@ func TestQueueOfOtherWorkDoesNotLimitFastRequests(t *testing.T) {
 	}
 }
 
+func TestStarvedProcessKeepsItsLimitLowBetweenDelays(t *testing.T) {
+	controller := newTestController(1<<20, func(Resource) time.Duration { return 0 })
+	for range 64 {
+		_, err := controller.Acquire(t.Context(), Request{}, Credit{})
+		require.NoError(t, err)
+	}
+	for range 5 {
+		controller.adjustLimits(400 * time.Millisecond)
+		for range 10 {
+			controller.adjustLimits(samplingInterval)
+		}
+		require.Equal(t, policies[workclass.Interactive].minLimit, controller.semaphores[Resource{Kind: KindCPU}].limit)
+	}
+}
+
 // It is the regression test of M71.
 func TestStalledShardDoesNotDelayOtherShards(t *testing.T) {
 	getDelay := func(resource Resource) time.Duration {
@@ -225,7 +240,9 @@ func TestCanceledRequestsReturnAllCredit(t *testing.T) {
 					var granted Credit
 					if isRetry {
 						if granted, _ = controller.Reserve(ctx, request, PriorityRetry); granted != (Credit{}) {
-							defer granted.Repeat(2)[1].Release()
+							for _, unused := range granted.Repeat(3)[1:] {
+								defer unused.Release()
+							}
 						}
 					}
 					if slot, err := controller.Acquire(ctx, request, granted); err == nil {

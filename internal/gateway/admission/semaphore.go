@@ -11,10 +11,9 @@ import (
 const Saturated = time.Hour
 
 const (
-	// minGrowth lets a small limit rise as fast as that of interactive requests.
-	minGrowth = 64
 	// largeWriteFactor gives bulk writes a target delay of 1 s, because it takes several waiting blocks to keep every hard disk busy.
-	largeWriteFactor = 20
+	// Their limit then changes that much more slowly, so it rises as if it were at least largeWriteGrowth.
+	largeWriteFactor, largeWriteGrowth = 20, 64
 	// minShardLimit replaces a higher minLimit for namespaces and shards, whose minimums add up.
 	minShardLimit = 4
 	// guaranteedCount requests of each priority get CPU credit within each target latency.
@@ -56,18 +55,18 @@ func newSemaphore(resource Resource) *semaphore {
 // adjustLimit is a proportional controller, and reports whether delay exceeds its target. Within targetLatency
 // the limit changes by up to its own size, in proportion to the difference between the two.
 func (s *semaphore) adjustLimit(delay, elapsed, targetLatency time.Duration) (isCongested bool) {
-	policy, runningCount := policies[s.resource.Priority], float64(s.runningCount)
+	policy, runningCount, growth := policies[s.resource.Priority], float64(s.runningCount), s.limit
 	if s.resource.Kind == KindDisks && workclass.Class(s.resource.ID) != workclass.Interactive {
-		targetLatency *= largeWriteFactor
+		targetLatency, growth = largeWriteFactor*targetLatency, max(growth, largeWriteGrowth)
 	} else if s.resource.Kind <= KindShard {
 		policy.minLimit = min(policy.minLimit, minShardLimit)
 	}
-	step := min(float64(elapsed)/float64(targetLatency), 0.5)
+	step := computeStep(elapsed, targetLatency)
 	headroom := max(1-float64(delay)/(policy.targetDelay*float64(targetLatency)), -1)
 	if headroom < 0 {
 		s.limit = max(policy.minLimit, min(s.limit, runningCount)*(1+headroom*step))
 	} else if 2*runningCount >= s.limit {
-		s.limit = max(s.limit, runningCount) + max(s.limit, minGrowth)*headroom*step
+		s.limit += growth * headroom * step
 	}
 	// Other work also fills a queue, and fewer requests would then only lose throughput.
 	// By Little's law, this limit exceeds runningCount while requests take less than safeLatency.
@@ -79,6 +78,11 @@ func (s *semaphore) adjustLimit(delay, elapsed, targetLatency time.Duration) (is
 		s.owedCount += guaranteedCount * step
 	}
 	return headroom < 0
+}
+
+// computeStep returns the weight of an interval of length elapsed in a moving average over period.
+func computeStep(elapsed, period time.Duration) float64 {
+	return min(float64(elapsed)/float64(period), 0.5)
 }
 
 func (s *semaphore) hasRoom() bool { return float64(s.runningCount) < s.limit || s.owedCount >= 1 }

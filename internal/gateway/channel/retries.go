@@ -83,8 +83,9 @@ func (c *connection) requestGrant() {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue.Control = devicewire.AppendNumber(c.queue.Control, devicewire.KindRetry, 0, uint64(c.retries.demand))
-	c.retries.grants, c.retries.demand = append(c.retries.grants, credit.Repeat(c.retries.demand)...), 0
+	grants := credit.Repeat(c.retries.demand)
+	c.queue.Control = devicewire.AppendNumber(c.queue.Control, devicewire.KindRetry, 0, uint64(len(grants)))
+	c.retries.grants, c.retries.demand = append(c.retries.grants, grants...), 0
 	endIndex := c.retries.takenCount + len(c.retries.grants)
 	time.AfterFunc(grantLifetime, func() { c.releaseGrants(endIndex) })
 	c.flushLocked()
