@@ -15,9 +15,9 @@ const (
 	// initialCredit applies to a node that has granted none within creditLifetime, as one of cluster version 3 never does.
 	initialCredit  = 8 << 20
 	creditLifetime = 2 * time.Second
-	// The link window grows while requests take less than maxLinkLatency, and shrinks otherwise.
+	// The link window grows while requests take less than twice the base latency plus maxLinkDelay, and shrinks otherwise.
 	minLinkWindow, initialLinkWindow, maxLinkWindow = 2 << 20, 8 << 20, 256 << 20
-	maxLinkLatency                                  = time.Second
+	maxLinkDelay                                    = time.Second
 	// A request may pass maxSkippedCount earlier ones that wait for other nodes.
 	maxSkippedCount = 64
 	// A request is overtaken once a concurrent one has taken overtakingFactor times less time.
@@ -59,7 +59,9 @@ type ticket struct {
 	// startTime is when the ticket was queued, and then when it was admitted.
 	startTime  time.Time
 	isAdmitted bool
-	admitted   chan struct{}
+	// isAlone is set if less than minLinkWindow was in flight at the admission.
+	isAlone  bool
+	admitted chan struct{}
 }
 
 func (t *ticket) addCharge(health *nodeHealth, byteCount int64) {
@@ -79,6 +81,8 @@ type creditQueue struct {
 	mutex sync.Mutex
 	// The link window is initialLinkWindow plus addedWindow.
 	addedWindow, usedWindow int64
+	// baseLatency is the lowest latency since that of the last request that was alone. A smaller window cannot reduce it.
+	baseLatency time.Duration
 	// waiters is sorted by finishTag. lastTags has that of the latest ticket of each tenant that waits.
 	waiters     []*ticket
 	lastTags    map[uint64]int64
@@ -178,7 +182,7 @@ func (q *creditQueue) hasCreditLocked(waiter *ticket, isFirst bool, now time.Tim
 }
 
 func (q *creditQueue) admitLocked(admitted *ticket, now time.Time) {
-	admitted.startTime, admitted.isAdmitted = now, true
+	admitted.startTime, admitted.isAdmitted, admitted.isAlone = now, true, q.usedWindow < minLinkWindow
 	q.usedWindow += admitted.byteCount
 	for _, charged := range admitted.charges {
 		charged.health.credits[q.class].usedBytes += charged.byteCount
@@ -205,7 +209,10 @@ func (q *creditQueue) release(released *ticket, isSuccess bool) {
 	defer q.mutex.Unlock()
 	now := time.Now()
 	latency := now.Sub(released.startTime)
-	if latency > maxLinkLatency {
+	if isSuccess && (released.isAlone || latency < q.baseLatency) {
+		q.baseLatency = latency
+	}
+	if latency > 2*q.baseLatency+maxLinkDelay {
 		q.addedWindow = max(min(q.addedWindow, q.usedWindow-initialLinkWindow)-released.byteCount/2, minLinkWindow-initialLinkWindow)
 	} else if isSuccess && 2*q.usedWindow >= initialLinkWindow+q.addedWindow {
 		q.addedWindow = min(q.addedWindow+released.byteCount, maxLinkWindow-initialLinkWindow)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,13 +108,44 @@ func TestRandomTicketsStayNearTheirGrantsAndReturnAllCredit(t *testing.T) {
 
 func TestDiskGrantsUnusedCapacityAndAtLeastAnEqualShare(t *testing.T) {
 	const capacity = 20 << 20
-	bytesPerSecond := int64(capacity / creditHorizon.Seconds())
 	var ledger diskLedger
 	ledger.addBytes("a", capacity)
-	require.EqualValues(t, capacity, ledger.computeGrant("a", bytesPerSecond))
-	require.EqualValues(t, capacity/2, ledger.computeGrant("b", bytesPerSecond))
+	require.EqualValues(t, capacity, ledger.computeGrant("a", capacity))
+	require.EqualValues(t, capacity/2, ledger.computeGrant("b", capacity))
 	ledger.addBytes("b", 1<<20)
-	require.EqualValues(t, capacity-1<<20, ledger.computeGrant("a", bytesPerSecond))
+	require.EqualValues(t, capacity-1<<20, ledger.computeGrant("a", capacity))
 	ledger.addBytes("a", -capacity)
 	require.EqualValues(t, minDiskCredit, ledger.computeGrant("b", 0))
+}
+
+func TestLinkWindowFollowsQueueingAndNotSteadyLatency(t *testing.T) {
+	const size, senderCount = 1 << 20, 64
+	measureWindow := func(getLatency func(inFlightBytes int64) time.Duration) (window int64) {
+		synctest.Test(t, func(t *testing.T) {
+			var queue creditQueue
+			var senders sync.WaitGroup
+			var inFlightBytes atomic.Int64
+			endTime := time.Now().Add(2 * time.Minute)
+			for range senderCount {
+				senders.Go(func() {
+					for time.Now().Before(endTime) {
+						sent := newTestTicket(size)
+						assert.NoError(t, queue.acquire(t.Context(), sent, time.Minute))
+						time.Sleep(getLatency(inFlightBytes.Add(size)))
+						inFlightBytes.Add(-size)
+						queue.release(sent, true)
+					}
+				})
+			}
+			senders.Wait()
+			window = initialLinkWindow + queue.addedWindow
+		})
+		return window
+	}
+	require.GreaterOrEqual(t, measureWindow(func(int64) time.Duration { return 3 * time.Second }), int64(senderCount*size))
+	const bytesPerSecond = 10 << 20
+	onSlowLink := func(inFlightBytes int64) time.Duration {
+		return time.Duration(inFlightBytes) * time.Second / bytesPerSecond
+	}
+	require.InDelta(t, 1.5, onSlowLink(measureWindow(onSlowLink)).Seconds(), 1)
 }

@@ -32,7 +32,7 @@ func (d *modelDisk) writeBlock(senderID string, bytesPerSecond int64) (grant uin
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.ledger.addBytes(senderID, -modelBlockSize)
-	return d.ledger.computeGrant(senderID, bytesPerSecond)
+	return d.ledger.computeGrant(senderID, int64(float64(bytesPerSecond)*creditHorizon.Seconds()))
 }
 
 // simulateUploads keeps uploaderCount blocks at each gateway, and returns the share of time for which the disks write.

@@ -35,8 +35,9 @@ func (l *diskLedger) addBytes(senderID string, byteCount int64) {
 }
 
 // computeGrant returns what the other senders leave unused, and at least an equal share.
-func (l *diskLedger) computeGrant(senderID string, bytesPerSecond int64) uint32 {
-	capacity := min(max(int64(float64(bytesPerSecond)*creditHorizon.Seconds()), minDiskCredit), maxDiskCredit)
+// The disk writes horizonBytes in creditHorizon.
+func (l *diskLedger) computeGrant(senderID string, horizonBytes int64) uint32 {
+	capacity := min(max(horizonBytes, minDiskCredit), maxDiskCredit)
 	ownBytes, hasOwnBytes := l.bytesBySender[hashSender(senderID)]
 	senderCount := int64(len(l.bytesBySender))
 	if !hasOwnBytes {

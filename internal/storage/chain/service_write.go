@@ -229,7 +229,7 @@ func (w *incomingWrite) finishLocalStep(epoch uint64, err error) {
 		err = w.checkVersion()
 	}
 	w.service.mutex.Lock()
-	grant := w.service.ledgers[w.schedule.Class].computeGrant(w.message.SenderId, w.service.store.GetWriteRate())
+	grant := w.service.ledgers[w.schedule.Class].computeGrant(w.message.SenderId, w.service.store.EstimateWriteBytes(creditHorizon))
 	w.service.mutex.Unlock()
 	w.mutex.Lock()
 	if len(w.response.Credits) > 0 {

@@ -41,8 +41,13 @@ func (s *Store) StartPut(blocks []Block, epoch uint64, schedule Schedule, finish
 	}
 }
 
-// GetWriteRate returns the bytes per second that the disk wrote in its recent batches, their fsyncs included.
-func (s *Store) GetWriteRate() int64 { return s.writer.bytesPerSecond.Load() }
+// EstimateWriteBytes returns the bytes that the disk writes in duration, or in three batches if those take
+// longer. With fewer bytes in flight, a disk with a slow fsync would get ever smaller batches.
+func (s *Store) EstimateWriteBytes(duration time.Duration) int64 {
+	const minBatchCount = 3
+	duration = max(duration, minBatchCount*time.Duration(s.writer.batchDuration.Load()))
+	return int64(float64(s.writer.bytesPerSecond.Load()) * duration.Seconds())
+}
 
 func (s *Store) putUnique(request *writeRequest) {
 	request.blocks = slices.DeleteFunc(slices.Clone(request.blocks), func(candidate Block) bool {

@@ -37,8 +37,8 @@ type writer struct {
 	stopped   chan struct{}
 	meter     *pacing.Meter
 	lastError atomic.Pointer[error]
-	// bytesPerSecond is the estimate of selector.
-	bytesPerSecond atomic.Int64
+	// bytesPerSecond is the estimate of selector. batchDuration is that of the latest batch, in nanoseconds.
+	bytesPerSecond, batchDuration atomic.Int64
 
 	mutex       sync.Mutex
 	queue       []*writeRequest
@@ -224,7 +224,9 @@ func (w *writer) writeBatch(batch []*writeRequest) error {
 	w.appender.setAligned(isDirect)
 	startTime, startSize := time.Now(), w.appender.getSize()
 	defer func() {
-		w.selector.RecordBatch(w.appender.getSize()-startSize, time.Since(startTime))
+		duration := time.Since(startTime)
+		w.selector.RecordBatch(w.appender.getSize()-startSize, duration)
+		w.batchDuration.Store(int64(duration))
 		w.bytesPerSecond.Store(w.selector.EstimateBytes(time.Second))
 	}()
 	for _, request := range batch {
