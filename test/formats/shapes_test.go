@@ -282,7 +282,9 @@ func (s shapeSet) addBackup(t *testing.T, path string) *clustermap.Map {
 func (s shapeSet) addSegments(t *testing.T, nodeDirectory string, clusterMap *clustermap.Map) {
 	files := readFiles(t, nodeDirectory)
 	for _, path := range findPaths(t, nodeDirectory, segment.DirectoryName+"/*.seg") {
-		endOffset, err := segment.ScanFile(bytes.NewReader(files[path]), 0, func(hash block.Hash, _ int64, _ int) {
+		endOffset, err := segment.ScanFile(bytes.NewReader(files[path]), 0, func(hash block.Hash, dataOffset int64, _ int) {
+			const headerSize = 48
+			s.addIf(bytes.HasPrefix(files[path][dataOffset-headerSize:], []byte("TSB\x02")), "record with a piece table")
 			standbys := clusterMap.Table[placement.FindPartition(hash, len(clusterMap.Table))].Standbys
 			s.addIf(len(standbys) >= 2, "two standbys")
 			s.addIf(slices.Contains(standbys, filepath.Base(nodeDirectory)), "block on a standby")

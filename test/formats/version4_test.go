@@ -21,7 +21,7 @@ var shapesOfVersion4 = slices.Concat(
 	prefixWords("ShardState.", "is_migrated history_count"),
 	prefixWords("file ", "identity+4+* gateways.json map-floor.json"),
 	[]string{"Head.history_number", "change of file: resolve", "unapplied operation with a mark", "unapplied shard command: raise_account_version"},
-	[]string{"unapplied control command: copied_grants", "revocations of a storage node", "trash log"},
+	[]string{"unapplied control command: copied_grants", "revocations of a storage node", "trash log", "record with a piece table"},
 )
 
 // finalizeUpgrade first saves a name that the migration to version 4 indexes.
@@ -51,7 +51,11 @@ func (w *workload) writeCommandsOfVersion4() {
 }
 
 // recordAnswersOfVersion4 records the marks of the namespace, and the forks of one that has seen a restore and a forced recovery.
+// A backup device must stay restricted.
 func (w *workload) recordAnswersOfVersion4() {
 	w.recordQueries(w.owner.Token, http.StatusOK, formatNamespacePath(w.namespace)+"/conflicts?include=superseded")
 	w.recordQueries(w.AdminToken, http.StatusOK, formatNamespacePath(homeNamespace)+"/forks")
+	backupDevice, err := w.Admin.CreateBackupDevice(w.t.Context(), "admin", "backup host")
+	require.NoError(w.t, err)
+	w.recordQueries(backupDevice.Token, http.StatusForbidden, formatNamespacePath(homeNamespace)+"/forks")
 }
