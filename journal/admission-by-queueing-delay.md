@@ -20,6 +20,54 @@ A deferred request's channel waits in the same semaphores, and its grant is the 
 
 **The cost.** The controller sees only the queues that report to it. A backend that is slow without knowing it is bounded by `gateway.max_requests` alone.
 
+## Three mistakes in the controller
+
+The simulated tests passed with each of them. All figures are from a VM with 32 cores, on which each scenario had 8 cores for its servers and devices, unless a row says otherwise.
+"Overload" is a quarter of `peak` on two gateways, whose capacity is about 7,000 saves/s. [C27](bugs/C27-late-deliveries-under-overload.md) is twelve gateways and ten other nodes on three cores.
+
+**The minimums were too high.** Each gateway could always run 64 requests and start 320 a second, and twelve of them together exceeded the cluster's capacity.
+C27's slowest delivery was 7.8, 4.8 and 8.4 s, against the gate's 4.3, 1.2 and 1.5 s in alternating runs. The guaranteed rate is now 40 a second.
+
+**A queue is not proof that the admitted requests caused it.** Heartbeats, deferrals and other processes also fill the run queue. With low minimums, an overload drove the limit down, and the queue stayed.
+I tried to make the signal less sensitive. The rate was five times the base for 5 s; three runs each, the first of the first three rows on a contended host:
+
+| Variant | Failed requests | Seconds outside the SLO, of 23 |
+|---|---|---|
+| As built (e07d608a) | 15,254; 10,137; 5,475 | 22; 16; 14 |
+| The lower of two successive samples, and a limit of up to four times the running requests | 16,043; 1,776; 4,948 | 22; 17; 14 |
+| That, and requests wait in the gateway for 1 s before they are deferred | 26,563; 3,097; 3,921 | 22; 19; 15 |
+| The second row, with a target twice as long | 613; 431; 102 | 12; 11; 9 |
+| That, and `GOGC=400` in gateways | 1,492; 0; 480 | 16; 11; 10 |
+
+The first row acknowledged 1,900 to 5,100 saves/s in most seconds of the overload. The longer target restored the throughput, but C27's slowest delivery was then 3.4, 6.0 and 7.1 s. No target suits both.
+So the old window returned in another role: a limit is not reduced while requests finish within 200 ms. A resource must report a queue *and* its requests must be slow. None of the variants was kept.
+
+**A starved process sees no delay half of the time.** Its samples alternated between 10 and 500 ms, and each short one raised the limit to the number of running requests. Grants of 32 multiplied that.
+On the loaded development machine, C27's slowest delivery was 8.1 and 16.3 s. With a moving average, a limit that grows only from itself, and grants within twice the limit, it was 1.9 s (single runs, with a trace of the limits).
+
+## Handshakes and commits
+
+Key exchanges had a gate of their own, with one slot for two processors. They are now a priority of the processors' semaphores. That removed a mechanism; no gain was measured.
+In a profile of a storm, the key exchange is 15% of a gateway's time, garbage collection 15%, stack growth 6% and system calls 15%, so no single change shortens it much.
+
+A commit on the channel no longer builds an `http.Request`, passes `ServeMux` or copies its response. It enters the same authorization and admission as any request, because a second copy of those checks would sooner or later miss one.
+Before that change, a gateway at 4,300 saves/s with 7,500 devices used 0.49 ms per save, in these shares (one profile, on the development machine):
+
+| Work | Share |
+|---|--:|
+| Writes to devices: entries, heartbeats and replies | 17% |
+| Reads from devices, with TLS and WebSocket framing | 13% |
+| Runtime: the scheduler; garbage collection | 9%; 9% |
+| Reading blocks for downloads and pushes | 7% |
+| Sending blocks to storage, and the commit to its shard | 6%; 3% |
+| Decoding JSON; hashing | 4%; 4% |
+| Authorization, twice per commit | 3% |
+| Routing, headers and the response buffer, which the typed handler removes | 3 to 4% |
+| Converting and validating the operations before their blocks are stored | 1% |
+
+The last row stays, because it keeps an invalid commit from storing blocks. The typed handler's own gain is below what alternating runs resolve, and was not measured.
+The profile is flat. Most of the distance to the floor of 0.25 ms is the 11 socket writes per save and their wake-ups.
+
 ## Moving devices
 
 A gateway sent its devices away after one update with a delay above 200 ms, and three further rules limited the [cascade](shedding-cascade.md).
@@ -34,5 +82,7 @@ Now the evidence must last for 2 s at a delay of 250 ms, or proportionally less 
 | 300 ms | 4.3 to 4.8 | 5.6 | 5.4 to 5.8 |
 
 The last row is worse, because six of 16 gateways may now be in their backoff, against four or five. A fixed 2 s would remove it, but a gateway that is stopped for 900 ms of each second would then keep its devices for two more stalls.
+
+One run each of the gateway rows of `half-failed.json`, at a load average of 124, had these seconds outside the SLO: 2 (index 7), 2 (8), 3 (9), 2 (10) and 0 (12). Index 9 had 1 before; the longer evidence costs the difference.
 
 Rebalancing stays, although it moves devices from healthy gateways. Without it a rolling restart leaves one gateway empty, and with two gateways the other has every device.
