@@ -3,6 +3,8 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
 
 func (g *Gateway) registerMetrics(registerer prometheus.Registerer) {
@@ -22,6 +24,13 @@ func (g *Gateway) registerMetrics(registerer prometheus.Registerer) {
 	addCounter("channel_heartbeats_total", "Writes to device channels that carried only a heartbeat.", g.channels.CountHeartbeats)
 	addCounter("pushed_blocks_total", "Blocks sent after their entries, without a request.", g.channels.CountPushedBlocks)
 	addGauge("requests_in_progress", "Requests that count toward gateway.max_requests.", g.admission.GetRequestCount)
+	for kind, name := range map[admission.Kind]string{
+		admission.KindNamespace: "namespace", admission.KindShard: "shard", admission.KindDisks: "disks", admission.KindCPU: "cpu",
+	} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "admission_waiters", Help: "Requests, channels and handshakes that wait for credit, by resource.", ConstLabels: prometheus.Labels{"resource": name},
+		}, func() float64 { return float64(g.admission.CountWaiters(kind)) })
+	}
 	addGauge("buffer_bytes", "Bytes that count toward gateway.buffer_size.", g.buffers.GetUsage)
 	addGauge("watch_streams", "Open watch streams.", func() int64 { return g.hub.GetStats().StreamCount })
 	addGauge("watch_ring_bytes", "Memory of recent journal entries.", func() int64 { return g.hub.GetStats().RingBytes })

@@ -153,6 +153,18 @@ func (c *Controller) GetRequestCount() int64 {
 	return c.shares.totalCount
 }
 
+// CountWaiters returns the number of requests, channels and handshakes that wait for a resource of kind.
+func (c *Controller) CountWaiters(kind Kind) (count int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for resource, counted := range c.semaphores {
+		if resource.Kind == kind && counted.hasWaiters() {
+			count += counted.waiters.GetTotalCost()
+		}
+	}
+	return count
+}
+
 // IsOverloaded reports whether the processors are congested and interactive requests wait for their credit.
 func (c *Controller) IsOverloaded() bool { return c.isOverloaded.Load() }
 

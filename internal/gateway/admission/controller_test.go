@@ -156,8 +156,14 @@ func TestStalledShardDoesNotDelayOtherShards(t *testing.T) {
 		load.Go(func() {
 			require.LessOrEqual(t, len(offerLoad(t, controller, stalled, 4000, time.Millisecond, func() { time.Sleep(5 * time.Second) })), 64)
 		})
+		load.Go(func() {
+			time.Sleep(time.Second)
+			require.Positive(t, controller.CountWaiters(KindShard))
+			require.Zero(t, controller.CountWaiters(KindCPU))
+		})
 		latencies := offerLoad(t, controller, newSave(2), 480, time.Second/120, func() { time.Sleep(time.Second) })
 		load.Wait()
+		require.Zero(t, controller.CountWaiters(KindShard))
 		require.Len(t, latencies, 480)
 		require.Equal(t, time.Second, latencies[479])
 	})

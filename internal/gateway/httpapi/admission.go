@@ -35,6 +35,10 @@ func (h *Handler) runAdmitted(ctx context.Context, route *endpoint, call *call) 
 	if ctx, err = call.acquireSlot(ctx, granted); err != nil {
 		return err
 	}
+	// The wait can exceed the bound for a revocation.
+	if err := call.reauthorizeCredential(); err != nil {
+		return err
+	}
 	err = h.runHandler(ctx, route, call)
 	h.members.recordOutcome(call, err)
 	return err

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"math"
 	"mime"
 	"net/http"
 	"path"
@@ -58,6 +59,10 @@ func (h fileEndpoints) getArchive(ctx context.Context, call *call) error {
 }
 
 func (linkEndpoints) getSharedArchive(ctx context.Context, call *sharedCall) error {
+	ctx, err := call.classifyDownload(ctx, math.MaxInt64)
+	if err != nil {
+		return err
+	}
 	name := cmp.Or(convertSharedFile(call.file).Name, call.linkName)
 	request := archiveRequest{call: call.call, shared: call, root: call.file, name: name, seq: call.seq, headSeq: call.seq}
 	return request.serve(ctx)

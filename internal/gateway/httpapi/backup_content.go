@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
 )
 
@@ -20,10 +21,9 @@ const (
 )
 
 func init() {
-	// Its duration must not count as the latency that admission control observes. The buffer budget bounds it instead.
 	registerEndpoint(endpoint{
 		pattern: "POST /v1/cluster/backup/blocks", parameters: []string{"history_id"},
-		access: accessBackup, isLongRunning: true, isUnlimited: true, handle: bindHandler(clusterEndpoints.fetchBackupBlocks),
+		access: accessBackup, isLongRunning: true, class: workclass.Background, handle: bindHandler(clusterEndpoints.fetchBackupBlocks),
 	})
 	registerEndpoint(endpoint{
 		pattern: "GET /v1/cluster/backup/revocations", parameters: []string{"history_id"},
