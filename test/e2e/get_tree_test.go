@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,4 +126,31 @@ func TestRecursiveGetKeepsLocalEntriesAndFollowsNoSymlink(t *testing.T) {
 	require.NoError(t, lock.Lock())
 	defer lock.Close()
 	require.Contains(t, f.runAsAdmin(1, "get", "-r", "project", outside), "another process")
+}
+
+func TestRecursiveGetDoesNotMixVersionsOfADatabaseAndItsLog(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	longName := strings.Repeat("n", 255) // The names of its companions exceed NAME_MAX.
+	for _, path := range []string{"edited.db", "edited.db-wal", "stale.db", "equal.db", "equal.db-wal", "map.shp", "map.shx", longName} {
+		_, err := f.Admin.WriteFile(t.Context(), f.namespace, "data/"+path, 0, []byte("remote"))
+		require.NoError(t, err)
+	}
+	output := t.TempDir()
+	for name, content := range map[string]string{"edited.db": "edited", "stale.db-wal": "stale", "equal.db": "remote", "map.dbf": "local"} {
+		writeLocalFile(t, filepath.Join(output, name), content)
+	}
+
+	result := f.runRecursiveGet(1, "project:data", output)
+	var failedPaths []string
+	for _, item := range result.Failed {
+		failedPaths = append(failedPaths, item.Path)
+	}
+	require.Equal(t, []string{"edited.db", "edited.db-wal", "map.shp", "map.shx", "stale.db"}, failedPaths)
+	require.ElementsMatch(t, []string{"", "/edited.db", "/stale.db-wal", "/equal.db", "/equal.db-wal", "/map.dbf", "/" + longName},
+		slices.Collect(maps.Keys(describeLocalTree(t, output))))
+
+	for _, name := range []string{"edited.db", "stale.db-wal", "map.dbf"} {
+		require.NoError(t, os.Remove(filepath.Join(output, name)))
+	}
+	require.Equal(t, 5, f.runRecursiveGet(0, "project:data", output).CreatedCount)
 }

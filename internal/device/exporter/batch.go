@@ -34,8 +34,11 @@ func (r *run) exportBatch(ctx context.Context, entries []entry) error {
 		info, err := r.filesystem.Stat(current.localPath)
 		switch isAbsent := localfs.IsAbsent(err); {
 		case isAbsent && current.Kind == api.KindFile:
-			missing, downloads = append(missing, current), append(downloads, newDownload(current))
-			continue
+			if err = r.checkCompanions(ctx, current); err == nil {
+				missing, downloads = append(missing, current), append(downloads, newDownload(current))
+				continue
+			}
+			err = r.recordOutcome(current, false, err)
 		case isAbsent:
 			err = r.recordOutcome(current, true, r.filesystem.MakeSymlink(current.Target, current.localPath))
 		case err == nil:
@@ -89,9 +92,23 @@ func (r *run) recordOutcome(current entry, isCreated bool, err error) error {
 	return nil
 }
 
-// adoptExistingEntry returns errOccupied unless the local entry, whose metadata is info, has the content of current.
-// An equal file gets the attributes of current.
+// adoptExistingEntry returns the error of compareEntry. An equal file gets the attributes of current.
 func (r *run) adoptExistingEntry(ctx context.Context, current entry, info localfs.Info) error {
+	if err := r.compareEntry(ctx, current, info); err != nil || current.Kind != api.KindFile {
+		return err
+	}
+	modifiedTime := localfs.ConvertTime(current.GetModifiedTime())
+	switch {
+	case info.HasOtherLinks: // Another name of the inode may be outside the destination.
+		return nil
+	case info.ModifiedTime == modifiedTime && info.IsExecutable() == current.IsExecutable:
+		return nil
+	}
+	return localfs.SetAttributes(r.filesystem, current.localPath, info, modifiedTime, current.IsExecutable)
+}
+
+// compareEntry returns errOccupied unless the local entry, whose metadata is info, has the content of current.
+func (r *run) compareEntry(ctx context.Context, current entry, info localfs.Info) error {
 	if current.Kind == api.KindSymlink && info.Kind == localfs.KindSymlink {
 		if target, err := r.filesystem.ReadLink(current.localPath); err != nil || target == current.Target {
 			return err
@@ -113,16 +130,8 @@ func (r *run) adoptExistingEntry(ctx context.Context, current entry, info localf
 	if _, err := localfs.StatExpected(r.filesystem, current.localPath, info.Fingerprint()); err != nil {
 		return err
 	}
-	modifiedTime := localfs.ConvertTime(current.GetModifiedTime())
-	switch {
-	case readError != nil:
-		return readError
-	case !isEqual:
+	if readError == nil && !isEqual {
 		return errOccupied
-	case info.HasOtherLinks: // Another name of the inode may be outside the destination.
-		return nil
-	case info.ModifiedTime == modifiedTime && info.IsExecutable() == current.IsExecutable:
-		return nil
 	}
-	return localfs.SetAttributes(r.filesystem, current.localPath, info, modifiedTime, current.IsExecutable)
+	return readError
 }

@@ -4,6 +4,7 @@
 //
 //	destination.go  opens, locks and cleans the local directory
 //	batch.go        compares, downloads and installs a batch of entries
+//	companions.go   keeps a database and its logs from mixing versions
 package exporter
 
 import (
@@ -188,8 +189,8 @@ func isEntryError(err error) bool {
 	_, isPathError := errors.AsType[*fs.PathError](err)
 	_, isLinkError := errors.AsType[*os.LinkError](err)
 	code := api.GetCode(err)
-	return isPathError || isLinkError || errors.Is(err, errOccupied) || errors.Is(err, localfs.ErrChanged) || errors.Is(err, syscall.ENOSPC) ||
-		code == api.CodeBlockLost || code == api.CodePurged || code == api.CodeNotFound
+	return isPathError || isLinkError || errors.Is(err, errOccupied) || errors.Is(err, errCompanionMismatch) ||
+		errors.Is(err, localfs.ErrChanged) || errors.Is(err, syscall.ENOSPC) || code == api.CodeBlockLost || code == api.CodePurged || code == api.CodeNotFound
 }
 
 // progressServer reports the size of each fetched block to onProgress, unless that is nil.
