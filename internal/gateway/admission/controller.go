@@ -34,7 +34,7 @@ type Request struct {
 	Shard     int
 	// WritesBlocks adds the disks.
 	WritesBlocks bool
-	// MaxWait is how long Controller.Acquire waits for credit.
+	// MaxWait is how long it waits for credit.
 	MaxWait time.Duration
 }
 
@@ -68,53 +68,37 @@ type Controller struct {
 type Credit struct {
 	controller *Controller
 	semaphores [kindCount]*semaphore
-}
-
-// Slot is the admission of one request. The zero value holds nothing.
-type Slot struct {
-	credit Credit
-	tenant Tenant
+	// tenant is set while the request counts toward Config.GetMaxRequests.
+	tenant *Tenant
 }
 
 // NewController returns an idle controller, which the caller must run.
 func NewController(config Config) *Controller {
-	return &Controller{config: config, activated: make(chan struct{}, 1), shares: newRequestShares(), semaphores: map[Resource]*semaphore{}}
+	shares := requestShares{userUsage: usageByTenant{}, namespaceUsage: usageByTenant{}}
+	return &Controller{config: config, activated: make(chan struct{}, 1), shares: shares, semaphores: map[Resource]*semaphore{}}
 }
 
-// Acquire returns a slot that the caller must release, or else ErrTooManyRequests, ErrOverloaded or the cause of the end of ctx.
+// Acquire returns credit that the caller must release, or else ErrTooManyRequests, ErrOverloaded or the cause of the end of ctx.
 // It takes over granted, which is the zero value or a result of Reserve. A request with a grant never waits.
-func (c *Controller) Acquire(ctx context.Context, request Request, granted Credit) (Slot, error) {
+func (c *Controller) Acquire(ctx context.Context, request Request, granted Credit) (Credit, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.shares.tryAdd(request.Tenant, c.config.GetMaxRequests()) {
 		c.addRunningLocked(granted, -1)
-		return Slot{}, ErrTooManyRequests
+		return Credit{}, ErrTooManyRequests
 	}
-	if granted.controller != nil {
-		return Slot{granted, request.Tenant}, nil
+	pending := &reservation{request: request, priority: Priority(request.Class), credit: granted}
+	if pending.credit.tenant = &pending.request.Tenant; granted.controller != nil {
+		return pending.credit, nil
 	}
-	pending := &reservation{request: request, priority: Priority(request.Class)}
-	if !c.advanceLocked(pending) {
-		ctx, cancel := context.WithTimeoutCause(ctx, request.MaxWait, ErrOverloaded)
-		defer cancel()
-		if !c.waitLocked(ctx, pending) {
-			c.shares.add(request.Tenant, -1)
-			return Slot{}, context.Cause(ctx)
-		}
-	}
-	return Slot{pending.credit, request.Tenant}, nil
+	return c.reserveLocked(ctx, pending)
 }
 
-// Reserve waits for the credit of a request that has not arrived: a retry, or a handshake. It fails only when ctx ends.
-// The caller must release the result or pass it to Acquire.
+// Reserve is Acquire for a request that has not arrived: a retry, or a handshake. The caller may pass the result to Acquire.
 func (c *Controller) Reserve(ctx context.Context, request Request, priority Priority) (Credit, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	pending := &reservation{request: request, priority: priority}
-	if !c.advanceLocked(pending) && !c.waitLocked(ctx, pending) {
-		return Credit{}, ctx.Err()
-	}
-	return pending.credit, nil
+	return c.reserveLocked(ctx, &reservation{request: request, priority: priority})
 }
 
 // Repeat returns r and copies of it, up to count in all, each of which must be used or released. They may use twice the limit of KindCPU.
@@ -127,22 +111,12 @@ func (r Credit) Repeat(count int) []Credit {
 	return slices.Repeat([]Credit{r}, count)
 }
 
-// Release returns credit that no request has used.
+// Release records that the request has completed, or will not arrive.
 func (r Credit) Release() {
 	if c := r.controller; c != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.addRunningLocked(r, -1)
-	}
-}
-
-// Release records that the request has completed.
-func (s Slot) Release() {
-	if c := s.credit.controller; c != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.shares.add(s.tenant, -1)
-		c.addRunningLocked(s.credit, -1)
 	}
 }
 
@@ -249,24 +223,31 @@ func (c *Controller) advanceLocked(pending *reservation) bool {
 	return true
 }
 
-// waitLocked reports whether pending has received its credit before the end of ctx. It unlocks the mutex meanwhile.
-func (c *Controller) waitLocked(ctx context.Context, pending *reservation) bool {
+// reserveLocked unlocks the mutex while pending waits.
+func (c *Controller) reserveLocked(ctx context.Context, pending *reservation) (Credit, error) {
+	if c.advanceLocked(pending) {
+		return pending.credit, nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, pending.request.MaxWait, ErrOverloaded)
+	defer cancel()
 	pending.admitted = make(chan struct{})
 	c.mutex.Unlock()
 	select {
 	case <-pending.admitted:
 	case <-ctx.Done():
 	}
-	c.mutex.Lock()
-	if pending.queue == nil {
-		return true
+	if c.mutex.Lock(); pending.queue == nil {
+		return pending.credit, nil
 	}
-	pending.queue.removeWaiter(pending)
+	pending.queue.waiters.Remove(pending.request.Tenant.Namespace, func(other *reservation) bool { return other == pending })
 	c.addRunningLocked(pending.credit, -1)
-	return false
+	return Credit{}, context.Cause(ctx)
 }
 
 func (c *Controller) addRunningLocked(credit Credit, count int) {
+	if credit.tenant != nil {
+		c.shares.add(*credit.tenant, int64(count))
+	}
 	for _, held := range credit.semaphores {
 		if held != nil {
 			held.runningCount += count

@@ -206,7 +206,9 @@ func TestRetriesUseSpareCapacityWithoutDelayingNewRequests(t *testing.T) {
 		var retryCount atomic.Int64
 		for namespace := range 2000 {
 			retries.Go(func() {
-				granted, err := controller.Reserve(t.Context(), newSave(namespace), PriorityRetry)
+				retry := newSave(namespace)
+				retry.MaxWait = time.Minute
+				granted, err := controller.Reserve(t.Context(), retry, PriorityRetry)
 				require.NoError(t, err)
 				slot, err := controller.Acquire(t.Context(), newSave(namespace), granted)
 				require.NoError(t, err)
@@ -271,7 +273,7 @@ func countAdmitted(shares *requestShares, maxCount int64, user string, getNamesp
 }
 
 func TestTenantsLeaveRoomForOthers(t *testing.T) {
-	shares := newRequestShares()
+	shares := NewController(Config{}).shares
 	require.Equal(t, 32, countAdmitted(&shares, 64, "first", func(int) string { return "busy" }))
 	require.Equal(t, 16, countAdmitted(&shares, 64, "first", strconv.Itoa))
 	require.Equal(t, 12, countAdmitted(&shares, 64, "second", strconv.Itoa))
@@ -279,7 +281,7 @@ func TestTenantsLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestSeveralUsersCannotTakeEverySlot(t *testing.T) {
-	shares := newRequestShares()
+	shares := NewController(Config{}).shares
 	for user := range 30 {
 		require.Positive(t, countAdmitted(&shares, 4096, fmt.Sprint(user), func(index int) string { return fmt.Sprint(user, "/", index) }), "user %d", user)
 	}

@@ -103,7 +103,3 @@ func (s *semaphore) pushWaiter(waiting *reservation) {
 	waiting.queue = s
 	s.waiters.Push(waiting.request.Tenant.Namespace, waiting, 1)
 }
-
-func (s *semaphore) removeWaiter(waiting *reservation) {
-	s.waiters.Remove(waiting.request.Tenant.Namespace, func(other *reservation) bool { return other == waiting })
-}

@@ -26,10 +26,6 @@ type requestShares struct {
 	userUsage, namespaceUsage usageByTenant
 }
 
-func newRequestShares() requestShares {
-	return requestShares{userUsage: usageByTenant{}, namespaceUsage: usageByTenant{}}
-}
-
 // tryAdd counts a request if it is within tenant's share of maxCount.
 func (s *requestShares) tryAdd(tenant Tenant, maxCount int64) bool {
 	maxCount = max(maxCount, 1)

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"math"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
@@ -77,6 +78,7 @@ func (c *connection) requestGrant() {
 	c.mutex.Lock()
 	request := c.retries.request
 	c.mutex.Unlock()
+	request.MaxWait = math.MaxInt64
 	credit, err := c.server.config.Admission.Reserve(c.ctx, request, admission.PriorityRetry)
 	if err != nil {
 		return // The channel has closed.

@@ -20,10 +20,10 @@ const (
 	moveTimeout = time.Second
 )
 
-// Shed asks up to count devices to move to another gateway, in the order of orderForShedding.
+// Shed asks up to count devices to move to another gateway, in random order.
 // Each keeps its channel until it has another. A channel is skipped for minAge after it was opened or asked.
 func (s *Server) Shed(count int, minAge time.Duration, request devicewire.GoAway) {
-	for _, member := range orderForShedding(s.listConnections(), request) {
+	for _, member := range s.listConnections() {
 		if count <= 0 {
 			return
 		}
@@ -31,23 +31,6 @@ func (s *Server) Shed(count int, minAge time.Duration, request devicewire.GoAway
 			count--
 		}
 	}
-}
-
-// orderForShedding puts the devices that wait for a response first, if request is urgent. Otherwise that order
-// would give a returning gateway the busiest writers, and so half of all saves with a fifth of the devices.
-func orderForShedding(connections []*connection, request devicewire.GoAway) []*connection {
-	if !request.IsUrgent {
-		return connections
-	}
-	var waiting, idle []*connection
-	for _, member := range connections {
-		if member.hasRequest() {
-			waiting = append(waiting, member)
-		} else {
-			idle = append(idle, member)
-		}
-	}
-	return append(waiting, idle...)
 }
 
 // StartEvacuation sends request to every device of a gateway that still delivers entries. A device with

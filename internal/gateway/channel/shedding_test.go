@@ -34,9 +34,3 @@ func TestRequestAtAnEvacuatingGatewayIsAnsweredWithOneGoAway(t *testing.T) {
 	kind, _ = readFrame()
 	require.Equal(t, devicewire.KindHeartbeat, kind)
 }
-
-func TestOnlyUrgentSheddingPrefersDevicesWithARequest(t *testing.T) {
-	idle, waiting := &connection{}, &connection{requestCount: 1}
-	require.Same(t, waiting, orderForShedding([]*connection{idle, waiting}, devicewire.GoAway{IsUrgent: true})[0])
-	require.Same(t, idle, orderForShedding([]*connection{idle, waiting}, devicewire.GoAway{})[0])
-}

@@ -36,7 +36,7 @@ type call struct {
 	scope shard.Scope
 	// admission and slot are set by runAdmitted.
 	admission admission.Request
-	slot      admission.Slot
+	slot      admission.Credit
 	// hasResponded is set before a streamed body starts. A later error aborts the connection.
 	hasResponded bool
 

@@ -22,10 +22,8 @@ var errHandshakeShed = errors.New("the TLS handshake was shed under load")
 func admitHandshake(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 	accepted := hello.Conn.(*connection)
 	if controller := accepted.listener.Admission; controller != nil {
-		ctx, cancel := context.WithTimeout(hello.Context(), maxHandshakeWait)
-		defer cancel()
-		request := admission.Request{Tenant: admission.Tenant{Namespace: string(accepted.RemoteAddr().(*net.TCPAddr).IP)}}
-		accepted.handshakeCredit, err = controller.Reserve(ctx, request, admission.PriorityHandshake)
+		request := admission.Request{Tenant: admission.Tenant{Namespace: string(accepted.RemoteAddr().(*net.TCPAddr).IP)}, MaxWait: maxHandshakeWait}
+		accepted.handshakeCredit, err = controller.Reserve(hello.Context(), request, admission.PriorityHandshake)
 	}
 	// A woken goroutine runs next, so a chain of handshakes would starve those that the network has woken.
 	runtime.Gosched()
