@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,7 +56,7 @@ func (q *replyQueue) startBatch() { q.runningCount.Add(1) }
 
 // finishBatch ends a started batch, and calls sendReplies within maxReplyDelay.
 func (q *replyQueue) finishBatch(sendReplies func()) {
-	if q.runningCount.Add(-1) > 0 && q.isBusy() {
+	if q.runningCount.Add(-1) > 0 && q.isBusy() && hasReplyTimer {
 		q.burst.addSend(maxReplyDelay, sendReplies)
 		return
 	}
@@ -73,3 +75,10 @@ func finishRequest(request requester, response rpc.Marshaler, err error) {
 	request.Reply(response, err)
 	request.Release()
 }
+
+// TESSERA_TRIAL selects the variant of journal/metadata-timers.md that is measured.
+var (
+	hasReplyTimer   = !strings.Contains(os.Getenv("TESSERA_TRIAL"), "no-bursts")
+	hasRequestTimer = hasReplyTimer
+	hasFeedTimer    = !strings.Contains(os.Getenv("TESSERA_TRIAL"), "no-feed-timer")
+)

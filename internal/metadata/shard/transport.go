@@ -125,7 +125,7 @@ func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, pool *rpc.
 func (t *rpcTransport) sendBeforeRound(address string, send func()) {
 	reported, _ := t.roundIntervals.Load(address)
 	interval, _ := reported.(time.Duration)
-	if t.callCount.Load() < minPacedCallCount || interval <= 0 {
+	if t.callCount.Load() < minPacedCallCount || interval <= 0 || !hasRequestTimer {
 		send()
 		return
 	}
