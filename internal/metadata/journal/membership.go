@@ -175,3 +175,16 @@ func listNamespaces(state *writeBuffer, user string) (memberships []*journalpb.M
 	}
 	return memberships
 }
+
+// listFurtherNamespaces adds the memberships of a prefix of users to answer. It stops once that has api.MaxListLimit.
+func listFurtherNamespaces(state *writeBuffer, users []string, answer *journalpb.Answer) {
+	for _, user := range users {
+		if len(answer.Memberships) >= api.MaxListLimit {
+			return
+		}
+		for _, membership := range listNamespaces(state, user) {
+			membership.User, answer.Memberships = user, append(answer.Memberships, membership)
+		}
+		answer.FurtherUserCount++
+	}
+}

@@ -23,6 +23,7 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 		reason = newRefusal(api.CodeInvalidRequest, "query has no type")
 	case journalpb.Query_LIST_NAMESPACES:
 		answer.Memberships = listNamespaces(state, query.User)
+		listFurtherNamespaces(state, query.FurtherUsers, answer)
 	case journalpb.Query_GET_ACCOUNT_VERSION:
 		answer.Seq = getAccountVersion(state, query.HistoryId)
 	case journalpb.Query_LIST_REFERENCES:

@@ -59,12 +59,13 @@ type Client struct {
 	transport  Transport
 	getCluster func() Cluster
 	// waitForReplay may be nil; see WithReplayGate.
-	waitForReplay ReplayGate
+	waitForReplay     ReplayGate
+	membershipBatcher *membershipBatcher
 }
 
 // NewClientWithTransport returns a client that sends its requests through transport.
 func NewClientWithTransport(transport Transport, getCluster func() Cluster) *Client {
-	return &Client{transport: transport, getCluster: getCluster}
+	return &Client{transport: transport, getCluster: getCluster, membershipBatcher: new(membershipBatcher)}
 }
 
 // Scope names a namespace and the caller whose role in it the shard checks.

@@ -19,7 +19,7 @@ type ReplayGate func(ctx context.Context, shard int, historyID string) error
 // WithReplayGate returns a client whose requests for namespaces wait for gate.
 func (c *Client) WithReplayGate(gate ReplayGate) *Client {
 	gated := *c
-	gated.waitForReplay = gate
+	gated.waitForReplay, gated.membershipBatcher = gate, new(membershipBatcher)
 	return &gated
 }
 

@@ -166,6 +166,7 @@ type Query struct {
 	Member          string      `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`                                           // For GET_NAMESPACE: the user whose role_versions the answer has.
 	Revocation      *Revocation `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                                   // For PLAN_REPLAY.
 	ListsRestorable bool        `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"` // For LIST_DELETED.
+	FurtherUsers    []string    `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`           // For LIST_NAMESPACES, from version 4. Their memberships name their user.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -354,6 +355,13 @@ func (x *Query) GetListsRestorable() bool {
 	return false
 }
 
+func (x *Query) GetFurtherUsers() []string {
+	if x != nil {
+		return x.FurtherUsers
+	}
+	return nil
+}
+
 // Answer is the result of a Query.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -384,6 +392,7 @@ type Answer struct {
 	SupersededSeqs       []uint64          `protobuf:"varint,40,rep,packed,name=superseded_seqs,json=supersededSeqs,proto3" json:"superseded_seqs,omitempty"` // For LIST_CONFLICTS: one for each supersession mark. Marks follow the conflict copies.
 	MarkSeqs             []uint64          `protobuf:"varint,41,rep,packed,name=mark_seqs,json=markSeqs,proto3" json:"mark_seqs,omitempty"`                   // For LIST_CONFLICTS: the commit that added each mark, in the order of superseded_seqs.
 	Forks                []*Fork           `protobuf:"bytes,50,rep,name=forks,proto3" json:"forks,omitempty"`
+	FurtherUserCount     uint32            `protobuf:"varint,80,opt,name=further_user_count,json=furtherUserCount,proto3" json:"further_user_count,omitempty"` // For LIST_NAMESPACES: the length of the prefix of further_users that the answer covers.
 	RoleVersions         *RoleVersions     `protobuf:"bytes,60,opt,name=role_versions,json=roleVersions,proto3" json:"role_versions,omitempty"`
 	ReplayCommand        *Command          `protobuf:"bytes,61,opt,name=replay_command,json=replayCommand,proto3" json:"replay_command,omitempty"` // For PLAN_REPLAY. Absent if the revocation is in effect.
 	unknownFields        protoimpl.UnknownFields
@@ -593,6 +602,13 @@ func (x *Answer) GetForks() []*Fork {
 		return x.Forks
 	}
 	return nil
+}
+
+func (x *Answer) GetFurtherUserCount() uint32 {
+	if x != nil {
+		return x.FurtherUserCount
+	}
+	return 0
 }
 
 func (x *Answer) GetRoleVersions() *RoleVersions {
@@ -1027,7 +1043,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xd5\t\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xfa\t\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1055,7 +1071,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18= \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
 	"revocation\x12)\n" +
-	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\"\xff\x03\n" +
+	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
+	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\"\xff\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1084,7 +1101,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
 	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
-	"\vPLAN_REPLAY\x10<\"\xcc\n" +
+	"\vPLAN_REPLAY\x10<\"\xfa\n" +
 	"\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
@@ -1114,7 +1131,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x16earlier_deletion_count\x18! \x01(\x04R\x14earlierDeletionCount\x12'\n" +
 	"\x0fsuperseded_seqs\x18( \x03(\x04R\x0esupersededSeqs\x12\x1b\n" +
 	"\tmark_seqs\x18) \x03(\x04R\bmarkSeqs\x12.\n" +
-	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\x12E\n" +
+	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\x12,\n" +
+	"\x12further_user_count\x18P \x01(\rR\x10furtherUserCount\x12E\n" +
 	"\rrole_versions\x18< \x01(\v2 .tessera.journal.v1.RoleVersionsR\froleVersions\x12B\n" +
 	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\"7\n" +
 	"\x04Fork\x12\x1d\n" +

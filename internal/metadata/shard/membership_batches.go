@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
+)
+
+const (
+	maxUsersPerBatch = 1024
+	// maxBatchDelay is how long a batch waits for its predecessor, which a shard without a quorum may hold up.
+	maxBatchDelay = 100 * time.Millisecond
+)
+
+// membershipBatch reads the memberships of several users with one query for each shard.
+// Users join only before it starts, so each of its reads is linearizable for each of them.
+type membershipBatch struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	reads  []membershipRead // by shard
+
+	// membershipBatcher.mutex guards these. The batch is canceled when its last reader leaves.
+	users       map[string]struct{}
+	readerCount int
+}
+
+// membershipRead is valid once finished is closed.
+type membershipRead struct {
+	finished          chan struct{}
+	historyID         string
+	membershipsByUser map[string][]*journalpb.Membership
+	err               error
+}
+
+// waitForResult prefers a result to the end of ctx.
+func (r *membershipRead) waitForResult(ctx context.Context) error {
+	select {
+	case <-r.finished:
+	case <-ctx.Done():
+	}
+	select {
+	case <-r.finished:
+		return r.err
+	default:
+		return fmt.Errorf("%w: %w", rpc.Errorf(rpc.Unavailable, "a shard has not listed the namespaces"), ctx.Err())
+	}
+}
+
+// membershipBatcher starts a batch when the previous one has finished, so an idle client does not wait.
+type membershipBatcher struct {
+	mutex sync.Mutex
+	// pending has not started, and is nil without users.
+	pending *membershipBatch
+	// isDelaying is set while a new batch must wait.
+	isDelaying bool
+}
+
+// joinMembershipBatch returns a batch for user that has not read anything yet. The caller must call leave.
+func (c *Client) joinMembershipBatch(user string) (batch *membershipBatch, leave func()) {
+	batcher := c.membershipBatcher
+	batcher.mutex.Lock()
+	defer batcher.mutex.Unlock()
+	if batcher.pending == nil {
+		batcher.pending = newMembershipBatch(c.ShardCount())
+	}
+	batch = batcher.pending
+	batch.users[user], batch.readerCount = struct{}{}, batch.readerCount+1
+	// A shard of an earlier release reads one user in each query.
+	if !batcher.isDelaying || len(batch.users) == maxUsersPerBatch || c.GetClusterVersion() < 4 {
+		c.startPendingBatchLocked()
+	}
+	return batch, func() {
+		batcher.mutex.Lock()
+		defer batcher.mutex.Unlock()
+		if batch.readerCount--; batch.readerCount == 0 {
+			if batch.cancel(); batch == batcher.pending {
+				batcher.pending = nil
+			}
+		}
+	}
+}
+
+func newMembershipBatch(shardCount int) *membershipBatch {
+	batch := &membershipBatch{reads: make([]membershipRead, shardCount), users: map[string]struct{}{}}
+	batch.ctx, batch.cancel = context.WithCancel(context.Background())
+	for shard := range batch.reads {
+		batch.reads[shard].finished = make(chan struct{})
+	}
+	return batch
+}
+
+func (c *Client) startPendingBatchLocked() {
+	batcher := c.membershipBatcher
+	batch := batcher.pending
+	if batcher.pending, batcher.isDelaying = nil, batch != nil; batch == nil {
+		return
+	}
+	users := slices.Sorted(maps.Keys(batch.users))
+	startSuccessor := sync.OnceFunc(func() {
+		batcher.mutex.Lock()
+		defer batcher.mutex.Unlock()
+		c.startPendingBatchLocked()
+	})
+	go func() {
+		defer startSuccessor()
+		defer time.AfterFunc(maxBatchDelay, startSuccessor).Stop()
+		var readers sync.WaitGroup
+		for shard := range batch.reads {
+			readers.Go(func() { c.readMemberships(batch.ctx, shard, users, &batch.reads[shard]) })
+		}
+		readers.Wait()
+	}()
+}
+
+func (c *Client) readMemberships(ctx context.Context, shard int, users []string, read *membershipRead) {
+	defer close(read.finished)
+	read.membershipsByUser = map[string][]*journalpb.Membership{}
+	for len(users) > 0 {
+		query := &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: users[0], FurtherUsers: users[1:], HistoryId: read.historyID}
+		answer, err := c.queryInHistory(ctx, shard, query)
+		if read.historyID, read.err = query.HistoryId, err; err != nil {
+			return
+		}
+		for _, membership := range answer.Memberships {
+			user := cmp.Or(membership.User, users[0])
+			read.membershipsByUser[user] = append(read.membershipsByUser[user], membership)
+		}
+		users = users[min(1+int(answer.FurtherUserCount), len(users)):]
+	}
+}
