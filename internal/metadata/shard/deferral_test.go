@@ -36,7 +36,7 @@ func TestDeferredCommandsAreProposedAgainAndAnsweredOnce(t *testing.T) {
 		commands := convertAll(batch, func(command pendingCommand) []byte { return command.encoded })
 		return convertAll(commands, func(command []byte) byte { return command[0] })
 	}
-	shardProposer := newProposer(propose, encodeBatch, &replyQueue{isBusy: func() bool { return false }}, newServiceMetrics(prometheus.NewRegistry()))
+	shardProposer := newProposer(propose, encodeBatch, newServiceMetrics(prometheus.NewRegistry()))
 	recorders := make([]replyRecorder, commandCount)
 	for index := range recorders {
 		require.NoError(t, shardProposer.submitCommand(uint64(index%3), pendingCommand{encoded: []byte{byte(index)}, cost: 8, requester: &recorders[index]}))

@@ -130,7 +130,6 @@ func (s *subscription) streamFrom(ctx context.Context, address string) error {
 		}
 		if startUpdates(); message.IsConfirmed {
 			s.transport.lastRoundInterval.Store(message.RoundIntervalNs)
-			s.transport.roundIntervals.Store(address, time.Duration(message.RoundIntervalNs))
 			watchdog.Reset(feedTimeout)
 			stopSearch()
 			s.confirmedAddress = address

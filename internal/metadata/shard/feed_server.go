@@ -110,7 +110,7 @@ func sendEvents(ctx context.Context, host *multiraft.Host, source *replica, posi
 		if changed == nil {
 			continue
 		}
-		if roundInterval > 0 && hasEntries && hasFeedTimer {
+		if roundInterval > 0 && hasEntries {
 			// All feeds resume at the same instants, so those to one gateway share a write.
 			if len(message.Frames) < minUndelayedFeedBytes {
 				roundInterval *= roundsPerFeedMessage

@@ -31,7 +31,6 @@ type proposeFunc func(build func() []byte, done func(result any, err error))
 type proposer struct {
 	propose     proposeFunc
 	encodeBatch func([]pendingCommand) []byte
-	replies     *replyQueue
 	metrics     *serviceMetrics
 
 	mutex         sync.Mutex
@@ -45,8 +44,8 @@ type proposer struct {
 	isCreditCheckPending bool
 }
 
-func newProposer(propose proposeFunc, encodeBatch func([]pendingCommand) []byte, replies *replyQueue, metrics *serviceMetrics) *proposer {
-	return &proposer{propose: propose, encodeBatch: encodeBatch, replies: replies, metrics: metrics, queue: newAdmissionQueue()}
+func newProposer(propose proposeFunc, encodeBatch func([]pendingCommand) []byte, metrics *serviceMetrics) *proposer {
+	return &proposer{propose: propose, encodeBatch: encodeBatch, metrics: metrics, queue: newAdmissionQueue()}
 }
 
 // submitCommand either returns an error, or replies to the command's requester later. It does not block.
@@ -116,7 +115,6 @@ func (p *proposer) reportDelays(message *shardpb.FeedMessage, roundInterval time
 
 // takeBatch returns the commands of the requested batch. There is none if its namespaces have lost their credit since the request.
 func (p *proposer) takeBatch() []pendingCommand {
-	p.replies.startBatch()
 	p.mutex.Lock()
 	p.isBatchRequested = false
 	batch := p.queue.popBatch()
@@ -138,20 +136,16 @@ func (p *proposer) finishBatch(batch []pendingCommand, startTime time.Time, resu
 		err = refusal // The shard is being restored from a backup.
 	}
 	if err != nil {
-		p.replies.finishBatch(func() {
-			for _, command := range batch {
-				finishRequest(command.requester, nil, multiraft.ToRPCError(err))
-			}
-		})
+		for _, command := range batch {
+			finishRequest(command.requester, nil, multiraft.ToRPCError(err))
+		}
 		return
 	}
-	p.replies.finishBatch(func() {
-		for index, commandResult := range results {
-			if !isDeferred(commandResult) {
-				finishRequest(batch[index].requester, commandResult, nil)
-			}
+	for index, commandResult := range results {
+		if !isDeferred(commandResult) {
+			finishRequest(batch[index].requester, commandResult, nil)
 		}
-	})
+	}
 	p.metrics.batchCommands.Observe(float64(len(batch)))
 	p.metrics.batchSeconds.Observe(time.Since(startTime).Seconds())
 }

@@ -74,21 +74,18 @@ func (s *Service) answerQueries(ctx context.Context, source *endpoint) {
 		case first := <-source.queries:
 			batch, err := s.collectQueries(ctx, source, first)
 			if err != nil {
-				s.replies.finishBatch(func() { failQueries(batch, err) })
+				failQueries(batch, err)
 			} else {
-				s.replies.finishBatch(answerFromSnapshot(s.dispatchScans(batch)))
+				answerFromSnapshot(s.dispatchScans(batch))
 			}
 		}
 	}
 }
 
-// collectQueries starts a batch in s.replies, waits for a read barrier and returns the queries that precede it.
+// collectQueries waits for a read barrier and returns the queries that precede it.
 func (s *Service) collectQueries(ctx context.Context, source *endpoint, first pendingQuery) ([]pendingQuery, error) {
 	current := s.getReplica(source.group.Status().Group)
-	countQueued := sync.OnceValue(func() int {
-		s.replies.startBatch()
-		return len(source.queries)
-	})
+	countQueued := sync.OnceValue(func() int { return len(source.queries) })
 	err := waitForReadBarrier(ctx, source.group, func() { countQueued() })
 	batch := append(make([]pendingQuery, 0, 1+countQueued()), first)
 	for len(batch) < cap(batch) {
@@ -169,15 +166,15 @@ func answerScans(ctx context.Context, queue <-chan pendingQuery) {
 		case <-ctx.Done():
 			return
 		case pending := <-queue:
-			answerFromSnapshot([]pendingQuery{pending})()
+			answerFromSnapshot([]pendingQuery{pending})
 		}
 	}
 }
 
 // answerFromSnapshot answers queries of one group that have passed their read barrier.
-func answerFromSnapshot(batch []pendingQuery) (sendReplies func()) {
+func answerFromSnapshot(batch []pendingQuery) {
 	if len(batch) == 0 {
-		return func() {}
+		return
 	}
 	answers, answerBytes := make([]*journalpb.Answer, 0, len(batch)), 0
 	sendAnswers := func() {
@@ -204,10 +201,8 @@ func answerFromSnapshot(batch []pendingQuery) (sendReplies func()) {
 		}
 		return nil
 	})
-	return func() {
-		sendAnswers()
-		failQueries(batch, err)
-	}
+	sendAnswers()
+	failQueries(batch, err)
 }
 
 func failQueries(batch []pendingQuery, err error) {

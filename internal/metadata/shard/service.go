@@ -30,7 +30,6 @@ type Service struct {
 	// These queues hold the queries of all shards that read many keys and have passed
 	// their read barrier. Each has its own workers, so that listings cannot delay saves or watchers.
 	saveReads, journalReads, scans chan pendingQuery
-	replies                        replyQueue
 	workers                        sync.WaitGroup
 	// feedSelections maps the filter ID of each open feed to its *feedSelection.
 	feedSelections sync.Map
@@ -97,7 +96,6 @@ func (s *Service) NewStateMachine(id multiraft.GroupID, state kv.Reader) (multir
 // Run serves requests until ctx ends.
 func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 	getEndpoint := func(group uint32) (*endpoint, error) { return s.getEndpoint(ctx, host, multiraft.GroupID(group)) }
-	s.replies.isBusy = func() bool { return host.GetRoundInterval() > 0 }
 	s.server.Handle(methodExecute, func(request *rpc.Request) {
 		host.RecordCommand()
 		if err := enqueueCommand(request, getEndpoint); err != nil {
@@ -127,6 +125,18 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 	s.mutex.Unlock()
 	s.workers.Wait()
 	return nil
+}
+
+// requester receives the outcome of a request. *rpc.Request implements it.
+type requester interface {
+	Reply(response rpc.Marshaler, err error)
+	Release()
+}
+
+// finishRequest replies and recycles the request's body, which nothing may reference afterwards.
+func finishRequest(request requester, response rpc.Marshaler, err error) {
+	request.Reply(response, err)
+	request.Release()
 }
 
 func (s *Service) refuseRequest(request *rpc.Request, err error) {
@@ -161,7 +171,7 @@ func (s *Service) getEndpoint(ctx context.Context, host *multiraft.Host, id mult
 	if s.endpoints[id] == nil {
 		created := &endpoint{clock: s.Clock, group: group, queries: make(chan pendingQuery, maxQueuedQueries)}
 		created.getFormatVersion = func() uint32 { return max(s.getReplica(id).getFormatVersion(), s.histories.GetCachedClusterVersion()) }
-		created.proposer = newProposer(group.ProposeDeferred, created.encodeBatch, &s.replies, s.metrics)
+		created.proposer = newProposer(group.ProposeDeferred, created.encodeBatch, s.metrics)
 		s.endpoints[id] = created
 		s.workers.Go(func() { s.answerQueries(ctx, created) })
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/fault"
-	"github.com/tessera-drive/tessera/internal/base/pacing"
 	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
@@ -31,11 +30,6 @@ const (
 
 	// maxSmallListingLength is the highest limit of a listing that shares its connection with feeds and commits.
 	maxSmallListingLength = 100
-
-	// A client with minPacedCallCount calls in progress sends its requests once
-	// per round, at most maxRoundLeadTime before the round starts.
-	minPacedCallCount = 8
-	maxRoundLeadTime  = 2 * time.Millisecond
 )
 
 // ForwardedMethods are the methods that a client sends through a relay.
@@ -63,11 +57,8 @@ type rpcTransport struct {
 	// followerAddresses maps a group to the follower that serves its feed while
 	// the leader is unreachable. Reads go there too, so that watchers can catch up.
 	followerAddresses sync.Map
-	// roundIntervals maps the address of a node to the time.Duration between its rounds, as its feeds report it.
-	roundIntervals    sync.Map
+	// lastRoundInterval is the time.Duration between rounds that a feed has last reported.
 	lastRoundInterval atomic.Int64
-	callCount         atomic.Int32
-	requests          burstQueue
 	// queueReports maps a group to its last *queueReport.
 	queueReports sync.Map
 }
@@ -82,7 +73,7 @@ func (c *Client) GetRoundInterval() time.Duration {
 
 // callLeader is Pool.Call that also ends with leaderContext.
 func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, pool *rpc.Pool, address string,
-	method rpc.Method, request rpc.Bytes, response rpc.Unmarshaler, needsRound bool) error {
+	method rpc.Method, request rpc.Bytes, response rpc.Unmarshaler) error {
 	if fault.IsMethodBlocked(uint32(method)) {
 		return rpc.Errorf(rpc.Unavailable, "an injected fault blocks method %d", method)
 	}
@@ -91,22 +82,14 @@ func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, pool *rpc.
 		err  error
 	}
 	finished := make(chan struct{})
-	t.callCount.Add(1)
-	defer t.callCount.Add(-1)
-	send := func() {
-		if ctx.Err() == nil && leaderContext.Err() == nil {
-			address, method, request := t.router.RouteRequest(address, method, request)
-			pool.Start(address, method, request, func(body []byte, err error) {
-				reply.body, reply.err = body, err
-				close(finished)
-			})
-		}
+	if err := cmp.Or(leaderContext.Err(), ctx.Err()); err != nil {
+		return err
 	}
-	if needsRound {
-		t.sendBeforeRound(address, send)
-	} else {
-		send()
-	}
+	address, method, routedRequest := t.router.RouteRequest(address, method, request)
+	pool.Start(address, method, routedRequest, func(body []byte, err error) {
+		reply.body, reply.err = body, err
+		close(finished)
+	})
 	select {
 	case <-finished:
 		if reply.err != nil {
@@ -118,19 +101,6 @@ func (t *rpcTransport) callLeader(ctx, leaderContext context.Context, pool *rpc.
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// sendBeforeRound lets a busy client hold a request until shortly before the next round, for
-// which it would wait on the leader anyway. Clock skew adds at most one round of latency.
-func (t *rpcTransport) sendBeforeRound(address string, send func()) {
-	reported, _ := t.roundIntervals.Load(address)
-	interval, _ := reported.(time.Duration)
-	if t.callCount.Load() < minPacedCallCount || interval <= 0 || !hasRequestTimer {
-		send()
-		return
-	}
-	leadTime := min(maxRoundLeadTime, interval/2)
-	t.requests.addSend(pacing.GetDelayUntilMultiple(time.Now().Add(leadTime), interval), send)
 }
 
 func getGroup(shard int) uint32 { return uint32(shard) + 1 }
@@ -160,7 +130,7 @@ func (t *rpcTransport) Execute(ctx context.Context, shard int, command *journalp
 		if credentialError = checkCredential(ctx, command); credentialError != nil {
 			return rpc.Errorf(rpc.PermissionDenied, "%v", credentialError)
 		}
-		err := t.callLeader(ctx, leaderContext, t.pool, address, methodExecute, request, result, true)
+		err := t.callLeader(ctx, leaderContext, t.pool, address, methodExecute, request, result)
 		isOutcomeKnown = isOutcomeKnown && rpc.GetCode(err) != rpc.Unavailable
 		return err
 	})
@@ -188,7 +158,7 @@ func (t *rpcTransport) Query(ctx context.Context, shard int, query *journalpb.Qu
 	}
 	answer := &journalpb.Answer{}
 	err = t.router.DoWithLeaderContext(ctx, group, func(leaderContext context.Context, address string) error {
-		return t.callLeader(ctx, leaderContext, t.selectPool(query), address, methodQuery, request, answer, !query.AllowsStale)
+		return t.callLeader(ctx, leaderContext, t.selectPool(query), address, methodQuery, request, answer)
 	})
 	return answer, convertOverload(err)
 }

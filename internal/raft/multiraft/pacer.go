@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -40,18 +38,7 @@ type pacer struct {
 func (h *Host) RecordCommand() { h.requestMeter.RecordEvent() }
 
 // GetRoundInterval returns the current time between two rounds, which is 0 on a quiet node.
-func (h *Host) GetRoundInterval() time.Duration { return h.requestMeter.GetInterval(trialRoundInterval) }
-
-// TESSERA_TRIAL selects the variant of journal/metadata-timers.md that is measured.
-var (
-	isClockedByCompletion = strings.Contains(os.Getenv("TESSERA_TRIAL"), "completion")
-	trialRoundInterval    = func() time.Duration {
-		if strings.Contains(os.Getenv("TESSERA_TRIAL"), "half") {
-			return BusyRoundInterval / 2
-		}
-		return BusyRoundInterval
-	}()
-)
+func (h *Host) GetRoundInterval() time.Duration { return h.requestMeter.GetInterval(BusyRoundInterval) }
 
 // addRequest queues start for the next round. Unless it returns an error, the
 // caller calls finishRequest when the request ends.
@@ -73,11 +60,6 @@ func (p *pacer) addRequest(id GroupID, size int, interval time.Duration, start f
 		if now.Sub(p.overlapTime) < concurrencyWindow*interval && now.Sub(p.roundTime) < interval {
 			delay = pacing.GetDelayUntilMultiple(now, interval)
 		}
-		if isClockedByCompletion {
-			if delay = 0; p.outstandingCount > 1 {
-				delay = BusyRoundInterval - now.Sub(p.roundTime)
-			}
-		}
 		p.timer.Reset(delay)
 	}
 	p.requests = append(p.requests, start)
@@ -89,9 +71,6 @@ func (p *pacer) finishRequest() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.outstandingCount--
-	if isClockedByCompletion && len(p.requests) > 0 && p.outstandingCount == len(p.requests) {
-		p.timer.Reset(0)
-	}
 }
 
 // takeRound returns the queued requests. After the last round new ones are refused.
