@@ -13,7 +13,8 @@ import (
 func (g *Gateway) getQueueingDelay(resource admission.Resource) time.Duration {
 	switch resource.Kind {
 	case admission.KindNamespace:
-		return g.shards.GetNamespaceWait(api.NamespaceID(resource.ID))
+		isInteractive := resource.Priority == admission.Priority(workclass.Interactive) || resource.Priority == admission.PriorityRetry
+		return g.shards.GetNamespaceWait(api.NamespaceID(resource.ID), isInteractive)
 	case admission.KindShard:
 		// The requests for an unreachable shard must fail, so that their devices try another gateway.
 		if wait := g.shards.GetShardWait(int(resource.ID)); wait < httpapi.WatchdogInterval || !g.isIsolated(int(resource.ID)) {

@@ -9,5 +9,5 @@ Streams then closed, and each reconnection read the entry once more, with a time
 
 **Fix.** A feed only announces an entry above 256 KiB. The gateway reads it once, as a [shared page](../shared-pages.md) on another connection, and that read outlasts the streams that wait for it.
 
-**Test.** `TestSlowReadOfAnOmittedEntryOutlastsItsStreams` and `TestCommitWithoutCreditIsRefusedUntilItsFeedEnds`. In one run of `test/repro/delivery/R81-*` no save failed and the slowest delivery took 3.6 s.
+**Test.** `TestSlowReadOfAnOmittedEntryOutlastsItsStreams` and `TestCommitWithoutCreditIsRefusedUntilItsLimitEnds`. In one run of `test/repro/delivery/R81-*` no save failed and the slowest delivery took 3.6 s.
 The two gateways received 24 MiB, which is each entry once.

@@ -32,6 +32,8 @@ type Request struct {
 	IsCommit  bool
 	Namespace api.NamespaceID
 	Shard     int
+	// HasManyOperations makes a commit bulk work for its namespace, so that small saves do not wait behind an import.
+	HasManyOperations bool
 	// WritesBlocks adds the disks.
 	WritesBlocks bool
 	// MaxWait is how long it waits for credit.

@@ -38,6 +38,9 @@ type Resource struct {
 func (r *Request) getResource(kind Kind, priority Priority) (resource Resource, isNeeded bool) {
 	switch kind {
 	case KindNamespace:
+		if r.HasManyOperations {
+			priority = Priority(max(r.Class, workclass.Bulk))
+		}
 		return Resource{kind, priority, uint64(r.Namespace)}, r.IsCommit
 	case KindShard:
 		return Resource{kind, priority, uint64(r.Shard)}, r.IsCommit

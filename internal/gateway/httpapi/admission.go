@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -15,6 +16,8 @@ const (
 	maxChannelWait = 250 * time.Millisecond
 	// An HTTP request waits with its body unread, and then gets status 429. That must precede progressTimeout.
 	maxHTTPWait = 25 * time.Second
+	// maxInteractiveOperationBytes is the size of a commit of about 30 files.
+	maxInteractiveOperationBytes = 4 << 10
 )
 
 // runAdmitted runs the handler once the request has credit for its resources.
@@ -66,8 +69,17 @@ func (h *Handler) describeRequest(route *endpoint, call *call) admission.Request
 	request := admission.Request{Tenant: h.members.selectTenant(call), Class: classifyRequest(route, call), WritesBlocks: route.writesBlocks && !call.hasNoBlocks, MaxWait: maxHTTPWait}
 	if namespace, err := api.ParseNamespaceID(call.namespace); route.isCommit && err == nil {
 		request.IsCommit, request.Namespace, request.Shard = true, namespace, h.shards.GetShard(namespace)
+		request.HasManyOperations = call.getOperationBytes(route) > maxInteractiveOperationBytes
 	}
 	return request
+}
+
+// getOperationBytes returns the size of the operations of a commit, or 0 if that is unknown before its body is read.
+func (c *call) getOperationBytes(route *endpoint) int64 {
+	if route.pattern == commitPattern && strings.HasPrefix(c.request.Header.Get("Content-Type"), "application/json") {
+		return c.request.ContentLength
+	}
+	return int64(c.operationBytes)
 }
 
 // classifyRequest uses only the head of the request. Only a long listing has a page token.

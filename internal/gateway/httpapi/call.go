@@ -30,6 +30,8 @@ type call struct {
 	namespace, idempotencyKey string
 	// hasNoBlocks is set for a commit whose body is known to have none.
 	hasNoBlocks bool
+	// operationBytes is the size of the encoded operations of a commit on a channel.
+	operationBytes int
 	// isDetached is that of the endpoint.
 	isDetached bool
 	// scope is set for endpoints under namespacePath.

@@ -27,10 +27,10 @@ func (h *Handler) newChannelCommits(authorization []string) channel.CommitHandle
 }
 
 func (c channelCommits) ServeCommit(ctx context.Context, stream *channel.Stream, commit channel.Commit) {
-	_, frames, _ := splitCommitBody(stream.GetBody()) // The handler reports the error, after the authorization.
+	encoded, frames, _ := splitCommitBody(stream.GetBody()) // The handler reports the error, after the authorization.
 	c.handler.serveCall(ctx, &channelCommitEndpoint, &call{
 		writer: stream, request: c.credential, disconnected: ctx.Done(),
-		namespace: commit.Namespace, idempotencyKey: commit.IdempotencyKey, hasNoBlocks: len(frames) == 0,
+		namespace: commit.Namespace, idempotencyKey: commit.IdempotencyKey, hasNoBlocks: len(frames) == 0, operationBytes: len(encoded),
 	})
 }
 

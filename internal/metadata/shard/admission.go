@@ -8,6 +8,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
@@ -28,8 +29,8 @@ const (
 	maxInteractiveCost = 256
 	// maxCreditWait is how long a commit waits for the deliveries of its namespace before it is refused.
 	maxCreditWait = 2 * time.Second
-	// maxReportedNamespaces bounds the size of a feed message.
-	maxReportedNamespaces = 256
+	// maxReportedFlows bounds the size of a feed message.
+	maxReportedFlows = 256
 )
 
 type pendingCommand struct {
@@ -110,7 +111,7 @@ func isDeferred(result *journalpb.Result) bool {
 }
 
 func (q *admissionQueue) hasCredit(candidate flow, now time.Time) bool {
-	return !candidate.isCommit || q.deliveries.hasCredit(candidate.namespace, now)
+	return !candidate.isCommit || q.deliveries.hasCredit(candidate.namespace, candidate.class, now)
 }
 
 // peekCommand returns the next command of a flow with credit.
@@ -152,9 +153,9 @@ func (q *admissionQueue) removeExpired(now time.Time) (expired []pendingCommand)
 	return expired
 }
 
-// measureDelays returns the median among flows of the age of their oldest commands, and the ages of the namespaces
-// that wait longer. A flow that waits for deliveries counts only for its namespace. Each age is as of now.
-func (q *admissionQueue) measureDelays(now time.Time) (shardDelay time.Duration, delaysByNamespace map[uint64]int64) {
+// measureDelays returns the median among flows of the age of their oldest commands, and the ages of the flows
+// that wait longer. The median leaves out the flows that may wait for deliveries. Each age is as of now.
+func (q *admissionQueue) measureDelays(now time.Time) (shardDelay time.Duration, flowDelays []*shardpb.FlowDelay) {
 	var ages []time.Duration
 	for candidate, oldest := range q.commands.Heads() {
 		if !candidate.isCommit || q.deliveries.buckets[candidate.namespace] == nil {
@@ -165,12 +166,9 @@ func (q *admissionQueue) measureDelays(now time.Time) (shardDelay time.Duration,
 		shardDelay = ages[(len(ages)-1)/2]
 	}
 	for candidate, oldest := range q.commands.Heads() {
-		if age := now.Sub(oldest.arrivalTime); age > shardDelay && len(delaysByNamespace) < maxReportedNamespaces {
-			if delaysByNamespace == nil {
-				delaysByNamespace = map[uint64]int64{}
-			}
-			delaysByNamespace[candidate.namespace] = max(delaysByNamespace[candidate.namespace], int64(age))
+		if age := now.Sub(oldest.arrivalTime); age > shardDelay && len(flowDelays) < maxReportedFlows {
+			flowDelays = append(flowDelays, &shardpb.FlowDelay{Namespace: candidate.namespace, IsInteractive: candidate.class == workclass.Interactive, DelayNs: int64(age)})
 		}
 	}
-	return shardDelay, delaysByNamespace
+	return shardDelay, flowDelays
 }

@@ -14,12 +14,12 @@ const maxFeedSilence = 2 * ConfirmationInterval
 type queueReport struct {
 	arrivalTime time.Time
 	// shardDelay includes the time that the message waited on its way.
-	shardDelay        time.Duration
-	delaysByNamespace map[uint64]int64
+	shardDelay time.Duration
+	flowDelays []*shardpb.FlowDelay
 }
 
 func (t *rpcTransport) recordQueueReport(group uint32, message *shardpb.FeedMessage, feedDelay time.Duration) {
-	t.queueReports.Store(group, &queueReport{time.Now(), time.Duration(message.QueueDelayNs) + feedDelay, message.NamespaceDelaysNs})
+	t.queueReports.Store(group, &queueReport{time.Now(), time.Duration(message.QueueDelayNs) + feedDelay, message.FlowDelays})
 }
 
 // getQueueReport returns nil until the feed of shard has delivered a message.
@@ -42,10 +42,14 @@ func (c *Client) GetShardWait(shard int) time.Duration {
 	return report.shardDelay + max(0, time.Since(report.arrivalTime)-maxFeedSilence)
 }
 
-// GetNamespaceWait returns how long the commands of namespace wait because of its own backlog or deliveries. See GetShardWait.
-func (c *Client) GetNamespaceWait(namespace api.NamespaceID) time.Duration {
+// GetNamespaceWait returns how long the interactive commands of namespace, or its others, wait because of its own backlog or deliveries. See GetShardWait.
+func (c *Client) GetNamespaceWait(namespace api.NamespaceID, isInteractive bool) (longest time.Duration) {
 	if report := c.getQueueReport(c.GetShard(namespace)); report != nil {
-		return time.Duration(report.delaysByNamespace[uint64(namespace)])
+		for _, reported := range report.flowDelays {
+			if reported.Namespace == uint64(namespace) && reported.IsInteractive == isInteractive {
+				longest = max(longest, time.Duration(reported.DelayNs))
+			}
+		}
 	}
-	return 0
+	return longest
 }

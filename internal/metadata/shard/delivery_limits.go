@@ -4,10 +4,18 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api/wire"
+	"github.com/tessera-drive/tessera/internal/base/workclass"
 )
 
-// deliveryBurst is the time for which a namespace may commit ahead of its delivery limit.
-const deliveryBurst = 250 * time.Millisecond
+const (
+	// deliveryBurst is the time for which a namespace may commit ahead of its delivery limit.
+	deliveryBurst = 250 * time.Millisecond
+	// interactiveShare is the part of a limit that interactive commits may use while larger ones have spent its credit.
+	interactiveShare = 0.25
+	// A gateway renews its limits every limitRenewalInterval. Those of a paused gateway end after limitLifetime.
+	limitRenewalInterval = time.Second
+	limitLifetime        = 3 * limitRenewalInterval
+)
 
 // deliveryLimits maps a namespace to the bytes of entries per second that one gateway can deliver to each of its subscribers.
 // It lacks the namespaces that have few subscribers. A map is never modified.
@@ -18,7 +26,11 @@ type deliveryBucket struct {
 	bytesPerSecond float64
 	// pendingBytes have been charged, and were not yet delivered at updateTime.
 	pendingBytes float64
-	updateTime   time.Time
+	// bulkBytes is the part of pendingBytes up to the last commit that was not interactive.
+	bulkBytes float64
+	// borrowedBytes have been charged without credit. They drain at interactiveShare.
+	borrowedBytes float64
+	updateTime    time.Time
 	// expansion is the size of the last entries divided by that of their commands. An entry has whole paths, and a command may not.
 	expansion float64
 }
@@ -67,21 +79,28 @@ func (l *deliveryLimiter) updateRate(namespace uint64, now time.Time) {
 func (l *deliveryLimiter) drainBucket(namespace uint64, now time.Time) *deliveryBucket {
 	bucket := l.buckets[namespace]
 	if bucket != nil && now.After(bucket.updateTime) {
-		bucket.pendingBytes = max(0, bucket.pendingBytes-now.Sub(bucket.updateTime).Seconds()*bucket.bytesPerSecond)
-		bucket.updateTime = now
+		drainedBytes := now.Sub(bucket.updateTime).Seconds() * bucket.bytesPerSecond
+		bucket.pendingBytes, bucket.borrowedBytes = max(0, bucket.pendingBytes-drainedBytes), max(0, bucket.borrowedBytes-interactiveShare*drainedBytes)
+		bucket.bulkBytes, bucket.updateTime = max(0, bucket.bulkBytes-drainedBytes), now
 	}
 	return bucket
 }
 
-func (l *deliveryLimiter) hasCredit(namespace uint64, now time.Time) bool {
+func (b *deliveryBucket) getBurstBytes() float64 { return deliveryBurst.Seconds() * b.bytesPerSecond }
+
+func (l *deliveryLimiter) hasCredit(namespace uint64, class workclass.Class, now time.Time) bool {
 	bucket := l.drainBucket(namespace, now)
-	return bucket == nil || bucket.pendingBytes < deliveryBurst.Seconds()*bucket.bytesPerSecond
+	return bucket == nil || bucket.pendingBytes < bucket.getBurstBytes() ||
+		class == workclass.Interactive && bucket.borrowedBytes < interactiveShare*bucket.getBurstBytes() && bucket.bulkBytes > 0
 }
 
 // chargeEstimate charges the expected size of the entry of a command of commandSize, and returns it.
 func (l *deliveryLimiter) chargeEstimate(namespace uint64, commandSize int, now time.Time) (estimate float64) {
 	if bucket := l.drainBucket(namespace, now); bucket != nil {
 		estimate = bucket.expansion * float64(commandSize)
+		if bucket.pendingBytes >= bucket.getBurstBytes() {
+			bucket.borrowedBytes += estimate
+		}
 		bucket.pendingBytes += estimate
 	}
 	return estimate
@@ -89,11 +108,17 @@ func (l *deliveryLimiter) chargeEstimate(namespace uint64, commandSize int, now 
 
 // correctEstimates replaces the estimates of batch with the sizes of the entries in encodedFrames, which it has produced.
 func (l *deliveryLimiter) correctEstimates(batch []pendingCommand, encodedFrames []byte, now time.Time) {
-	type totals struct{ commandBytes, estimatedBytes, entryBytes float64 }
+	type totals struct {
+		commandBytes, estimatedBytes, entryBytes float64
+		hasBulkCommit                            bool
+	}
 	totalsByNamespace := map[uint64]totals{}
 	for _, command := range batch {
 		if sum := totalsByNamespace[command.namespace]; command.estimatedEntryBytes > 0 {
-			totalsByNamespace[command.namespace] = totals{sum.commandBytes + float64(len(command.encoded)), sum.estimatedBytes + command.estimatedEntryBytes, 0}
+			totalsByNamespace[command.namespace] = totals{
+				commandBytes: sum.commandBytes + float64(len(command.encoded)), estimatedBytes: sum.estimatedBytes + command.estimatedEntryBytes,
+				hasBulkCommit: sum.hasBulkCommit || command.class != workclass.Interactive,
+			}
 		}
 	}
 	if len(totalsByNamespace) == 0 {
@@ -109,7 +134,9 @@ func (l *deliveryLimiter) correctEstimates(batch []pendingCommand, encodedFrames
 	for namespace, sum := range totalsByNamespace {
 		if bucket := l.drainBucket(namespace, now); bucket != nil {
 			bucket.pendingBytes = max(0, bucket.pendingBytes+sum.entryBytes-sum.estimatedBytes)
-			bucket.expansion = max(1, sum.entryBytes/sum.commandBytes)
+			if bucket.expansion = max(1, sum.entryBytes/sum.commandBytes); sum.hasBulkCommit {
+				bucket.bulkBytes = bucket.pendingBytes
+			}
 		}
 	}
 }

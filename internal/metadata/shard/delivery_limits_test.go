@@ -77,18 +77,18 @@ func TestImportFollowsTheLowestDeliveryLimitWithoutDelayingOthers(t *testing.T) 
 			})
 		}
 		time.Sleep(duration / 2)
-		require.Greater(t, slow.client.GetNamespaceWait(owner.Namespace), 500*time.Millisecond)
-		require.Zero(t, slow.client.GetNamespaceWait(other.Namespace))
+		require.Greater(t, slow.client.GetNamespaceWait(owner.Namespace, false), 500*time.Millisecond)
+		require.Zero(t, slow.client.GetNamespaceWait(owner.Namespace, true))
+		require.Zero(t, slow.client.GetNamespaceWait(other.Namespace, false))
 		require.Less(t, slow.client.GetShardWait(0), 10*time.Millisecond)
 
 		startTime := time.Now()
 		_, err = writer.Commit(t.Context(), other, shard.Commit{Operations: []api.Operation{{Op: api.OpPut, Path: "notes"}}})
 		require.NoError(t, err)
 		require.NoError(t, writer.SetMember(t.Context(), owner, "eric", api.RoleViewer))
-		require.Less(t, time.Since(startTime), 50*time.Millisecond)
 		_, err = createFile(t.Context(), writer, "notes")
 		require.NoError(t, err)
-		require.Less(t, time.Since(startTime), 400*time.Millisecond, "a small save waits behind the import")
+		require.Less(t, time.Since(startTime), 50*time.Millisecond)
 
 		time.Sleep(time.Until(deadline))
 		require.InEpsilon(t, limit*duration.Seconds(), slow.receivedBytes.Load(), 0.15)
@@ -96,22 +96,51 @@ func TestImportFollowsTheLowestDeliveryLimitWithoutDelayingOthers(t *testing.T) 
 	})
 }
 
-func TestCommitWithoutCreditIsRefusedUntilItsFeedEnds(t *testing.T) {
+func TestCommitWithoutCreditIsRefusedUntilItsLimitEnds(t *testing.T) {
+	for name, endLimit := range map[string]func(*testCluster, *limitedFeed){
+		"the feed ends": func(_ *testCluster, feed *limitedFeed) { feed.stop() },
+		"the gateway falls silent": func(cluster *testCluster, _ *limitedFeed) {
+			for _, address := range cluster.addresses {
+				cluster.network.SetBlocked("slow", address, true)
+			}
+			time.Sleep(2 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, cluster *testCluster) {
+				writer := cluster.newClient("writer")
+				newCommit := newImport(t, writer, 400)
+				feed := cluster.startLimitedFeed("slow", 1000)
+				_, err := writer.Commit(t.Context(), owner, newCommit("first"))
+				require.NoError(t, err)
+				time.Sleep(5 * time.Second) // A limit that is renewed does not expire.
+				_, err = writer.Commit(t.Context(), owner, newCommit("second"))
+				require.Equal(t, api.CodeOverloaded, api.GetCode(err))
+				require.Greater(t, feed.omittedBytes.Load(), int64(256<<10))
+				require.Zero(t, feed.receivedBytes.Load())
+				smallSeq, err := createFile(t.Context(), writer, "notes")
+				require.NoError(t, err)
+
+				endLimit(cluster, feed)
+				result, err := writer.Commit(t.Context(), owner, newCommit("second"))
+				require.NoError(t, err)
+				require.Equal(t, smallSeq+1, result.Seq)
+			})
+		})
+	}
+}
+
+func TestSmallSavesAloneStayWithinTheLimit(t *testing.T) {
+	const limit, duration = 20 << 10, 5 * time.Second
 	runInCluster(t, func(t *testing.T, cluster *testCluster) {
 		writer := cluster.newClient("writer")
-		newCommit := newImport(t, writer, 400)
-		feed := cluster.startLimitedFeed("slow", 1000)
-		large, err := writer.Commit(t.Context(), owner, newCommit("frame"))
-		require.NoError(t, err)
-		_, err = createFile(t.Context(), writer, "notes")
-		require.Equal(t, api.CodeOverloaded, api.GetCode(err))
-		require.Greater(t, feed.omittedBytes.Load(), int64(256<<10))
-		require.Zero(t, feed.receivedBytes.Load())
-
-		feed.stop()
-		seq, err := createFile(t.Context(), writer, "notes")
-		require.NoError(t, err)
-		require.Equal(t, large.Seq+1, seq)
+		newCommit := newImport(t, writer, 1)
+		feed := cluster.startLimitedFeed("slow", limit)
+		for index, startTime := 0, time.Now(); time.Since(startTime) < duration; index++ {
+			_, err := writer.Commit(t.Context(), owner, newCommit(fmt.Sprint(index)))
+			require.NoError(t, err)
+		}
+		require.InEpsilon(t, limit*duration.Seconds(), feed.receivedBytes.Load(), 0.1)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
@@ -105,13 +106,22 @@ func (f *FeedFilter) takeSnapshot() (namespaces []uint64, limits deliveryLimits)
 // sendChanges passes the changes after takeSnapshot to send, one request at a time, until ctx ends
 // or send fails. The caller must then replace the stream.
 func (f *FeedFilter) sendChanges(ctx context.Context, send func(*shardpb.FilterUpdate) error) error {
+	renewal := time.NewTimer(limitRenewalInterval)
+	defer renewal.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-renewal.C:
+			f.mutex.Lock()
+			f.areLimitsUnsent = f.areLimitsUnsent || len(f.limits) > 0
+			f.mutex.Unlock()
 		case <-f.changed:
 		}
 		if update := f.takeChanges(); len(update.Added)+len(update.Removed) > 0 || update.ReplacesDeliveryLimits {
+			if update.ReplacesDeliveryLimits {
+				renewal.Reset(limitRenewalInterval)
+			}
 			if err := send(update); err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/internal/metadata/shard/shardpb"
@@ -17,20 +18,23 @@ type feedSelection struct {
 	maxEntryBytes int
 	commands      *proposer
 
-	mutex      sync.Mutex
-	isClosed   bool
+	mutex    sync.Mutex
+	isClosed bool
+	// expiry ends the delivery limits unless they are renewed.
+	expiry     *time.Timer
 	namespaces map[uint64]struct{}
 	// frames and buffer are reused by filterMessage.
 	frames []wire.EntryFrame
 	buffer []byte
 }
 
-// newFeedSelection returns a selection whose delivery limits apply to commands until its close.
+// newFeedSelection returns a selection whose delivery limits apply to commands until its close or their expiry.
 func newFeedSelection(request *shardpb.FeedRequest, commands *proposer) *feedSelection {
 	selection := &feedSelection{
 		filterID: request.FilterId, maxEntryBytes: int(cmp.Or(request.MaxEntryBytes, math.MaxInt32)), commands: commands,
 		namespaces: make(map[uint64]struct{}, len(request.Namespaces)),
 	}
+	selection.expiry = time.AfterFunc(limitLifetime, func() { commands.setDeliveryLimits(selection.filterID, nil) })
 	selection.applyUpdate(&shardpb.FilterUpdate{Added: request.Namespaces, ReplacesDeliveryLimits: true, DeliveryLimits: request.DeliveryLimits})
 	return selection
 }
@@ -45,6 +49,7 @@ func (s *feedSelection) applyUpdate(update *shardpb.FilterUpdate) {
 		delete(s.namespaces, namespace)
 	}
 	if update.ReplacesDeliveryLimits && !s.isClosed {
+		s.expiry.Reset(limitLifetime)
 		s.commands.setDeliveryLimits(s.filterID, update.DeliveryLimits)
 	}
 }
@@ -53,6 +58,7 @@ func (s *feedSelection) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	s.expiry.Stop()
 	s.commands.setDeliveryLimits(s.filterID, nil)
 }
 

@@ -109,8 +109,8 @@ func (p *proposer) setDeliveryLimits(filterID uint64, limits deliveryLimits) {
 func (p *proposer) reportDelays(message *shardpb.FeedMessage, roundInterval time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	shardDelay, delaysByNamespace := p.queue.measureDelays(time.Now().Add(-roundInterval))
-	message.QueueDelayNs, message.NamespaceDelaysNs = int64(shardDelay), delaysByNamespace
+	shardDelay, flowDelays := p.queue.measureDelays(time.Now().Add(-roundInterval))
+	message.QueueDelayNs, message.FlowDelays = int64(shardDelay), flowDelays
 }
 
 // takeBatch returns the commands of the requested batch. There is none if its namespaces have lost their credit since the request.

@@ -365,11 +365,11 @@ type FeedMessage struct {
 	// The time from the start of the stream to this message, on the sender's monotonic clock.
 	StreamAgeNs int64       `protobuf:"varint,9,opt,name=stream_age_ns,json=streamAgeNs,proto3" json:"stream_age_ns,omitempty"`
 	Omissions   []*Omission `protobuf:"bytes,10,rep,name=omissions,proto3" json:"omissions,omitempty"`
-	// The time for which a typical command has waited in the shard's queue, and the namespaces that wait longer.
-	QueueDelayNs      int64            `protobuf:"varint,11,opt,name=queue_delay_ns,json=queueDelayNs,proto3" json:"queue_delay_ns,omitempty"`
-	NamespaceDelaysNs map[uint64]int64 `protobuf:"bytes,12,rep,name=namespace_delays_ns,json=namespaceDelaysNs,proto3" json:"namespace_delays_ns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The time for which a typical command has waited in the shard's queue, and the flows that wait longer.
+	QueueDelayNs  int64        `protobuf:"varint,11,opt,name=queue_delay_ns,json=queueDelayNs,proto3" json:"queue_delay_ns,omitempty"`
+	FlowDelays    []*FlowDelay `protobuf:"bytes,12,rep,name=flow_delays,json=flowDelays,proto3" json:"flow_delays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedMessage) Reset() {
@@ -479,11 +479,71 @@ func (x *FeedMessage) GetQueueDelayNs() int64 {
 	return 0
 }
 
-func (x *FeedMessage) GetNamespaceDelaysNs() map[uint64]int64 {
+func (x *FeedMessage) GetFlowDelays() []*FlowDelay {
 	if x != nil {
-		return x.NamespaceDelaysNs
+		return x.FlowDelays
 	}
 	return nil
+}
+
+type FlowDelay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	IsInteractive bool                   `protobuf:"varint,2,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"`
+	DelayNs       int64                  `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlowDelay) Reset() {
+	*x = FlowDelay{}
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlowDelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlowDelay) ProtoMessage() {}
+
+func (x *FlowDelay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlowDelay.ProtoReflect.Descriptor instead.
+func (*FlowDelay) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FlowDelay) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *FlowDelay) GetIsInteractive() bool {
+	if x != nil {
+		return x.IsInteractive
+	}
+	return false
+}
+
+func (x *FlowDelay) GetDelayNs() int64 {
+	if x != nil {
+		return x.DelayNs
+	}
+	return 0
 }
 
 // Omission stands for an entry that the gateway must read from the journal.
@@ -498,7 +558,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +570,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +583,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Omission) GetNamespace() uint64 {
@@ -557,7 +617,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +629,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +642,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Purge) GetNamespace() uint64 {
@@ -610,7 +670,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +682,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +695,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Removal) GetNamespace() uint64 {
@@ -700,7 +760,7 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fdelivery_limits\x18\x05 \x03(\v22.tessera.shard.v1.FilterUpdate.DeliveryLimitsEntryR\x0edeliveryLimits\x1aA\n" +
 	"\x13DeliveryLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x03\n" +
 	"\vFeedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x125\n" +
@@ -713,11 +773,13 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rstream_age_ns\x18\t \x01(\x03R\vstreamAgeNs\x128\n" +
 	"\tomissions\x18\n" +
 	" \x03(\v2\x1a.tessera.shard.v1.OmissionR\tomissions\x12$\n" +
-	"\x0equeue_delay_ns\x18\v \x01(\x03R\fqueueDelayNs\x12d\n" +
-	"\x13namespace_delays_ns\x18\f \x03(\v24.tessera.shard.v1.FeedMessage.NamespaceDelaysNsEntryR\x11namespaceDelaysNs\x1aD\n" +
-	"\x16NamespaceDelaysNsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
+	"\x0equeue_delay_ns\x18\v \x01(\x03R\fqueueDelayNs\x12<\n" +
+	"\vflow_delays\x18\f \x03(\v2\x1b.tessera.shard.v1.FlowDelayR\n" +
+	"flowDelays\"k\n" +
+	"\tFlowDelay\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
+	"\x0eis_interactive\x18\x02 \x01(\bR\risInteractive\x12\x19\n" +
+	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\"N\n" +
 	"\bOmission\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
@@ -749,22 +811,22 @@ var file_internal_metadata_shard_shardpb_shard_proto_goTypes = []any{
 	(*FeedRequest)(nil),     // 2: tessera.shard.v1.FeedRequest
 	(*FilterUpdate)(nil),    // 3: tessera.shard.v1.FilterUpdate
 	(*FeedMessage)(nil),     // 4: tessera.shard.v1.FeedMessage
-	(*Omission)(nil),        // 5: tessera.shard.v1.Omission
-	(*Purge)(nil),           // 6: tessera.shard.v1.Purge
-	(*Removal)(nil),         // 7: tessera.shard.v1.Removal
-	nil,                     // 8: tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
-	nil,                     // 9: tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
-	nil,                     // 10: tessera.shard.v1.FeedMessage.NamespaceDelaysNsEntry
+	(*FlowDelay)(nil),       // 5: tessera.shard.v1.FlowDelay
+	(*Omission)(nil),        // 6: tessera.shard.v1.Omission
+	(*Purge)(nil),           // 7: tessera.shard.v1.Purge
+	(*Removal)(nil),         // 8: tessera.shard.v1.Removal
+	nil,                     // 9: tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
+	nil,                     // 10: tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
 	(*journalpb.Query)(nil), // 11: tessera.journal.v1.Query
 }
 var file_internal_metadata_shard_shardpb_shard_proto_depIdxs = []int32{
 	11, // 0: tessera.shard.v1.QueryRequest.query:type_name -> tessera.journal.v1.Query
-	8,  // 1: tessera.shard.v1.FeedRequest.delivery_limits:type_name -> tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
-	9,  // 2: tessera.shard.v1.FilterUpdate.delivery_limits:type_name -> tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
-	7,  // 3: tessera.shard.v1.FeedMessage.removals:type_name -> tessera.shard.v1.Removal
-	6,  // 4: tessera.shard.v1.FeedMessage.purges:type_name -> tessera.shard.v1.Purge
-	5,  // 5: tessera.shard.v1.FeedMessage.omissions:type_name -> tessera.shard.v1.Omission
-	10, // 6: tessera.shard.v1.FeedMessage.namespace_delays_ns:type_name -> tessera.shard.v1.FeedMessage.NamespaceDelaysNsEntry
+	9,  // 1: tessera.shard.v1.FeedRequest.delivery_limits:type_name -> tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
+	10, // 2: tessera.shard.v1.FilterUpdate.delivery_limits:type_name -> tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
+	8,  // 3: tessera.shard.v1.FeedMessage.removals:type_name -> tessera.shard.v1.Removal
+	7,  // 4: tessera.shard.v1.FeedMessage.purges:type_name -> tessera.shard.v1.Purge
+	6,  // 5: tessera.shard.v1.FeedMessage.omissions:type_name -> tessera.shard.v1.Omission
+	5,  // 6: tessera.shard.v1.FeedMessage.flow_delays:type_name -> tessera.shard.v1.FlowDelay
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
