@@ -74,6 +74,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Resuming TLS sessions between nodes](node-session-resumption.md)
 - [Charging a commit for its deliveries](delivery-limits.md)
 - [Catching up from shared pages](shared-pages.md)
+- [Listing a user's namespaces](namespace-lists.md)
+- [Which timers the metadata path needs](metadata-timers.md)
 - [Gateways that shed to each other](shedding-cascade.md)
 - [Mass reconnection](reconnection.md)
 - [Rotation of TLS session ticket keys](ticket-keys.md)

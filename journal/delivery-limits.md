@@ -24,3 +24,8 @@ is highest exactly when the network is the limit. The capacity is therefore a co
 That rule must not let one device slow its colleagues. It needs a majority of at least 8 devices that have been current and still make progress, and stops at 1 Mbit/s.
 
 An estimate from the command's size can be 30 times too low, because an entry has whole paths and an operation may name its parent by ID. The bucket learns that ratio from the previous batch.
+
+## What an independent test found
+
+- **T102.** Small saves had their own turn but shared the import's debt. With devices at 100 KB/s and commits of 2,000 files, a third of them were refused. They may now borrow a quarter of the rate, and only against the debt of bulk commits, so small saves alone still keep the limit.
+- **T103.** The limit of a paused gateway lasted as long as its connection. Limits are now leases.
