@@ -44,10 +44,24 @@ The status runs `IsIncomplete` and `IsWritable` with the site's nodes absent, an
 Two seeded models run the real map edits and planner. One checks after each event that every block has a copy outside a site. The other adds disk losses and machines that change sites, and checks each claim of the status against the disks. Both passed 1,000 seeds.
 The second found that the first status claimed survival for a partition whose block was already lost: the check had moved it from the suspects to the summary of losses.
 
-## Not closed: a voter in motion
+## A voter in motion
 
-Raft changes one voter at a time. Promoting first gives six voters, of which a site can have three. Removing first gives four, of which a site can have two. Either order has a window without tolerance, of about two Raft entries.
-No commit is lost in it, because four of six voters include one outside any site. Joint consensus would close the window, but restart recovery and forced recovery assume single changes.
+Raft changes one voter at a time. Promoting first gives six voters, of which a site can have three. Removing first gives four, of which a site can have two.
+The first version concluded that no order is safe, and documented a window of two Raft entries. In the simulation, the loss of that site after the promotion stopped the group (T121).
+
+That holds only for a direct move. From two, two and one voters, an addition to the site with one gives two in each, and any removal is then safe.
+
+| Option | Result |
+|---|---|
+| Joint consensus | It covers every layout, but restart recovery and forced recovery assume single changes. Not built |
+| Intermediate voters in the cluster map | The control group would have to learn when each group has finished a step. Not built |
+| **The leader plans the next step from its voters, the placement and the spare nodes** | It stores nothing, so a new leader continues. A move within a site takes two moves and two copies of the group. Chosen |
+
+All 6,561 moves between the tolerant layouts of nine nodes are safe at each step. `TestGroupCommitsAfterTheLossOfASiteAtEachStepOfAVoterMove` loses each site after each step.
+A group with a failed voter moves directly, because it has no tolerance to keep.
+
+T122 stays open, and needs joint consensus: three voters in three sites have no safe single change, and neither does a move within a site of two if the third site has one domain.
+To reproduce it, omit the spare in that test. No commit is lost, because a quorum of four or six voters includes one outside any site.
 
 ## Locality
 

@@ -147,3 +147,21 @@ func TestDestroyedSiteIsReplacedByANewOne(t *testing.T) {
 	f.saveFiles(20)
 	f.verifyFiles()
 }
+
+// Each group's sixth metadata node is its spare, so a replacement within a site takes two moves in some groups.
+func TestMetadataNodeIsReplacedWithinItsSiteUnderLoad(t *testing.T) {
+	f := startFixture(t, threeSites)
+	f.waitUntilEverySiteLossIsSurvived()
+	replaced := f.ListNodes(node.RoleMetadata)[0]
+	f.runUnderLoad(func() {
+		added, err := f.PlanNode(replaced.Role, replaced.Domain)
+		require.NoError(t, err)
+		require.NoError(t, added.Start())
+		f.waitForNode(added.ID, "it is up", func(member api.Node) bool { return member.State == "up" && member.Site == replaced.Site })
+		f.runCommand("node", "remove", replaced.ID)
+		f.waitUntilEverySiteLossIsSurvived()
+	})
+	require.NoError(t, localcluster.ForEachNode(f.ListSites()[1], (*localcluster.Node).Wipe))
+	f.saveFiles(20)
+	f.verifyFiles()
+}

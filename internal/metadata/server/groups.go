@@ -34,23 +34,40 @@ func (s *server) updatePlacements(previous, current *clustermap.Map) {
 	s.host.FollowLineage(multiraft.Lineage(current.Lineage), func() bool {
 		return current.GetHistoryNumber() < s.controlService.LocalMap().GetHistoryNumber()
 	}, current.AncestorLineages...)
-	for groupID := range current.Groups {
-		before, after := getPlacement(previous, groupID), getPlacement(current, groupID)
-		if before.PreferredLeader != after.PreferredLeader || !slices.Equal(before.Nodes, after.Nodes) {
+	previousPlacements := listPlacements(previous)
+	for groupID, after := range listPlacements(current) {
+		if groupID >= len(previousPlacements) || !previousPlacements[groupID].Equal(after) {
 			s.host.SetPlacement(multiraft.GroupID(groupID), after)
 		}
 	}
 }
 
-func getPlacement(clusterMap *clustermap.Map, groupID int) multiraft.Placement {
-	if groupID >= len(clusterMap.Groups) {
-		return multiraft.Placement{}
+// listPlacements returns the placement of each group. Its spares are the available nodes outside its voters' domains.
+func listPlacements(clusterMap *clustermap.Map) []multiraft.Placement {
+	sites := map[string]string{}
+	var available []*clustermap.Node
+	for _, member := range clusterMap.ListPlacementNodes(clustermap.RoleMetadata) {
+		if member.Site == "" {
+			continue
+		}
+		if sites[member.ID] = member.Site; member.IsUp() && !member.IsFull && !member.IsDraining {
+			available = append(available, clusterMap.Nodes[member.ID])
+		}
 	}
-	placement := multiraft.Placement{PreferredLeader: clusterMap.Groups[groupID].PreferredLeader}
-	for _, nodeID := range clusterMap.Groups[groupID].Voters {
-		placement.Nodes = append(placement.Nodes, multiraft.Peer{NodeID: nodeID, Address: clusterMap.Nodes[nodeID].Address})
+	placements := make([]multiraft.Placement, len(clusterMap.Groups))
+	for groupID, group := range clusterMap.Groups {
+		placement := multiraft.Placement{PreferredLeader: group.PreferredLeader, Sites: sites}
+		for _, nodeID := range group.Voters {
+			placement.Nodes = append(placement.Nodes, multiraft.Peer{NodeID: nodeID, Address: clusterMap.Nodes[nodeID].Address})
+		}
+		for _, spare := range available {
+			if !slices.ContainsFunc(group.Voters, func(nodeID string) bool { return clusterMap.Nodes[nodeID].Domain == spare.Domain }) {
+				placement.Spares = append(placement.Spares, multiraft.Peer{NodeID: spare.ID, Address: spare.Address})
+			}
+		}
+		placements[groupID] = placement
 	}
-	return placement
+	return placements
 }
 
 func (s *server) listLeaders() *routepb.LeaderList {

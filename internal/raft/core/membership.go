@@ -12,10 +12,26 @@ import (
 	"github.com/tessera-drive/tessera/internal/raft/replicapb"
 )
 
-// listDesiredNodes returns the placement, or the current nodes if none is known,
+// planNextVoters returns the next step toward the placement. A group with a failed voter has already used its
+// margin for the loss of a site, so it takes the shortest way.
+func (r *replica) planNextVoters() []group.Peer {
+	if len(r.placement.Sites) == 0 {
+		return r.placement.Nodes
+	}
+	var voters []group.Peer
+	for _, voter := range r.membership.ListVoters() {
+		if !r.isResponsive(voter) {
+			return r.placement.Nodes
+		}
+		voters = append(voters, voter.GetPeer())
+	}
+	return r.placement.PlanNextVoters(voters)
+}
+
+// listDesiredNodes returns the next step toward the placement, or the current nodes if none is known,
 // and the survivors of a forced recovery.
 func (r *replica) listDesiredNodes() []group.Peer {
-	nodes, additional := slices.Clip(r.placement.Nodes), r.membership.Survivors
+	nodes, additional := slices.Clip(r.planNextVoters()), r.membership.Survivors
 	if len(nodes) == 0 {
 		additional = slices.Concat(r.membership.Members, additional)
 	}

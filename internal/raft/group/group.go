@@ -5,6 +5,8 @@ package group
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/raft/kv"
@@ -24,6 +26,15 @@ type Placement struct {
 	Nodes []Peer
 	// PreferredLeader is a node ID from Nodes, or empty for no preference.
 	PreferredLeader string
+	// Sites holds the site of each metadata node by node ID, and is empty in a cluster without sites.
+	Sites map[string]string
+	// Spares are other nodes that may vote during a move. See PlanNextVoters.
+	Spares []Peer
+}
+
+// Equal reports whether p and other have equal fields.
+func (p Placement) Equal(other Placement) bool {
+	return p.PreferredLeader == other.PreferredLeader && slices.Equal(p.Nodes, other.Nodes) && slices.Equal(p.Spares, other.Spares) && maps.Equal(p.Sites, other.Sites)
 }
 
 // StateMachine is the replicated logic of one group. Its methods are never
