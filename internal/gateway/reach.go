@@ -52,10 +52,11 @@ func newReachMonitor(runtime *node.Runtime, controlClient *agent.Client, shardPo
 	m.metadata.ListAddresses = cacheByMap(controlClient, func(current *clustermap.Map) []string { return current.ListAddresses(clustermap.RoleMetadata) })
 	m.storage.ListAddresses = cacheByMap(controlClient, sampleStorageNodes)
 	m.peers.ListAddresses = cacheByMap(controlClient, func(current *clustermap.Map) []string { return listPeers(current, runtime.NodeID) })
+	getSites := cacheByMap(controlClient, listMetadataSites)
 	m.metadata.BuildReport = func(table latency.Table) *latencypb.Report {
 		m.compareWithPeers()
 		router := controlClient.Router()
-		router.SetRelays(table.ChooseRelays(router.GetRelays()))
+		router.SetRelays(table.ChooseRelays(router.GetRelays(), getSites(), runtime.Site))
 		return &latencypb.Report{Caller: runtime.Address, CallerRole: string(node.RoleGateway), Complaints: table.ListComplaints()}
 	}
 	latency.HandleProbes(runtime.Server, func(reply *latencypb.Reply) {
@@ -66,15 +67,24 @@ func newReachMonitor(runtime *node.Runtime, controlClient *agent.Client, shardPo
 }
 
 // cacheByMap returns a function, for one goroutine, that calls list once for each cluster map.
-func cacheByMap(controlClient *agent.Client, list func(*clustermap.Map) []string) func() []string {
+func cacheByMap[Value any](controlClient *agent.Client, list func(*clustermap.Map) Value) func() Value {
 	var cachedMap *clustermap.Map
-	var addresses []string
-	return func() []string {
+	var value Value
+	return func() Value {
 		if current := controlClient.Map(); current != cachedMap {
-			cachedMap, addresses = current, list(current)
+			cachedMap, value = current, list(current)
 		}
-		return addresses
+		return value
 	}
+}
+
+// listMetadataSites returns the site of each metadata node by its address.
+func listMetadataSites(current *clustermap.Map) map[string]string {
+	sites := map[string]string{}
+	for _, member := range current.ListNodes(clustermap.RoleMetadata) {
+		sites[member.Address] = member.Site
+	}
+	return sites
 }
 
 // sampleStorageNodes takes nodes that are up, from as many failure domains as possible.

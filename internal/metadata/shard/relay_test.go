@@ -26,7 +26,7 @@ func (c *testCluster) newRelayingClient(address string) *shard.Client {
 	client := shard.NewClient(pool, router, func() shard.Cluster { return shard.Cluster{ShardCount: 1, HistoryID: "history-0"} })
 	prober := &latency.Prober{Pool: c.newPool(address), ListAddresses: func() []string { return c.addresses }}
 	prober.BuildReport = func(table latency.Table) *latencypb.Report {
-		router.SetRelays(table.ChooseRelays(router.GetRelays()))
+		router.SetRelays(table.ChooseRelays(router.GetRelays(), nil, ""))
 		return new(latencypb.Report)
 	}
 	c.goroutines.Go(func() { prober.Run(c.t.Context()) })

@@ -133,12 +133,19 @@ func TestMeasurementIgnoresOneStallButNotARestart(t *testing.T) {
 }
 
 func TestRelayIsKeptUntilItIsSlow(t *testing.T) {
-	require.Empty(t, newTable(900, 800, 700).ChooseRelays(nil))
-	relays := newTable(3000, 2, 1).ChooseRelays(nil)
+	require.Empty(t, newTable(900, 800, 700).ChooseRelays(nil, nil, ""))
+	relays := newTable(3000, 2, 1).ChooseRelays(nil, nil, "")
 	require.Equal(t, map[string]string{"node-0": "node-2"}, relays)
-	require.Equal(t, relays, newTable(3000, 1, 2).ChooseRelays(relays))
-	require.Equal(t, map[string]string{"node-0": "node-1", "node-2": "node-1"}, newTable(3000, 1, 500).ChooseRelays(relays))
-	require.Empty(t, healthyTable.ChooseRelays(relays))
+	require.Equal(t, relays, newTable(3000, 1, 2).ChooseRelays(relays, nil, ""))
+	require.Equal(t, map[string]string{"node-0": "node-1", "node-2": "node-1"}, newTable(3000, 1, 500).ChooseRelays(relays, nil, ""))
+	require.Empty(t, healthyTable.ChooseRelays(relays, nil, ""))
+}
+
+func TestRelayToAnotherSiteAvoidsTheLinkOfTheCallersSite(t *testing.T) {
+	sites := map[string]string{"node-0": "own", "node-1": "own", "node-2": "far", "node-3": "third"}
+	require.Equal(t, map[string]string{"node-2": "node-3"}, newTable(1, 2, 3000, 10).ChooseRelays(map[string]string{"node-2": "node-0"}, sites, "own"))
+	require.Equal(t, map[string]string{"node-0": "node-1"}, newTable(3000, 2, 10, 10).ChooseRelays(nil, sites, "own"))
+	require.Equal(t, map[string]string{"node-2": "node-0", "node-3": "node-0"}, newTable(1, 2, 3000, 3000).ChooseRelays(nil, sites, "own"))
 }
 
 func TestDiskStallsThatEveryNodeHasDemoteNoNode(t *testing.T) {

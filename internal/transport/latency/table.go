@@ -119,19 +119,26 @@ func (t Table) ListComplaints() (complaints []*latencypb.Complaint) {
 
 // ChooseRelays maps each node with a slow round trip to a node through which to reach it. It keeps a
 // relay in previous while that is not slow, because each change repeats the requests in progress.
-func (t Table) ChooseRelays(previous map[string]string) map[string]string {
-	fastest, relays := t.findFastest(), map[string]string{}
+// sites holds the nodes' sites by address. A relay outside callerSite is preferred for a node of another
+// site, because the nodes of callerSite share the caller's link to it.
+func (t Table) ChooseRelays(previous, sites map[string]string, callerSite string) map[string]string {
+	// The baseline is the fastest node, because one relay is enough.
+	baseline, relays := t.GetMinRoundTrip(), map[string]string{}
+	isSlow := func(node Measurement) bool { return IsSlow(node.RoundTrip, baseline) }
 	for _, node := range t {
-		// The baseline is the fastest node, because one relay is enough.
-		if IsSlow(node.RoundTrip, fastest.RoundTrip) {
-			relays[node.Address] = fastest.Address
+		if !isSlow(node) {
+			continue
 		}
-	}
-	for address := range relays {
-		relay := previous[address]
-		if relays[relay] == "" && slices.ContainsFunc(t, func(node Measurement) bool { return node.Address == relay }) {
-			relays[address] = relay
+		candidates := slices.DeleteFunc(slices.Clone(t), isSlow)
+		remote := slices.DeleteFunc(slices.Clone(candidates), func(relay Measurement) bool { return sites[relay.Address] == callerSite })
+		if len(remote) > 0 && sites[node.Address] != callerSite {
+			candidates = remote
 		}
+		relay := previous[node.Address]
+		if !slices.ContainsFunc(candidates, func(candidate Measurement) bool { return candidate.Address == relay }) {
+			relay = candidates.findFastest().Address
+		}
+		relays[node.Address] = relay
 	}
 	return relays
 }
