@@ -17,6 +17,10 @@ const (
 	bulkShareDivisor = 3
 	// The duration of a batch of up to smallBatchBytes is that of an fsync.
 	smallBatchBytes = 64 << 10
+	// After probeInterval larger batches, a probe with at most one bulk write measures the fsync, unless it exceeds maxProbeBytes.
+	probeInterval, maxProbeBytes = 16, 2 << 20
+	// maxGrowthFactor bounds the bulk limit in relation to recent batches, whose transfer time may be too short to measure.
+	maxGrowthFactor = 4
 	// batchWindow is the approximate number of recent batches that the means reflect.
 	batchWindow = 8
 
@@ -40,6 +44,8 @@ type QueuedWrite struct {
 type WriteSelector[Write any] struct {
 	meanBytes, meanSeconds float64
 	meanSyncDuration       time.Duration
+	// unsampledCount is the number of batches since the last small batch or probe.
+	unsampledCount int
 	// wasBulkSkipped is set if the previous batch took none of the queued bulk writes.
 	wasBulkSkipped bool
 }
@@ -48,9 +54,23 @@ type WriteSelector[Write any] struct {
 func (s *WriteSelector[Write]) RecordBatch(byteCount int64, duration time.Duration) {
 	s.meanBytes += (float64(byteCount) - s.meanBytes) / batchWindow
 	s.meanSeconds += (duration.Seconds() - s.meanSeconds) / batchWindow
-	if byteCount <= smallBatchBytes {
+	switch {
+	case s.isProbeDue():
+		if s.unsampledCount = 0; byteCount <= maxProbeBytes {
+			s.meanSyncDuration = min(duration, s.getMeanDuration())
+		}
+	case byteCount <= smallBatchBytes:
+		s.unsampledCount = 0
 		s.meanSyncDuration += (duration - s.meanSyncDuration) / batchWindow
+	default:
+		s.unsampledCount++
 	}
+}
+
+func (s *WriteSelector[Write]) isProbeDue() bool { return s.unsampledCount >= probeInterval }
+
+func (s *WriteSelector[Write]) getMeanDuration() time.Duration {
+	return time.Duration(s.meanSeconds * float64(time.Second))
 }
 
 // EstimateBytes returns the bytes that the disk writes in duration with batches like the recent ones.
@@ -101,6 +121,11 @@ func (s *WriteSelector[Write]) Select(batch, queue []Write, describe func(Write)
 }
 
 func (s *WriteSelector[Write]) getBulkLimit() int64 {
+	if s.isProbeDue() {
+		return 0
+	}
 	transferTime := min(max(transferFactor*s.meanSyncDuration, minTransferTime), maxTransferTime)
-	return min(max(s.EstimateBytes(s.meanSyncDuration+transferTime), minBulkBytes), maxBulkBytes)
+	meanDuration := max(s.getMeanDuration(), time.Microsecond)
+	meanTransferTime := max(meanDuration-s.meanSyncDuration, min(meanDuration, transferTime/maxGrowthFactor))
+	return min(max(int64(s.meanBytes*transferTime.Seconds()/meanTransferTime.Seconds()), minBulkBytes), maxBulkBytes)
 }

@@ -59,3 +59,24 @@ func TestInteractiveWriteDoesNotShareTheFsyncOfALargeWriteThatCanWait(t *testing
 	require.Equal(t, []QueuedWrite{small, large}, batch)
 	require.Equal(t, []QueuedWrite{large}, deferred)
 }
+
+// It is the regression test of T101.
+func TestBulkWritesFillBatchesOfADiskThatHasHadNoSmallBatch(t *testing.T) {
+	const bytesPerSecond, batchCount = 150 << 20, 200
+	for _, syncTime := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond, 600 * time.Millisecond} {
+		for _, bulkSize := range []int64{64<<10 + 48, 1 << 20} {
+			var selector WriteSelector[QueuedWrite]
+			var totalTransferTime time.Duration
+			for range batchCount {
+				queue := slices.Repeat([]QueuedWrite{{Size: bulkSize, Class: workclass.Bulk}}, int(2*maxBulkBytes/bulkSize))
+				batch, _ := selector.Select(nil, queue, func(write QueuedWrite) QueuedWrite { return write })
+				byteCount := int64(len(batch)) * bulkSize
+				transferTime := time.Duration(byteCount * int64(time.Second) / bytesPerSecond)
+				selector.RecordBatch(byteCount, syncTime+transferTime)
+				totalTransferTime += transferTime
+				require.Less(t, transferTime, 2*maxTransferTime, "syncTime %v, bulkSize %d", syncTime, bulkSize)
+			}
+			require.Greater(t, totalTransferTime/batchCount, maxTransferTime*2/3, "syncTime %v, bulkSize %d", syncTime, bulkSize)
+		}
+	}
+}
