@@ -78,6 +78,9 @@ func (s *Service) writeBlocks(ctx context.Context, request Request, blocks []cha
 		s.smallWrites.RecordStart(time.Since(s.startTime))
 		defer func() { s.smallWrites.RecordEnd(time.Since(s.startTime)) }()
 	}
+	// The write waits for credit for as long as the disks make progress with other writes.
+	request.Monitor.SuspendTimeout()
+	defer request.Monitor.ResumeTimeout()
 	epoch, err := s.blocks.Write(chain.WithTenant(ctx, uint64(request.Scope.Namespace)), blocks)
 	if errors.Is(err, chain.ErrFull) {
 		s.smallWrites.DiscardIntervals() // A gateway that still retries would otherwise look slow beside this one.
@@ -86,7 +89,6 @@ func (s *Service) writeBlocks(ctx context.Context, request Request, blocks []cha
 		return 0, err
 	}
 	s.metrics.uploadedBytes.Add(float64(size))
-	request.Monitor.RecordProgress()
 	return epoch, nil
 }
 

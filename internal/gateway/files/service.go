@@ -39,6 +39,9 @@ type Monitor interface {
 	RecordProgress()
 	// StartTransfer reports that the request moves bulk data, which is cheaper to delay than to repeat.
 	StartTransfer()
+	// SuspendTimeout precedes a step that has its own timeout. The caller calls ResumeTimeout after that step.
+	SuspendTimeout()
+	ResumeTimeout()
 }
 
 // Request is the context of one call of a device.

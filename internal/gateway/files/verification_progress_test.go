@@ -20,6 +20,10 @@ type nopMonitor struct{ Monitor }
 
 func (nopMonitor) RecordProgress() {}
 
+func (nopMonitor) SuspendTimeout() {}
+
+func (nopMonitor) ResumeTimeout() {}
+
 func TestOnlyARetryContinuesAnInterruptedVerification(t *testing.T) {
 	service, refs := &Service{verifications: newVerificationCache()}, make(block.List, 40)
 	for index := range refs {

@@ -25,6 +25,10 @@ func (unmonitored) RecordProgress() {}
 
 func (unmonitored) StartTransfer() {}
 
+func (unmonitored) SuspendTimeout() {}
+
+func (unmonitored) ResumeTimeout() {}
+
 // newPusher returns the source of blocks for a subscription of deviceID to the namespace of request.
 func (h fileEndpoints) newPusher(deviceID string, request files.Request) *channel.Pusher {
 	request.Monitor = unmonitored{}

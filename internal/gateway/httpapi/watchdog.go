@@ -41,6 +41,8 @@ type watchdog struct {
 	progressOffset atomic.Int64
 	// shard is 1 plus the index of the shard on which the request depends, or 0.
 	shard atomic.Int32
+	// suspensionCount is the number of steps in progress that have their own timeout.
+	suspensionCount atomic.Int32
 	// usesStorage is set before start.
 	usesStorage bool
 
@@ -70,6 +72,15 @@ func (w *watchdog) stop() {
 // RecordProgress implements files.Monitor.
 func (w *watchdog) RecordProgress() { w.progressOffset.Store(int64(time.Since(w.startTime))) }
 
+// SuspendTimeout implements files.Monitor. It suspends only progressTimeout.
+func (w *watchdog) SuspendTimeout() { w.suspensionCount.Add(1) }
+
+// ResumeTimeout implements files.Monitor.
+func (w *watchdog) ResumeTimeout() {
+	w.RecordProgress()
+	w.suspensionCount.Add(-1)
+}
+
 // writeContent writes part of a response body. A block can take longer than progressTimeout on a slow link.
 func (c *call) writeContent(data []byte) error {
 	for chunk := range slices.Chunk(data, progressChunkSize) {
@@ -96,7 +107,7 @@ func (w *watchdog) checkProgress(h *Handler, call *call, cancel context.CancelCa
 	if w.mu.timer == nil {
 		return
 	}
-	now := time.Now()
+	now, isSuspended := time.Now(), w.suspensionCount.Load() > 0
 	idleTime, shard := now.Sub(w.startTime)-time.Duration(w.progressOffset.Load()), int(w.shard.Load())-1
 	if idleTime >= socketCheckDelay {
 		if byteCount := httpstream.CountAcknowledgedBytes(call.request); byteCount != w.mu.acknowledgedBytes {
@@ -105,7 +116,7 @@ func (w *watchdog) checkProgress(h *Handler, call *call, cancel context.CancelCa
 			idleTime = 0
 		}
 	}
-	if idleTime >= progressTimeout {
+	if idleTime >= progressTimeout && !isSuspended {
 		cancel(errNoProgress)
 		// The deadlines release a handler that waits for the client. They fail only on a closed connection.
 		controller := http.NewResponseController(call.writer)
