@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ func (h *Handler) runAdmitted(ctx context.Context, route *endpoint, call *call) 
 	call.admission = h.describeRequest(route, call)
 	if call.admission.IsCommit {
 		call.watchdog.monitorShard(call.admission.Shard)
+		call.admission.IsCommit = !isLongUpload(call.request)
 	}
 	var granted admission.Credit
 	if stream, isOnChannel := call.writer.(*channel.Stream); isOnChannel {
@@ -80,6 +82,12 @@ func (c *call) getOperationBytes(route *endpoint) int64 {
 		return c.request.ContentLength
 	}
 	return int64(c.operationBytes)
+}
+
+// isLongUpload reports whether request may transfer a file for hours before its one commit. It takes
+// no credit of its namespace and shard, because it would keep that from the requests that use them.
+func isLongUpload(request *http.Request) bool {
+	return request.Method == http.MethodPut && (request.ContentLength < 0 || request.ContentLength > workclass.MaxInteractiveBytes)
 }
 
 // classifyRequest uses only the head of the request. Only a long listing has a page token.
