@@ -154,3 +154,29 @@ func TestRecursiveGetDoesNotMixVersionsOfADatabaseAndItsLog(t *testing.T) {
 	}
 	require.Equal(t, 5, f.runRecursiveGet(0, "project:data", output).CreatedCount)
 }
+
+func TestRecursiveGetAddsNothingToAnotherVersionOfAPackage(t *testing.T) {
+	f := startFixture(t, localcluster.Options{})
+	output := t.TempDir()
+	for _, name := range []string{".git", "edited.logicx", "partial.logicx"} {
+		for _, member := range []string{"/first", "/media/second"} {
+			_, err := f.Admin.WriteFile(t.Context(), f.namespace, name+member, 0, []byte("remote"))
+			require.NoError(t, err)
+		}
+		require.NoError(t, os.Mkdir(filepath.Join(output, name), 0o755))
+	}
+	for path, content := range map[string]string{
+		".git/first": "remote", ".git/packed-refs": "local", "edited.logicx/first": "edited", "partial.logicx/first": "remote", "partial.logicx/.DS_Store": "local",
+	} {
+		writeLocalFile(t, filepath.Join(output, path), content)
+	}
+
+	result := f.runRecursiveGet(1, "project", output)
+	require.Len(t, result.Failed, 2)
+	require.Equal(t, []string{".git", "edited.logicx"}, []string{result.Failed[0].Path, result.Failed[1].Path})
+	require.Contains(t, f.runAsAdmin(1, "get", "-r", "project:edited.logicx", output+"/edited.logicx"), `"first" belongs to another version`)
+	require.NoDirExists(t, output+"/.git/media")
+	require.NoDirExists(t, output+"/edited.logicx/media")
+	require.FileExists(t, output+"/partial.logicx/media/second")
+	require.Equal(t, 2, f.runRecursiveGet(0, "project:partial.logicx", output+"/partial.logicx").UnchangedCount)
+}

@@ -117,6 +117,9 @@ func (r *run) compareEntry(ctx context.Context, current entry, info localfs.Info
 	if current.Kind != api.KindFile || info.Kind != localfs.KindFile || info.Size != current.Size {
 		return errOccupied
 	}
+	if fingerprint, isCompared := r.equalMembers.LoadAndDelete(current.localPath); isCompared && fingerprint == info.Fingerprint() {
+		return nil
+	}
 	list, err := r.Client.GetBlockList(ctx, r.Snapshot.Namespace, current.FileInfo)
 	if err != nil {
 		return err

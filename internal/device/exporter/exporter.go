@@ -5,6 +5,7 @@
 //	destination.go  opens, locks and cleans the local directory
 //	batch.go        compares, downloads and installs a batch of entries
 //	companions.go   keeps a database and its logs from mixing versions
+//	packages.go     does the same for the members of a package
 package exporter
 
 import (
@@ -15,6 +16,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -70,6 +72,8 @@ type run struct {
 	Config
 	filesystem localfs.Filesystem
 	transfers  *transfer.Manager
+	// equalMembers maps the path of each file that checkPackage has compared to its localfs.Fingerprint, so that it is read once.
+	equalMembers sync.Map
 
 	mutex  sync.Mutex // Guards result.
 	result Result
@@ -85,6 +89,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	defer target.close()
 	r := &run{Config: config, filesystem: target.root, result: Result{Seq: config.Snapshot.Seq}}
 	r.transfers = &transfer.Manager{Server: progressServer{config.Client, config.OnProgress}, Namespace: config.Snapshot.Namespace, Filesystem: target.root}
+	if config.Snapshot.Root.Kind == api.KindDirectory && names.IsPackage(filepath.Base(config.Directory)) {
+		if err := r.checkPackage(ctx, entry{FileInfo: config.Snapshot.Root, localPath: "."}); err != nil {
+			return r.result, err
+		}
+	}
 	workers, workerContext := errgroup.WithContext(ctx)
 	listingError := r.submitBatches(workerContext, workers)
 	if err = cmp.Or(workers.Wait(), listingError, ctx.Err()); err == nil {
@@ -127,6 +136,11 @@ func (r *run) submitBatches(ctx context.Context, workers *errgroup.Group) error 
 		}
 		if err = r.validatePath(current.localPath); err == nil && file.Kind == api.KindDirectory {
 			err = r.makeDirectory(current.localPath)
+			if err == nil && names.IsPackage(path.Base(current.localPath)) {
+				if err = r.checkPackage(ctx, current); err != nil && !isEntryError(err) {
+					return err
+				}
+			}
 		}
 		if err != nil {
 			r.addFailure(current.localPath, err)
@@ -189,7 +203,7 @@ func isEntryError(err error) bool {
 	_, isPathError := errors.AsType[*fs.PathError](err)
 	_, isLinkError := errors.AsType[*os.LinkError](err)
 	code := api.GetCode(err)
-	return isPathError || isLinkError || errors.Is(err, errOccupied) || errors.Is(err, errCompanionMismatch) ||
+	return isPathError || isLinkError || errors.Is(err, errOccupied) || errors.Is(err, errCompanionMismatch) || errors.Is(err, errPackageMismatch) ||
 		errors.Is(err, localfs.ErrChanged) || errors.Is(err, syscall.ENOSPC) || code == api.CodeBlockLost || code == api.CodePurged || code == api.CodeNotFound
 }
 
