@@ -165,3 +165,20 @@ func TestMetadataNodeIsReplacedWithinItsSiteUnderLoad(t *testing.T) {
 	f.saveFiles(20)
 	f.verifyFiles()
 }
+
+func TestUnhealthyClusterClaimsSurvivalOnlyForConfirmedDisks(t *testing.T) {
+	f := startFixture(t, threeSites)
+	f.waitUntilEverySiteLossIsSurvived()
+	require.NoError(t, f.ListNodes(node.RoleMetadata)[0].Kill())
+	f.waitForCluster("only the loss of the site of the dead voter is survived", func(cluster api.Cluster) bool {
+		return !cluster.Healthy && slices.Equal(listSurvivedSites(cluster), []string{"site-0"})
+	})
+	for _, member := range f.ListNodes(node.RoleStorage) {
+		if member.Site == "site-1" {
+			require.NoError(t, member.Pause())
+		}
+	}
+	cluster, err := f.Admin.GetCluster(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, listSurvivedSites(cluster), "site-0")
+}

@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/tessera-drive/tessera/api"
@@ -10,9 +11,9 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 )
 
-// confirmHealth compares the disks with s.Map before s may report health, because heartbeats describe the past.
+// confirmHealth compares the disks with s.Map before s may report health or the survival of a site's loss, because heartbeats describe the past.
 func (s *Survey) confirmHealth(ctx context.Context, reader *hostReader) {
-	if !s.DescribeCluster().Healthy {
+	if cluster := s.DescribeCluster(); !cluster.Healthy && !slices.ContainsFunc(cluster.Sites, func(site api.Site) bool { return site.SurvivesLoss }) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, control.DiskCheckTimeout+control.SurveyTimeout)
