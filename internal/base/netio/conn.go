@@ -2,6 +2,7 @@
 package netio
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -9,8 +10,14 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 )
 
-// writeBufferSize holds the records of one batch of a channel.
-const writeBufferSize = 80 << 10
+const (
+	// writeBufferSize holds the records of one batch of a channel.
+	writeBufferSize = 80 << 10
+	// bulkBufferSize stays in a core's cache, and holds 15 full TLS records.
+	bulkBufferSize = 256 << 10
+	// maxRecordSize is the most plaintext that one TLS record carries.
+	maxRecordSize = 16 << 10
+)
 
 // Conn is a TCP connection that can gather the small records of a message into one write.
 type Conn struct {
@@ -42,11 +49,23 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 }
 
 // Cork makes Write accumulate data until Uncork.
-func (c *Conn) Cork() {
+func (c *Conn) Cork() { c.corkWithBuffer(writeBufferSize) }
+
+// GatherRecords runs write, which passes byteCount bytes to the TLS stream above c. crypto/tls would make one system
+// call for each record, and wake the receiver as often. See journal/download-cpu.md.
+func (c *Conn) GatherRecords(byteCount int, write func() error) error {
+	if byteCount <= maxRecordSize {
+		return write()
+	}
+	c.corkWithBuffer(bulkBufferSize)
+	return cmp.Or(write(), c.Uncork())
+}
+
+func (c *Conn) corkWithBuffer(size int) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.writeBuffer == nil {
-		c.writeBuffer = bufferpool.Get(writeBufferSize)[:0]
+		c.writeBuffer = bufferpool.Get(size)[:0]
 	}
 }
 

@@ -63,3 +63,36 @@ func TestDeadlineResetAndCloseAreReported(t *testing.T) {
 	_, err = sender.Write(make([]byte, 24<<20))
 	require.ErrorAs(t, err, new(*net.OpError))
 }
+
+type recordingConn struct {
+	net.Conn
+	writes [][]byte
+	err    error
+}
+
+func (c *recordingConn) Write(data []byte) (int, error) {
+	c.writes = append(c.writes, slices.Clone(data))
+	return len(data), c.err
+}
+
+func TestGatherRecordsWritesEverythingInFewCallsAndReportsTheLastError(t *testing.T) {
+	expected := make([]byte, 4*bulkBufferSize+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	socket := &recordingConn{}
+	conn := NewConn(socket)
+	writeRecords := func(data []byte) error {
+		return conn.GatherRecords(len(data), func() error {
+			for record := range slices.Chunk(data, maxRecordSize) {
+				if _, err := conn.Write(record); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, writeRecords(expected))
+	require.Len(t, socket.writes, 5)
+	require.Equal(t, expected, slices.Concat(socket.writes...))
+	socket.err = io.ErrClosedPipe
+	require.ErrorIs(t, writeRecords(expected[:2*maxRecordSize]), io.ErrClosedPipe)
+}

@@ -83,6 +83,10 @@ func (w *watchdog) ResumeTimeout() {
 
 // writeContent writes part of a response body. A block can take longer than progressTimeout on a slow link.
 func (c *call) writeContent(data []byte) error {
+	return httpstream.GatherRecords(c.request, len(data), func() error { return c.writeChunks(data) })
+}
+
+func (c *call) writeChunks(data []byte) error {
 	for chunk := range slices.Chunk(data, progressChunkSize) {
 		if err := c.download.requireAccess(); err != nil {
 			return err

@@ -10,3 +10,16 @@ func CountAcknowledgedBytes(request *http.Request) uint64 {
 	}
 	return 0
 }
+
+// GatherRecords is netio.Conn.GatherRecords for a write of the response to request. HTTP/2 writes on its own goroutine, and gathers nothing.
+func GatherRecords(request *http.Request, byteCount int, write func() error) error {
+	connection := findHTTP1Connection(request)
+	if connection == nil {
+		return write()
+	}
+	err := connection.GatherRecords(byteCount, write)
+	if err != nil {
+		connection.hasFailedWrite.Store(true)
+	}
+	return err
+}

@@ -149,7 +149,7 @@ func (c *clientConnection) dial(options PoolOptions, loop *eventloop.Loop) (*tra
 	if options.TLS == nil {
 		return connection, nil
 	}
-	stream := tls.Client(connection.socket, scopeSessions(options.TLS, c.address))
+	stream := tls.Client(connection.prepareTLS(), scopeSessions(options.TLS, c.address))
 	connection.stream = stream
 	if err = stream.HandshakeContext(ctx); err == nil {
 		c.peerNodeID = stream.ConnectionState().PeerCertificates[0].Subject.CommonName // A client always has the server's certificate.

@@ -84,7 +84,7 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 // runHandshake authenticates the peer and checks its hello frame.
 func (c *serverConnection) runHandshake(established *transport) error {
 	if c.server.options.TLS != nil {
-		stream := tls.Server(established.socket, c.server.options.TLS)
+		stream := tls.Server(established.prepareTLS(), c.server.options.TLS)
 		if err := stream.Handshake(); err != nil {
 			return err
 		}

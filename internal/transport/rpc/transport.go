@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/tessera-drive/tessera/internal/base/netio"
 	"github.com/tessera-drive/tessera/internal/transport/eventloop"
 )
 
@@ -20,6 +21,8 @@ type transport struct {
 	// stream is socket itself, or TLS above it.
 	stream net.Conn
 	socket net.Conn
+	// records lies between TLS and socket. It is nil for plaintext.
+	records *netio.Conn
 	// loopSocket is socket, or nil if no event loop serves the connection.
 	loopSocket  eventloop.Socket
 	peerAddress string
@@ -33,6 +36,12 @@ func newTransport(ctx context.Context, conn net.Conn, loop *eventloop.Loop) *tra
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	return &transport{stream: conn, socket: conn, loopSocket: loopSocket}
+}
+
+// prepareTLS returns the connection on which the caller builds the TLS stream.
+func (t *transport) prepareTLS() net.Conn {
+	t.records = netio.NewConn(t.socket)
+	return t.records
 }
 
 // serve connects queue to the transport, calls startWriter and returns the result of readFrames.
@@ -89,6 +98,17 @@ func (t *transport) writeBuffers(buffers [][]byte) error {
 	if len(buffers) > 0 && t.loopSocket != nil && t.stream == t.socket {
 		return t.loopSocket.WriteBuffers(buffers)
 	}
+	if t.records == nil {
+		return t.writeToStream(buffers)
+	}
+	byteCount := 0
+	for _, buffer := range buffers {
+		byteCount += len(buffer)
+	}
+	return t.records.GatherRecords(byteCount, func() error { return t.writeToStream(buffers) })
+}
+
+func (t *transport) writeToStream(buffers [][]byte) error {
 	for _, buffer := range buffers {
 		if _, err := t.stream.Write(buffer); err != nil {
 			return err
