@@ -14,7 +14,7 @@ import (
 )
 
 // methodReadPieces needs cluster version 4. Its request is a packed block.Ref and the two big-endian offsets of a
-// pieces.Span. Its reply is what segment.Store.ViewPieces visits, or empty if the copy has no piece table.
+// pieces.Span. Its reply is what segment.Store.ReadPieces returns, or empty if the copy has no piece table.
 const methodReadPieces rpc.Method = 421
 
 const piecesRequestSize = block.PackedRefSize + 8

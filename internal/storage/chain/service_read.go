@@ -43,11 +43,10 @@ func (s *Service) handleReadPieces(request *rpc.Request) {
 	}
 	s.runWithinBudget(budget, request, read.span.GetLength(), func() {
 		s.restoreIfTrashed(read.ref)
-		err := s.store.ViewPieces(read.ref, read.span, func(reply []byte) { request.Reply(rpc.Bytes(reply), nil) })
-		if errors.Is(err, ErrNoPieceTable) {
-			request.Reply(rpc.Bytes(nil), nil)
-		} else if err != nil {
-			request.Reply(nil, s.convertReadError(err))
+		if reply, err := s.store.ReadPieces(read.ref, read.span); errors.Is(err, ErrNoPieceTable) {
+			request.Reply(nil, nil)
+		} else {
+			request.Reply(&rpc.PooledBytes{Bytes: reply, Buffer: reply}, s.convertReadError(err))
 		}
 	})
 }
@@ -69,13 +68,14 @@ func (s *Service) restoreIfTrashed(ref block.Ref) {
 
 // serveRead ignores roles and versions: any copy whose hash verifies is right.
 func (s *Service) serveRead(request *rpc.Request, ref block.Ref) {
-	err := s.store.View(ref.Hash, func(stored Block) { request.Reply(rpc.Bytes(stored.Data), nil) })
-	if err != nil {
-		request.Reply(nil, s.convertReadError(err))
-	}
+	data, buffer, err := s.store.ReadPooled(ref.Hash)
+	request.Reply(&rpc.PooledBytes{Bytes: data, Buffer: buffer}, s.convertReadError(err))
 }
 
 func (s *Service) convertReadError(err error) error {
+	if err == nil {
+		return nil
+	}
 	converted := &rpc.Error{Code: rpc.NotFound, Message: fmt.Sprintf("node %s: %v", s.guard.nodeID, err)}
 	if errors.Is(err, segment.ErrUnreadable) || s.store.GetIndexError() != nil {
 		converted.Hint = unreadableHint

@@ -49,6 +49,12 @@ func (s *Store) View(hash block.Hash, visit func(Block)) error {
 	return s.viewBlock(hash, s.files.readAt, visit)
 }
 
+// ReadPooled is Read into buffer, which the caller may pass to bufferpool.Put.
+func (s *Store) ReadPooled(hash block.Hash) (data, buffer []byte, err error) {
+	stored, buffer, err := s.readBlock(hash, bufferpool.Get, s.files.readAt)
+	return stored.Data, buffer, err
+}
+
 func (s *Store) viewBlock(hash block.Hash, readAt readFunc, visit func(Block)) error {
 	stored, buffer, err := s.readBlock(hash, bufferpool.Get, readAt)
 	if err == nil {

@@ -14,26 +14,25 @@ import (
 // ErrNoPieceTable means that a block can only be read whole.
 var ErrNoPieceTable = errors.New("the block was stored without checksums of its pieces")
 
-// ViewPieces reads and verifies only span of a live or trashed block. It calls visit with those bytes followed by the
-// entries that pieces.Verify needs, which are valid until visit returns. Its errors are those of Read, and ErrNoPieceTable.
-func (s *Store) ViewPieces(ref block.Ref, span pieces.Span, visit func(dataAndEntries []byte)) error {
+// ReadPieces reads and verifies only span of a live or trashed block. It returns those bytes followed by the entries
+// that pieces.Verify needs, in a result of bufferpool.Get. Its errors are those of Read, and ErrNoPieceTable.
+func (s *Store) ReadPieces(ref block.Ref, span pieces.Span) ([]byte, error) {
 	if err := span.Validate(ref.Size); err != nil {
-		return err
+		return nil, err
 	}
 	found, err := s.index.Get(ref.Hash)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case found.Size != ref.Size:
-		return ErrNotFound
+		return nil, ErrNotFound
 	case !found.HasPieceTable:
-		return ErrNoPieceTable
+		return nil, ErrNoPieceTable
 	}
 	entrySpan := span.LocateEntries()
 	buffer := bufferpool.Get(span.GetLength() + entrySpan.GetLength())
-	defer bufferpool.Put(buffer)
 	data, entries := buffer[:span.GetLength()], buffer[span.GetLength():]
-	if found.HasAnyFlag(index.FlagUnreadable) || !s.readPieces(getRecord(&found), span, data, entries) {
+	if found.HasAnyFlag(index.FlagUnreadable) || !s.fillPieces(getRecord(&found), span, data, entries) {
 		// Only a read of the whole record can follow a compaction, quarantine the copy or show that it is readable again.
 		hasTable := false
 		err := s.View(ref.Hash, func(stored Block) {
@@ -43,17 +42,16 @@ func (s *Store) ViewPieces(ref block.Ref, span pieces.Span, visit func(dataAndEn
 			}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		} else if !hasTable {
-			return ErrNoPieceTable
+			return nil, ErrNoPieceTable
 		}
 	}
-	visit(buffer)
-	return nil
+	return buffer, nil
 }
 
-// readPieces reports whether it filled data and entries with intact bytes. It skips the header, because the entries are bound to the hash.
-func (s *Store) readPieces(stored record, span pieces.Span, data, entries []byte) bool {
+// fillPieces reports whether it filled data and entries with intact bytes. It skips the header, because the entries are bound to the hash.
+func (s *Store) fillPieces(stored record, span pieces.Span, data, entries []byte) bool {
 	semaphore, weight := s.readSemaphore, max(int64(len(data)), minReadWeight)
 	if ClassifySpan(span) == workclass.Interactive {
 		semaphore = s.interactiveReadSemaphore

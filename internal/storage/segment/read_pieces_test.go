@@ -13,13 +13,15 @@ import (
 
 var secondPiece = pieces.Span{Start: pieces.Size, End: 2 * pieces.Size}
 
-func viewSecondPiece(t *testing.T, store *Store, expected Block) error {
+func readSecondPiece(t *testing.T, store *Store, expected Block) error {
 	t.Helper()
-	return store.ViewPieces(expected.Ref(), secondPiece, func(reply []byte) {
+	reply, err := store.ReadPieces(expected.Ref(), secondPiece)
+	if err == nil {
 		require.Equal(t, expected.Data[secondPiece.Start:secondPiece.End], reply[:pieces.Size])
 		_, isIntact := pieces.Verify(expected.Ref(), secondPiece, reply[:pieces.Size], reply[pieces.Size:])
 		require.True(t, isIntact)
-	})
+	}
+	return err
 }
 
 func TestPieceTablesSurviveCrashesRebuildsAndCompaction(t *testing.T) {
@@ -35,8 +37,8 @@ func TestPieceTablesSurviveCrashesRebuildsAndCompaction(t *testing.T) {
 	isAllowed = true
 	require.NoError(t, store.Put([]Block{removed, newer}, 1))
 	requireFormats := func(store *Store, phase string) {
-		require.ErrorIs(t, viewSecondPiece(t, store, older), ErrNoPieceTable, phase)
-		require.NoError(t, viewSecondPiece(t, store, newer), phase)
+		require.ErrorIs(t, readSecondPiece(t, store, older), ErrNoPieceTable, phase)
+		require.NoError(t, readSecondPiece(t, store, newer), phase)
 		requireReadable(t, store, []Block{older, newer}, phase)
 		require.Zero(t, store.Stats().DeadBytes, phase)
 	}
@@ -76,19 +78,19 @@ func TestDamagedPieceOrEntryQuarantinesTheCopy(t *testing.T) {
 		disk := writeUnsealedSegment(t, []Block{stored})
 		store := openTestStore(t, disk)
 		damage(getFileBytes(t, disk, 1, segmentSuffix)[headerSize:])
-		require.ErrorIs(t, viewSecondPiece(t, store, stored), ErrCorrupt, name)
+		require.ErrorIs(t, readSecondPiece(t, store, stored), ErrCorrupt, name)
 		require.False(t, store.Pin(stored.Ref(), 1), name)
 	}
 }
 
-func TestViewPiecesReadsNoOtherPiece(t *testing.T) {
+func TestReadPiecesReadsNoOtherPiece(t *testing.T) {
 	stored := makeBlock(newRandom(1), 3*pieces.Size)
 	disk := writeUnsealedSegment(t, []Block{stored})
 	store := openTestStore(t, disk)
 	data := getFileBytes(t, disk, 1, segmentSuffix)[headerSize:]
 	data[secondPiece.Start-1] ^= 1
 	data[secondPiece.End] ^= 1
-	require.NoError(t, viewSecondPiece(t, store, stored))
+	require.NoError(t, readSecondPiece(t, store, stored))
 }
 
 func TestTornPieceTableDoesNotCountAsACopy(t *testing.T) {

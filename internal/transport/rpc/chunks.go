@@ -41,6 +41,12 @@ func (l *chunkList) appendForwarded(headerAndSuffix []byte, request *Request) {
 	l.appendChunk(headerAndSuffix[headerSize:], nil)
 }
 
+// appendPooled inserts the data of message, without a copy, after encodedHeader.
+func (l *chunkList) appendPooled(encodedHeader []byte, message *PooledBytes) {
+	l.appendChunk(encodedHeader, nil)
+	l.appendChunk(slices.Clip(message.Bytes), &Request{Body: message.Buffer})
+}
+
 // recycle releases every chunk and empties the list.
 func (l *chunkList) recycle() {
 	for index, owner := range l.owners {
@@ -53,6 +59,13 @@ func (l *chunkList) recycle() {
 	clear(l.buffers)
 	clear(l.owners)
 	l.buffers, l.owners = l.buffers[:0], l.owners[:0]
+}
+
+// PooledBytes is Bytes that is sent without a copy. The connection takes over Buffer, a result
+// of bufferpool.Get that contains Bytes, so the sender must not use either afterwards.
+type PooledBytes struct {
+	Bytes
+	Buffer []byte
 }
 
 // forwardedMessage is the body of a received request followed by suffix.

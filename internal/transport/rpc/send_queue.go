@@ -80,11 +80,16 @@ func (q *sendQueue) appendFrame(frame header, message Marshaler) error {
 	}
 	var ownChunk []byte
 	forwarded, isForwarded := message.(*forwardedMessage)
+	pooled, isPooled := message.(*PooledBytes)
 	if size > maxSharedFrameSize {
 		var err error
-		if isForwarded {
+		switch {
+		case isForwarded:
 			ownChunk, err = forwarded.encodeWithoutBody(frame)
-		} else {
+		case isPooled:
+			ownChunk = make([]byte, headerSize)
+			encodeHeader(ownChunk, frame, size-headerSize)
+		default:
 			ownChunk = bufferpool.Get(size)
 			err = encodeFrame(ownChunk, frame, message)
 		}
@@ -101,8 +106,13 @@ func (q *sendQueue) appendFrame(frame header, message Marshaler) error {
 		err = Errorf(Overloaded, "send queue holds %d bytes, the limit is %d", previousCount, queueByteLimit)
 	case ownChunk == nil:
 		err = q.chunks.appendSmallFrame(frame, message, size)
+		if isPooled {
+			bufferpool.Put(pooled.Buffer)
+		}
 	case isForwarded:
 		q.chunks.appendForwarded(ownChunk, forwarded.request)
+	case isPooled:
+		q.chunks.appendPooled(ownChunk, pooled)
 	default:
 		q.chunks.appendChunk(ownChunk, nil)
 	}
