@@ -67,6 +67,8 @@ const (
 	HeaderAllGatewaysEcho = "Tessera-All-Gateways-Echo"
 	// HeaderBodyLength repeats Content-Length where the encoding does not reveal a truncation.
 	HeaderBodyLength = "Tessera-Body-Length"
+	// HeaderVerifiesHashes is "true" in a request for blocks whose client verifies their hashes. The gateway may then verify only checksums.
+	HeaderVerifiesHashes = "Tessera-Verifies-Hashes"
 )
 
 // UnknownPathDetail begins the detail of the problem for an unknown path. The quoted path follows, and clients rely on both.

@@ -392,6 +392,11 @@ paths:
       tags: [Blocks]
       summary: Download blocks
       description: Returns block frames in request order. The namespace must reference every block.
+      parameters:
+        - name: Tessera-Verifies-Hashes
+          in: header
+          description: With `true`, the gateway may verify a block's checksums in place of its SHA-256. After a block fails at the client, repeat the request without it.
+          schema: {type: boolean}
       requestBody:
         required: true
         content:

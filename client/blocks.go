@@ -89,15 +89,21 @@ func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, ref
 
 // requestBlocks calls receive with the verified bytes of each of refs, in order.
 func (c *Client) requestBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(data []byte) error) error {
+	// After a failure the gateway hashes too, so that it finds a bad copy and reads another.
+	hasFailed := false
 	for nextIndex := 0; nextIndex < len(refs); {
 		call := newNamespaceRequest(http.MethodPost, namespace, "/blocks/fetch", nil)
 		call.accept, call.responseSize = api.MediaTypeBlocks, refs[nextIndex:].Size()
+		call.verifiesHashes = !hasFailed
 		if err := call.setJSONBody(api.BlockQuery{Blocks: refs[nextIndex:]}); err != nil {
 			return err
 		}
 		err := c.send(ctx, call, func(response *http.Response) error {
 			for firstIndex := nextIndex; nextIndex < len(refs); nextIndex++ {
 				data, err := c.readVerifiedBlock(response, refs[nextIndex])
+				if err != nil {
+					hasFailed, call.verifiesHashes = true, false
+				}
 				if err != nil && nextIndex > firstIndex {
 					return nil // The next request asks for the remainder.
 				} else if err != nil {

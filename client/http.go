@@ -122,6 +122,9 @@ func (e *exchange) newRequest(ctx context.Context) *http.Request {
 			request.Header.Set(field[0], field[1])
 		}
 	}
+	if e.call.verifiesHashes {
+		request.Header.Set(api.HeaderVerifiesHashes, "true")
+	}
 	if request.ContentLength > 0 {
 		request.GetBody = func() (io.ReadCloser, error) { return &requestBody{e, slices.Clone(e.call.body)}, nil }
 		request.Body, _ = request.GetBody()

@@ -48,6 +48,8 @@ type request struct {
 	idempotencyKey string
 	// grantToken replaces the device's token. Such a request is not scheduled, because the device that waits for it was.
 	grantToken string
+	// verifiesHashes sends api.HeaderVerifiesHashes.
+	verifiesHashes bool
 	// isLongRunning disables progressTimeout, for operations such as a GC cycle.
 	isLongRunning bool
 	// waitsForJob makes the time for which an attempt waits not count toward the retry timeout.

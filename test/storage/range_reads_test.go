@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -128,7 +129,7 @@ func (c *cluster) getRange(url, token string, offset, length int) ([]byte, error
 
 // damageCopies applies damage to the data and piece table of the second block of content, on each of storageNodes.
 func (c *cluster) damageCopies(storageNodes []*localcluster.Node, content []byte, damage func(body []byte)) {
-	data, damagedCount := content[rangeBlockSize:], 0
+	data, damagedCount := content[rangeBlockSize:2*rangeBlockSize], 0
 	for path, offset := range c.findCopies(data) {
 		if !slices.ContainsFunc(storageNodes, func(member *localcluster.Node) bool { return strings.HasPrefix(path, member.DataDirectory+"/") }) {
 			continue
@@ -143,6 +144,22 @@ func (c *cluster) damageCopies(storageNodes []*localcluster.Node, content []byte
 		damagedCount++
 	}
 	require.Equal(c.t, len(storageNodes), damagedCount)
+}
+
+// readWhileNodeIsPaused makes the intact copy answer last, so that each of reads tries and quarantines the damaged ones.
+func (c *cluster) readWhileNodeIsPaused(intactNode *localcluster.Node, damagedNodes []*localcluster.Node, reads []func() error) {
+	require.NoError(c.t, intactNode.Pause())
+	var running errgroup.Group
+	for _, read := range reads {
+		running.Go(read)
+	}
+	for _, damagedNode := range damagedNodes {
+		testcluster.WaitUntil(c.t, "every damaged copy is quarantined", func() bool {
+			return c.readMetric(damagedNode, "tessera_storage_quarantined_blocks_total") >= len(reads)
+		})
+	}
+	require.NoError(c.t, intactNode.Resume())
+	require.NoError(c.t, running.Wait())
 }
 
 func TestRangeReadsFetchOnlyTheirPiecesOnceTheClusterIsFinalized(t *testing.T) {
@@ -198,19 +215,11 @@ func TestDamagedPieceNeverReachesAReaderAndRepairRestoresItsChecksums(t *testing
 		}
 	}
 
-	// The intact copy answers last, so each read tries both damaged ones.
-	require.NoError(t, intactNode.Pause())
-	var reads errgroup.Group
+	var reads []func() error
 	for _, read := range readers {
-		reads.Go(func() error { return read(rangeOffset, rangeLength) })
+		reads = append(reads, func() error { return read(rangeOffset, rangeLength) })
 	}
-	for _, damagedNode := range damagedNodes {
-		testcluster.WaitUntil(t, "every damaged copy is quarantined", func() bool {
-			return c.readMetric(damagedNode, "tessera_storage_quarantined_blocks_total") >= len(readers)
-		})
-	}
-	require.NoError(t, intactNode.Resume())
-	require.NoError(t, reads.Wait())
+	c.readWhileNodeIsPaused(intactNode, damagedNodes, reads)
 
 	for _, damagedNode := range damagedNodes {
 		testcluster.WaitUntil(t, "repair has replaced every copy", func() bool { return c.readMetric(damagedNode, "tessera_storage_blocks") == 2*len(readers) })
@@ -219,6 +228,34 @@ func TestDamagedPieceNeverReachesAReaderAndRepairRestoresItsChecksums(t *testing
 	for _, read := range readers {
 		require.Equal(t, pieces.Size, c.countFetchedBytes(func() { require.NoError(t, read(rangeOffset, rangeLength)) }))
 	}
+}
+
+// A copy with other bytes and matching checksums stands for a corruption that the checksums miss.
+func TestWholeBlocksAreVerifiedByTheirHashAlsoWhenTheChecksumsMatch(t *testing.T) {
+	t.Parallel()
+	c := startRangeCluster(t, 4, "1GiB")
+	storageNodes := c.ListNodes(node.RoleStorage)
+	intactNode, damagedNodes := storageNodes[0], storageNodes[1:]
+	// XOR with the generator polynomial changes no CRC32C.
+	addPolynomial := func(body []byte) { subtle.XORBytes(body, body[:5], []byte{0xf1, 0x76, 0xec, 0x05, 0x01}) }
+	var reads []func() error
+	for index := range 2 {
+		// The SDK sends a smaller request over its channel, where the gateway always hashes.
+		path, content := fmt.Sprint("clip-", index), testcluster.GenerateContent(index, 5*rangeBlockSize)
+		readers := c.saveForRanges(path, content)
+		c.damageCopies(damagedNodes, content, addPolynomial)
+		reads = append(reads, func() error {
+			if index == 0 {
+				return readers[1](0, len(content))
+			}
+			actual, err := c.Admin.ReadFile(t.Context(), c.namespace, path, 0)
+			if err == nil && !bytes.Equal(content, actual) {
+				err = errWrongBytes
+			}
+			return err
+		})
+	}
+	c.readWhileNodeIsPaused(intactNode, damagedNodes, reads)
 }
 
 func TestRangeWithoutAnIntactCopyFails(t *testing.T) {

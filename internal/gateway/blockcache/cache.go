@@ -8,6 +8,7 @@ package blockcache
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,12 +29,20 @@ type Key struct {
 // NewBlockKey returns the key of all of ref.
 func NewBlockKey(ref block.Ref) Key { return Key{Ref: ref, Span: chain.Span{End: ref.Size}} }
 
-// FetchFunc reads verified bytes from storage. The cache owns the result, and may pass it to bufferpool.Put.
-type FetchFunc func(ctx context.Context, ref block.Ref, span chain.Span) ([]byte, error)
+func (k Key) isWholeBlock() bool { return k == NewBlockKey(k.Ref) }
+
+// Source is the part of *chain.Client that a Cache uses. The cache owns the results, and may pass them to bufferpool.Put.
+type Source interface {
+	ReadSpan(ctx context.Context, ref block.Ref, span chain.Span) ([]byte, error)
+	ReadUnhashed(ctx context.Context, ref block.Ref) ([]byte, error)
+}
+
+// ErrWrongHash means that a block which was fetched for AcquireUnhashed has failed its SHA-256. Acquire fetches it again.
+var ErrWrongHash = fmt.Errorf("%w: a copy passed the checksums of its pieces, but not its hash", chain.ErrUnavailable)
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	fetch                             FetchFunc
+	source                            Source
 	getCapacity                       func() int64
 	hitCount, missCount, fetchedBytes atomic.Int64
 
@@ -49,8 +58,8 @@ type Cache struct {
 }
 
 // New returns an empty cache. getCapacity bounds the idle entries, and is read whenever one is added.
-func New(fetch FetchFunc, getCapacity func() int64) *Cache {
-	cache := &Cache{fetch: fetch, getCapacity: getCapacity}
+func New(source Source, getCapacity func() int64) *Cache {
+	cache := &Cache{source: source, getCapacity: getCapacity}
 	cache.mu.entries = make(map[Key]*entry)
 	cache.mu.evictedKeys, _ = simplelru.NewLRU[Key, struct{}](maxQueueLength, nil) // Only a size below 1 fails.
 	return cache
@@ -58,13 +67,21 @@ func New(fetch FetchFunc, getCapacity func() int64) *Cache {
 
 // Lease keeps the bytes of one key in memory until Release.
 type Lease struct {
-	cache *Cache
-	entry *entry
+	cache     *Cache
+	entry     *entry
+	needsHash bool
 }
 
 // Acquire does not block. It returns a lease on key, or on its whole block if that is in memory, and starts a fetch unless
 // one has run or is running. The fetch has the values of ctx, and is cancelled only when its last lease is released.
-func (c *Cache) Acquire(ctx context.Context, key Key) Lease {
+func (c *Cache) Acquire(ctx context.Context, key Key) Lease { return c.acquire(ctx, key, false) }
+
+// AcquireUnhashed is Acquire for a whole block whose recipient verifies the SHA-256.
+func (c *Cache) AcquireUnhashed(ctx context.Context, ref block.Ref) Lease {
+	return c.acquire(ctx, NewBlockKey(ref), true)
+}
+
+func (c *Cache) acquire(ctx context.Context, key Key, isUnhashed bool) Lease {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	leased := c.mu.entries[key]
@@ -73,7 +90,7 @@ func (c *Cache) Acquire(ctx context.Context, key Key) Lease {
 	}
 	if leased == nil {
 		c.missCount.Add(1)
-		leased = &entry{key: key, done: make(chan struct{}), isShared: c.mu.evictedKeys.Remove(key)}
+		leased = &entry{key: key, isUnhashed: isUnhashed, done: make(chan struct{}), isShared: c.mu.evictedKeys.Remove(key)}
 		ctx, leased.cancelFetch = context.WithCancel(context.WithoutCancel(ctx))
 		c.mu.entries[key] = leased
 		go c.runFetch(ctx, leased)
@@ -85,12 +102,16 @@ func (c *Cache) Acquire(ctx context.Context, key Key) Lease {
 		leased.isShared = true
 	}
 	leased.leaseCount++
-	return Lease{cache: c, entry: leased}
+	return Lease{cache: c, entry: leased, needsHash: leased.isUnhashed && !isUnhashed && key.isWholeBlock()}
 }
 
 func (c *Cache) runFetch(ctx context.Context, fetched *entry) {
 	defer close(fetched.done)
-	fetched.data, fetched.err = c.fetch(ctx, fetched.key.Ref, fetched.key.Span)
+	if fetched.isUnhashed {
+		fetched.data, fetched.err = c.source.ReadUnhashed(ctx, fetched.key.Ref)
+	} else {
+		fetched.data, fetched.err = c.source.ReadSpan(ctx, fetched.key.Ref, fetched.key.Span)
+	}
 	c.fetchedBytes.Add(int64(len(fetched.data)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -116,6 +137,12 @@ func (l Lease) Wait(ctx context.Context, span chain.Span) ([]byte, error) {
 	}
 	if l.entry.err != nil {
 		return nil, l.entry.err
+	}
+	if l.needsHash && !l.entry.matchesHash() {
+		l.cache.mu.Lock()
+		defer l.cache.mu.Unlock()
+		l.cache.forgetLocked(l.entry)
+		return nil, ErrWrongHash
 	}
 	return l.entry.data[span.Start-l.entry.key.Span.Start:][:span.GetLength()], nil
 }

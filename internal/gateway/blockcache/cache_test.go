@@ -27,13 +27,24 @@ func newKey(index byte, size uint32) Key {
 	return NewBlockKey(block.Ref{Hash: block.Hash{index}, Size: size})
 }
 
+// sourceFunc serves both kinds of read.
+type sourceFunc func(context.Context, block.Ref, chain.Span) ([]byte, error)
+
+func (f sourceFunc) ReadSpan(ctx context.Context, ref block.Ref, span chain.Span) ([]byte, error) {
+	return f(ctx, ref, span)
+}
+
+func (f sourceFunc) ReadUnhashed(ctx context.Context, ref block.Ref) ([]byte, error) {
+	return f(ctx, ref, NewBlockKey(ref).Span)
+}
+
 // newTestCache returns a cache whose fetches take a second. Their first byte is that of the hash.
 func newTestCache(capacity int64) *Cache {
-	return New(func(ctx context.Context, ref block.Ref, span chain.Span) ([]byte, error) {
+	return New(sourceFunc(func(ctx context.Context, ref block.Ref, span chain.Span) ([]byte, error) {
 		data := bufferpool.Get(span.GetLength())
 		data[0] = ref.Hash[0]
 		return data, wait.Sleep(ctx, time.Second)
-	}, func() int64 { return capacity })
+	}), func() int64 { return capacity })
 }
 
 // readKey holds its lease for holdTime, and checks the bytes at the end.
@@ -92,9 +103,9 @@ func TestLeastRecentlyUsedBlockIsEvicted(t *testing.T) {
 
 func TestErrorIsNotCached(t *testing.T) {
 	fetchError, key := io.ErrUnexpectedEOF, newKey(0, smallSize)
-	cache := New(func(context.Context, block.Ref, chain.Span) ([]byte, error) {
+	cache := New(sourceFunc(func(context.Context, block.Ref, chain.Span) ([]byte, error) {
 		return make([]byte, smallSize), fetchError
-	}, func() int64 { return twoSmallEntries })
+	}), func() int64 { return twoSmallEntries })
 	failed := cache.Acquire(t.Context(), key)
 	defer failed.Release()
 	_, err := failed.Wait(t.Context(), key.Span)
@@ -106,9 +117,9 @@ func TestErrorIsNotCached(t *testing.T) {
 func TestCachedBlockServesItsPieces(t *testing.T) {
 	content := make([]byte, 3*chain.PieceSize)
 	content[chain.PieceSize+1] = 9
-	cache := New(func(_ context.Context, _ block.Ref, span chain.Span) ([]byte, error) {
+	cache := New(sourceFunc(func(_ context.Context, _ block.Ref, span chain.Span) ([]byte, error) {
 		return content[span.Start:span.End], nil
-	}, func() int64 { return largeSize })
+	}), func() int64 { return largeSize })
 	whole := newKey(0, uint32(len(content)))
 	for range 2 {
 		lease := cache.Acquire(t.Context(), Key{Ref: whole.Ref, Span: chain.Span{Start: chain.PieceSize, End: 2 * chain.PieceSize}})
@@ -186,4 +197,24 @@ func TestRandomLeasesNeverSeeARecycledBufferOrExceedTheCapacity(t *testing.T) {
 		synctest.Wait()
 		require.LessOrEqual(t, len(cache.mu.entries), 2)
 	})
+}
+
+func TestUnhashedBlockIsHashedBeforeAReaderThatDoesNotVerifyGetsIt(t *testing.T) {
+	expected := block.New([]byte("right"))
+	for content, expectedError := range map[string]error{"right": nil, "wrong": ErrWrongHash} {
+		cache := New(sourceFunc(func(context.Context, block.Ref, chain.Span) ([]byte, error) {
+			return []byte(content), nil
+		}), func() int64 { return largeSize })
+		key := NewBlockKey(expected.Ref)
+		unhashed, hashed := cache.AcquireUnhashed(t.Context(), key.Ref), cache.Acquire(t.Context(), key)
+		_, err := unhashed.Wait(t.Context(), key.Span)
+		require.NoError(t, err)
+		_, err = hashed.Wait(t.Context(), key.Span)
+		require.Equal(t, expectedError, err)
+		require.EqualValues(t, 1, cache.GetMissCount())
+		unhashed.Release()
+		hashed.Release()
+		cache.Acquire(t.Context(), key).Release()
+		require.Equal(t, expectedError != nil, cache.GetMissCount() == 2, "only a wrong block is fetched again")
+	}
 }

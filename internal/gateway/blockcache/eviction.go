@@ -3,8 +3,11 @@ package blockcache
 import (
 	"container/list"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessera-drive/tessera/block"
 )
 
 const (
@@ -25,6 +28,9 @@ type entry struct {
 	data             []byte
 	err              error
 	isReusePrevented atomic.Bool
+	// isUnhashed tells that data comes from ReadUnhashed. hashOnce sets hasRightHash.
+	isUnhashed, hasRightHash bool
+	hashOnce                 sync.Once
 
 	// These fields are guarded by Cache.mu. cancelFetch is nil after the fetch.
 	cancelFetch         context.CancelFunc
@@ -33,6 +39,11 @@ type entry struct {
 	// element and releaseTime are set while the entry is idle.
 	element     *list.Element
 	releaseTime time.Time
+}
+
+func (e *entry) matchesHash() bool {
+	e.hashOnce.Do(func() { e.hasRightHash = block.Sum(e.data) == e.key.Ref.Hash })
+	return e.hasRightHash
 }
 
 func (e *entry) getMemorySize() int64 { return int64(cap(e.data)) + entryOverheadBytes }

@@ -13,6 +13,8 @@ import (
 type Sink struct {
 	// CheckAccess fails if the caller may no longer read the content. It tells a purged block from a lost one.
 	CheckAccess func(context.Context) error
+	// VerifiesHashes tells SendBlocks that the recipient verifies each SHA-256, so the checksums of the pieces suffice.
+	VerifiesHashes bool
 	// Write must not modify data, or use it after returning.
 	Write func(ref block.Ref, data []byte) error
 }

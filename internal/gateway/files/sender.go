@@ -59,7 +59,11 @@ func (s *blockSender) addSpan(ref block.Ref, span chain.Span) error {
 			return err
 		}
 	}
-	read.lease = s.service.cache.Acquire(s.ctx, read.key)
+	if s.sink.VerifiesHashes {
+		read.lease = s.service.cache.AcquireUnhashed(s.ctx, ref)
+	} else {
+		read.lease = s.service.cache.Acquire(s.ctx, read.key)
+	}
 	s.queue = append(s.queue, read)
 	s.queuedBytes += read.getSize()
 	return nil
@@ -93,10 +97,10 @@ func (s *blockSender) tryReserveReadAhead(read *pendingRead) bool {
 	return true
 }
 
-// waitForData reads the whole block if its copy was stored without a piece table.
+// waitForData reads and hashes the whole block if its copy has no piece table, or a wrong one.
 func (s *blockSender) waitForData(read *pendingRead) ([]byte, error) {
 	data, err := read.lease.Wait(s.ctx, read.span)
-	if !errors.Is(err, chain.ErrNoPieceTable) {
+	if !errors.Is(err, chain.ErrNoPieceTable) && !errors.Is(err, blockcache.ErrWrongHash) {
 		return data, err
 	}
 	if err := s.reserveBuffer(int64(read.key.Ref.Size)); err != nil {

@@ -94,7 +94,7 @@ func NewService(runtime *node.Runtime, controlClient Control, shards *shard.Clie
 	s.blocks, s.verifications = chain.NewClient(runtime, controlClient), newVerificationCache()
 	// A gateway's own request rate is no measure of load, because gateways are added with devices.
 	s.blocks.SetPollInterval(func() time.Duration { return shards.GetRoundInterval() / pollsPerRound })
-	s.cache = blockcache.New(s.blocks.ReadSpan, func() int64 { return cacheSize.Get(runtime.Settings) })
+	s.cache = blockcache.New(s.blocks, func() int64 { return cacheSize.Get(runtime.Settings) })
 	s.pages = newPageCache()
 	s.metrics = registerMetrics(runtime.Metrics, s.cache)
 	controlClient.AddStatsSource(newSaveLatencySource(s.metrics.saveDuration))

@@ -92,6 +92,7 @@ func (h fileEndpoints) serveBlocks(ctx context.Context, call *call, refs block.L
 		return err
 	}
 	return call.streamBlocks(ctx, checkAccess, write, func(sink files.Sink) error {
+		sink.VerifiesHashes = call.request.Header.Get(api.HeaderVerifiesHashes) == "true"
 		return h.files.SendBlocks(ctx, call.newFileRequest(), refs, sink)
 	})
 }

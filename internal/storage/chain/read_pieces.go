@@ -37,6 +37,21 @@ func (c *Client) ReadSpan(ctx context.Context, ref block.Ref, span Span) ([]byte
 	if span.GetLength() == int(ref.Size) {
 		return c.Read(ctx, ref)
 	}
+	return c.readPieces(ctx, ref, span)
+}
+
+// ReadUnhashed is Read for a caller whose recipient verifies the SHA-256. If the copy has a piece table, it verifies
+// only that, which takes a tenth of the time.
+func (c *Client) ReadUnhashed(ctx context.Context, ref block.Ref) ([]byte, error) {
+	if ref.Size > PieceSize {
+		if data, err := c.readPieces(ctx, ref, Span{End: ref.Size}); !errors.Is(err, ErrNoPieceTable) {
+			return data, err
+		}
+	}
+	return c.Read(ctx, ref)
+}
+
+func (c *Client) readPieces(ctx context.Context, ref block.Ref, span Span) ([]byte, error) {
 	if c.cluster.Map().GetClusterVersion() < 4 {
 		return nil, ErrNoPieceTable
 	}
@@ -49,7 +64,7 @@ func (c *Client) ReadSpan(ctx context.Context, ref block.Ref, span Span) ([]byte
 	return reply[:span.GetLength()], nil
 }
 
-// readRequest asks a holder for span of a block. Only methodReadPieces asks for less than all of it.
+// readRequest asks a holder for span of a block. Only methodReadPieces may ask for less than all of it.
 type readRequest struct {
 	method rpc.Method
 	ref    block.Ref
