@@ -88,7 +88,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	}
 	defer target.close()
 	r := &run{Config: config, filesystem: target.root, result: Result{Seq: config.Snapshot.Seq}}
-	r.transfers = &transfer.Manager{Server: progressServer{config.Client, config.OnProgress}, Namespace: config.Snapshot.Namespace, Filesystem: target.root}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r.transfers = &transfer.Manager{Server: monitoredServer{config.Client, config.OnProgress, cancel}, Namespace: config.Snapshot.Namespace, Filesystem: target.root}
 	if config.Snapshot.Root.Kind == api.KindDirectory && names.IsPackage(filepath.Base(config.Directory)) {
 		if err := r.checkPackage(ctx, entry{FileInfo: config.Snapshot.Root, localPath: "."}); err != nil {
 			return r.result, err
@@ -96,7 +98,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	}
 	workers, workerContext := errgroup.WithContext(ctx)
 	listingError := r.submitBatches(workerContext, workers)
-	if err = cmp.Or(workers.Wait(), listingError, ctx.Err()); err == nil {
+	workerError := workers.Wait()
+	if err = cmp.Or(context.Cause(ctx), workerError, listingError); err == nil {
 		err = target.removePartialFiles()
 	}
 	r.result.DownloadedBytes = r.transfers.DownloadedBytes.Load()
@@ -207,17 +210,31 @@ func isEntryError(err error) bool {
 		errors.Is(err, localfs.ErrChanged) || errors.Is(err, syscall.ENOSPC) || code == api.CodeBlockLost || code == api.CodePurged || code == api.CodeNotFound
 }
 
-// progressServer reports the size of each fetched block to onProgress, unless that is nil.
-type progressServer struct {
+// monitoredServer reports the size of each fetched block to onProgress, unless that is nil. It calls cancel at the first
+// error that ends the export, because transfer.Manager would otherwise wait for a retry timeout for each remaining file.
+type monitoredServer struct {
 	*client.Client
 	onProgress func(byteCount int64)
+	cancel     context.CancelCauseFunc
 }
 
-func (s progressServer) FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(int, []byte) error) error {
-	return s.Client.FetchBlocks(ctx, namespace, refs, func(index int, data []byte) error {
+func (s monitoredServer) cancelIfFatal(err error) error {
+	if err != nil && !isEntryError(err) {
+		s.cancel(err)
+	}
+	return err
+}
+
+func (s monitoredServer) GetBlockList(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) (block.List, error) {
+	list, err := s.Client.GetBlockList(ctx, namespace, file)
+	return list, s.cancelIfFatal(err)
+}
+
+func (s monitoredServer) FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(int, []byte) error) error {
+	return s.cancelIfFatal(s.Client.FetchBlocks(ctx, namespace, refs, func(index int, data []byte) error {
 		if s.onProgress != nil {
 			s.onProgress(int64(len(data)))
 		}
 		return receive(index, data)
-	})
+	}))
 }
