@@ -28,3 +28,16 @@ The cache's own fetch is not cut off. The gateway authorizes it as the device's 
 
 A timeout cannot tell a slow cache from a slow link, and the wrong guess is expensive: thirty devices that leave a healthy cache multiply the load of the link that made it look slow.
 So a late read is raced against one request to a gateway. On a saturated link that request gets one connection's share and loses. After a lost race, a read is late only at twice that age, and devices that wait for another device's fetch do not race while bytes arrive.
+
+## Two round trips for a miss
+
+The first version (48b6103d) fetched only once the device had its grant. `get -r` of 20,000 small files then took 8.33 (8.39) s through a cold cache, against 4.84 s without one:
+its batches are bound by latency. Raising the size below which the cache is bypassed would have ended all sharing of small files, and was not built.
+Now the device computes IDs itself and signs a prefetch with an earlier grant, which alone gives 5.12 (5.14) s. The first requests of a command still take two round trips.
+A lookup of the cache by `GET /v1/me` was dropped, because it cost a round trip also in clusters without caches. Doubling the hedge delay wasted 9.5 MiB of 32 on a simulated 2 Mbit/s link; twice the read's age stays below 4 MiB.
+
+## Targets that are missed
+
+- A cold `get -r` of small files is 6% slower than without a cache.
+- A cache that serves each request within 1 s, about 48 MB/s, is never compared with the gateway, so it can cost more than 2 s on a large file.
+- With 64 KiB blocks, block lists and grants raised the bytes on the link to 1,112 MiB for 1 GiB, in one noisy run.
