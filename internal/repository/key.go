@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/crypto/argon2"
@@ -128,7 +129,9 @@ func createRepository(ctx context.Context, store objectstore.Store, password, cl
 	r := &Repository{store: store, ClusterID: clusterID, masterKey: make([]byte, keySize), damagedKeys: []*DamageError{{Name: keyNames[1]}}}
 	rand.Read(r.masterKey)
 	r.keyObject = encodeKeyObject(password, r.masterKey, clusterID)
-	if err := store.Create(ctx, keyNames[0], r.keyObject); err != nil {
+	if err := store.Create(ctx, keyNames[0], r.keyObject); errors.Is(err, fs.ErrExist) {
+		return nil, objectstore.ErrLocked // The lease of a bucket admits callers that start simultaneously.
+	} else if err != nil {
 		return nil, fmt.Errorf("create the repository's key: %w", err)
 	}
 	return r, nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"strings"
 	"time"
@@ -74,7 +75,11 @@ func (s *bucketStore) Put(ctx context.Context, name string, data []byte) error {
 func (s *bucketStore) Create(ctx context.Context, name string, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	return s.putObject(ctx, name, data, options)
+	err := s.putObject(ctx, name, data, options)
+	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+		return fs.ErrExist
+	}
+	return err
 }
 
 func (s *bucketStore) putObject(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {

@@ -20,7 +20,7 @@ var (
 type Store interface {
 	// Put stores data durably. After a failure or a crash, the object is whole or unchanged.
 	Put(ctx context.Context, name string, data []byte) error
-	// Create is Put that fails if the object exists. The caller holds the lock.
+	// Create is Put that fails with fs.ErrExist if the object exists. The caller holds the lock.
 	Create(ctx context.Context, name string, data []byte) error
 	// Read fills buffer, which is not empty, from offset.
 	Read(ctx context.Context, name string, offset int64, buffer []byte) error

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -31,7 +32,7 @@ func checkStore(t *testing.T, open func() Store) {
 	require.ErrorIs(t, err, ErrLocked)
 
 	require.NoError(t, store.Create(ctx, "keys/0", []byte("first")))
-	require.Error(t, store.Create(ctx, "keys/0", []byte("second")))
+	require.ErrorIs(t, store.Create(ctx, "keys/0", []byte("second")), fs.ErrExist)
 	require.NoError(t, store.Put(ctx, "packs/ab/c", []byte("0123456789")))
 	require.NoError(t, store.Put(ctx, "packs2/d", []byte("x")))
 	require.Equal(t, map[string]int64{"packs/ab/c": 10}, listSizes(t, store, "packs"))
