@@ -25,6 +25,7 @@ The interval of the feeds, and that at which gateways poll storage connections, 
 
 - **The request and reply timers are removed.** They gained at most 5% of CPU time and cost 6 ms at p99. The RPC send queue already gathers what arrives during a write.
 - **Rounds keep their timer.** I expected completion to be as cheap. But a round takes about a millisecond on this disk, so it starts many more of them: 24% more CPU time in the two undisturbed pairs, with no better p99.
+- **The feed timer stays, on weaker evidence.** It gained 4 to 7% here, with 80 feeds. The default of 64 shards and 16 gateways has 1,024, which I expect to gain more but did not measure.
 - **The interval stays 16 ms.** 8 ms gains 6 ms of median for 10% more CPU time. The p99 meets its target of 60 ms here, and the CPU time misses that of 1.0 ms.
 
 With no timer in the metadata path the median is still 26 ms, so most of it is spent elsewhere, presumably in the storage nodes' batching.
@@ -34,8 +35,8 @@ With no timer in the metadata path the median is still 26 ms, so most of it is s
 Single runs on a busy machine, five voters. `hot-folder-control.json --shards 64` used 0.31 cores at 6 saves/s and 0.91 at 300. I did not reproduce the three cores that were reported.
 
 - The fixed 0.3 cores are the heartbeats of 65 groups and the confirmations of their feeds.
-- The rest is 2 ms per commit, because nothing is shared: at 350 saves/s a batch had 1.1 to 1.3 commands. Each commit causes five fsyncs, eight messages and about twenty goroutine wake-ups.
-  The profile has 23% in writing and syncing the log, 22% in socket calls, 22% in the Go scheduler, and 6% in applying.
+- The rest is 2 ms per commit, because nothing is shared: at 350 saves/s a batch had 1.1 to 1.3 commands on four of the nodes. Each commit causes five fsyncs and eight messages, and each of those wakes goroutines.
+  The profile has 23% in writing and syncing the log, 20% in sockets and TLS, 21% in the Go scheduler, and 6% in applying.
 
 A round of 8 ms at that rate would hold three commits of the cluster, and so save perhaps a third of a core on five machines, for nearly twice the median of 4.6 ms. It was not built.
 
@@ -47,7 +48,7 @@ Metadata takes 0.34 ms per save against a floor of 0.12, which counts only the f
 
 | Part | ms | Limit |
 |---|--:|---|
-| Deliveries: AES-GCM and `write` for 400 KB | 0.25 | The hardware's. Only smaller entries would reduce it |
-| Deliveries: five copies and their bookkeeping | 0.17 | Sharing the first copy among streams would save 0.04 |
+| Deliveries: AES-GCM and `write` for 400 KB | 0.23 | The hardware's. Only smaller entries would reduce it |
+| Deliveries: five copies and their bookkeeping | 0.19 | Sharing the first copy among streams would save 0.04 |
 | Gateway: the save itself | 0.51 | Wake-ups and socket calls, as in [save-cpu.md](save-cpu.md) |
 | Metadata | 0.46 | The four nodes that lead only quiet shards start a round for each commit. Pacing them would delay quiet namespaces for a busy one |
