@@ -29,3 +29,8 @@ An estimate from the command's size can be 30 times too low, because an entry ha
 
 - **T102.** Small saves had their own turn but shared the import's debt. With devices at 100 KB/s and commits of 2,000 files, a third of them were refused. They may now borrow a quarter of the rate, and only against the debt of bulk commits, so small saves alone still keep the limit.
 - **T103.** The limit of a paused gateway lasted as long as its connection. Limits are now leases.
+
+## Result
+
+One run of `bulk-import.json --duration 8s` on a busy machine: the slowest delivery took 384 ms, and the other namespaces had a save p99 of 101 ms and no error.
+The import was held to 121 of its 200 commits/s, and 46 of its saves failed, most at the generator's timeout of 10 s. An open-loop load above the limit must lose saves.
