@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/base/devicewire"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
 )
 
@@ -139,4 +141,14 @@ func TestNewChannelWaitsForAGrantDuringAStorm(t *testing.T) {
 	g.releaseCredit()
 	require.NoError(t, commits.Wait())
 	require.Zero(t, g.deferredCount.Load(), "the upgrade has told the device to wait")
+}
+
+func TestChannelYieldsToAStormForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened := &connection{server: &Server{startTime: time.Now(), config: Config{IsInStorm: func() bool { return true }}}}
+		time.Sleep(devicewire.MaxYield - time.Millisecond)
+		require.True(t, opened.isYielding())
+		time.Sleep(time.Millisecond)
+		require.False(t, opened.isYielding())
+	})
 }

@@ -238,9 +238,12 @@ func TestOverloadedNodesRefuseAndRecover(t *testing.T) {
 }
 
 func TestAcknowledgedBlocksAreDurableUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(30) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	const seedCount, unfinalizedSeedCount = 30, 10
+	for runIndex := range uint64(seedCount + unfinalizedSeedCount) {
+		seed, clusterVersion := runIndex%seedCount, 4-uint32(runIndex/seedCount)
+		t.Run(fmt.Sprint("seed ", seed, " version ", clusterVersion), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				cluster.selectClusterVersion(clusterVersion)
 				random, results := rand.New(rand.NewPCG(seed, 0)), make(chan []Block, 60)
 				for range cap(results) {
 					blocks := cluster.makeBlocks(1+random.IntN(3), 600)
@@ -268,7 +271,11 @@ func TestAcknowledgedBlocksAreDurableUnderRandomFaults(t *testing.T) {
 				cluster.requireDurable(acknowledged)
 				time.Sleep(time.Minute)
 				for id, idle := range cluster.nodes {
-					require.Zero(t, idle.service.writeBudgets[workclass.Interactive].used.Load()+idle.service.readBudget.used.Load())
+					require.Zero(t, idle.service.readBudget.used.Load())
+					for class := range cluster.client.writes {
+						require.Zero(t, idle.service.writeBudgets[class].used.Load())
+						require.Zero(t, cluster.client.getHealth(id).credits[class].usedBytes+cluster.client.writes[class].credit.usedWindow)
+					}
 					require.False(t, cluster.client.getHealth(id).isSuspect())
 				}
 			})
