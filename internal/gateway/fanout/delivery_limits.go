@@ -15,7 +15,7 @@ const (
 	minLimitedSubscribers = 16
 	// bytesPerWorkerSecond is about half of what one worker can encrypt and send.
 	bytesPerWorkerSecond = 384 << 20
-	// minDeliveryLimit, in bytes per second, is 1 Mbit/s. Slower devices do not slow their namespace.
+	// minDeliveryLimit, in bytes per second, is 1 Mbit/s. Slower devices do not slow their namespace further.
 	minDeliveryLimit = 128 << 10
 	// A stream is late if it has had unsent entries for maxBacklogAge, and frozen if it has sent nothing for maxSendInterval.
 	maxBacklogAge   = 500 * time.Millisecond
@@ -78,10 +78,12 @@ func (l *topicLoad) measure(source *topic, elapsed time.Duration) {
 	now, previousBytes := source.hub.readClock(), l.sentBytes
 	l.sentBytes = make(map[*Stream]int64, subscriberCount)
 	var activeCount, lateCount, lateBytes int64
+	isCounted := make(map[Identity]bool, subscriberCount) // One stream stands for its device.
 	source.visitSubscribers(func(stream *Stream) {
 		l.sentBytes[stream] = stream.progress.sentBytes.Load()
 		isActive, isLate := stream.progress.classify(now)
-		if previous, isSampled := previousBytes[stream]; isSampled && isActive {
+		if previous, isSampled := previousBytes[stream]; isSampled && isActive && !isCounted[stream.identity] {
+			isCounted[stream.identity] = true
 			if activeCount++; isLate {
 				lateCount, lateBytes = lateCount+1, lateBytes+l.sentBytes[stream]-previous
 			}

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,7 +38,14 @@ func (s *linkSink) Send(data []byte) error {
 
 func (h *harness) watchOverLinks(namespace api.NamespaceID, count, bytesPerSecond int) (last *linkSink) {
 	for range count {
-		stream, err := h.hub.Open(h.t.Context(), Identity{User: "ana"}, ChannelFrames, []api.Cursor{{Namespace: namespace}})
+		last = h.watchAsDevice(fmt.Sprint(h.hub.openCount.Load()), namespace, 1, bytesPerSecond)
+	}
+	return last
+}
+
+func (h *harness) watchAsDevice(deviceID string, namespace api.NamespaceID, streamCount, bytesPerSecond int) (last *linkSink) {
+	for range streamCount {
+		stream, err := h.hub.Open(h.t.Context(), Identity{User: "ana", DeviceID: deviceID}, ChannelFrames, []api.Cursor{{Namespace: namespace}})
 		require.NoError(h.t, err)
 		last = &linkSink{stream: stream, bytesPerSecond: bytesPerSecond}
 		stream.Start(last)
@@ -99,6 +107,17 @@ func TestFrozenSubscribersAndASlowMinorityDoNotSlowTheNamespace(t *testing.T) {
 		h.advanceTime(time.Second)
 		h.publishWithinLimit(offeredRate, 15*time.Second, func(int) {})
 		require.Greater(t, h.getDeliveryLimit(1), offeredRate)
+	})
+}
+
+// It is the regression test of T105.
+func TestOneDeviceWithManySlowStreamsDoesNotSlowTheNamespace(t *testing.T) {
+	const offeredRate = 1 << 20
+	runWithHarness(t, 64<<20, func(t *testing.T, h *harness) {
+		h.watchOverLinks(1, minLimitedSubscribers, 1<<30)
+		h.watchAsDevice("script", 1, 2*minLimitedSubscribers, 100<<10)
+		h.advanceTime(time.Second)
+		h.publishWithinLimit(offeredRate, 15*time.Second, func(int) { require.Greater(t, h.getDeliveryLimit(1), offeredRate) })
 	})
 }
 
