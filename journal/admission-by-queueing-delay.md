@@ -45,6 +45,16 @@ So the old window returned in another role: a limit is not reduced while request
 **A starved process sees no delay half of the time.** Its samples alternated between 10 and 500 ms, and each short one raised the limit to the number of running requests. Grants of 32 multiplied that.
 On the loaded development machine, C27's slowest delivery was 8.1 and 16.3 s. With a moving average, a limit that grows only from itself, and grants within twice the limit, it was 1.9 s (single runs, with a trace of the limits).
 
+## What scheduling cannot do
+
+**Recovery after an overload.** The target is the SLO 5 s after the load falls. A busy writer's new saves wait behind its own backlog, and turns between namespaces leave the backlog with the busiest writers, who make far more than 1% of the saves.
+The p99 therefore recovers only when the backlog is gone. After 10 s at 36,000 saves/s, a capacity of C leaves 10 × (36,000 − C) saves, which drain at C − 9,000 a second. Five seconds need C = 27,000.
+Serving the busiest writers first during the overload would improve the figure and starve everybody else, so it was not built.
+
+**Reconnection on one machine.** A quarter of `reconnect` has 15,000 devices on 8 cores. Both ends of a reconnection cost 1.6 ms, so the storm takes the whole machine for 3 s.
+The 11,500 saves of those 3 s and of the 2 s offline then drain at about 3,700 a second beside the new ones, which takes another 3 s. Closing every connection at once adds one or two seconds with a p99 of about 300 ms.
+Any order of that work leaves more than 5 s outside the SLO. The devices' half of it is on other machines in real use.
+
 ## Handshakes and commits
 
 Key exchanges had a gate of their own, with one slot for two processors. They are now a priority of the processors' semaphores. That removed a mechanism; no gain was measured.
