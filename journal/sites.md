@@ -91,6 +91,9 @@ The first guess for the cost of the return was the replacement of voters under t
 Per-gateway counters showed that rebalancing starts 3 s after the return, and moved the channels with a request in progress first: the returned gateway served half of all saves with a fifth of the devices.
 Only urgent shedding now uses that order. The final build also has the new admission controller and disk credit, so this change's own gain was not measured.
 
+The late deliveries are the open bug T126. They recurred at scale 0.094 on four cores that other programs also used: 3,471 of 3.7 million deliveries took 5 to 6.3 s.
+The recorded examples were devices of the paused gateway, which wait for the heartbeat timeout and then reconnect. That run lacked CPU time from its 20th second, in which the first site returned and other load rose, and 13% of its saves failed. It measures nothing else.
+
 ## The recorded history
 
 `check-history --sites` kills, pauses, wipes and rolls back whole sites, and blocks the links between them. It also checks each `survives_loss` against the disks, and that the other sites answer every commit from 5 s after the fault.
@@ -100,3 +103,4 @@ Only urgent shedding now uses that order. The final build also has the new admis
 - The first form of the availability check required a commit in each namespace. It failed when the only writer of a quiet namespace kept choosing the paused gateway, so it now judges each attempt at the other gateways.
 - An earlier run of seed 1, on a machine whose load average reached 170, got 129 replies of 503 from 9 s after one site's loss, and one reply of an isolated gateway took over 4 s. It recorded no reasons, and neither recurred.
   A group without a spare voter stops while any voter stalls, which would explain the first. That is not confirmed: voters are replaced at about the same time.
+  Three more runs, one of them with seed 1, had no violation in 187,000 requests. One cut link did cause such replies (T123), but nothing shows that this run had one.
