@@ -99,6 +99,9 @@ func (s *blockSender) tryReserveReadAhead(read *pendingRead) bool {
 
 // waitForData reads and hashes the whole block if its copy has no piece table, or a wrong one.
 func (s *blockSender) waitForData(read *pendingRead) ([]byte, error) {
+	// A read waits for the link's window for as long as other reads make progress.
+	s.request.Monitor.SuspendTimeout()
+	defer s.request.Monitor.ResumeTimeout()
 	data, err := read.lease.Wait(s.ctx, read.span)
 	if !errors.Is(err, chain.ErrNoPieceTable) && !errors.Is(err, blockcache.ErrWrongHash) {
 		return data, err
@@ -120,7 +123,6 @@ func (s *blockSender) sendFirst() error {
 	}
 	s.service.metrics.downloadedBytes.Add(float64(len(data)))
 	s.request.Monitor.StartTransfer()
-	s.request.Monitor.RecordProgress()
 	if err = s.sink.Write(read.key.Ref, data); err != nil {
 		read.lease.PreventReuse() // A failed write of HTTP/2 can return while its connection still reads data.
 	}
