@@ -33,7 +33,7 @@ const (
 	MediaTypeEncryptedBlocks = "application/vnd.tessera.encrypted-blocks.v1"
 	// HeaderCacheURL has Identity.CacheURL, if that is set, in a gateway's HTTP responses to a device.
 	HeaderCacheURL = "Tessera-Cache-Url"
-	// HeaderCacheShared is "true" in a cache's response that waits for a fetch which another client started.
+	// HeaderCacheShared is "true" in a cache's response that waits for a fetch which another client monitors.
 	HeaderCacheShared = "Tessera-Cache-Shared"
 
 	// These are the endpoints of a cache. Each body starts with the result of CacheGrant.EncryptRefs.

@@ -16,6 +16,8 @@ import (
 const (
 	initialHedgeDelay = time.Second
 	hedgePollInterval = 20 * time.Millisecond
+	// sharedHedgeDelay bounds the effect of api.HeaderCacheShared, because the cache is not trusted. It exceeds 4 MiB at 300 kbit/s.
+	sharedHedgeDelay = 2 * time.Minute
 )
 
 var errCacheSlow = errors.New("a gateway delivers faster")
@@ -57,17 +59,20 @@ func (h *cacheHedge) stop() {
 }
 
 // monitorRead hedges whenever the read is late. While the cache sends bytes, a read that shares a fetch
-// leaves the hedge to the device that started it. Otherwise every device of the office would hedge the same block.
+// leaves the hedge to the device that the cache has selected. Otherwise every device of the office would hedge the same block.
 func (h *cacheHedge) monitorRead(ctx context.Context) {
 	session := h.read.session
 	previousBytes, previousTime := session.receivedBytes.Load(), h.startTime
 	for wait.Sleep(ctx, hedgePollInterval) == nil {
 		hedgeDelay := max(initialHedgeDelay, time.Duration(session.hedging.delay.Load()))
+		if h.read.isShared.Load() {
+			hedgeDelay = max(hedgeDelay, sharedHedgeDelay)
+		}
 		if receivedBytes := session.receivedBytes.Load(); receivedBytes != previousBytes {
 			previousBytes, previousTime = receivedBytes, time.Now()
 		}
 		isStalled := time.Since(previousTime) >= initialHedgeDelay
-		isLate := time.Since(h.startTime) >= hedgeDelay && !h.read.isShared.Load()
+		isLate := time.Since(h.startTime) >= hedgeDelay
 		if (isStalled || isLate) && !h.isReceiving.Load() && session.hedging.isRunning.CompareAndSwap(false, true) {
 			if h.raceGateway(ctx) {
 				h.read.client.suspendCache(session, errCacheSlow, time.Since(h.startTime))

@@ -42,6 +42,10 @@ type simulatedOffice struct {
 	// directBytes counts what the gateway has sent to the device.
 	directBytes atomic.Int64
 
+	// isShared sets api.HeaderCacheShared. The cache writes cacheChunkSize bytes at a time.
+	isShared       bool
+	cacheChunkSize int
+
 	dialCache func(ctx context.Context) error
 	// beforeHeader and beforeChunk delay or alter the cache's response.
 	beforeHeader func(ctx context.Context)
@@ -51,7 +55,7 @@ type simulatedOffice struct {
 func newSimulatedOffice(linkBytesPerSecond rate.Limit) *simulatedOffice {
 	o := &simulatedOffice{
 		content: make([]byte, 32<<20), blocks: map[block.Hash][]byte{}, link: rate.NewLimiter(linkBytesPerSecond, simulatedChunkSize),
-		dialCache: func(context.Context) error { return nil }, beforeHeader: func(context.Context) {}, beforeChunk: func(context.Context, []byte) {},
+		cacheChunkSize: simulatedChunkSize, dialCache: func(context.Context) error { return nil }, beforeHeader: func(context.Context) {}, beforeChunk: func(context.Context, []byte) {},
 	}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(o.content)
 	o.file.Kind, o.file.Size = api.KindFile, int64(len(o.content))
@@ -100,7 +104,10 @@ func (o *simulatedOffice) serveCache(writer http.ResponseWriter, request *http.R
 	o.beforeHeader(request.Context())
 	writer.Header().Set("Content-Type", api.MediaTypeEncryptedBlocks)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(encrypted)-offset))
-	for chunk := range slices.Chunk(encrypted[offset:], simulatedChunkSize) {
+	if o.isShared {
+		writer.Header().Set(api.HeaderCacheShared, "true")
+	}
+	for chunk := range slices.Chunk(encrypted[offset:], o.cacheChunkSize) {
 		if http.NewResponseController(writer).Flush() != nil || time.Now().After(deadline) {
 			panic(http.ErrAbortHandler)
 		}
@@ -215,6 +222,18 @@ func TestFailingCacheCostsADownloadAtMostTwoSeconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowCacheThatReportsEveryFetchAsSharedIsSuspended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newSimulatedOffice(125e6)
+		o.file.Blocks, o.file.Size, o.content = o.file.Blocks[:1], 4<<20, o.content[:4<<20]
+		o.isShared, o.cacheChunkSize = true, 16<<10
+		o.beforeChunk = func(context.Context, []byte) { time.Sleep(700 * time.Millisecond) }
+		duration, suspensionCount := o.measureDownload(t, simulatedCacheURL)
+		assert.LessOrEqual(t, duration, 2*time.Minute+2*time.Second)
+		assert.EqualValues(t, 1, suspensionCount)
+	})
 }
 
 func TestDeviceKeepsAHealthyCacheBehindASlowLink(t *testing.T) {

@@ -16,6 +16,8 @@ const (
 	maxBufferedBytes = 1 << 30
 	// arrivalChunkSize is the most that a fetch reads before it wakes the requests for its block.
 	arrivalChunkSize = 256 << 10
+	// hedgeLeaseDuration exceeds the interval between the requests of a device that waits for a block.
+	hedgeLeaseDuration = api.CacheGrantLifetime * 3 / 2
 )
 
 var errFetchFailed = errors.New("the fetch of the block failed")
@@ -25,6 +27,9 @@ var errFetchFailed = errors.New("the fetch of the block failed")
 type arrival struct {
 	ref   block.Ref
 	owner *grantedRequest
+	// Until hedgeLeaseExpiry, only hedgeSession compares the fetch with a gateway. Cache.mutex guards both.
+	hedgeSession     string
+	hedgeLeaseExpiry time.Time
 
 	mutex sync.Mutex
 	// data only grows, so a reader may use its bytes without the mutex.
@@ -91,7 +96,7 @@ func (a *arrival) readFrom(source io.Reader) error {
 	return nil
 }
 
-// claimBlocks records a grant for the blocks of request from firstIndex on, and returns the arrival of each, or nil for one that is stored.
+// claimBlocks records a grant, unless request is a prefetch, for its blocks from firstIndex on, and returns the arrival of each, or nil for one that is stored.
 // claimed are the new arrivals, at claimedIndexes of request.refs. The caller must pass them to receiveArrivals.
 func (c *Cache) claimBlocks(request *grantedRequest, firstIndex int) (arrivals, claimed []*arrival, claimedIndexes []int) {
 	now := time.Now()
@@ -99,13 +104,34 @@ func (c *Cache) claimBlocks(request *grantedRequest, firstIndex int) (arrivals, 
 	defer c.mutex.Unlock()
 	for index, ref := range request.refs[firstIndex:] {
 		current := c.arrivals[ref]
-		if current == nil && !c.store.RecordGrant(ref, now) {
-			current = &arrival{ref: ref, owner: request, changed: make(chan struct{})}
+		if !request.isPrefetch {
+			c.store.RecordGrant(ref, now)
+		}
+		if current == nil && !c.store.HasBlock(ref) {
+			current = &arrival{ref: ref, owner: request, hedgeSession: request.session, hedgeLeaseExpiry: now.Add(hedgeLeaseDuration), changed: make(chan struct{})}
 			c.arrivals[ref], claimed, claimedIndexes = current, append(claimed, current), append(claimedIndexes, firstIndex+index)
 		}
 		arrivals = append(arrivals, current)
 	}
 	return arrivals, claimed, claimedIndexes
+}
+
+// tryAcquireHedgeLease makes session the one that hedges arrivals, which may contain nil, unless another session has a lease on one.
+// A fetch outlives the device that started it, so without the expiry of a lease nobody would detect that it is slow.
+func (c *Cache) tryAcquireHedgeLease(arrivals []*arrival, session string, now time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, current := range arrivals {
+		if current != nil && current.hedgeSession != session && now.Before(current.hedgeLeaseExpiry) {
+			return false
+		}
+	}
+	for _, current := range arrivals {
+		if current != nil {
+			current.hedgeSession, current.hedgeLeaseExpiry = session, now.Add(hedgeLeaseDuration)
+		}
+	}
+	return true
 }
 
 func (c *Cache) removeArrival(ended *arrival) {

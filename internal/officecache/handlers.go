@@ -29,6 +29,8 @@ type grantedRequest struct {
 	deadline     time.Time
 	packedBlocks []byte
 	refs         block.List
+	// isPrefetch means that the grant does not name refs, so they may be blocks of a purged file.
+	isPrefetch bool
 	// session is a random name that the client chose. It only decides api.HeaderCacheShared.
 	session string
 }
@@ -68,6 +70,7 @@ func (c *Cache) readGrant(request *http.Request) (granted *grantedRequest, err e
 	granted = &grantedRequest{token: grant.GetToken(request), session: request.URL.Query().Get("session")}
 	switch request.URL.Path {
 	case api.CachePrefetchPath:
+		granted.isPrefetch = true
 		granted.claims, granted.deadline, err = c.verifier.checkGrant(grant.TrimPrefetch(granted.token), grant.PurposeRead, api.CachePrefetchLifetime, time.Now())
 	case api.CacheFillPath:
 		granted.claims, granted.deadline, err = c.verifier.checkGrant(granted.token, grant.PurposeFill, 0, time.Now())
@@ -85,7 +88,7 @@ func (c *Cache) readGrant(request *http.Request) (granted *grantedRequest, err e
 	if _, err := io.ReadFull(request.Body, granted.packedBlocks); err != nil {
 		return nil, api.NewProblem(api.CodeInvalidRequest, "read the list of %d blocks: %v", blockCount, err)
 	}
-	if request.URL.Path != api.CachePrefetchPath {
+	if !granted.isPrefetch {
 		granted.refs, err = granted.claims.ParseBlocks(granted.packedBlocks)
 	} else if granted.refs, err = block.UnpackList(granted.packedBlocks); granted.refs.Size() > api.MaxBlockBytesPerBatch {
 		err = api.NewProblem(api.CodeTooLarge, "the request's blocks have more than %d bytes", api.MaxBlockBytesPerBatch)
@@ -127,7 +130,7 @@ func (c *Cache) serveRead(writer http.ResponseWriter, request *http.Request, gra
 	writer.Header().Set("Content-Type", api.MediaTypeEncryptedBlocks)
 	writer.Header().Set("Content-Length", strconv.FormatInt(granted.refs.Size()-offset, 10))
 	response.arrivals = c.fetchMissingBlocks(granted, 0)
-	if slices.ContainsFunc(response.arrivals, func(source *arrival) bool { return source != nil && source.owner.session != granted.session }) {
+	if !c.tryAcquireHedgeLease(response.arrivals, granted.session, time.Now()) {
 		writer.Header().Set(api.HeaderCacheShared, "true")
 	}
 	if err := response.sendBlocks(ctx); err != nil {

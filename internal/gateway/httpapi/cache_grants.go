@@ -186,9 +186,18 @@ func (h fileEndpoints) fetchEncryptedBlocks(ctx context.Context, call *call) err
 			call.writer.Header().Set("Content-Type", api.MediaTypeEncryptedBlocks)
 			call.writer.Header().Set("Content-Length", strconv.FormatInt(refs.Size(), 10))
 		}
-		encrypted := bufferpool.Get(len(data))
-		defer bufferpool.Put(encrypted)
-		api.ApplyCacheCipher(issuer.DeriveBlockKey(call.scope.Namespace, ref), encrypted, data)
-		return call.writeContent(encrypted)
+		return writeEncryptedBlock(issuer.DeriveBlockKey(call.scope.Namespace, ref), data, call.writeContent)
 	})
+}
+
+// writeEncryptedBlock passes the ciphertext of data to write. It recycles that buffer only after a success: a failed
+// write of HTTP/2 can return while its connection still reads the buffer, and would send the next user's plaintext.
+func writeEncryptedBlock(key [api.CacheKeySize]byte, data []byte, write func([]byte) error) error {
+	encrypted := bufferpool.Get(len(data))
+	api.ApplyCacheCipher(key, encrypted, data)
+	err := write(encrypted)
+	if err == nil {
+		bufferpool.Put(encrypted)
+	}
+	return err
 }

@@ -138,6 +138,13 @@ func (s *Store) GetUsage() (blockCount int, usedBytes int64) {
 	return len(s.elements), s.usedBytes
 }
 
+// HasBlock reports whether ref is stored.
+func (s *Store) HasBlock(ref block.Ref) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.elements[ref.Hash] != nil
+}
+
 // RecordGrant reports whether ref is stored, and restarts its retention.
 func (s *Store) RecordGrant(ref block.Ref, now time.Time) bool {
 	s.mutex.Lock()
