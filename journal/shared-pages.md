@@ -15,3 +15,12 @@ On slow links the same repetition stopped all saves ([R81](bugs/R81-large-entrie
 | A linearizable check of membership for each page and reader | It would keep all 13,173 reads. A page ends at the feed's position, which makes it as safe as the ring |
 
 The cache replaced two special cases: extending the ring backward, and a weak map that shared large entries.
+
+## Result
+
+`go test ./test/httpapi -run '^$' -bench CatchUp -benchtime 1x`, twice on a busy machine, and not alternating with the old code. The 20 s above come from another host and another program.
+
+| Files per commit | 500 devices catch up in, s | Page reads of one of the two gateways |
+|--:|---|--:|
+| 100 | 2.7, 1.3 | 50 |
+| 2 | 2.2, 1.5 | 61 |
