@@ -161,6 +161,13 @@ func (q *creditQueue) removeWaiterLocked(index int) {
 
 func (q *creditQueue) hasWindowLocked() bool { return q.usedWindow < initialLinkWindow+q.addedWindow }
 
+// hasWaiters reports whether requests wait for credit or for the link window.
+func (q *creditQueue) hasWaiters() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.waiters) > 0
+}
+
 // hasCreditLocked ignores a suspect node, because a standby takes its place. The first waiter keeps the
 // nodes that have had credit, so that tickets with fewer nodes cannot starve it.
 func (q *creditQueue) hasCreditLocked(waiter *ticket, isFirst bool, now time.Time) bool {

@@ -128,7 +128,7 @@ func (c *Client) readFromHolders(ctx context.Context, request readRequest, holde
 				return nil, errIsolated
 			}
 			if len(holders) > 0 {
-				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(size, isOverdue); shouldAskNext {
+				if nextReservedBytes, shouldAskNext = c.readHedges.admitHedge(size, isOverdue, &c.readCredits[class]); shouldAskNext {
 					c.hedgeCount.WithLabelValues("read").Inc()
 				}
 			}

@@ -22,13 +22,13 @@ func (c *Client) isReadOverdue(queue *creditQueue, startTime time.Time) bool {
 	return queue.isOvertaken(startTime) || time.Since(startTime) >= minOverdueReadAge && !c.reads.pool.IsReceiving(minOverdueReadAge)
 }
 
-// admitHedge reports whether a read of size bytes may ask another holder.
+// admitHedge reports whether a read of size bytes may ask another holder. The budget is not used while reads wait in queue for the link.
 // The caller passes reservedBytes to finishHedge when that holder replies.
-func (l *readHedgeLimiter) admitHedge(size uint32, isOverdue bool) (reservedBytes int, isAdmitted bool) {
+func (l *readHedgeLimiter) admitHedge(size uint32, isOverdue bool, queue *creditQueue) (reservedBytes int, isAdmitted bool) {
 	switch {
 	case size <= maxFreeHedgeSize || isOverdue:
 		return 0, true
-	case l.budget.tryAcquire(int(size)):
+	case !queue.hasWaiters() && l.budget.tryAcquire(int(size)):
 		return int(size), true
 	}
 	return 0, false

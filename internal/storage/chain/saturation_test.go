@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -87,11 +88,11 @@ func TestTransfersOnASlowLinkSendEachBlockOnce(t *testing.T) {
 		cluster.throttleLane(&cluster.client.reads, link)
 		blocks := cluster.makeBlocks(bulkBlockCount, bulkBlockSize)
 		require.Less(t, cluster.writeConcurrently(blocks), linkTime*21/20)
-		cluster.client.readHedges.budget.limit = 0
-		cluster.runConcurrently(blocks, func(stored Block) error {
+		readTime := cluster.runConcurrently(blocks, func(stored Block) error {
 			_, err := cluster.client.Read(t.Context(), stored.Ref())
 			return err
 		})
+		require.Less(t, readTime, linkTime*5/4, "the last reads may be hedged, since none waits behind them")
 	})
 }
 
@@ -150,5 +151,21 @@ func TestQueuedWritesAreDiscardedAfterTheirTimeout(t *testing.T) {
 		for _, id := range testNodeIDs[:3] {
 			require.Equal(t, 1, cluster.nodes[id].store.Count(0))
 		}
+	})
+}
+
+// It is the regression test of T107.
+func TestReadsOfLargeBlocksAreNotHedgedWhileOthersWaitForTheLink(t *testing.T) {
+	runWithTopology(t, TopologyChain, func(t *testing.T, cluster *testCluster) {
+		const blockSize, readCount, linkTime = 4 << 20, 24, 20 * time.Second
+		blocks := slices.Repeat(cluster.writeBlocks(2, blockSize), readCount/2)
+		readBlock := func(stored Block) error {
+			_, err := cluster.client.Read(t.Context(), stored.Ref())
+			return err
+		}
+		cluster.runConcurrently(blocks, readBlock) // The hedge delay is now that of a fast link.
+		cluster.client.readCredits[workclass.Bulk].addedWindow = 0
+		cluster.throttleLane(&cluster.client.reads, rate.NewLimiter(rate.Limit(readCount*blockSize/linkTime.Seconds()), 64<<10))
+		require.Less(t, cluster.runConcurrently(blocks, readBlock), linkTime*5/4)
 	})
 }
