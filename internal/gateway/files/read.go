@@ -5,7 +5,6 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
-	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
@@ -48,21 +47,12 @@ func (s *Service) SendBlocks(ctx context.Context, request Request, refs block.Li
 func (s *Service) SendRange(ctx context.Context, request Request, content shard.Content, start, end int64, sink Sink) error {
 	sender := s.newBlockSender(ctx, request, sink, end-start+2*chain.PieceSize)
 	defer sender.close()
-	// The parts of a short range are read at once, so that the first is sent while the others arrive.
-	partSize := int64(block.MaxSize)
-	if length := end - start; length > UnreservedBytes && length <= workclass.MaxInteractiveBytes {
-		partSize = UnreservedBytes
-	}
 	isSelected := func(offset, size int64) bool { return offset < end && offset+size > start }
 	queueBlocks := func(refs block.List, offset int64) error {
 		for _, ref := range refs {
 			if size := int64(ref.Size); isSelected(offset, size) {
-				for first, last := max(start-offset, 0), min(end-offset, size); first < last; {
-					next := min((first/partSize+1)*partSize, last)
-					if err := sender.addSpan(ref, chain.Span{Start: uint32(first), End: uint32(next)}); err != nil {
-						return err
-					}
-					first = next
+				if err := sender.addSpan(ref, chain.Span{Start: uint32(max(start-offset, 0)), End: uint32(min(end-offset, size))}); err != nil {
+					return err
 				}
 			}
 			offset += int64(ref.Size)
