@@ -61,16 +61,6 @@ func (c *Client) StagePage(ctx context.Context, namespace api.NamespaceID, claim
 // calls receive once for each index, in order, with verified bytes that are
 // valid only during the call.
 func (c *Client) FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error {
-	return c.fetchOwnedBlocks(ctx, namespace, refs, func(index int, data []byte, isPooled bool) error {
-		if isPooled {
-			defer bufferpool.Put(data)
-		}
-		return receive(index, data)
-	})
-}
-
-// fetchOwnedBlocks is FetchBlocks for a receive that may keep data and, if isPooled, pass it to bufferpool.Put.
-func (c *Client) fetchOwnedBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte, isPooled bool) error) error {
 	pushed := c.pushed.takeBlocks(ctx, refs, c.verifyBlock)
 	var missing block.List
 	for index, ref := range refs {
@@ -81,7 +71,7 @@ func (c *Client) fetchOwnedBlocks(ctx context.Context, namespace api.NamespaceID
 	nextIndex := 0
 	receivePushed := func() (err error) {
 		for ; err == nil && pushed[nextIndex] != nil; nextIndex++ {
-			err = receive(nextIndex, pushed[nextIndex], false)
+			err = receive(nextIndex, pushed[nextIndex])
 		}
 		return err
 	}
@@ -89,7 +79,7 @@ func (c *Client) fetchOwnedBlocks(ctx context.Context, namespace api.NamespaceID
 		return err
 	}
 	return c.fetchRemoteBlocks(ctx, namespace, missing, func(data []byte) error {
-		if err := receive(nextIndex, data, true); err != nil {
+		if err := receive(nextIndex, data); err != nil {
 			return err
 		}
 		nextIndex++
@@ -97,7 +87,7 @@ func (c *Client) fetchOwnedBlocks(ctx context.Context, namespace api.NamespaceID
 	})
 }
 
-// requestBlocks calls receive with the verified bytes of each of refs, in order. receive owns them, and may pass them to bufferpool.Put.
+// requestBlocks calls receive with the verified bytes of each of refs, in order.
 func (c *Client) requestBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(data []byte) error) error {
 	// After a failure the gateway hashes too, so that it finds a bad copy and reads another.
 	hasFailed := false
@@ -122,6 +112,7 @@ func (c *Client) requestBlocks(ctx context.Context, namespace api.NamespaceID, r
 				if err := receive(data); err != nil {
 					return permanentError{err}
 				}
+				bufferpool.Put(data)
 			}
 			return nil
 		})

@@ -196,6 +196,7 @@ func (r *cacheRead) readBlock(source io.Reader, key [api.CacheKeySize]byte) erro
 	}
 	data := r.partial
 	r.partial = nil
+	defer bufferpool.Put(data)
 	api.ApplyCacheCipher(key, data, data)
 	if err := r.client.verifyBlock(block.Block{Ref: r.refs[0], Data: data}); err != nil {
 		return fmt.Errorf("%w: %w", errCacheBlockWrong, err)

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/base/flow"
 )
@@ -35,11 +34,15 @@ func (c *Client) Download(ctx context.Context, namespace api.NamespaceID, file a
 		previousWritten, written := lastWritten, make(chan struct{})
 		lastWritten = written
 		group.Go(func() error {
-			buffer, err := c.fetchBatch(ctx, namespace, batch)
+			buffer := bufferpool.Get(int(batch.Size()))[:0]
+			defer bufferpool.Put(buffer)
+			err := c.FetchBlocks(ctx, namespace, batch, func(_ int, data []byte) error {
+				buffer = append(buffer, data...)
+				return nil
+			})
 			if err != nil {
 				return err
 			}
-			defer bufferpool.Put(buffer)
 			select {
 			case <-previousWritten:
 			case <-ctx.Done():
@@ -53,24 +56,6 @@ func (c *Client) Download(ctx context.Context, namespace api.NamespaceID, file a
 		})
 	}
 	return group.Wait()
-}
-
-// fetchBatch returns the concatenated blocks of batch, which the caller may pass to bufferpool.Put. It does not copy a single block.
-func (c *Client) fetchBatch(ctx context.Context, namespace api.NamespaceID, batch block.List) (buffer []byte, err error) {
-	err = c.fetchOwnedBlocks(ctx, namespace, batch, func(index int, data []byte, isPooled bool) error {
-		if len(batch) == 1 && isPooled {
-			buffer = data
-			return nil
-		}
-		if index == 0 {
-			buffer = bufferpool.Get(int(batch.Size()))[:0]
-		}
-		if buffer = append(buffer, data...); isPooled {
-			bufferpool.Put(data)
-		}
-		return nil
-	})
-	return buffer, err
 }
 
 // ReadFile returns the verified content of the file at path as of seq, or as of now if seq is 0.
