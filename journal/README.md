@@ -46,6 +46,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [The block index on disk](block-index.md)
 - [CPU time of the block path](block-path-cpu.md)
 - [Large files and large trees](large-files.md)
+- [Range reads](range-reads.md)
+- [One fetch per block at a gateway](shared-fetches.md)
+- [CPU time of a download](download-cpu.md)
 - [The office cache](office-cache.md)
 - [Equal bytes with different block lists](equal-bytes.md)
 - [Repair time against copysets](copysets.md)
