@@ -45,6 +45,22 @@ So the old window returned in another role: a limit is not reduced while request
 **A starved process sees no delay half of the time.** Its samples alternated between 10 and 500 ms, and each short one raised the limit to the number of running requests. Grants of 32 multiplied that.
 On the loaded development machine, C27's slowest delivery was 8.1 and 16.3 s. With a moving average, a limit that grows only from itself, and grants within twice the limit, it was 1.9 s (single runs, with a trace of the limits).
 
+## Result
+
+Three alternating runs of e9c2ad60 and 8fdf8260, at a quarter of the size on 8 cores. The later commit also has the disks' credit and the shards' queues, so the controller's own share is not isolated.
+
+| Scenario | Figure | Before | After |
+|---|---|---|---|
+| Five times the base rate for 5 s | Failed requests | 4,806; 0; 0 | 0; 0; 0 |
+| | Seconds outside the SLO, of 14 | 13; 10; 8 | 11; 9; 10 |
+| | Slowest delivery, s | 2.4; 1.2; 1.0 | 1.0; 0.8; 1.0 |
+| C27 for 12 s | Slowest delivery, s | 7.2; 2.4; 1.6 | 1.3; 1.4; 0.9 |
+| `reconnect`; no request failed | Seconds outside the SLO | 11; 10; 9 | 8; 8; 7 |
+| | Save p99 of the connected devices, ms | 243; 244; 195 | **406; 512; 309** |
+| Two of five nodes of each role are killed; no request failed | Seconds outside the SLO | 3; 4; 3 | 4; 3; 3 |
+
+Throughput and CPU time per save did not change measurably. A reconnection ends sooner, and connected devices now miss the SLO during it. I suspect the higher limits of handshakes and retries, but did not test that.
+
 ## What scheduling cannot do
 
 **Recovery after an overload.** The target is the SLO 5 s after the load falls. A busy writer's new saves wait behind its own backlog, and turns between namespaces leave the backlog with the busiest writers, who make far more than 1% of the saves.
