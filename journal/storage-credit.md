@@ -83,3 +83,8 @@ It stays, because a hedged write returns its buffer while a stalled connection m
 - Reads were hedged when none had finished for a second. Three connections that share a slow link finish nothing for longer than that, so the test is now whether bytes arrive.
 - The link window first shrank whenever a write took over a second, and a disk granted only 400 ms of its rate. With an fsync of 600 ms both fell to their minimum although nothing was queued. The window now allows for the latency of an idle link, and a grant covers three batches.
 - The duration of an fsync was taken from small batches only. Without any, bulk batches shrank to 256 KiB, and 256 MiB of uploads took 36 s instead of 3.5 with an fsync of 30 ms. A periodic probe now measures it.
+
+## Beside 247be6d
+
+247be6d and 6a8c1fab ran `render-storm` alternately, three times each, with the data in memory. The small saves' p99 was 10,027 ms in each run of the first, with 408, 374 and 280 failed requests. The second had 131, 126 and 131 ms, and no failure.
+That is the gain of the whole scheduler, not of disk credit alone. The same series had `peak`, `reconnect` and `bulk-import` at full size, but my time limits ended those runs on both versions before their reports.
