@@ -13,4 +13,4 @@ The binding is stored before the state. After a crash in between, the ordinary r
 
 **Rejected.** Creating the directory whenever it is absent would undo a deletion in the new history.
 
-**Cost.** If the lost commits renamed an older directory away and reused its path, and this device returns first, its files merge into the older directory. Nothing is deleted.
+**Cost.** The path may belong to an older directory, which caused [T143](T143-subdirectory-bound-to-older-directory.md).

@@ -112,3 +112,45 @@ func TestSyncedSubdirectoryThatTheNewHistoryDeletedIsNotCreatedAgain(t *testing.
 		require.Equal(t, snapshot{"cut": "r1", "notes": "notes"}, ben.takeSnapshot("."))
 	})
 }
+
+func TestSyncedSubdirectoryWaitsWhileAnOlderDirectoryIsOnItsPath(t *testing.T) {
+	for _, rootPath := range []string{"job", "job/edit"} {
+		t.Run(rootPath, func(t *testing.T) {
+			runWithAndWithoutForkRecords(t, nil, func(t *testing.T, w *world, simulated *server, ana, ben *device) {
+				ben.stopClient()
+				ben.stateFS = vfs.NewCrashableMem()
+				ana.writeFile("job/old", "old job")
+				w.runFor(10 * time.Second)
+				commitCount := len(simulated.commits)
+				for index := range 10 { // Unlike a cluster, the simulated server reuses the lost file IDs.
+					ana.writeFile(fmt.Sprintf("scratch/%d", index), "scratch")
+				}
+				w.runFor(10 * time.Second)
+				ana.removeEntry("scratch")
+				ana.moveEntry("job", "archive")
+				w.runFor(10 * time.Second)
+				ana.writeFile(rootPath+"/brief", "brief")
+				w.runFor(10 * time.Second)
+				ben.rootID = w.statFile(rootPath).FileID
+				ben.startClient()
+				w.runFor(10 * time.Second)
+				ana.stopClient()
+				ben.stopClient()
+				w.restoreServer(simulated, commitCount)
+
+				ben.startClient()
+				ben.writeFile("cut", "cut")
+				w.runFor(10 * time.Second)
+				require.Contains(t, ben.engine.BuildReport().Reason, `older directory at "job"`)
+				require.Equal(t, snapshot{"job": directoryMarker, "job/old": "old job"}, w.readServer())
+
+				ana.startClient()
+				w.runFor(10 * time.Second)
+				w.runUntilSynced()
+				require.Equal(t, snapshot{"archive": directoryMarker, "archive/old": "old job"}, ana.takeSnapshot("archive"))
+				require.Equal(t, "cut", ana.readFile(rootPath+"/cut"))
+				require.Equal(t, snapshot{"brief": "brief", "cut": "cut"}, ben.takeSnapshot("."))
+			})
+		})
+	}
+}

@@ -103,6 +103,8 @@ type Metadata struct {
 	ClusterID string `json:"cluster_id,omitempty"`
 	// RootPath is where the synced subdirectory was last seen on the server.
 	RootPath string `json:"root_path,omitempty"`
+	// RootAncestorIDs are the directories on RootPath, nearest first, without the root of the namespace.
+	RootAncestorIDs []api.FileID `json:"root_ancestor_ids,omitempty"`
 	// NodeIDLimit is at least every stored node ID. It bounds the memory that a damaged record can allocate.
 	NodeIDLimit tree.NodeID `json:"node_id_limit,omitempty"`
 	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.

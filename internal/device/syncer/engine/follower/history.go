@@ -66,7 +66,7 @@ func (f *Follower) adoptHistory(ctx context.Context) error {
 	}
 	if precision != fork.Recorded || seq < max(f.State.Cursor, f.State.CommittedSeq) {
 		seq = min(seq, f.State.Cursor)
-		rootRevision, err := f.replaceLostRoot(ctx, current)
+		rootRevision, err := f.replaceLostRoot(ctx, current, seq)
 		if err != nil {
 			return err
 		}

@@ -29,19 +29,45 @@ func (f *Follower) verifyRoot(ctx context.Context, requiresSamePath bool) error 
 	if api.GetCode(err) == api.CodeNotFound || isReplaced {
 		return fmt.Errorf("the synced directory %q is no longer on the server; restore it, or delete .tessera and sync again", f.State.RootPath)
 	}
+	var ancestorIDs []api.FileID
+	for ancestor := root; err == nil && ancestor.ParentID > api.RootID && !slices.Contains(ancestorIDs, ancestor.ParentID); {
+		ancestorIDs = append(ancestorIDs, ancestor.ParentID)
+		ancestor, err = f.Session.StatEntry(ctx, ancestor.ParentID, "")
+	}
 	if err == nil {
-		f.State.RootPath, f.isRootVerified = root.Path, true
+		f.State.RootPath, f.State.RootAncestorIDs, f.isRootVerified = root.Path, ancestorIDs, true
 	}
 	return err
 }
 
+// checkRootPath returns an error while a directory on RootPath existed at forkSeq, and is no ancestor of the lost root.
+// A lost commit has then moved or deleted that directory, and the device that made the commit has yet to repeat it.
+func (f *Follower) checkRootPath(ctx context.Context, forkSeq api.Seq) error {
+	for entryPath := f.State.RootPath; entryPath != "." && forkSeq != 0; entryPath = path.Dir(entryPath) {
+		directory, err := f.Session.StatEntry(ctx, 0, entryPath)
+		if err == nil && directory.Kind == api.KindDirectory && !slices.Contains(f.State.RootAncestorIDs, directory.FileID) {
+			if err = f.Session.CheckDirectory(ctx, directory.FileID, forkSeq); err == nil {
+				return fmt.Errorf("the restored server lacks the synced directory %q, and has an older directory at %q; sync continues once "+
+					"that directory is moved away again, or the device that moved it is online", f.State.RootPath, entryPath)
+			}
+		}
+		if err != nil && api.GetCode(err) != api.CodeNotFound {
+			return err
+		}
+	}
+	return nil
+}
+
 // replaceLostRoot binds the root to the directory at its path if the history of current has never had the synced
 // subdirectory. It creates that directory if it is absent, and returns its revision. It returns 0 if the root stays.
-func (f *Follower) replaceLostRoot(ctx context.Context, current api.ForkList) (api.Seq, error) {
+func (f *Follower) replaceLostRoot(ctx context.Context, current api.ForkList, forkSeq api.Seq) (api.Seq, error) {
 	if f.RootID == 0 || f.State.RootPath == "" || slices.Contains(current.PurgedFileIDs, f.RootID) {
 		return 0, nil
 	}
 	if err := f.Session.CheckHistory(ctx, f.RootID, ""); api.GetCode(err) != api.CodeNotFound {
+		return 0, err
+	}
+	if err := f.checkRootPath(ctx, forkSeq); err != nil {
 		return 0, err
 	}
 	root, err := f.Session.StatEntry(ctx, 0, f.State.RootPath)

@@ -152,6 +152,12 @@ func (s *Session) CheckHistory(ctx context.Context, fileID api.FileID, entryPath
 	return err
 }
 
+// CheckDirectory returns nil if the directory fileID existed at seq.
+func (s *Session) CheckDirectory(ctx context.Context, fileID api.FileID, seq api.Seq) error {
+	_, err := s.Server.ListPage(ctx, s.Namespace, client.Tree, client.Query{FileID: fileID, Seq: seq, Limit: 1})
+	return err
+}
+
 // StatEntry returns the current revision of the file fileID, or else of entryPath.
 func (s *Session) StatEntry(ctx context.Context, fileID api.FileID, entryPath string) (api.FileInfo, error) {
 	return s.Server.Stat(ctx, s.Namespace, client.Query{FileID: fileID, Path: entryPath})
