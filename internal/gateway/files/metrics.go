@@ -1,6 +1,8 @@
 package files
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -12,6 +14,8 @@ var DurationBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 
 
 type metrics struct {
 	saveDuration    prometheus.Histogram
+	blockPhase      prometheus.Observer
+	commitPhase     prometheus.Observer
 	fenceRetryCount prometheus.Counter
 	uploadedBytes   prometheus.Counter
 	downloadedBytes prometheus.Counter
@@ -30,7 +34,13 @@ func registerMetrics(registerer prometheus.Registerer, cache *blockcache.Cache) 
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	phases := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "save_phase_seconds", Help: "Time that a commit spends storing and pinning its blocks, and at its shard.",
+		Buckets: prometheus.ExponentialBuckets(0.001, math.Sqrt2, 26),
+	}, []string{"phase"})
 	return &metrics{
+		blockPhase:  phases.WithLabelValues("blocks"),
+		commitPhase: phases.WithLabelValues("commit"),
 		saveDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "save_duration_seconds", Help: "Time from the end of a commit's request to its acknowledgement.", Buckets: DurationBuckets,
 		}),

@@ -126,6 +126,7 @@ func (s *save) run(ctx context.Context) (result api.CommitResult, err error) {
 
 func (s *save) runAttempt(ctx context.Context) (api.CommitResult, error) {
 	wereSourcesCurrent, pinned := s.requiresCurrentSources, s.service.newPinSnapshot()
+	startTime := time.Now()
 	err := s.obtainPins(ctx, false)
 	if s.requiresCurrentSources != wereSourcesCurrent && api.GetCode(err) == api.CodeMissingBlocks {
 		err = s.obtainPins(ctx, false) // The blocks of a stale source may have been purged.
@@ -136,7 +137,11 @@ func (s *save) runAttempt(ctx context.Context) (api.CommitResult, error) {
 	if err != nil {
 		return s.resolvePinFailure(ctx, err)
 	}
-	return s.proposeCommit(ctx)
+	proposalTime := time.Now()
+	result, err := s.proposeCommit(ctx)
+	s.service.metrics.blockPhase.Observe(proposalTime.Sub(startTime).Seconds())
+	s.service.metrics.commitPhase.Observe(time.Since(proposalTime).Seconds())
+	return result, err
 }
 
 // resolvePinFailure lets the shard's verdict take precedence over pinError. A
