@@ -116,11 +116,14 @@ type Command struct {
 	//	*Command_DeleteAuditRecords
 	//	*Command_RecordLostBlocks
 	//	*Command_RaiseAccountVersion
+	//	*Command_Split
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// If set, the command is refused unless the shard's state belongs to this history.
 	HistoryId string `protobuf:"bytes,16,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Set if a gateway derived the request's block list. It is recorded, so that a retry can derive the same one.
-	Chunking      *Chunking `protobuf:"bytes,19,opt,name=chunking,proto3" json:"chunking,omitempty"`
+	Chunking *Chunking `protobuf:"bytes,19,opt,name=chunking,proto3" json:"chunking,omitempty"`
+	// Added in version 4, for raise_fence, expire_pages, record_lost_blocks and raise_account_version.
+	Coverage      *Coverage `protobuf:"bytes,91,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +326,15 @@ func (x *Command) GetRaiseAccountVersion() uint64 {
 	return 0
 }
 
+func (x *Command) GetSplit() *SplitCommand {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Split); ok {
+			return x.Split
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetHistoryId() string {
 	if x != nil {
 		return x.HistoryId
@@ -333,6 +345,13 @@ func (x *Command) GetHistoryId() string {
 func (x *Command) GetChunking() *Chunking {
 	if x != nil {
 		return x.Chunking
+	}
+	return nil
+}
+
+func (x *Command) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
 	}
 	return nil
 }
@@ -397,6 +416,10 @@ type Command_RaiseAccountVersion struct {
 	RaiseAccountVersion uint64 `protobuf:"varint,70,opt,name=raise_account_version,json=raiseAccountVersion,proto3,oneof"` // Added in version 4. It belongs to history_id.
 }
 
+type Command_Split struct {
+	Split *SplitCommand `protobuf:"bytes,90,opt,name=split,proto3,oneof"` // Added in version 4.
+}
+
 func (*Command_Commit) isCommand_Action() {}
 
 func (*Command_StagePage) isCommand_Action() {}
@@ -424,6 +447,8 @@ func (*Command_DeleteAuditRecords) isCommand_Action() {}
 func (*Command_RecordLostBlocks) isCommand_Action() {}
 
 func (*Command_RaiseAccountVersion) isCommand_Action() {}
+
+func (*Command_Split) isCommand_Action() {}
 
 // Chunking is the compact form of block.Chunking.
 type Chunking struct {
@@ -1557,13 +1582,14 @@ type Result struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Seq     uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	// One element for each operation.
-	FileIds       []uint64 `protobuf:"varint,3,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
-	Revisions     []uint64 `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
-	Lock          *Lock    `protobuf:"bytes,5,opt,name=lock,proto3" json:"lock,omitempty"`
-	HasMore       bool     `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`            // ExpirePages reached its limit.
-	Role          string   `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                  // The member's role after a SetMember with keeps_existing_role.
-	Path          string   `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                  // The last path of a file that was purged by its ID.
-	RemovedJoin   *Join    `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"` // The membership that a SetMember with reports_removed_join has ended, before version 4.
+	FileIds       []uint64     `protobuf:"varint,3,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
+	Revisions     []uint64     `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
+	Lock          *Lock        `protobuf:"bytes,5,opt,name=lock,proto3" json:"lock,omitempty"`
+	HasMore       bool         `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`            // ExpirePages reached its limit.
+	Role          string       `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`                                  // The member's role after a SetMember with keeps_existing_role.
+	Path          string       `protobuf:"bytes,8,opt,name=path,proto3" json:"path,omitempty"`                                  // The last path of a file that was purged by its ID.
+	RemovedJoin   *Join        `protobuf:"bytes,9,opt,name=removed_join,json=removedJoin,proto3" json:"removed_join,omitempty"` // The membership that a SetMember with reports_removed_join has ended, before version 4.
+	SplitStatus   *SplitStatus `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1661,6 +1687,13 @@ func (x *Result) GetRemovedJoin() *Join {
 	return nil
 }
 
+func (x *Result) GetSplitStatus() *SplitStatus {
+	if x != nil {
+		return x.SplitStatus
+	}
+	return nil
+}
+
 // Refusal is the compact form of api.Problem.
 type Refusal struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1673,6 +1706,7 @@ type Refusal struct {
 	Lock             *Lock                  `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
 	FileIds          []uint64               `protobuf:"varint,8,rep,packed,name=file_ids,json=fileIds,proto3" json:"file_ids,omitempty"`
 	RecordedChunking *Chunking              `protobuf:"bytes,9,opt,name=recorded_chunking,json=recordedChunking,proto3" json:"recorded_chunking,omitempty"` // For a reused idempotency key.
+	Children         []*ChildRecord         `protobuf:"bytes,90,rep,name=children,proto3" json:"children,omitempty"`                                        // All of the shard's, for CodeWrongOwner and CodeStaleCoverage.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1770,6 +1804,13 @@ func (x *Refusal) GetRecordedChunking() *Chunking {
 	return nil
 }
 
+func (x *Refusal) GetChildren() []*ChildRecord {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
 // IdempotencyRecord is the stored outcome of a command.
 type IdempotencyRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1835,12 +1876,13 @@ var File_internal_metadata_journal_journalpb_command_proto protoreflect.FileDesc
 
 const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\n" +
-	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a/internal/metadata/journal/journalpb/state.proto\"\x97\x01\n" +
+	"1internal/metadata/journal/journalpb/command.proto\x12\x12tessera.journal.v1\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\x97\x01\n" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
 	"\x0etime_unix_nano\x18\x02 \x01(\x10R\ftimeUnixNano\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12%\n" +
-	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xbf\t\n" +
+	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\"\xb3\n" +
+	"\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -1866,10 +1908,12 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"setHistory\x12Z\n" +
 	"\x14delete_audit_records\x18\x12 \x01(\v2&.tessera.journal.v1.DeleteAuditRecordsH\x00R\x12deleteAuditRecords\x12T\n" +
 	"\x12record_lost_blocks\x18\x1e \x01(\v2$.tessera.journal.v1.RecordLostBlocksH\x00R\x10recordLostBlocks\x124\n" +
-	"\x15raise_account_version\x18F \x01(\x04H\x00R\x13raiseAccountVersion\x12\x1d\n" +
+	"\x15raise_account_version\x18F \x01(\x04H\x00R\x13raiseAccountVersion\x128\n" +
+	"\x05split\x18Z \x01(\v2 .tessera.journal.v1.SplitCommandH\x00R\x05split\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x10 \x01(\tR\thistoryId\x128\n" +
-	"\bchunking\x18\x13 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunkingB\b\n" +
+	"\bchunking\x18\x13 \x01(\v2\x1c.tessera.journal.v1.ChunkingR\bchunking\x128\n" +
+	"\bcoverage\x18[ \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverageB\b\n" +
 	"\x06action\"W\n" +
 	"\bChunking\x12\x1d\n" +
 	"\n" +
@@ -1966,7 +2010,7 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x1a.tessera.journal.v1.ResultR\x06result\x12>\n" +
 	"\n" +
 	"revocation\x18\x05 \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
-	"revocation\"\xb8\x02\n" +
+	"revocation\"\xfc\x02\n" +
 	"\x06Result\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x19\n" +
@@ -1976,7 +2020,8 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x12\x12\n" +
 	"\x04role\x18\a \x01(\tR\x04role\x12\x12\n" +
 	"\x04path\x18\b \x01(\tR\x04path\x12;\n" +
-	"\fremoved_join\x18\t \x01(\v2\x18.tessera.journal.v1.JoinR\vremovedJoin\"\x9c\x03\n" +
+	"\fremoved_join\x18\t \x01(\v2\x18.tessera.journal.v1.JoinR\vremovedJoin\x12B\n" +
+	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\"\xd9\x03\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12.\n" +
@@ -1986,7 +2031,8 @@ const file_internal_metadata_journal_journalpb_command_proto_rawDesc = "" +
 	"\rmissing_pages\x18\x06 \x01(\fR\fmissingPages\x12,\n" +
 	"\x04lock\x18\a \x01(\v2\x18.tessera.journal.v1.LockR\x04lock\x12\x19\n" +
 	"\bfile_ids\x18\b \x03(\x04R\afileIds\x12I\n" +
-	"\x11recorded_chunking\x18\t \x01(\v2\x1c.tessera.journal.v1.ChunkingR\x10recordedChunkingB\x13\n" +
+	"\x11recorded_chunking\x18\t \x01(\v2\x1c.tessera.journal.v1.ChunkingR\x10recordedChunking\x12;\n" +
+	"\bchildren\x18Z \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\bchildrenB\x13\n" +
 	"\x11_current_revisionB\x12\n" +
 	"\x10_operation_index\"\xa8\x01\n" +
 	"\x11IdempotencyRecord\x12%\n" +
@@ -2031,10 +2077,14 @@ var file_internal_metadata_journal_journalpb_command_proto_goTypes = []any{
 	(*Refusal)(nil),            // 20: tessera.journal.v1.Refusal
 	(*IdempotencyRecord)(nil),  // 21: tessera.journal.v1.IdempotencyRecord
 	(*History)(nil),            // 22: tessera.journal.v1.History
-	(*Attributes)(nil),         // 23: tessera.journal.v1.Attributes
-	(*Lock)(nil),               // 24: tessera.journal.v1.Lock
-	(*Revocation)(nil),         // 25: tessera.journal.v1.Revocation
-	(*Join)(nil),               // 26: tessera.journal.v1.Join
+	(*SplitCommand)(nil),       // 23: tessera.journal.v1.SplitCommand
+	(*Coverage)(nil),           // 24: tessera.journal.v1.Coverage
+	(*Attributes)(nil),         // 25: tessera.journal.v1.Attributes
+	(*Lock)(nil),               // 26: tessera.journal.v1.Lock
+	(*Revocation)(nil),         // 27: tessera.journal.v1.Revocation
+	(*Join)(nil),               // 28: tessera.journal.v1.Join
+	(*SplitStatus)(nil),        // 29: tessera.journal.v1.SplitStatus
+	(*ChildRecord)(nil),        // 30: tessera.journal.v1.ChildRecord
 }
 var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	4,  // 0: tessera.journal.v1.Command.commit:type_name -> tessera.journal.v1.Commit
@@ -2050,28 +2100,32 @@ var file_internal_metadata_journal_journalpb_command_proto_depIdxs = []int32{
 	22, // 10: tessera.journal.v1.Command.set_history:type_name -> tessera.journal.v1.History
 	17, // 11: tessera.journal.v1.Command.delete_audit_records:type_name -> tessera.journal.v1.DeleteAuditRecords
 	15, // 12: tessera.journal.v1.Command.record_lost_blocks:type_name -> tessera.journal.v1.RecordLostBlocks
-	2,  // 13: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
-	6,  // 14: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
-	3,  // 15: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
-	5,  // 16: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
-	23, // 17: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
-	3,  // 18: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
-	24, // 19: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
-	1,  // 20: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
-	19, // 21: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
-	25, // 22: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
-	20, // 23: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
-	24, // 24: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
-	26, // 25: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
-	24, // 26: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
-	2,  // 27: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
-	19, // 28: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
-	2,  // 29: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 13: tessera.journal.v1.Command.split:type_name -> tessera.journal.v1.SplitCommand
+	2,  // 14: tessera.journal.v1.Command.chunking:type_name -> tessera.journal.v1.Chunking
+	24, // 15: tessera.journal.v1.Command.coverage:type_name -> tessera.journal.v1.Coverage
+	6,  // 16: tessera.journal.v1.Commit.operations:type_name -> tessera.journal.v1.Operation
+	3,  // 17: tessera.journal.v1.Commit.pins:type_name -> tessera.journal.v1.Pins
+	5,  // 18: tessera.journal.v1.Commit.databases:type_name -> tessera.journal.v1.Databases
+	25, // 19: tessera.journal.v1.Operation.attributes:type_name -> tessera.journal.v1.Attributes
+	3,  // 20: tessera.journal.v1.StagePage.pins:type_name -> tessera.journal.v1.Pins
+	26, // 21: tessera.journal.v1.ReleaseLock.expected:type_name -> tessera.journal.v1.Lock
+	1,  // 22: tessera.journal.v1.AuditRecord.command:type_name -> tessera.journal.v1.Command
+	19, // 23: tessera.journal.v1.AuditRecord.result:type_name -> tessera.journal.v1.Result
+	27, // 24: tessera.journal.v1.AuditRecord.revocation:type_name -> tessera.journal.v1.Revocation
+	20, // 25: tessera.journal.v1.Result.refusal:type_name -> tessera.journal.v1.Refusal
+	26, // 26: tessera.journal.v1.Result.lock:type_name -> tessera.journal.v1.Lock
+	28, // 27: tessera.journal.v1.Result.removed_join:type_name -> tessera.journal.v1.Join
+	29, // 28: tessera.journal.v1.Result.split_status:type_name -> tessera.journal.v1.SplitStatus
+	26, // 29: tessera.journal.v1.Refusal.lock:type_name -> tessera.journal.v1.Lock
+	2,  // 30: tessera.journal.v1.Refusal.recorded_chunking:type_name -> tessera.journal.v1.Chunking
+	30, // 31: tessera.journal.v1.Refusal.children:type_name -> tessera.journal.v1.ChildRecord
+	19, // 32: tessera.journal.v1.IdempotencyRecord.result:type_name -> tessera.journal.v1.Result
+	2,  // 33: tessera.journal.v1.IdempotencyRecord.chunking:type_name -> tessera.journal.v1.Chunking
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_command_proto_init() }
@@ -2079,6 +2133,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 	if File_internal_metadata_journal_journalpb_command_proto != nil {
 		return
 	}
+	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Commit)(nil),
@@ -2095,6 +2150,7 @@ func file_internal_metadata_journal_journalpb_command_proto_init() {
 		(*Command_DeleteAuditRecords)(nil),
 		(*Command_RecordLostBlocks)(nil),
 		(*Command_RaiseAccountVersion)(nil),
+		(*Command_Split)(nil),
 	}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_metadata_journal_journalpb_command_proto_msgTypes[20].OneofWrappers = []any{}

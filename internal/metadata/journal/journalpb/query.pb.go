@@ -50,6 +50,7 @@ const (
 	Query_PLAN_UNDELETION          Query_Type = 33
 	Query_GET_ACCOUNT_VERSION      Query_Type = 70 // Added in version 4. Answer.seq has that of history_id.
 	Query_PLAN_REPLAY              Query_Type = 60
+	Query_GET_SPLIT_STATUS         Query_Type = 90 // Added in version 4.
 )
 
 // Enum value maps for Query_Type.
@@ -81,6 +82,7 @@ var (
 		33: "PLAN_UNDELETION",
 		70: "GET_ACCOUNT_VERSION",
 		60: "PLAN_REPLAY",
+		90: "GET_SPLIT_STATUS",
 	}
 	Query_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -109,6 +111,7 @@ var (
 		"PLAN_UNDELETION":          33,
 		"GET_ACCOUNT_VERSION":      70,
 		"PLAN_REPLAY":              60,
+		"GET_SPLIT_STATUS":         90,
 	}
 )
 
@@ -167,8 +170,10 @@ type Query struct {
 	Revocation      *Revocation `protobuf:"bytes,61,opt,name=revocation,proto3" json:"revocation,omitempty"`                                   // For PLAN_REPLAY.
 	ListsRestorable bool        `protobuf:"varint,51,opt,name=lists_restorable,json=listsRestorable,proto3" json:"lists_restorable,omitempty"` // For LIST_DELETED.
 	FurtherUsers    []string    `protobuf:"bytes,80,rep,name=further_users,json=furtherUsers,proto3" json:"further_users,omitempty"`           // For LIST_NAMESPACES, from version 4. Their memberships name their user.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For LIST_NAMESPACES, LIST_REFERENCES, FIND_REVISIONS, FILTER_REFERENCED_BLOCKS and LIST_LOST_BLOCKS.
+	Coverage      *Coverage `protobuf:"bytes,90,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -362,6 +367,13 @@ func (x *Query) GetFurtherUsers() []string {
 	return nil
 }
 
+func (x *Query) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
 // Answer is the result of a Query.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -395,6 +407,7 @@ type Answer struct {
 	FurtherUserCount     uint32            `protobuf:"varint,80,opt,name=further_user_count,json=furtherUserCount,proto3" json:"further_user_count,omitempty"` // For LIST_NAMESPACES: the length of the prefix of further_users that the answer covers.
 	RoleVersions         *RoleVersions     `protobuf:"bytes,60,opt,name=role_versions,json=roleVersions,proto3" json:"role_versions,omitempty"`
 	ReplayCommand        *Command          `protobuf:"bytes,61,opt,name=replay_command,json=replayCommand,proto3" json:"replay_command,omitempty"` // For PLAN_REPLAY. Absent if the revocation is in effect.
+	SplitStatus          *SplitStatus      `protobuf:"bytes,90,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -621,6 +634,13 @@ func (x *Answer) GetRoleVersions() *RoleVersions {
 func (x *Answer) GetReplayCommand() *Command {
 	if x != nil {
 		return x.ReplayCommand
+	}
+	return nil
+}
+
+func (x *Answer) GetSplitStatus() *SplitStatus {
+	if x != nil {
+		return x.SplitStatus
 	}
 	return nil
 }
@@ -1043,7 +1063,8 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xfa\t\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xca\n" +
+	"\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -1072,7 +1093,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"revocation\x18= \x01(\v2\x1e.tessera.journal.v1.RevocationR\n" +
 	"revocation\x12)\n" +
 	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
-	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\"\xff\x03\n" +
+	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
+	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\x95\x04\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1101,8 +1123,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x10LIST_LOST_RANGES\x10 \x12\x13\n" +
 	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
-	"\vPLAN_REPLAY\x10<\"\xfa\n" +
-	"\n" +
+	"\vPLAN_REPLAY\x10<\x12\x14\n" +
+	"\x10GET_SPLIT_STATUS\x10Z\"\xbe\v\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -1134,7 +1156,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x05forks\x182 \x03(\v2\x18.tessera.journal.v1.ForkR\x05forks\x12,\n" +
 	"\x12further_user_count\x18P \x01(\rR\x10furtherUserCount\x12E\n" +
 	"\rrole_versions\x18< \x01(\v2 .tessera.journal.v1.RoleVersionsR\froleVersions\x12B\n" +
-	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\"7\n" +
+	"\x0ereplay_command\x18= \x01(\v2\x1b.tessera.journal.v1.CommandR\rreplayCommand\x12B\n" +
+	"\fsplit_status\x18Z \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\"7\n" +
 	"\x04Fork\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\tR\thistoryId\x12\x10\n" +
@@ -1195,41 +1218,45 @@ var file_internal_metadata_journal_journalpb_query_proto_goTypes = []any{
 	(*LostRange)(nil),      // 8: tessera.journal.v1.LostRange
 	(*Command)(nil),        // 9: tessera.journal.v1.Command
 	(*Revocation)(nil),     // 10: tessera.journal.v1.Revocation
-	(*Refusal)(nil),        // 11: tessera.journal.v1.Refusal
-	(*Lock)(nil),           // 12: tessera.journal.v1.Lock
-	(*Result)(nil),         // 13: tessera.journal.v1.Result
-	(*AuditRecord)(nil),    // 14: tessera.journal.v1.AuditRecord
-	(*RoleVersions)(nil),   // 15: tessera.journal.v1.RoleVersions
-	(*Operation)(nil),      // 16: tessera.journal.v1.Operation
-	(*Join)(nil),           // 17: tessera.journal.v1.Join
-	(*PagedContent)(nil),   // 18: tessera.journal.v1.PagedContent
+	(*Coverage)(nil),       // 11: tessera.journal.v1.Coverage
+	(*Refusal)(nil),        // 12: tessera.journal.v1.Refusal
+	(*Lock)(nil),           // 13: tessera.journal.v1.Lock
+	(*Result)(nil),         // 14: tessera.journal.v1.Result
+	(*AuditRecord)(nil),    // 15: tessera.journal.v1.AuditRecord
+	(*RoleVersions)(nil),   // 16: tessera.journal.v1.RoleVersions
+	(*SplitStatus)(nil),    // 17: tessera.journal.v1.SplitStatus
+	(*Operation)(nil),      // 18: tessera.journal.v1.Operation
+	(*Join)(nil),           // 19: tessera.journal.v1.Join
+	(*PagedContent)(nil),   // 20: tessera.journal.v1.PagedContent
 }
 var file_internal_metadata_journal_journalpb_query_proto_depIdxs = []int32{
 	0,  // 0: tessera.journal.v1.Query.type:type_name -> tessera.journal.v1.Query.Type
 	9,  // 1: tessera.journal.v1.Query.command:type_name -> tessera.journal.v1.Command
 	10, // 2: tessera.journal.v1.Query.revocation:type_name -> tessera.journal.v1.Revocation
-	11, // 3: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
-	5,  // 4: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
-	6,  // 5: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
-	12, // 6: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
-	13, // 7: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
-	7,  // 8: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
-	14, // 9: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
-	6,  // 10: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
-	8,  // 11: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
-	8,  // 12: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
-	4,  // 13: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
-	3,  // 14: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
-	15, // 15: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
-	9,  // 16: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
-	16, // 17: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
-	17, // 18: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
-	18, // 19: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 3: tessera.journal.v1.Query.coverage:type_name -> tessera.journal.v1.Coverage
+	12, // 4: tessera.journal.v1.Answer.refusal:type_name -> tessera.journal.v1.Refusal
+	5,  // 5: tessera.journal.v1.Answer.memberships:type_name -> tessera.journal.v1.Membership
+	6,  // 6: tessera.journal.v1.Answer.contents:type_name -> tessera.journal.v1.Content
+	13, // 7: tessera.journal.v1.Answer.locks:type_name -> tessera.journal.v1.Lock
+	14, // 8: tessera.journal.v1.Answer.recorded_result:type_name -> tessera.journal.v1.Result
+	7,  // 9: tessera.journal.v1.Answer.block_uses:type_name -> tessera.journal.v1.BlockUse
+	15, // 10: tessera.journal.v1.Answer.audit_records:type_name -> tessera.journal.v1.AuditRecord
+	6,  // 11: tessera.journal.v1.Answer.unclassified_contents:type_name -> tessera.journal.v1.Content
+	8,  // 12: tessera.journal.v1.Answer.lost_ranges:type_name -> tessera.journal.v1.LostRange
+	8,  // 13: tessera.journal.v1.Answer.next_lost_range:type_name -> tessera.journal.v1.LostRange
+	4,  // 14: tessera.journal.v1.Answer.undeletion_steps:type_name -> tessera.journal.v1.UndeletionStep
+	3,  // 15: tessera.journal.v1.Answer.forks:type_name -> tessera.journal.v1.Fork
+	16, // 16: tessera.journal.v1.Answer.role_versions:type_name -> tessera.journal.v1.RoleVersions
+	9,  // 17: tessera.journal.v1.Answer.replay_command:type_name -> tessera.journal.v1.Command
+	17, // 18: tessera.journal.v1.Answer.split_status:type_name -> tessera.journal.v1.SplitStatus
+	18, // 19: tessera.journal.v1.UndeletionStep.operation:type_name -> tessera.journal.v1.Operation
+	19, // 20: tessera.journal.v1.Membership.join:type_name -> tessera.journal.v1.Join
+	20, // 21: tessera.journal.v1.Content.paged:type_name -> tessera.journal.v1.PagedContent
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_query_proto_init() }
@@ -1238,6 +1265,7 @@ func file_internal_metadata_journal_journalpb_query_proto_init() {
 		return
 	}
 	file_internal_metadata_journal_journalpb_command_proto_init()
+	file_internal_metadata_journal_journalpb_split_proto_init()
 	file_internal_metadata_journal_journalpb_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -43,8 +43,10 @@ type ShardState struct {
 	HistoryCount uint64 `protobuf:"varint,40,opt,name=history_count,json=historyCount,proto3" json:"history_count,omitempty"`
 	// Added in version 4: the namespaces that may still reference the blocks of a purged file.
 	PurgingNamespaces []uint64 `protobuf:"fixed64,20,rep,packed,name=purging_namespaces,json=purgingNamespaces,proto3" json:"purging_namespaces,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Added in version 4. Absent in an initial shard that has never begun a split.
+	SplitStatus   *SplitStatus `protobuf:"bytes,50,opt,name=split_status,json=splitStatus,proto3" json:"split_status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -154,6 +156,13 @@ func (x *ShardState) GetPurgingNamespaces() []uint64 {
 	return nil
 }
 
+func (x *ShardState) GetSplitStatus() *SplitStatus {
+	if x != nil {
+		return x.SplitStatus
+	}
+	return nil
+}
+
 // History names the cluster history to which the seqs of a shard belong.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -163,10 +172,13 @@ type History struct {
 	// The version of the cluster map that had this ID. It orders the records of one epoch.
 	MapVersion uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// These two are absent in version 1. They move to ShardState, and the stored record omits them.
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
-	FileIdFloor   uint64 `protobuf:"varint,5,opt,name=file_id_floor,json=fileIdFloor,proto3" json:"file_id_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence       uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	FileIdFloor uint64 `protobuf:"varint,5,opt,name=file_id_floor,json=fileIdFloor,proto3" json:"file_id_floor,omitempty"`
+	// These two were added in version 4, and also move to ShardState.
+	IsChild         bool           `protobuf:"varint,6,opt,name=is_child,json=isChild,proto3" json:"is_child,omitempty"`                        // The shard serves nothing until a split activates it.
+	AdoptedChildren []*ChildRecord `protobuf:"bytes,7,rep,name=adopted_children,json=adoptedChildren,proto3" json:"adopted_children,omitempty"` // The splits that are cut, whatever the shard has recorded.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -232,6 +244,20 @@ func (x *History) GetFileIdFloor() uint64 {
 		return x.FileIdFloor
 	}
 	return 0
+}
+
+func (x *History) GetIsChild() bool {
+	if x != nil {
+		return x.IsChild
+	}
+	return false
+}
+
+func (x *History) GetAdoptedChildren() []*ChildRecord {
+	if x != nil {
+		return x.AdoptedChildren
+	}
+	return nil
 }
 
 // Head holds the counters of a namespace.
@@ -1187,7 +1213,7 @@ var File_internal_metadata_journal_journalpb_state_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\"\xa4\x03\n" +
+	"/internal/metadata/journal/journalpb/state.proto\x12\x12tessera.journal.v1\x1a/internal/metadata/journal/journalpb/split.proto\"\xe8\x03\n" +
 	"\n" +
 	"ShardState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -1201,14 +1227,17 @@ const file_internal_metadata_journal_journalpb_state_proto_rawDesc = "" +
 	"\vis_migrated\x18\x1f \x01(\bR\n" +
 	"isMigrated\x12#\n" +
 	"\rhistory_count\x18( \x01(\x04R\fhistoryCount\x12-\n" +
-	"\x12purging_namespaces\x18\x14 \x03(\x06R\x11purgingNamespaces\"\x9b\x01\n" +
+	"\x12purging_namespaces\x18\x14 \x03(\x06R\x11purgingNamespaces\x12B\n" +
+	"\fsplit_status\x182 \x01(\v2\x1f.tessera.journal.v1.SplitStatusR\vsplitStatus\"\x82\x02\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\"\n" +
-	"\rfile_id_floor\x18\x05 \x01(\x04R\vfileIdFloor\"\xa4\x02\n" +
+	"\rfile_id_floor\x18\x05 \x01(\x04R\vfileIdFloor\x12\x19\n" +
+	"\bis_child\x18\x06 \x01(\bR\aisChild\x12J\n" +
+	"\x10adopted_children\x18\a \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\x0fadoptedChildren\"\xa4\x02\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12 \n" +
@@ -1330,14 +1359,18 @@ var file_internal_metadata_journal_journalpb_state_proto_goTypes = []any{
 	(*PagedContent)(nil),   // 11: tessera.journal.v1.PagedContent
 	(*PageHeader)(nil),     // 12: tessera.journal.v1.PageHeader
 	(*BlockReference)(nil), // 13: tessera.journal.v1.BlockReference
+	(*SplitStatus)(nil),    // 14: tessera.journal.v1.SplitStatus
+	(*ChildRecord)(nil),    // 15: tessera.journal.v1.ChildRecord
 }
 var file_internal_metadata_journal_journalpb_state_proto_depIdxs = []int32{
-	6, // 0: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	14, // 0: tessera.journal.v1.ShardState.split_status:type_name -> tessera.journal.v1.SplitStatus
+	15, // 1: tessera.journal.v1.History.adopted_children:type_name -> tessera.journal.v1.ChildRecord
+	6,  // 2: tessera.journal.v1.Node.attributes:type_name -> tessera.journal.v1.Attributes
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_state_proto_init() }
@@ -1345,6 +1378,7 @@ func file_internal_metadata_journal_journalpb_state_proto_init() {
 	if File_internal_metadata_journal_journalpb_state_proto != nil {
 		return
 	}
+	file_internal_metadata_journal_journalpb_split_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

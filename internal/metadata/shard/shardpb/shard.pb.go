@@ -366,8 +366,12 @@ type FeedMessage struct {
 	StreamAgeNs int64       `protobuf:"varint,9,opt,name=stream_age_ns,json=streamAgeNs,proto3" json:"stream_age_ns,omitempty"`
 	Omissions   []*Omission `protobuf:"bytes,10,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	// The time for which a typical command has waited in the shard's queue, and the flows that wait longer.
-	QueueDelayNs  int64        `protobuf:"varint,11,opt,name=queue_delay_ns,json=queueDelayNs,proto3" json:"queue_delay_ns,omitempty"`
-	FlowDelays    []*FlowDelay `protobuf:"bytes,12,rep,name=flow_delays,json=flowDelays,proto3" json:"flow_delays,omitempty"`
+	QueueDelayNs int64        `protobuf:"varint,11,opt,name=queue_delay_ns,json=queueDelayNs,proto3" json:"queue_delay_ns,omitempty"`
+	FlowDelays   []*FlowDelay `protobuf:"bytes,12,rep,name=flow_delays,json=flowDelays,proto3" json:"flow_delays,omitempty"`
+	// The number of the shard's children. In a confirmation, it includes every cut that preceded the read barrier.
+	ChildCount uint32 `protobuf:"varint,13,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	// All of them, in the first message of a stream and whenever child_count changes.
+	Children      []*journalpb.ChildRecord `protobuf:"bytes,14,rep,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +486,20 @@ func (x *FeedMessage) GetQueueDelayNs() int64 {
 func (x *FeedMessage) GetFlowDelays() []*FlowDelay {
 	if x != nil {
 		return x.FlowDelays
+	}
+	return nil
+}
+
+func (x *FeedMessage) GetChildCount() uint32 {
+	if x != nil {
+		return x.ChildCount
+	}
+	return 0
+}
+
+func (x *FeedMessage) GetChildren() []*journalpb.ChildRecord {
+	if x != nil {
+		return x.Children
 	}
 	return nil
 }
@@ -719,11 +737,252 @@ func (x *Removal) GetRemainsViewer() bool {
 	return false
 }
 
+// StatisticsRequest is answered with Statistics by the shard's leader.
+type StatisticsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	IncludesSizes bool                   `protobuf:"varint,2,opt,name=includes_sizes,json=includesSizes,proto3" json:"includes_sizes,omitempty"` // Reads one record of each namespace.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatisticsRequest) Reset() {
+	*x = StatisticsRequest{}
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatisticsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatisticsRequest) ProtoMessage() {}
+
+func (x *StatisticsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatisticsRequest.ProtoReflect.Descriptor instead.
+func (*StatisticsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StatisticsRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *StatisticsRequest) GetIncludesSizes() bool {
+	if x != nil {
+		return x.IncludesSizes
+	}
+	return false
+}
+
+// Statistics describes the namespaces that a shard owns.
+type Statistics struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The load is averaged over the last window_ns, which is 0 until the replica has completed a window.
+	WindowNs          int64                  `protobuf:"varint,1,opt,name=window_ns,json=windowNs,proto3" json:"window_ns,omitempty"`
+	CommandsPerSecond float64                `protobuf:"fixed64,2,opt,name=commands_per_second,json=commandsPerSecond,proto3" json:"commands_per_second,omitempty"`
+	Utilization       float64                `protobuf:"fixed64,3,opt,name=utilization,proto3" json:"utilization,omitempty"`                                    // The fraction of the time that the state machine spent applying entries.
+	BusiestNamespaces []*NamespaceStatistics `protobuf:"bytes,4,rep,name=busiest_namespaces,json=busiestNamespaces,proto3" json:"busiest_namespaces,omitempty"` // At most 16, in descending order of load.
+	// The namespaces from this ID upward cause about half of the load. Absent unless both sides have some.
+	MedianIdByLoad *uint64 `protobuf:"fixed64,5,opt,name=median_id_by_load,json=medianIdByLoad,proto3,oneof" json:"median_id_by_load,omitempty"`
+	DiskBytes      uint64  `protobuf:"varint,6,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // Compressed. It excludes memtables, and includes pruned keys until they are compacted.
+	// These require includes_sizes.
+	NamespaceCount    uint64                 `protobuf:"varint,7,opt,name=namespace_count,json=namespaceCount,proto3" json:"namespace_count,omitempty"`
+	EstimatedBytes    uint64                 `protobuf:"varint,8,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`            // From the numbers of entries and files. It falls at the cut.
+	MedianIdBySize    *uint64                `protobuf:"fixed64,9,opt,name=median_id_by_size,json=medianIdBySize,proto3,oneof" json:"median_id_by_size,omitempty"` // As median_id_by_load.
+	LargestNamespaces []*NamespaceStatistics `protobuf:"bytes,10,rep,name=largest_namespaces,json=largestNamespaces,proto3" json:"largest_namespaces,omitempty"`   // At most 16, in descending order of size.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Statistics) Reset() {
+	*x = Statistics{}
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statistics) ProtoMessage() {}
+
+func (x *Statistics) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statistics.ProtoReflect.Descriptor instead.
+func (*Statistics) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Statistics) GetWindowNs() int64 {
+	if x != nil {
+		return x.WindowNs
+	}
+	return 0
+}
+
+func (x *Statistics) GetCommandsPerSecond() float64 {
+	if x != nil {
+		return x.CommandsPerSecond
+	}
+	return 0
+}
+
+func (x *Statistics) GetUtilization() float64 {
+	if x != nil {
+		return x.Utilization
+	}
+	return 0
+}
+
+func (x *Statistics) GetBusiestNamespaces() []*NamespaceStatistics {
+	if x != nil {
+		return x.BusiestNamespaces
+	}
+	return nil
+}
+
+func (x *Statistics) GetMedianIdByLoad() uint64 {
+	if x != nil && x.MedianIdByLoad != nil {
+		return *x.MedianIdByLoad
+	}
+	return 0
+}
+
+func (x *Statistics) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Statistics) GetNamespaceCount() uint64 {
+	if x != nil {
+		return x.NamespaceCount
+	}
+	return 0
+}
+
+func (x *Statistics) GetEstimatedBytes() uint64 {
+	if x != nil {
+		return x.EstimatedBytes
+	}
+	return 0
+}
+
+func (x *Statistics) GetMedianIdBySize() uint64 {
+	if x != nil && x.MedianIdBySize != nil {
+		return *x.MedianIdBySize
+	}
+	return 0
+}
+
+func (x *Statistics) GetLargestNamespaces() []*NamespaceStatistics {
+	if x != nil {
+		return x.LargestNamespaces
+	}
+	return nil
+}
+
+type NamespaceStatistics struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Namespace         uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	CommandsPerSecond float64                `protobuf:"fixed64,2,opt,name=commands_per_second,json=commandsPerSecond,proto3" json:"commands_per_second,omitempty"`
+	LoadShare         float64                `protobuf:"fixed64,3,opt,name=load_share,json=loadShare,proto3" json:"load_share,omitempty"` // Of the shard's apply cost, from 0 to 1.
+	EstimatedBytes    uint64                 `protobuf:"varint,4,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NamespaceStatistics) Reset() {
+	*x = NamespaceStatistics{}
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceStatistics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceStatistics) ProtoMessage() {}
+
+func (x *NamespaceStatistics) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_shard_shardpb_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceStatistics.ProtoReflect.Descriptor instead.
+func (*NamespaceStatistics) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NamespaceStatistics) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *NamespaceStatistics) GetCommandsPerSecond() float64 {
+	if x != nil {
+		return x.CommandsPerSecond
+	}
+	return 0
+}
+
+func (x *NamespaceStatistics) GetLoadShare() float64 {
+	if x != nil {
+		return x.LoadShare
+	}
+	return 0
+}
+
+func (x *NamespaceStatistics) GetEstimatedBytes() uint64 {
+	if x != nil {
+		return x.EstimatedBytes
+	}
+	return 0
+}
+
 var File_internal_metadata_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\"\xd7\x01\n" +
+	"+internal/metadata/shard/shardpb/shard.proto\x12\x10tessera.shard.v1\x1a/internal/metadata/journal/journalpb/query.proto\x1a/internal/metadata/journal/journalpb/split.proto\"\xd7\x01\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
@@ -760,7 +1019,7 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fdelivery_limits\x18\x05 \x03(\v22.tessera.shard.v1.FilterUpdate.DeliveryLimitsEntryR\x0edeliveryLimits\x1aA\n" +
 	"\x13DeliveryLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x04\n" +
 	"\vFeedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x125\n" +
@@ -775,7 +1034,10 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	" \x03(\v2\x1a.tessera.shard.v1.OmissionR\tomissions\x12$\n" +
 	"\x0equeue_delay_ns\x18\v \x01(\x03R\fqueueDelayNs\x12<\n" +
 	"\vflow_delays\x18\f \x03(\v2\x1b.tessera.shard.v1.FlowDelayR\n" +
-	"flowDelays\"k\n" +
+	"flowDelays\x12\x1f\n" +
+	"\vchild_count\x18\r \x01(\rR\n" +
+	"childCount\x12;\n" +
+	"\bchildren\x18\x0e \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\bchildren\"k\n" +
 	"\tFlowDelay\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12%\n" +
 	"\x0eis_interactive\x18\x02 \x01(\bR\risInteractive\x12\x19\n" +
@@ -790,7 +1052,32 @@ const file_internal_metadata_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aRemoval\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12%\n" +
-	"\x0eremains_viewer\x18\x03 \x01(\bR\rremainsViewerBBZ@github.com/tessera-drive/tessera/internal/metadata/shard/shardpbb\x06proto3"
+	"\x0eremains_viewer\x18\x03 \x01(\bR\rremainsViewer\"P\n" +
+	"\x11StatisticsRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12%\n" +
+	"\x0eincludes_sizes\x18\x02 \x01(\bR\rincludesSizes\"\xa4\x04\n" +
+	"\n" +
+	"Statistics\x12\x1b\n" +
+	"\twindow_ns\x18\x01 \x01(\x03R\bwindowNs\x12.\n" +
+	"\x13commands_per_second\x18\x02 \x01(\x01R\x11commandsPerSecond\x12 \n" +
+	"\vutilization\x18\x03 \x01(\x01R\vutilization\x12T\n" +
+	"\x12busiest_namespaces\x18\x04 \x03(\v2%.tessera.shard.v1.NamespaceStatisticsR\x11busiestNamespaces\x12.\n" +
+	"\x11median_id_by_load\x18\x05 \x01(\x06H\x00R\x0emedianIdByLoad\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x06 \x01(\x04R\tdiskBytes\x12'\n" +
+	"\x0fnamespace_count\x18\a \x01(\x04R\x0enamespaceCount\x12'\n" +
+	"\x0festimated_bytes\x18\b \x01(\x04R\x0eestimatedBytes\x12.\n" +
+	"\x11median_id_by_size\x18\t \x01(\x06H\x01R\x0emedianIdBySize\x88\x01\x01\x12T\n" +
+	"\x12largest_namespaces\x18\n" +
+	" \x03(\v2%.tessera.shard.v1.NamespaceStatisticsR\x11largestNamespacesB\x14\n" +
+	"\x12_median_id_by_loadB\x14\n" +
+	"\x12_median_id_by_size\"\xab\x01\n" +
+	"\x13NamespaceStatistics\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12.\n" +
+	"\x13commands_per_second\x18\x02 \x01(\x01R\x11commandsPerSecond\x12\x1d\n" +
+	"\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\x12'\n" +
+	"\x0festimated_bytes\x18\x04 \x01(\x04R\x0eestimatedBytesBBZ@github.com/tessera-drive/tessera/internal/metadata/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_metadata_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -804,34 +1091,41 @@ func file_internal_metadata_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_metadata_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_metadata_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_shard_shardpb_shard_proto_goTypes = []any{
-	(*ExecuteRequest)(nil),  // 0: tessera.shard.v1.ExecuteRequest
-	(*QueryRequest)(nil),    // 1: tessera.shard.v1.QueryRequest
-	(*FeedRequest)(nil),     // 2: tessera.shard.v1.FeedRequest
-	(*FilterUpdate)(nil),    // 3: tessera.shard.v1.FilterUpdate
-	(*FeedMessage)(nil),     // 4: tessera.shard.v1.FeedMessage
-	(*FlowDelay)(nil),       // 5: tessera.shard.v1.FlowDelay
-	(*Omission)(nil),        // 6: tessera.shard.v1.Omission
-	(*Purge)(nil),           // 7: tessera.shard.v1.Purge
-	(*Removal)(nil),         // 8: tessera.shard.v1.Removal
-	nil,                     // 9: tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
-	nil,                     // 10: tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
-	(*journalpb.Query)(nil), // 11: tessera.journal.v1.Query
+	(*ExecuteRequest)(nil),        // 0: tessera.shard.v1.ExecuteRequest
+	(*QueryRequest)(nil),          // 1: tessera.shard.v1.QueryRequest
+	(*FeedRequest)(nil),           // 2: tessera.shard.v1.FeedRequest
+	(*FilterUpdate)(nil),          // 3: tessera.shard.v1.FilterUpdate
+	(*FeedMessage)(nil),           // 4: tessera.shard.v1.FeedMessage
+	(*FlowDelay)(nil),             // 5: tessera.shard.v1.FlowDelay
+	(*Omission)(nil),              // 6: tessera.shard.v1.Omission
+	(*Purge)(nil),                 // 7: tessera.shard.v1.Purge
+	(*Removal)(nil),               // 8: tessera.shard.v1.Removal
+	(*StatisticsRequest)(nil),     // 9: tessera.shard.v1.StatisticsRequest
+	(*Statistics)(nil),            // 10: tessera.shard.v1.Statistics
+	(*NamespaceStatistics)(nil),   // 11: tessera.shard.v1.NamespaceStatistics
+	nil,                           // 12: tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
+	nil,                           // 13: tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
+	(*journalpb.Query)(nil),       // 14: tessera.journal.v1.Query
+	(*journalpb.ChildRecord)(nil), // 15: tessera.journal.v1.ChildRecord
 }
 var file_internal_metadata_shard_shardpb_shard_proto_depIdxs = []int32{
-	11, // 0: tessera.shard.v1.QueryRequest.query:type_name -> tessera.journal.v1.Query
-	9,  // 1: tessera.shard.v1.FeedRequest.delivery_limits:type_name -> tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
-	10, // 2: tessera.shard.v1.FilterUpdate.delivery_limits:type_name -> tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
+	14, // 0: tessera.shard.v1.QueryRequest.query:type_name -> tessera.journal.v1.Query
+	12, // 1: tessera.shard.v1.FeedRequest.delivery_limits:type_name -> tessera.shard.v1.FeedRequest.DeliveryLimitsEntry
+	13, // 2: tessera.shard.v1.FilterUpdate.delivery_limits:type_name -> tessera.shard.v1.FilterUpdate.DeliveryLimitsEntry
 	8,  // 3: tessera.shard.v1.FeedMessage.removals:type_name -> tessera.shard.v1.Removal
 	7,  // 4: tessera.shard.v1.FeedMessage.purges:type_name -> tessera.shard.v1.Purge
 	6,  // 5: tessera.shard.v1.FeedMessage.omissions:type_name -> tessera.shard.v1.Omission
 	5,  // 6: tessera.shard.v1.FeedMessage.flow_delays:type_name -> tessera.shard.v1.FlowDelay
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 7: tessera.shard.v1.FeedMessage.children:type_name -> tessera.journal.v1.ChildRecord
+	11, // 8: tessera.shard.v1.Statistics.busiest_namespaces:type_name -> tessera.shard.v1.NamespaceStatistics
+	11, // 9: tessera.shard.v1.Statistics.largest_namespaces:type_name -> tessera.shard.v1.NamespaceStatistics
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_shard_shardpb_shard_proto_init() }
@@ -840,13 +1134,14 @@ func file_internal_metadata_shard_shardpb_shard_proto_init() {
 		return
 	}
 	file_internal_metadata_shard_shardpb_shard_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_metadata_shard_shardpb_shard_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_shard_shardpb_shard_proto_rawDesc), len(file_internal_metadata_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
