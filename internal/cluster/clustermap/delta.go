@@ -88,6 +88,7 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 	for _, group := range m.Groups {
 		cluster.Groups = append(cluster.Groups, &controlpb.Group{Voters: group.Voters, PreferredLeader: group.PreferredLeader})
 	}
+	m.encodeSplits(cluster)
 	return cluster
 }
 
@@ -111,6 +112,7 @@ func (m *Map) decodeCluster(cluster *controlpb.Cluster) {
 		m.RetainedGrants[retained.Digest] = retained.RetentionId
 	}
 	m.GCSuspended, _ = strconv.ParseBool(m.Settings[GCSuspended.Key]) // An absent value is false.
+	m.decodeSplits(cluster)
 	m.Groups = make([]Group, len(cluster.Groups))
 	for index, group := range cluster.Groups {
 		m.Groups[index].PreferredLeader = InternString(group.PreferredLeader)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 )
 
@@ -95,6 +96,11 @@ type Map struct {
 	Losses Losses
 	// Groups is indexed by group ID.
 	Groups []Group
+	// BaseShardCount is 0 until the first split starts. It and Splits form the result of GetRoutes.
+	BaseShardCount int
+	Splits         []routing.Split
+	// PendingSplits has each shard at most once.
+	PendingSplits []PendingSplit
 	// ExpectedStorageNodes must register before the first table of PartitionCount entries is made.
 	ExpectedStorageNodes int
 	PartitionCount       int
@@ -105,7 +111,7 @@ type Map struct {
 // GetClusterVersion returns the version of the formats that nodes write. Every node supports it.
 func (m *Map) GetClusterVersion() uint32 { return max(m.FinalizedVersion, api.BaseClusterVersion) }
 
-// ShardCount returns the number of journal shards.
+// ShardCount returns the number of groups for journal shards. GetRoutes tells which of them hold namespaces.
 func (m *Map) ShardCount() int { return max(len(m.Groups)-1, 0) }
 
 // IsUp reports whether nodeID is registered and sends heartbeats.

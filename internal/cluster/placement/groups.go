@@ -46,6 +46,11 @@ func NewGroups(groupCount, voterCount int, nodes []Node) ([]Group, error) {
 // and leaders balanced. nodes must contain every voter and must pass CheckTopology.
 // Leaders are in the sites of gateways where possible.
 func PlanGroups(groups []Group, nodes, gateways []Node) []Group {
+	return PlanPinnedGroups(groups, nodes, gateways, func(int) bool { return false })
+}
+
+// PlanPinnedGroups is PlanGroups that replaces only leaving voters in the groups that isPinned selects.
+func PlanPinnedGroups(groups []Group, nodes, gateways []Node, isPinned func(groupID int) bool) []Group {
 	next, sets := slices.Clone(groups), make([][]string, len(groups))
 	for index := range next {
 		sets[index] = slices.Clone(groups[index].Voters)
@@ -55,7 +60,7 @@ func PlanGroups(groups []Group, nodes, gateways []Node) []Group {
 	for _, set := range sets {
 		voters.replaceNodes(set, (*candidate).isLeaving, nil)
 	}
-	voters.rebalance(sets, allowMove)
+	voters.rebalance(sets, func(groupID int) bool { return !isPinned(groupID) })
 	assignLeaders(next, voters.byID, gateways)
 	return next
 }

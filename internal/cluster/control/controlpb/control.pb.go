@@ -46,8 +46,12 @@ type Cluster struct {
 	// These two are set only once every node supports them, so an entry of version 3 may have them.
 	FinalizedVersion uint32 `protobuf:"varint,65,opt,name=finalized_version,json=finalizedVersion,proto3" json:"finalized_version,omitempty"`
 	TargetVersion    uint32 `protobuf:"varint,66,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Added in version 4.
+	BaseShardCount uint32   `protobuf:"varint,80,opt,name=base_shard_count,json=baseShardCount,proto3" json:"base_shard_count,omitempty"`
+	Splits         []*Split `protobuf:"bytes,81,rep,name=splits,proto3" json:"splits,omitempty"`
+	PendingSplits  []*Split `protobuf:"bytes,82,rep,name=pending_splits,json=pendingSplits,proto3" json:"pending_splits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -220,6 +224,104 @@ func (x *Cluster) GetTargetVersion() uint32 {
 	return 0
 }
 
+func (x *Cluster) GetBaseShardCount() uint32 {
+	if x != nil {
+		return x.BaseShardCount
+	}
+	return 0
+}
+
+func (x *Cluster) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+func (x *Cluster) GetPendingSplits() []*Split {
+	if x != nil {
+		return x.PendingSplits
+	}
+	return nil
+}
+
+// Split is a routing.Split or, with attempt_id, a clustermap.PendingSplit. parent and child are shard indexes.
+type Split struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Child         uint32                 `protobuf:"varint,2,opt,name=child,proto3" json:"child,omitempty"`
+	First         uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
+	AttemptId     uint64                 `protobuf:"varint,5,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Split) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Split) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *Split) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Split) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Split) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
 // An element of clustermap.Map.RetainedGrants.
 type RetainedGrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -231,7 +333,7 @@ type RetainedGrant struct {
 
 func (x *RetainedGrant) Reset() {
 	*x = RetainedGrant{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +345,7 @@ func (x *RetainedGrant) String() string {
 func (*RetainedGrant) ProtoMessage() {}
 
 func (x *RetainedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[1]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +358,7 @@ func (x *RetainedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedGrant.ProtoReflect.Descriptor instead.
 func (*RetainedGrant) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RetainedGrant) GetDigest() uint64 {
@@ -286,7 +388,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +400,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +413,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Losses) GetSummary() *LossSummary {
@@ -356,7 +458,7 @@ type LossSummary struct {
 
 func (x *LossSummary) Reset() {
 	*x = LossSummary{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +470,7 @@ func (x *LossSummary) String() string {
 func (*LossSummary) ProtoMessage() {}
 
 func (x *LossSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +483,7 @@ func (x *LossSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossSummary.ProtoReflect.Descriptor instead.
 func (*LossSummary) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LossSummary) GetBlockCount() uint64 {
@@ -422,7 +524,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +536,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +549,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Setting) GetKey() string {
@@ -474,7 +576,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +588,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +601,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Group) GetVoters() []string {
@@ -545,7 +647,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +659,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +672,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Node) GetChangedAt() uint64 {
@@ -746,7 +848,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +860,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +873,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Partition) GetChangedAt() uint64 {
@@ -914,7 +1016,7 @@ type MapDelta struct {
 
 func (x *MapDelta) Reset() {
 	*x = MapDelta{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1028,7 @@ func (x *MapDelta) String() string {
 func (*MapDelta) ProtoMessage() {}
 
 func (x *MapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1041,7 @@ func (x *MapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
 func (*MapDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MapDelta) GetBaseVersion() uint64 {
@@ -992,7 +1094,7 @@ type DeltaFragment struct {
 
 func (x *DeltaFragment) Reset() {
 	*x = DeltaFragment{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1106,7 @@ func (x *DeltaFragment) String() string {
 func (*DeltaFragment) ProtoMessage() {}
 
 func (x *DeltaFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1119,7 @@ func (x *DeltaFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaFragment.ProtoReflect.Descriptor instead.
 func (*DeltaFragment) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeltaFragment) GetDeltaId() uint64 {
@@ -1072,7 +1174,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1186,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1199,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *User) GetChangedAt() uint64 {
@@ -1188,7 +1290,7 @@ type OIDCIdentity struct {
 
 func (x *OIDCIdentity) Reset() {
 	*x = OIDCIdentity{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1302,7 @@ func (x *OIDCIdentity) String() string {
 func (*OIDCIdentity) ProtoMessage() {}
 
 func (x *OIDCIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1315,7 @@ func (x *OIDCIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OIDCIdentity.ProtoReflect.Descriptor instead.
 func (*OIDCIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OIDCIdentity) GetIssuer() string {
@@ -1250,7 +1352,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1364,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1377,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Device) GetChangedAt() uint64 {
@@ -1359,7 +1461,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1473,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1486,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Invitation) GetUser() string {
@@ -1459,7 +1561,7 @@ type ShareLink struct {
 
 func (x *ShareLink) Reset() {
 	*x = ShareLink{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1573,7 @@ func (x *ShareLink) String() string {
 func (*ShareLink) ProtoMessage() {}
 
 func (x *ShareLink) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1586,7 @@ func (x *ShareLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareLink.ProtoReflect.Descriptor instead.
 func (*ShareLink) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShareLink) GetNamespace() uint64 {
@@ -1568,7 +1670,7 @@ type ShareLinkList struct {
 
 func (x *ShareLinkList) Reset() {
 	*x = ShareLinkList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1682,7 @@ func (x *ShareLinkList) String() string {
 func (*ShareLinkList) ProtoMessage() {}
 
 func (x *ShareLinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1695,7 @@ func (x *ShareLinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareLinkList.ProtoReflect.Descriptor instead.
 func (*ShareLinkList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShareLinkList) GetLinks() []*ShareLink {
@@ -1625,7 +1727,7 @@ type RevokedGrant struct {
 
 func (x *RevokedGrant) Reset() {
 	*x = RevokedGrant{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1739,7 @@ func (x *RevokedGrant) String() string {
 func (*RevokedGrant) ProtoMessage() {}
 
 func (x *RevokedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1752,7 @@ func (x *RevokedGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedGrant.ProtoReflect.Descriptor instead.
 func (*RevokedGrant) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokedGrant) GetKind() string {
@@ -1704,7 +1806,7 @@ type RevokedGrantList struct {
 
 func (x *RevokedGrantList) Reset() {
 	*x = RevokedGrantList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1818,7 @@ func (x *RevokedGrantList) String() string {
 func (*RevokedGrantList) ProtoMessage() {}
 
 func (x *RevokedGrantList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1831,7 @@ func (x *RevokedGrantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedGrantList.ProtoReflect.Descriptor instead.
 func (*RevokedGrantList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokedGrantList) GetGrants() []*RevokedGrant {
@@ -1750,7 +1852,7 @@ type AccountChange struct {
 
 func (x *AccountChange) Reset() {
 	*x = AccountChange{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1864,7 @@ func (x *AccountChange) String() string {
 func (*AccountChange) ProtoMessage() {}
 
 func (x *AccountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1877,7 @@ func (x *AccountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange.ProtoReflect.Descriptor instead.
 func (*AccountChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountChange) GetUser() *User {
@@ -1807,7 +1909,7 @@ type AccountDelta struct {
 
 func (x *AccountDelta) Reset() {
 	*x = AccountDelta{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1921,7 @@ func (x *AccountDelta) String() string {
 func (*AccountDelta) ProtoMessage() {}
 
 func (x *AccountDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1934,7 @@ func (x *AccountDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountDelta.ProtoReflect.Descriptor instead.
 func (*AccountDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccountDelta) GetBaseVersion() uint64 {
@@ -1887,7 +1989,7 @@ type UserUpdate struct {
 
 func (x *UserUpdate) Reset() {
 	*x = UserUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2001,7 @@ func (x *UserUpdate) String() string {
 func (*UserUpdate) ProtoMessage() {}
 
 func (x *UserUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2014,7 @@ func (x *UserUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserUpdate.ProtoReflect.Descriptor instead.
 func (*UserUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UserUpdate) GetName() string {
@@ -1982,7 +2084,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2096,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2109,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditEvent) GetSeq() uint64 {
@@ -2115,7 +2217,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2229,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2242,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Command) GetRequestId() string {
@@ -2325,7 +2427,7 @@ type NamespaceReservation struct {
 
 func (x *NamespaceReservation) Reset() {
 	*x = NamespaceReservation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2439,7 @@ func (x *NamespaceReservation) String() string {
 func (*NamespaceReservation) ProtoMessage() {}
 
 func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2452,7 @@ func (x *NamespaceReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReservation.ProtoReflect.Descriptor instead.
 func (*NamespaceReservation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamespaceReservation) GetUser() string {
@@ -2393,7 +2495,7 @@ type DailyUsage struct {
 
 func (x *DailyUsage) Reset() {
 	*x = DailyUsage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2507,7 @@ func (x *DailyUsage) String() string {
 func (*DailyUsage) ProtoMessage() {}
 
 func (x *DailyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2520,7 @@ func (x *DailyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DailyUsage.ProtoReflect.Descriptor instead.
 func (*DailyUsage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DailyUsage) GetDay() int64 {
@@ -2454,7 +2556,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2568,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2581,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Receipt) GetUnixMs() int64 {
@@ -2525,7 +2627,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2639,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2652,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 // Position is the state that a node has cached.
@@ -2568,7 +2670,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2682,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2695,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Position) GetHistoryId() string {
@@ -2634,7 +2736,7 @@ type AccountConfirmation struct {
 
 func (x *AccountConfirmation) Reset() {
 	*x = AccountConfirmation{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2748,7 @@ func (x *AccountConfirmation) String() string {
 func (*AccountConfirmation) ProtoMessage() {}
 
 func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2761,7 @@ func (x *AccountConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountConfirmation.ProtoReflect.Descriptor instead.
 func (*AccountConfirmation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccountConfirmation) GetNodeId() string {
@@ -2685,7 +2787,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2799,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2812,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Changes) GetHistoryId() string {
@@ -2782,13 +2884,17 @@ type NodeStats struct {
 	// The highest cluster version of the node's release, and the format version of its data directory. Version 3 reports neither.
 	SupportedVersion uint32 `protobuf:"varint,80,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	DirectoryVersion uint32 `protobuf:"varint,81,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The shards that a metadata node leads.
+	ShardLoads []*ShardLoad `protobuf:"bytes,90,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
+	// A metadata node is exporting a group for a backup, or did so recently.
+	IsExporting   bool `protobuf:"varint,91,opt,name=is_exporting,json=isExporting,proto3" json:"is_exporting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStats) Reset() {
 	*x = NodeStats{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2906,7 @@ func (x *NodeStats) String() string {
 func (*NodeStats) ProtoMessage() {}
 
 func (x *NodeStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2919,7 @@ func (x *NodeStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStats.ProtoReflect.Descriptor instead.
 func (*NodeStats) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStats) GetUsedBytes() uint64 {
@@ -2963,6 +3069,158 @@ func (x *NodeStats) GetDirectoryVersion() uint32 {
 	return 0
 }
 
+func (x *NodeStats) GetShardLoads() []*ShardLoad {
+	if x != nil {
+		return x.ShardLoads
+	}
+	return nil
+}
+
+func (x *NodeStats) GetIsExporting() bool {
+	if x != nil {
+		return x.IsExporting
+	}
+	return false
+}
+
+// ShardLoad is what the leader of a shard has measured. The rates are averages over the last seconds.
+type ShardLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// False until the leader has led the shard for a whole period of measurement.
+	HasRates          bool    `protobuf:"varint,3,opt,name=has_rates,json=hasRates,proto3" json:"has_rates,omitempty"`
+	CommandsPerSecond float64 `protobuf:"fixed64,4,opt,name=commands_per_second,json=commandsPerSecond,proto3" json:"commands_per_second,omitempty"`
+	// The sum of journal.EstimateCost, with the reads.
+	CostPerSecond float64 `protobuf:"fixed64,5,opt,name=cost_per_second,json=costPerSecond,proto3" json:"cost_per_second,omitempty"`
+	// The namespace with the highest cost, and its part of cost_per_second.
+	BusiestNamespace     uint64  `protobuf:"fixed64,6,opt,name=busiest_namespace,json=busiestNamespace,proto3" json:"busiest_namespace,omitempty"`
+	BusiestCostPerSecond float64 `protobuf:"fixed64,7,opt,name=busiest_cost_per_second,json=busiestCostPerSecond,proto3" json:"busiest_cost_per_second,omitempty"`
+	// The namespaces from this ID on cause upper_cost_per_second, which is the share nearest to one half.
+	MedianLoadNamespace uint64  `protobuf:"fixed64,8,opt,name=median_load_namespace,json=medianLoadNamespace,proto3" json:"median_load_namespace,omitempty"`
+	UpperCostPerSecond  float64 `protobuf:"fixed64,9,opt,name=upper_cost_per_second,json=upperCostPerSecond,proto3" json:"upper_cost_per_second,omitempty"`
+	// The size on disk. The namespaces from median_size_namespace on have about upper_bytes of it.
+	Bytes               uint64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	MedianSizeNamespace uint64 `protobuf:"fixed64,11,opt,name=median_size_namespace,json=medianSizeNamespace,proto3" json:"median_size_namespace,omitempty"`
+	UpperBytes          uint64 `protobuf:"varint,12,opt,name=upper_bytes,json=upperBytes,proto3" json:"upper_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ShardLoad) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetHasRates() bool {
+	if x != nil {
+		return x.HasRates
+	}
+	return false
+}
+
+func (x *ShardLoad) GetCommandsPerSecond() float64 {
+	if x != nil {
+		return x.CommandsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetCostPerSecond() float64 {
+	if x != nil {
+		return x.CostPerSecond
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetBusiestNamespace() uint64 {
+	if x != nil {
+		return x.BusiestNamespace
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetBusiestCostPerSecond() float64 {
+	if x != nil {
+		return x.BusiestCostPerSecond
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetMedianLoadNamespace() uint64 {
+	if x != nil {
+		return x.MedianLoadNamespace
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetUpperCostPerSecond() float64 {
+	if x != nil {
+		return x.UpperCostPerSecond
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetMedianSizeNamespace() uint64 {
+	if x != nil {
+		return x.MedianSizeNamespace
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetUpperBytes() uint64 {
+	if x != nil {
+		return x.UpperBytes
+	}
+	return 0
+}
+
 // DiskState identifies the content of a storage node's data directory.
 type DiskState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2978,7 +3236,7 @@ type DiskState struct {
 
 func (x *DiskState) Reset() {
 	*x = DiskState{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3248,7 @@ func (x *DiskState) String() string {
 func (*DiskState) ProtoMessage() {}
 
 func (x *DiskState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3261,7 @@ func (x *DiskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskState.ProtoReflect.Descriptor instead.
 func (*DiskState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiskState) GetId() uint64 {
@@ -3037,7 +3295,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3307,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3320,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProbeRequest) GetNodeId() string {
@@ -3082,7 +3340,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3352,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3365,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProbeResult) GetFailure() string {
@@ -3128,7 +3386,7 @@ type VerifiedPartition struct {
 
 func (x *VerifiedPartition) Reset() {
 	*x = VerifiedPartition{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3398,7 @@ func (x *VerifiedPartition) String() string {
 func (*VerifiedPartition) ProtoMessage() {}
 
 func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3411,7 @@ func (x *VerifiedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedPartition.ProtoReflect.Descriptor instead.
 func (*VerifiedPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifiedPartition) GetPartition() uint32 {
@@ -3184,7 +3442,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3454,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3467,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PartitionReport) GetPartition() uint32 {
@@ -3251,7 +3509,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3521,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[36]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3534,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReportBatch) GetNodeId() string {
@@ -3313,7 +3571,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3583,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[37]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3596,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -3383,7 +3641,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3653,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[38]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3666,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeReport) GetStats() *NodeStats {
@@ -3452,7 +3710,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3722,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[39]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3735,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeReports) GetByNode() map[string]*NodeReport {
@@ -3520,7 +3778,12 @@ type MapUpdate struct {
 	//	*MapUpdate_GroupEpoch
 	//	*MapUpdate_RetainedGrantDigest
 	//	*MapUpdate_TargetVersion
+	//	*MapUpdate_StartSplit
+	//	*MapUpdate_PublishSplit
+	//	*MapUpdate_FinishSplit
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
+	// Accompanies publish_split.
+	SplitHistoryId string `protobuf:"bytes,93,opt,name=split_history_id,json=splitHistoryId,proto3" json:"split_history_id,omitempty"`
 	// Accompanies advance_gc_epoch, which has no effect at another epoch.
 	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
 	// Accompanies new_history_id.
@@ -3533,7 +3796,7 @@ type MapUpdate struct {
 
 func (x *MapUpdate) Reset() {
 	*x = MapUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3808,7 @@ func (x *MapUpdate) String() string {
 func (*MapUpdate) ProtoMessage() {}
 
 func (x *MapUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[40]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3821,7 @@ func (x *MapUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapUpdate.ProtoReflect.Descriptor instead.
 func (*MapUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MapUpdate) GetUpdate() isMapUpdate_Update {
@@ -3694,6 +3957,40 @@ func (x *MapUpdate) GetTargetVersion() uint32 {
 	return 0
 }
 
+func (x *MapUpdate) GetStartSplit() *Split {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_StartSplit); ok {
+			return x.StartSplit
+		}
+	}
+	return nil
+}
+
+func (x *MapUpdate) GetPublishSplit() *Split {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_PublishSplit); ok {
+			return x.PublishSplit
+		}
+	}
+	return nil
+}
+
+func (x *MapUpdate) GetFinishSplit() *Split {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_FinishSplit); ok {
+			return x.FinishSplit
+		}
+	}
+	return nil
+}
+
+func (x *MapUpdate) GetSplitHistoryId() string {
+	if x != nil {
+		return x.SplitHistoryId
+	}
+	return ""
+}
+
 func (x *MapUpdate) GetBaseGcEpoch() uint64 {
 	if x != nil {
 		return x.BaseGcEpoch
@@ -3775,6 +4072,18 @@ type MapUpdate_TargetVersion struct {
 	TargetVersion uint32 `protobuf:"varint,80,opt,name=target_version,json=targetVersion,proto3,oneof"` // Starts a finalization.
 }
 
+type MapUpdate_StartSplit struct {
+	StartSplit *Split `protobuf:"bytes,90,opt,name=start_split,json=startSplit,proto3,oneof"` // The leader chooses child and attempt_id.
+}
+
+type MapUpdate_PublishSplit struct {
+	PublishSplit *Split `protobuf:"bytes,91,opt,name=publish_split,json=publishSplit,proto3,oneof"`
+}
+
+type MapUpdate_FinishSplit struct {
+	FinishSplit *Split `protobuf:"bytes,92,opt,name=finish_split,json=finishSplit,proto3,oneof"` // Only parent and attempt_id are read.
+}
+
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
 
 func (*MapUpdate_Drain) isMapUpdate_Update() {}
@@ -3803,6 +4112,12 @@ func (*MapUpdate_RetainedGrantDigest) isMapUpdate_Update() {}
 
 func (*MapUpdate_TargetVersion) isMapUpdate_Update() {}
 
+func (*MapUpdate_StartSplit) isMapUpdate_Update() {}
+
+func (*MapUpdate_PublishSplit) isMapUpdate_Update() {}
+
+func (*MapUpdate_FinishSplit) isMapUpdate_Update() {}
+
 type PartitionList struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Partitions []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
@@ -3814,7 +4129,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +4141,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[41]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +4154,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PartitionList) GetPartitions() []uint32 {
@@ -3868,7 +4183,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4195,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[42]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4208,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LossReport) GetSummary() *LossSummary {
@@ -3927,7 +4242,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4254,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4267,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -3972,7 +4287,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4299,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +4312,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -4026,7 +4341,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4353,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4366,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -4085,7 +4400,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4412,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4425,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -4137,7 +4452,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4464,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4477,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -4203,7 +4518,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4530,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4543,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -4340,7 +4655,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4667,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4680,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -4453,7 +4768,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4780,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4793,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -4526,7 +4841,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4538,7 +4853,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4866,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -4572,7 +4887,7 @@ var File_internal_cluster_control_controlpb_control_proto protoreflect.FileDescr
 
 const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xe1\x06\n" +
+	"0internal/cluster/control/controlpb/control.proto\x12\x0ftessera.control\x1a,internal/cluster/control/controlpb/job.proto\x1a1internal/cluster/control/controlpb/recovery.proto\"\xfa\a\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1d\n" +
@@ -4596,7 +4911,17 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x11ancestor_lineages\x18? \x03(\x06R\x10ancestorLineages\x12G\n" +
 	"\x0fretained_grants\x18@ \x03(\v2\x1e.tessera.control.RetainedGrantR\x0eretainedGrants\x12+\n" +
 	"\x11finalized_version\x18A \x01(\rR\x10finalizedVersion\x12%\n" +
-	"\x0etarget_version\x18B \x01(\rR\rtargetVersion\"J\n" +
+	"\x0etarget_version\x18B \x01(\rR\rtargetVersion\x12(\n" +
+	"\x10base_shard_count\x18P \x01(\rR\x0ebaseShardCount\x12.\n" +
+	"\x06splits\x18Q \x03(\v2\x16.tessera.control.SplitR\x06splits\x12=\n" +
+	"\x0epending_splits\x18R \x03(\v2\x16.tessera.control.SplitR\rpendingSplits\"~\n" +
+	"\x05Split\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
+	"\x05child\x18\x02 \x01(\rR\x05child\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x05 \x01(\x04R\tattemptId\"J\n" +
 	"\rRetainedGrant\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
 	"\fretention_id\x18\x02 \x01(\x04R\vretentionId\"\xb4\x01\n" +
@@ -4851,7 +5176,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\raccount_delta\x18\x03 \x01(\v2\x1d.tessera.control.AccountDeltaR\faccountDelta\x120\n" +
 	"\x14compressed_map_delta\x18\x04 \x01(\fR\x12compressedMapDelta\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\tR\x06nodeId\"\x99\a\n" +
+	" \x01(\tR\x06nodeId\"\xf9\a\n" +
 	"\tNodeStats\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12%\n" +
@@ -4879,10 +5204,28 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"is_opening\x18+ \x01(\bR\tisOpening\x12!\n" +
 	"\fhad_segments\x18F \x01(\bR\vhadSegments\x12+\n" +
 	"\x11supported_version\x18P \x01(\rR\x10supportedVersion\x12+\n" +
-	"\x11directory_version\x18Q \x01(\rR\x10directoryVersion\x1a<\n" +
+	"\x11directory_version\x18Q \x01(\rR\x10directoryVersion\x12;\n" +
+	"\vshard_loads\x18Z \x03(\v2\x1a.tessera.control.ShardLoadR\n" +
+	"shardLoads\x12!\n" +
+	"\fis_exporting\x18[ \x01(\bR\visExporting\x1a<\n" +
 	"\x0eSlowNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\x03\n" +
+	"\tShardLoad\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\thas_rates\x18\x03 \x01(\bR\bhasRates\x12.\n" +
+	"\x13commands_per_second\x18\x04 \x01(\x01R\x11commandsPerSecond\x12&\n" +
+	"\x0fcost_per_second\x18\x05 \x01(\x01R\rcostPerSecond\x12+\n" +
+	"\x11busiest_namespace\x18\x06 \x01(\x06R\x10busiestNamespace\x125\n" +
+	"\x17busiest_cost_per_second\x18\a \x01(\x01R\x14busiestCostPerSecond\x122\n" +
+	"\x15median_load_namespace\x18\b \x01(\x06R\x13medianLoadNamespace\x121\n" +
+	"\x15upper_cost_per_second\x18\t \x01(\x01R\x12upperCostPerSecond\x12\x14\n" +
+	"\x05bytes\x18\n" +
+	" \x01(\x04R\x05bytes\x122\n" +
+	"\x15median_size_namespace\x18\v \x01(\x06R\x13medianSizeNamespace\x12\x1f\n" +
+	"\vupper_bytes\x18\f \x01(\x04R\n" +
+	"upperBytes\"f\n" +
 	"\tDiskState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\x12\x1e\n" +
@@ -4923,7 +5266,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xd5\a\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xb6\t\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -4941,7 +5284,12 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\vgroup_epoch\x18< \x01(\v2\x1b.tessera.control.GroupEpochH\x00R\n" +
 	"groupEpoch\x124\n" +
 	"\x15retained_grant_digest\x18> \x01(\x06H\x00R\x13retainedGrantDigest\x12'\n" +
-	"\x0etarget_version\x18P \x01(\rH\x00R\rtargetVersion\x12\"\n" +
+	"\x0etarget_version\x18P \x01(\rH\x00R\rtargetVersion\x129\n" +
+	"\vstart_split\x18Z \x01(\v2\x16.tessera.control.SplitH\x00R\n" +
+	"startSplit\x12=\n" +
+	"\rpublish_split\x18[ \x01(\v2\x16.tessera.control.SplitH\x00R\fpublishSplit\x12;\n" +
+	"\ffinish_split\x18\\ \x01(\v2\x16.tessera.control.SplitH\x00R\vfinishSplit\x12(\n" +
+	"\x10split_history_id\x18] \x01(\tR\x0esplitHistoryId\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
@@ -5036,134 +5384,142 @@ func file_internal_cluster_control_controlpb_control_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),              // 0: tessera.control.Cluster
-	(*RetainedGrant)(nil),        // 1: tessera.control.RetainedGrant
-	(*Losses)(nil),               // 2: tessera.control.Losses
-	(*LossSummary)(nil),          // 3: tessera.control.LossSummary
-	(*Setting)(nil),              // 4: tessera.control.Setting
-	(*Group)(nil),                // 5: tessera.control.Group
-	(*Node)(nil),                 // 6: tessera.control.Node
-	(*Partition)(nil),            // 7: tessera.control.Partition
-	(*MapDelta)(nil),             // 8: tessera.control.MapDelta
-	(*DeltaFragment)(nil),        // 9: tessera.control.DeltaFragment
-	(*User)(nil),                 // 10: tessera.control.User
-	(*OIDCIdentity)(nil),         // 11: tessera.control.OIDCIdentity
-	(*Device)(nil),               // 12: tessera.control.Device
-	(*Invitation)(nil),           // 13: tessera.control.Invitation
-	(*ShareLink)(nil),            // 14: tessera.control.ShareLink
-	(*ShareLinkList)(nil),        // 15: tessera.control.ShareLinkList
-	(*RevokedGrant)(nil),         // 16: tessera.control.RevokedGrant
-	(*RevokedGrantList)(nil),     // 17: tessera.control.RevokedGrantList
-	(*AccountChange)(nil),        // 18: tessera.control.AccountChange
-	(*AccountDelta)(nil),         // 19: tessera.control.AccountDelta
-	(*UserUpdate)(nil),           // 20: tessera.control.UserUpdate
-	(*AuditEvent)(nil),           // 21: tessera.control.AuditEvent
-	(*Command)(nil),              // 22: tessera.control.Command
-	(*NamespaceReservation)(nil), // 23: tessera.control.NamespaceReservation
-	(*DailyUsage)(nil),           // 24: tessera.control.DailyUsage
-	(*Receipt)(nil),              // 25: tessera.control.Receipt
-	(*Empty)(nil),                // 26: tessera.control.Empty
-	(*Position)(nil),             // 27: tessera.control.Position
-	(*AccountConfirmation)(nil),  // 28: tessera.control.AccountConfirmation
-	(*Changes)(nil),              // 29: tessera.control.Changes
-	(*NodeStats)(nil),            // 30: tessera.control.NodeStats
-	(*DiskState)(nil),            // 31: tessera.control.DiskState
-	(*ProbeRequest)(nil),         // 32: tessera.control.ProbeRequest
-	(*ProbeResult)(nil),          // 33: tessera.control.ProbeResult
-	(*VerifiedPartition)(nil),    // 34: tessera.control.VerifiedPartition
-	(*PartitionReport)(nil),      // 35: tessera.control.PartitionReport
-	(*ReportBatch)(nil),          // 36: tessera.control.ReportBatch
-	(*Heartbeat)(nil),            // 37: tessera.control.Heartbeat
-	(*NodeReport)(nil),           // 38: tessera.control.NodeReport
-	(*NodeReports)(nil),          // 39: tessera.control.NodeReports
-	(*MapUpdate)(nil),            // 40: tessera.control.MapUpdate
-	(*PartitionList)(nil),        // 41: tessera.control.PartitionList
-	(*LossReport)(nil),           // 42: tessera.control.LossReport
-	(*SettingsUpdate)(nil),       // 43: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),          // 44: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),         // 45: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),           // 46: tessera.control.AuditQuery
-	(*AuditPage)(nil),            // 47: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),        // 48: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),           // 49: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil),  // 50: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),   // 51: tessera.control.ForceRecoverResult
-	nil,                          // 52: tessera.control.NodeStats.SlowNodesEntry
-	nil,                          // 53: tessera.control.NodeReports.ByNodeEntry
-	nil,                          // 54: tessera.control.SettingsUpdate.ValuesEntry
-	nil,                          // 55: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	(*Job)(nil),                  // 56: tessera.control.Job
-	(*GroupEpoch)(nil),           // 57: tessera.control.GroupEpoch
-	(*HistoryCounters)(nil),      // 58: tessera.control.HistoryCounters
+	(*Split)(nil),                // 1: tessera.control.Split
+	(*RetainedGrant)(nil),        // 2: tessera.control.RetainedGrant
+	(*Losses)(nil),               // 3: tessera.control.Losses
+	(*LossSummary)(nil),          // 4: tessera.control.LossSummary
+	(*Setting)(nil),              // 5: tessera.control.Setting
+	(*Group)(nil),                // 6: tessera.control.Group
+	(*Node)(nil),                 // 7: tessera.control.Node
+	(*Partition)(nil),            // 8: tessera.control.Partition
+	(*MapDelta)(nil),             // 9: tessera.control.MapDelta
+	(*DeltaFragment)(nil),        // 10: tessera.control.DeltaFragment
+	(*User)(nil),                 // 11: tessera.control.User
+	(*OIDCIdentity)(nil),         // 12: tessera.control.OIDCIdentity
+	(*Device)(nil),               // 13: tessera.control.Device
+	(*Invitation)(nil),           // 14: tessera.control.Invitation
+	(*ShareLink)(nil),            // 15: tessera.control.ShareLink
+	(*ShareLinkList)(nil),        // 16: tessera.control.ShareLinkList
+	(*RevokedGrant)(nil),         // 17: tessera.control.RevokedGrant
+	(*RevokedGrantList)(nil),     // 18: tessera.control.RevokedGrantList
+	(*AccountChange)(nil),        // 19: tessera.control.AccountChange
+	(*AccountDelta)(nil),         // 20: tessera.control.AccountDelta
+	(*UserUpdate)(nil),           // 21: tessera.control.UserUpdate
+	(*AuditEvent)(nil),           // 22: tessera.control.AuditEvent
+	(*Command)(nil),              // 23: tessera.control.Command
+	(*NamespaceReservation)(nil), // 24: tessera.control.NamespaceReservation
+	(*DailyUsage)(nil),           // 25: tessera.control.DailyUsage
+	(*Receipt)(nil),              // 26: tessera.control.Receipt
+	(*Empty)(nil),                // 27: tessera.control.Empty
+	(*Position)(nil),             // 28: tessera.control.Position
+	(*AccountConfirmation)(nil),  // 29: tessera.control.AccountConfirmation
+	(*Changes)(nil),              // 30: tessera.control.Changes
+	(*NodeStats)(nil),            // 31: tessera.control.NodeStats
+	(*ShardLoad)(nil),            // 32: tessera.control.ShardLoad
+	(*DiskState)(nil),            // 33: tessera.control.DiskState
+	(*ProbeRequest)(nil),         // 34: tessera.control.ProbeRequest
+	(*ProbeResult)(nil),          // 35: tessera.control.ProbeResult
+	(*VerifiedPartition)(nil),    // 36: tessera.control.VerifiedPartition
+	(*PartitionReport)(nil),      // 37: tessera.control.PartitionReport
+	(*ReportBatch)(nil),          // 38: tessera.control.ReportBatch
+	(*Heartbeat)(nil),            // 39: tessera.control.Heartbeat
+	(*NodeReport)(nil),           // 40: tessera.control.NodeReport
+	(*NodeReports)(nil),          // 41: tessera.control.NodeReports
+	(*MapUpdate)(nil),            // 42: tessera.control.MapUpdate
+	(*PartitionList)(nil),        // 43: tessera.control.PartitionList
+	(*LossReport)(nil),           // 44: tessera.control.LossReport
+	(*SettingsUpdate)(nil),       // 45: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),          // 46: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),         // 47: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),           // 48: tessera.control.AuditQuery
+	(*AuditPage)(nil),            // 49: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),        // 50: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),           // 51: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil),  // 52: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),   // 53: tessera.control.ForceRecoverResult
+	nil,                          // 54: tessera.control.NodeStats.SlowNodesEntry
+	nil,                          // 55: tessera.control.NodeReports.ByNodeEntry
+	nil,                          // 56: tessera.control.SettingsUpdate.ValuesEntry
+	nil,                          // 57: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	(*Job)(nil),                  // 58: tessera.control.Job
+	(*GroupEpoch)(nil),           // 59: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 60: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
-	4,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
-	5,  // 1: tessera.control.Cluster.groups:type_name -> tessera.control.Group
-	2,  // 2: tessera.control.Cluster.losses:type_name -> tessera.control.Losses
-	1,  // 3: tessera.control.Cluster.retained_grants:type_name -> tessera.control.RetainedGrant
-	3,  // 4: tessera.control.Losses.summary:type_name -> tessera.control.LossSummary
-	0,  // 5: tessera.control.MapDelta.cluster:type_name -> tessera.control.Cluster
-	6,  // 6: tessera.control.MapDelta.nodes:type_name -> tessera.control.Node
-	7,  // 7: tessera.control.MapDelta.partitions:type_name -> tessera.control.Partition
-	11, // 8: tessera.control.User.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	14, // 9: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
-	16, // 10: tessera.control.RevokedGrantList.grants:type_name -> tessera.control.RevokedGrant
-	10, // 11: tessera.control.AccountChange.user:type_name -> tessera.control.User
-	12, // 12: tessera.control.AccountChange.device:type_name -> tessera.control.Device
-	18, // 13: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
-	8,  // 14: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
-	10, // 15: tessera.control.Command.create_user:type_name -> tessera.control.User
-	20, // 16: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
-	12, // 17: tessera.control.Command.create_device:type_name -> tessera.control.Device
-	12, // 18: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
-	13, // 19: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
-	14, // 20: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
-	14, // 21: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
-	21, // 22: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
-	21, // 23: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
-	11, // 24: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
-	14, // 25: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
-	23, // 26: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
-	9,  // 27: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	56, // 28: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	56, // 29: tessera.control.Command.update_job:type_name -> tessera.control.Job
-	16, // 30: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
-	14, // 31: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
-	8,  // 32: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
-	19, // 33: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
-	31, // 34: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	52, // 35: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
-	35, // 36: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
-	6,  // 37: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
-	27, // 38: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
-	30, // 39: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
-	30, // 40: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	53, // 41: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	43, // 42: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	44, // 43: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	45, // 44: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
-	26, // 45: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
-	36, // 46: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	41, // 47: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	42, // 48: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
-	34, // 49: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
-	26, // 50: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	57, // 51: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
-	58, // 52: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	21, // 53: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	3,  // 54: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	54, // 55: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	21, // 56: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	48, // 57: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	55, // 58: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	38, // 59: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	5,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
+	6,  // 1: tessera.control.Cluster.groups:type_name -> tessera.control.Group
+	3,  // 2: tessera.control.Cluster.losses:type_name -> tessera.control.Losses
+	2,  // 3: tessera.control.Cluster.retained_grants:type_name -> tessera.control.RetainedGrant
+	1,  // 4: tessera.control.Cluster.splits:type_name -> tessera.control.Split
+	1,  // 5: tessera.control.Cluster.pending_splits:type_name -> tessera.control.Split
+	4,  // 6: tessera.control.Losses.summary:type_name -> tessera.control.LossSummary
+	0,  // 7: tessera.control.MapDelta.cluster:type_name -> tessera.control.Cluster
+	7,  // 8: tessera.control.MapDelta.nodes:type_name -> tessera.control.Node
+	8,  // 9: tessera.control.MapDelta.partitions:type_name -> tessera.control.Partition
+	12, // 10: tessera.control.User.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	15, // 11: tessera.control.ShareLinkList.links:type_name -> tessera.control.ShareLink
+	17, // 12: tessera.control.RevokedGrantList.grants:type_name -> tessera.control.RevokedGrant
+	11, // 13: tessera.control.AccountChange.user:type_name -> tessera.control.User
+	13, // 14: tessera.control.AccountChange.device:type_name -> tessera.control.Device
+	19, // 15: tessera.control.AccountDelta.changes:type_name -> tessera.control.AccountChange
+	9,  // 16: tessera.control.Command.map_delta:type_name -> tessera.control.MapDelta
+	11, // 17: tessera.control.Command.create_user:type_name -> tessera.control.User
+	21, // 18: tessera.control.Command.update_user:type_name -> tessera.control.UserUpdate
+	13, // 19: tessera.control.Command.create_device:type_name -> tessera.control.Device
+	13, // 20: tessera.control.Command.revoke_device:type_name -> tessera.control.Device
+	14, // 21: tessera.control.Command.create_invitation:type_name -> tessera.control.Invitation
+	15, // 22: tessera.control.Command.create_share_link:type_name -> tessera.control.ShareLink
+	15, // 23: tessera.control.Command.revoke_share_link:type_name -> tessera.control.ShareLink
+	22, // 24: tessera.control.Command.audit_event:type_name -> tessera.control.AuditEvent
+	22, // 25: tessera.control.Command.audit_events:type_name -> tessera.control.AuditEvent
+	12, // 26: tessera.control.Command.oidc_identity:type_name -> tessera.control.OIDCIdentity
+	15, // 27: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
+	24, // 28: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
+	10, // 29: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
+	58, // 30: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	58, // 31: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	17, // 32: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
+	15, // 33: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
+	9,  // 34: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
+	20, // 35: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
+	33, // 36: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
+	54, // 37: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	32, // 38: tessera.control.NodeStats.shard_loads:type_name -> tessera.control.ShardLoad
+	37, // 39: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
+	7,  // 40: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
+	28, // 41: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
+	31, // 42: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
+	31, // 43: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
+	55, // 44: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	45, // 45: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	46, // 46: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	47, // 47: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	27, // 48: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
+	38, // 49: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
+	43, // 50: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	44, // 51: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	36, // 52: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
+	27, // 53: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
+	59, // 54: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	1,  // 55: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
+	1,  // 56: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
+	1,  // 57: tessera.control.MapUpdate.finish_split:type_name -> tessera.control.Split
+	60, // 58: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	22, // 59: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 60: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	56, // 61: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	22, // 62: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	50, // 63: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	57, // 64: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	40, // 65: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -5173,9 +5529,9 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 	}
 	file_internal_cluster_control_controlpb_job_proto_init()
 	file_internal_cluster_control_controlpb_recovery_proto_init()
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[40].OneofWrappers = []any{
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[42].OneofWrappers = []any{
 		(*MapUpdate_Settings)(nil),
 		(*MapUpdate_Drain)(nil),
 		(*MapUpdate_Remove)(nil),
@@ -5190,15 +5546,18 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_GroupEpoch)(nil),
 		(*MapUpdate_RetainedGrantDigest)(nil),
 		(*MapUpdate_TargetVersion)(nil),
+		(*MapUpdate_StartSplit)(nil),
+		(*MapUpdate_PublishSplit)(nil),
+		(*MapUpdate_FinishSplit)(nil),
 	}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[49].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_control_proto_rawDesc), len(file_internal_cluster_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
