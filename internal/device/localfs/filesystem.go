@@ -63,6 +63,8 @@ type Info struct {
 	HasOtherOwner bool
 	// LinkCount is the number of names of a file, or 0 if it is unknown.
 	LinkCount uint32
+	// Placeholder is nil unless the entry is a stub. Size is then that of its content.
+	Placeholder *Placeholder
 }
 
 // Fingerprint detects changes to an entry without reading it.

@@ -16,6 +16,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/masschange"
 	"github.com/tessera-drive/tessera/internal/device/saves"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/commits"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/holds"
@@ -90,6 +92,10 @@ type Config struct {
 	IsWatched func() bool
 	// Accesses, if set, reports what applications read. Without it, only their bytes show that saves are stale.
 	Accesses accesswatch.Tracker
+	// Stubs, if set, makes the directory an on-demand one, and replaces Filesystem. Files are then installed as stubs unless they are pinned.
+	Stubs *stub.Filesystem
+	// Budget bounds the complete files of on-demand directories that are in sync and not pinned. With nil, none is evicted.
+	Budget *stub.Budget
 	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
 	IsReadOnly bool
 	// StoreExclusions durably replaces the ExcludedPaths of the next start, when an excluded entry moves.
@@ -125,6 +131,9 @@ func New(config Config, inbox *inbox.Inbox) (*Engine, error) {
 	}
 	if config.RootID != 0 {
 		state.Trees.SetRootFileID(config.RootID)
+	}
+	if config.Stubs != nil {
+		config.Filesystem = config.Stubs
 	}
 	if config.Accesses != nil {
 		config.Filesystem = config.Accesses.WrapFilesystem(config.Filesystem)
@@ -268,6 +277,20 @@ func (e *Engine) UpdateLocalTree() error { return e.local.UpdateLocalTree() }
 // SetSelection replaces ExcludedPaths and OnlyPaths. The caller stores them.
 func (e *Engine) SetSelection(excludedPaths, onlyPaths []string) {
 	e.selection.SetSelection(excludedPaths, onlyPaths)
+}
+
+// SetPinned pins or unpins the entry at the local path entryPath of an on-demand directory, durably.
+func (e *Engine) SetPinned(entryPath string, isPinned bool) error {
+	if err := e.local.UpdateLocalTree(); err != nil {
+		return err
+	}
+	node := e.trees.FindByPath(tree.Local, entryPath)
+	if node == nil {
+		return fmt.Errorf("%q is not a synced entry", entryPath)
+	}
+	node.SetFlag(tree.Pinned, isPinned)
+	e.trees.MarkChanged(node)
+	return e.store.SaveStateDurably()
 }
 
 // VerifyLocalTree finds every change made before the call, without relying on notifications.

@@ -23,8 +23,9 @@
 //	"h" kind, ID          created and deleted files; see candidates.go
 //	"x" file ID           Predecessors, also by the hash of a path
 //	"y" file ID, revision Mark
+//	"a" file ID           pin
 //
-// A node record is kind and flags (one byte each); file ID, revision, conflict
+// A node record is kind and flags (one byte each, and see hasHighFlagsBit); file ID, revision, conflict
 // link, identity and stamp (uvarints); the local, synced and remote entries; then the read base (uvarint).
 // An entry is a tag; parent node ID, size, mtime and executable bit (uvarints);
 // the content ID; then name and symlink target, each with a uvarint length.
@@ -81,6 +82,7 @@ const (
 	backupRenamePrefix    = 'k'
 	predecessorPrefix     = 'x'
 	markPrefix            = 'y'
+	pinPrefix             = 'a'
 	// States of versions 1 to 4 may have keys with the prefix 'w', which are ignored.
 )
 
@@ -208,6 +210,8 @@ type State struct {
 	PartialSaves
 	// Marks is indexed by the superseded revision.
 	Marks Table[string, Mark]
+	// Pins has the pinned entries of an on-demand directory.
+	Pins Table[api.FileID, struct{}]
 	// RetainedFiles has the fingerprint of each retained file at its last hash, by displacement time.
 	RetainedFiles Table[int64, localfs.Fingerprint]
 	// DepartedDirectories has, by identity, the node that a directory has left since the last restore check.
@@ -316,7 +320,7 @@ func (d *Database) Load() (*State, error) {
 	if err := errors.Join(state.RetainedFiles.loadRecords(d.store, retainedFilePrefix), state.LostChanges.loadRecords(d.store, lostChangePrefix)); err != nil {
 		return nil, err
 	}
-	if err := state.DepartedDirectories.loadRecords(d.store, departedDirectoryPrefix); err != nil {
+	if err := errors.Join(state.DepartedDirectories.loadRecords(d.store, departedDirectoryPrefix), state.Pins.loadRecords(d.store, pinPrefix)); err != nil {
 		return nil, err
 	}
 	state.Trees.FinishLoading()

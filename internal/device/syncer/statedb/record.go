@@ -18,11 +18,18 @@ const (
 	entryRepeated // Equal to the preceding entry.
 )
 
+// hasHighFlagsBit in the kind of a node record means that a second byte of flags follows the first.
+const hasHighFlagsBit = 0x80
+
 // defaultNodeIDLimit applies to a state without Metadata.NodeIDLimit.
 const defaultNodeIDLimit = 1 << 28
 
 func appendNode(buffer []byte, node *tree.Node) []byte {
-	buffer = append(buffer, byte(node.Kind), byte(node.Flags))
+	if node.Flags>>8 == 0 {
+		buffer = append(buffer, byte(node.Kind), byte(node.Flags))
+	} else {
+		buffer = append(buffer, byte(node.Kind)|hasHighFlagsBit, byte(node.Flags), byte(node.Flags>>8))
+	}
 	buffer = appendIntegers(buffer, uint64(node.FileID), uint64(node.Revision), uint64(node.ConflictOf), node.Fingerprint.Identity, node.Fingerprint.Stamp)
 	var previous *tree.Entry
 	for _, entry := range [...]*tree.Entry{node.Local, node.Synced, node.Remote} {
@@ -124,6 +131,10 @@ func decodeNode(trees *tree.Tree, idLimit tree.NodeID, id uint32, record []byte)
 	reader := recordReader{trees: trees, idLimit: idLimit, data: record}
 	node := reader.loadNode(uint64(id))
 	header := reader.readBytes(2)
+	var highFlags []byte
+	if reader.err == nil && header[0]&hasHighFlagsBit != 0 {
+		highFlags = reader.readBytes(1)
+	}
 	fileID, revision, conflictOf := api.FileID(reader.readInteger()), api.Seq(reader.readInteger()), api.FileID(reader.readInteger())
 	fingerprint := localfs.Fingerprint{Identity: reader.readInteger(), Stamp: reader.readInteger()}
 	local := reader.readEntry(nil)
@@ -143,7 +154,10 @@ func decodeNode(trees *tree.Tree, idLimit tree.NodeID, id uint32, record []byte)
 	if reader.err != nil {
 		return fmt.Errorf("node %d: %w", id, reader.err)
 	}
-	node.Kind, node.Flags = localfs.Kind(header[0]), tree.Flags(header[1])
+	node.Kind, node.Flags = localfs.Kind(header[0]&^hasHighFlagsBit), tree.Flags(header[1])
+	if highFlags != nil {
+		node.Flags |= tree.Flags(highFlags[0]) << 8
+	}
 	node.Revision, node.ConflictOf, node.Fingerprint = revision, conflictOf, fingerprint
 	trees.SetFileID(node, fileID)
 	trees.SetEntries(node, local, synced, remote)

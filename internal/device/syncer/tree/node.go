@@ -5,6 +5,7 @@
 package tree
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -77,7 +78,7 @@ func (e *Entry) DiffersFrom(base *Entry) bool {
 }
 
 // Flags are boolean properties of a node. The values are stored in the state database.
-type Flags uint8
+type Flags uint16
 
 const (
 	// MountPoint marks a directory on another volume than its parent.
@@ -97,6 +98,14 @@ const (
 	HashedWhileOpen
 	// PresumedUnwritten marks a file that is to be hashed again although no application is known to have written it.
 	PresumedUnwritten
+	// Placeholder marks a local file that is a stub: its bytes are only on the server.
+	Placeholder
+	// Pinned marks an entry whose files stay complete on disk. IsPinned includes the ancestors.
+	Pinned
+	// Unlisted marks a directory whose children are in no tree.
+	Unlisted
+	// Unrecorded marks a node of an on-demand directory whose local entry has vanished or was replaced without a record; see package stub.
+	Unrecorded
 )
 
 // Verification says whether the fingerprint of a local file vouches for its content ID.
@@ -120,8 +129,8 @@ const (
 // Local, Synced, Remote and FileID change only through Tree. A change to another field is followed by Tree.MarkChanged.
 type Node struct {
 	ID    NodeID
-	Kind  localfs.Kind
 	Flags Flags
+	Kind  localfs.Kind
 	// QueueState belongs to the scheduler and is not stored.
 	QueueState uint8
 	// Verification is not stored.
@@ -165,6 +174,21 @@ func (n *Node) SetFlag(flag Flags, isSet bool) {
 
 // IsDirectory reports whether the node is a directory.
 func (n *Node) IsDirectory() bool { return n.Kind == localfs.KindDirectory }
+
+// IsStub reports whether the local entry of n is a stub.
+func (n *Node) IsStub() bool { return n.Local != nil && n.HasFlag(Placeholder) }
+
+// IsPinned reports whether n or an ancestor has the flag Pinned. It follows the local entry of each node, or else the remote one.
+func (n *Node) IsPinned() bool {
+	for visitCount := 0; !n.HasFlag(Pinned); visitCount++ {
+		entry := cmp.Or(n.Local, n.Remote)
+		if n.ID == RootID || entry == nil || visitCount > api.MaxPathBytes { // Entries of both sides can form a cycle.
+			return false
+		}
+		n = entry.Parent
+	}
+	return true
+}
 
 // GetWatchKey returns localfs.Info.GetWatchKey of a local directory.
 func (n *Node) GetWatchKey() uint64 {

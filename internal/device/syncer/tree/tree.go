@@ -172,7 +172,8 @@ func (t *Tree) SetEntries(node *Node, local, synced, remote *Entry) {
 // target at location. target must have the same kind and no local children.
 func (t *Tree) TransferLocal(source, target *Node, location Location) {
 	target.Fingerprint, source.Fingerprint = source.Fingerprint, localfs.Fingerprint{}
-	target.SetFlag(MountPoint, source.HasFlag(MountPoint))
+	const localFlags = MountPoint | Placeholder
+	target.Flags = target.Flags&^localFlags | source.Flags&localFlags
 	target.Verification, target.Device = source.Verification, source.Device
 	t.SetLocal(target, source.Local.WithLocation(location))
 	for _, child := range t.ListChildren(Local, source) {

@@ -1,0 +1,101 @@
+package stub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// Staged is a file that can replace a stub. The caller ends with Discard, also after InstallStaged.
+type Staged struct {
+	// Path is in the backing directory.
+	Path string
+
+	filesystem  localfs.Filesystem
+	placeholder localfs.Placeholder
+	isEmpty     bool
+}
+
+func (f *Filesystem) newStaged(placeholder localfs.Placeholder) Staged {
+	return Staged{Path: fmt.Sprintf("%s/%d%s", Directory, f.stagedCount.Add(1), temporarySuffix), filesystem: f.Filesystem, placeholder: placeholder}
+}
+
+// Discard removes the staged file, or the stub that it has replaced.
+func (s Staged) Discard() {
+	if s.filesystem != nil {
+		_ = s.filesystem.RemoveFile(s.Path) // Otherwise the next Open removes it.
+	}
+}
+
+// StageContent downloads and verifies the content of placeholder. It blocks until the file is durable, or ctx ends.
+// Without space, the error matches syscall.ENOSPC.
+func (f *Filesystem) StageContent(ctx context.Context, placeholder localfs.Placeholder) (Staged, error) {
+	staged := f.newStaged(placeholder)
+	file := &transfer.File{
+		Path: staged.Path, Content: tree.Content{ID: placeholder.ContentID, Size: placeholder.Size}, FileID: placeholder.FileID, Revision: placeholder.Revision,
+	}
+	if f.transfers.DownloadFiles(ctx, []*transfer.File{file}); file.Err != nil {
+		staged.Discard()
+		return Staged{}, file.Err
+	}
+	return staged, nil
+}
+
+// StageEmpty is StageContent for a truncation to 0 bytes. It needs no server.
+func (f *Filesystem) StageEmpty(placeholder localfs.Placeholder) (Staged, error) {
+	staged := f.newStaged(placeholder)
+	staged.isEmpty = true
+	file, err := f.OpenWritable(staged.Path)
+	if err != nil {
+		return Staged{}, err
+	}
+	return staged, file.Close()
+}
+
+// InstallStaged replaces the stub at stubPath with staged, which gets its permissions, mtime and identity. The caller prevents
+// concurrent changes of that entry. The result is localfs.ErrChanged unless it is a stub of the content that was staged.
+func (f *Filesystem) InstallStaged(staged Staged, stubPath string) error {
+	current, err := f.Stat(stubPath)
+	if localfs.IsAbsent(err) || err == nil && (current.Placeholder == nil || current.Placeholder.ContentID != staged.placeholder.ContentID) {
+		return localfs.ErrChanged
+	} else if err != nil {
+		return err
+	}
+	defer f.log.beginChange(current.Identity, Overwritten)()
+	if err := f.exchangeStaged(staged, stubPath, current); err != nil {
+		return err
+	}
+	if requestScan := f.requestScan.Load(); requestScan != nil {
+		(*requestScan)(stubPath, false)
+	}
+	if staged.isEmpty {
+		return nil
+	}
+	// An application's fsync of the file must keep its writes, and it does not know that the directory has changed.
+	return errors.Join(f.SyncRecords(), f.SyncDirectory(path.Dir(stubPath)))
+}
+
+func (f *Filesystem) exchangeStaged(staged Staged, stubPath string, current localfs.Info) error {
+	err := errors.Join(f.CopyAttributes(staged.Path, stubPath), f.SetPermissions(staged.Path, current.Permissions), f.SetModifiedTime(staged.Path, current.ModifiedTime))
+	if err != nil {
+		return err
+	}
+	if err := f.AliasIdentity(staged.Path, f.MapIdentity(current.Identity)); err != nil {
+		return err
+	}
+	return f.Filesystem.Exchange(staged.Path, stubPath)
+}
+
+// AliasIdentity makes the file at stagedPath report identity. It does nothing on a volume that may reuse the identity of that file.
+func (f *Filesystem) AliasIdentity(stagedPath string, identity uint64) error {
+	physical, err := f.Filesystem.Stat(stagedPath)
+	if err == nil && !physical.HasWeakIdentity {
+		f.log.addAlias(physical.Identity, identity)
+	}
+	return err
+}
