@@ -86,7 +86,7 @@ func (m *Map) encodeCluster(changedAt uint64) *controlpb.Cluster {
 		cluster.RetainedGrants = append(cluster.RetainedGrants, &controlpb.RetainedGrant{Digest: digest, RetentionId: m.RetainedGrants[digest]})
 	}
 	for _, group := range m.Groups {
-		cluster.Groups = append(cluster.Groups, &controlpb.Group{Voters: group.Voters, PreferredLeader: group.PreferredLeader})
+		cluster.Groups = append(cluster.Groups, &controlpb.Group{Voters: group.Voters, PreferredLeader: group.PreferredLeader, InitialVoters: group.InitialVoters, IsPlacedByLoad: group.IsPlacedByLoad})
 	}
 	m.encodeSplits(cluster)
 	return cluster
@@ -115,7 +115,10 @@ func (m *Map) decodeCluster(cluster *controlpb.Cluster) {
 	m.decodeSplits(cluster)
 	m.Groups = make([]Group, len(cluster.Groups))
 	for index, group := range cluster.Groups {
-		m.Groups[index].PreferredLeader = InternString(group.PreferredLeader)
+		m.Groups[index].PreferredLeader, m.Groups[index].IsPlacedByLoad = InternString(group.PreferredLeader), group.IsPlacedByLoad
+		for _, nodeID := range group.InitialVoters {
+			m.Groups[index].InitialVoters = append(m.Groups[index].InitialVoters, InternString(nodeID))
+		}
 		for _, nodeID := range group.Voters {
 			m.Groups[index].Voters = append(m.Groups[index].Voters, InternString(nodeID))
 		}

@@ -99,8 +99,8 @@ type Map struct {
 	// BaseShardCount is 0 until the first split starts. It and Splits form the result of GetRoutes.
 	BaseShardCount int
 	Splits         []routing.Split
-	// PendingSplits has each shard at most once.
-	PendingSplits []PendingSplit
+	// PendingSplits are started and not finished, whether published or not.
+	PendingSplits []routing.Split
 	// ExpectedStorageNodes must register before the first table of PartitionCount entries is made.
 	ExpectedStorageNodes int
 	PartitionCount       int

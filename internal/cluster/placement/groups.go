@@ -10,6 +10,10 @@ type Group struct {
 	Voters []string
 	// PreferredLeader is empty if no voter is eligible.
 	PreferredLeader string
+	// InitialVoters are those that create a group which a split has added. They never change.
+	InitialVoters []string
+	// IsPlacedByLoad exempts the group from moves that only even out the numbers of groups.
+	IsPlacedByLoad bool
 }
 
 // Equal reports whether g and other have the same voters and preferred leader.

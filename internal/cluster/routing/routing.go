@@ -14,6 +14,8 @@ const MaxShardCount = 4096
 
 // Split moves those namespaces of shard Parent whose IDs are First through Last to shard Child.
 type Split struct {
+	// ID is the version of the cluster map that started the split, so it is higher for each later one.
+	ID            uint64
 	Parent, Child int
 	First, Last   uint64
 }
@@ -46,7 +48,26 @@ func (t Table) FindShard(namespace uint64) int {
 
 // IsRouted reports whether shard is a base shard or the child of a split. Any other group holds no namespace.
 func (t Table) IsRouted(shard int) bool {
-	return 0 <= shard && shard < t.BaseCount || slices.ContainsFunc(t.Splits, func(split Split) bool { return split.Child == shard })
+	_, isChild := t.FindOrigin(shard)
+	return isChild || 0 <= shard && shard < t.BaseCount
+}
+
+// FindOrigin returns the split that created shard. A base shard has none.
+func (t Table) FindOrigin(shard int) (origin Split, isFound bool) {
+	if index := slices.IndexFunc(t.Splits, func(split Split) bool { return split.Child == shard }); index >= 0 {
+		return t.Splits[index], true
+	}
+	return Split{}, false
+}
+
+// FindBase returns the base shard from which shard descends, which never changes.
+func (t Table) FindBase(shard int) int {
+	for _, split := range slices.Backward(t.Splits) {
+		if split.Child == shard {
+			shard = split.Parent
+		}
+	}
+	return shard
 }
 
 // ListShards returns the routed shards, each after its parent. A later table of the same cluster map starts with the same list.
@@ -102,15 +123,4 @@ func (t Table) WithSplits(splits []Split) Table {
 		t, _ = t.WithSplit(split)
 	}
 	return t
-}
-
-// FindBounds returns a range that includes every namespace of shard.
-func (t Table) FindBounds(shard int) (first, last uint64) {
-	first, last = 0, ^uint64(0)
-	for _, split := range slices.Backward(t.Splits) {
-		if split.Child == shard {
-			first, last, shard = max(first, split.First), min(last, split.Last), split.Parent
-		}
-	}
-	return first, last
 }

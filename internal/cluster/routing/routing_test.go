@@ -17,7 +17,7 @@ func TestTableAgreesWithMovingEachNamespace(t *testing.T) {
 		}
 		for _, offset := range random.Perm(20) {
 			shards, first := table.ListShards(), random.Uint64N(namespaceCount)
-			split := Split{shards[random.IntN(len(shards))], table.BaseCount + offset, first, first + random.Uint64N(namespaceCount)}
+			split := Split{uint64(offset), shards[random.IntN(len(shards))], table.BaseCount + offset, first, first + random.Uint64N(namespaceCount)}
 			require.False(t, table.IsRouted(split.Child))
 			previous := table
 			table = table.WithSplits([]Split{split, split})
@@ -28,16 +28,15 @@ func TestTableAgreesWithMovingEachNamespace(t *testing.T) {
 					owners[namespace] = split.Child
 				}
 				require.Equal(t, owners[namespace], table.FindShard(namespace), "seed %d", seed)
-				first, last := table.FindBounds(owners[namespace])
-				require.True(t, first <= namespace && namespace <= last, "seed %d", seed)
+				require.Equal(t, int(namespace)%table.BaseCount, table.FindBase(owners[namespace]), "seed %d", seed)
 			}
 		}
 	}
 }
 
 func TestWithSplitRefusesContradictions(t *testing.T) {
-	table := Table{BaseCount: 2, Splits: []Split{{0, 2, 10, 20}}}
-	for _, split := range []Split{{3, 4, 0, 1}, {0, 1, 0, 1}, {1, 2, 0, 1}, {0, 3, 2, 1}, {0, -1, 0, 1}, {0, MaxShardCount, 0, 1}} {
+	table := Table{BaseCount: 2, Splits: []Split{{1, 0, 2, 10, 20}}}
+	for _, split := range []Split{{2, 3, 4, 0, 1}, {2, 0, 1, 0, 1}, {2, 1, 2, 0, 1}, {2, 0, 3, 2, 1}, {2, 0, -1, 0, 1}, {2, 0, MaxShardCount, 0, 1}} {
 		_, err := table.WithSplit(split)
 		require.Error(t, err, "%+v", split)
 	}

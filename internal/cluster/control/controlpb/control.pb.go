@@ -245,14 +245,14 @@ func (x *Cluster) GetPendingSplits() []*Split {
 	return nil
 }
 
-// Split is a routing.Split or, with attempt_id, a clustermap.PendingSplit. parent and child are shard indexes.
+// Split is a routing.Split. parent and child are shard indexes.
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
 	Child         uint32                 `protobuf:"varint,2,opt,name=child,proto3" json:"child,omitempty"`
 	First         uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
 	Last          uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
-	AttemptId     uint64                 `protobuf:"varint,5,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,9 +315,9 @@ func (x *Split) GetLast() uint64 {
 	return 0
 }
 
-func (x *Split) GetAttemptId() uint64 {
+func (x *Split) GetId() uint64 {
 	if x != nil {
-		return x.AttemptId
+		return x.Id
 	}
 	return 0
 }
@@ -570,8 +570,11 @@ type Group struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Voters          []string               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
 	PreferredLeader string                 `protobuf:"bytes,2,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Added in version 4.
+	InitialVoters  []string `protobuf:"bytes,3,rep,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
+	IsPlacedByLoad bool     `protobuf:"varint,4,opt,name=is_placed_by_load,json=isPlacedByLoad,proto3" json:"is_placed_by_load,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -616,6 +619,20 @@ func (x *Group) GetPreferredLeader() string {
 		return x.PreferredLeader
 	}
 	return ""
+}
+
+func (x *Group) GetInitialVoters() []string {
+	if x != nil {
+		return x.InitialVoters
+	}
+	return nil
+}
+
+func (x *Group) GetIsPlacedByLoad() bool {
+	if x != nil {
+		return x.IsPlacedByLoad
+	}
+	return false
 }
 
 type Node struct {
@@ -2884,7 +2901,7 @@ type NodeStats struct {
 	// The highest cluster version of the node's release, and the format version of its data directory. Version 3 reports neither.
 	SupportedVersion uint32 `protobuf:"varint,80,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	DirectoryVersion uint32 `protobuf:"varint,81,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// The shards that a metadata node leads.
+	// The control leader only.
 	ShardLoads []*ShardLoad `protobuf:"bytes,90,rep,name=shard_loads,json=shardLoads,proto3" json:"shard_loads,omitempty"`
 	// A metadata node is exporting a group for a backup, or did so recently.
 	IsExporting   bool `protobuf:"varint,91,opt,name=is_exporting,json=isExporting,proto3" json:"is_exporting,omitempty"`
@@ -3083,28 +3100,15 @@ func (x *NodeStats) GetIsExporting() bool {
 	return false
 }
 
-// ShardLoad is what the leader of a shard has measured. The rates are averages over the last seconds.
+// ShardLoad is the latest measurement of a shard. See api.Group.
 type ShardLoad struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// False until the leader has led the shard for a whole period of measurement.
-	HasRates          bool    `protobuf:"varint,3,opt,name=has_rates,json=hasRates,proto3" json:"has_rates,omitempty"`
-	CommandsPerSecond float64 `protobuf:"fixed64,4,opt,name=commands_per_second,json=commandsPerSecond,proto3" json:"commands_per_second,omitempty"`
-	// The sum of journal.EstimateCost, with the reads.
-	CostPerSecond float64 `protobuf:"fixed64,5,opt,name=cost_per_second,json=costPerSecond,proto3" json:"cost_per_second,omitempty"`
-	// The namespace with the highest cost, and its part of cost_per_second.
-	BusiestNamespace     uint64  `protobuf:"fixed64,6,opt,name=busiest_namespace,json=busiestNamespace,proto3" json:"busiest_namespace,omitempty"`
-	BusiestCostPerSecond float64 `protobuf:"fixed64,7,opt,name=busiest_cost_per_second,json=busiestCostPerSecond,proto3" json:"busiest_cost_per_second,omitempty"`
-	// The namespaces from this ID on cause upper_cost_per_second, which is the share nearest to one half.
-	MedianLoadNamespace uint64  `protobuf:"fixed64,8,opt,name=median_load_namespace,json=medianLoadNamespace,proto3" json:"median_load_namespace,omitempty"`
-	UpperCostPerSecond  float64 `protobuf:"fixed64,9,opt,name=upper_cost_per_second,json=upperCostPerSecond,proto3" json:"upper_cost_per_second,omitempty"`
-	// The size on disk. The namespaces from median_size_namespace on have about upper_bytes of it.
-	Bytes               uint64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	MedianSizeNamespace uint64 `protobuf:"fixed64,11,opt,name=median_size_namespace,json=medianSizeNamespace,proto3" json:"median_size_namespace,omitempty"`
-	UpperBytes          uint64 `protobuf:"varint,12,opt,name=upper_bytes,json=upperBytes,proto3" json:"upper_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Shard             uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	CommandsPerSecond float64                `protobuf:"fixed64,2,opt,name=commands_per_second,json=commandsPerSecond,proto3" json:"commands_per_second,omitempty"`
+	Utilization       float64                `protobuf:"fixed64,3,opt,name=utilization,proto3" json:"utilization,omitempty"`
+	Bytes             uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -3144,20 +3148,6 @@ func (x *ShardLoad) GetShard() uint32 {
 	return 0
 }
 
-func (x *ShardLoad) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetHasRates() bool {
-	if x != nil {
-		return x.HasRates
-	}
-	return false
-}
-
 func (x *ShardLoad) GetCommandsPerSecond() float64 {
 	if x != nil {
 		return x.CommandsPerSecond
@@ -3165,37 +3155,9 @@ func (x *ShardLoad) GetCommandsPerSecond() float64 {
 	return 0
 }
 
-func (x *ShardLoad) GetCostPerSecond() float64 {
+func (x *ShardLoad) GetUtilization() float64 {
 	if x != nil {
-		return x.CostPerSecond
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetBusiestNamespace() uint64 {
-	if x != nil {
-		return x.BusiestNamespace
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetBusiestCostPerSecond() float64 {
-	if x != nil {
-		return x.BusiestCostPerSecond
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetMedianLoadNamespace() uint64 {
-	if x != nil {
-		return x.MedianLoadNamespace
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetUpperCostPerSecond() float64 {
-	if x != nil {
-		return x.UpperCostPerSecond
+		return x.Utilization
 	}
 	return 0
 }
@@ -3203,20 +3165,6 @@ func (x *ShardLoad) GetUpperCostPerSecond() float64 {
 func (x *ShardLoad) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetMedianSizeNamespace() uint64 {
-	if x != nil {
-		return x.MedianSizeNamespace
-	}
-	return 0
-}
-
-func (x *ShardLoad) GetUpperBytes() uint64 {
-	if x != nil {
-		return x.UpperBytes
 	}
 	return 0
 }
@@ -3780,10 +3728,10 @@ type MapUpdate struct {
 	//	*MapUpdate_TargetVersion
 	//	*MapUpdate_StartSplit
 	//	*MapUpdate_PublishSplit
-	//	*MapUpdate_FinishSplit
+	//	*MapUpdate_FinishedSplitId
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
-	// Accompanies publish_split.
-	SplitHistoryId string `protobuf:"bytes,93,opt,name=split_history_id,json=splitHistoryId,proto3" json:"split_history_id,omitempty"`
+	// Accompanies the updates of splits, which fail in another history.
+	HistoryId string `protobuf:"bytes,93,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Accompanies advance_gc_epoch, which has no effect at another epoch.
 	BaseGcEpoch uint64 `protobuf:"varint,13,opt,name=base_gc_epoch,json=baseGcEpoch,proto3" json:"base_gc_epoch,omitempty"`
 	// Accompanies new_history_id.
@@ -3975,18 +3923,18 @@ func (x *MapUpdate) GetPublishSplit() *Split {
 	return nil
 }
 
-func (x *MapUpdate) GetFinishSplit() *Split {
+func (x *MapUpdate) GetFinishedSplitId() uint64 {
 	if x != nil {
-		if x, ok := x.Update.(*MapUpdate_FinishSplit); ok {
-			return x.FinishSplit
+		if x, ok := x.Update.(*MapUpdate_FinishedSplitId); ok {
+			return x.FinishedSplitId
 		}
 	}
-	return nil
+	return 0
 }
 
-func (x *MapUpdate) GetSplitHistoryId() string {
+func (x *MapUpdate) GetHistoryId() string {
 	if x != nil {
-		return x.SplitHistoryId
+		return x.HistoryId
 	}
 	return ""
 }
@@ -4073,15 +4021,15 @@ type MapUpdate_TargetVersion struct {
 }
 
 type MapUpdate_StartSplit struct {
-	StartSplit *Split `protobuf:"bytes,90,opt,name=start_split,json=startSplit,proto3,oneof"` // The leader chooses child and attempt_id.
+	StartSplit *Split `protobuf:"bytes,90,opt,name=start_split,json=startSplit,proto3,oneof"` // The leader chooses id and child.
 }
 
 type MapUpdate_PublishSplit struct {
 	PublishSplit *Split `protobuf:"bytes,91,opt,name=publish_split,json=publishSplit,proto3,oneof"`
 }
 
-type MapUpdate_FinishSplit struct {
-	FinishSplit *Split `protobuf:"bytes,92,opt,name=finish_split,json=finishSplit,proto3,oneof"` // Only parent and attempt_id are read.
+type MapUpdate_FinishedSplitId struct {
+	FinishedSplitId uint64 `protobuf:"varint,92,opt,name=finished_split_id,json=finishedSplitId,proto3,oneof"`
 }
 
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
@@ -4116,7 +4064,7 @@ func (*MapUpdate_StartSplit) isMapUpdate_Update() {}
 
 func (*MapUpdate_PublishSplit) isMapUpdate_Update() {}
 
-func (*MapUpdate_FinishSplit) isMapUpdate_Update() {}
+func (*MapUpdate_FinishedSplitId) isMapUpdate_Update() {}
 
 type PartitionList struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -4914,14 +4862,13 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0etarget_version\x18B \x01(\rR\rtargetVersion\x12(\n" +
 	"\x10base_shard_count\x18P \x01(\rR\x0ebaseShardCount\x12.\n" +
 	"\x06splits\x18Q \x03(\v2\x16.tessera.control.SplitR\x06splits\x12=\n" +
-	"\x0epending_splits\x18R \x03(\v2\x16.tessera.control.SplitR\rpendingSplits\"~\n" +
+	"\x0epending_splits\x18R \x03(\v2\x16.tessera.control.SplitR\rpendingSplits\"o\n" +
 	"\x05Split\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\rR\x05child\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x1d\n" +
-	"\n" +
-	"attempt_id\x18\x05 \x01(\x04R\tattemptId\"J\n" +
+	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\"J\n" +
 	"\rRetainedGrant\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
 	"\fretention_id\x18\x02 \x01(\x04R\vretentionId\"\xb4\x01\n" +
@@ -4938,10 +4885,12 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0ehas_more_files\x18\x04 \x01(\bR\fhasMoreFiles\"1\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"J\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x9c\x01\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12)\n" +
-	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\"\xca\x04\n" +
+	"\x10preferred_leader\x18\x02 \x01(\tR\x0fpreferredLeader\x12%\n" +
+	"\x0einitial_voters\x18\x03 \x03(\tR\rinitialVoters\x12)\n" +
+	"\x11is_placed_by_load\x18\x04 \x01(\bR\x0eisPlacedByLoad\"\xca\x04\n" +
 	"\x04Node\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x0e\n" +
@@ -5210,22 +5159,12 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\fis_exporting\x18[ \x01(\bR\visExporting\x1a<\n" +
 	"\x0eSlowNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
 	"\tShardLoad\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
-	"\thas_rates\x18\x03 \x01(\bR\bhasRates\x12.\n" +
-	"\x13commands_per_second\x18\x04 \x01(\x01R\x11commandsPerSecond\x12&\n" +
-	"\x0fcost_per_second\x18\x05 \x01(\x01R\rcostPerSecond\x12+\n" +
-	"\x11busiest_namespace\x18\x06 \x01(\x06R\x10busiestNamespace\x125\n" +
-	"\x17busiest_cost_per_second\x18\a \x01(\x01R\x14busiestCostPerSecond\x122\n" +
-	"\x15median_load_namespace\x18\b \x01(\x06R\x13medianLoadNamespace\x121\n" +
-	"\x15upper_cost_per_second\x18\t \x01(\x01R\x12upperCostPerSecond\x12\x14\n" +
-	"\x05bytes\x18\n" +
-	" \x01(\x04R\x05bytes\x122\n" +
-	"\x15median_size_namespace\x18\v \x01(\x06R\x13medianSizeNamespace\x12\x1f\n" +
-	"\vupper_bytes\x18\f \x01(\x04R\n" +
-	"upperBytes\"f\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
+	"\x13commands_per_second\x18\x02 \x01(\x01R\x11commandsPerSecond\x12 \n" +
+	"\vutilization\x18\x03 \x01(\x01R\vutilization\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"f\n" +
 	"\tDiskState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\x12\x1e\n" +
@@ -5266,7 +5205,7 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\xb6\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\x9c\t\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -5287,9 +5226,10 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x0etarget_version\x18P \x01(\rH\x00R\rtargetVersion\x129\n" +
 	"\vstart_split\x18Z \x01(\v2\x16.tessera.control.SplitH\x00R\n" +
 	"startSplit\x12=\n" +
-	"\rpublish_split\x18[ \x01(\v2\x16.tessera.control.SplitH\x00R\fpublishSplit\x12;\n" +
-	"\ffinish_split\x18\\ \x01(\v2\x16.tessera.control.SplitH\x00R\vfinishSplit\x12(\n" +
-	"\x10split_history_id\x18] \x01(\tR\x0esplitHistoryId\x12\"\n" +
+	"\rpublish_split\x18[ \x01(\v2\x16.tessera.control.SplitH\x00R\fpublishSplit\x12,\n" +
+	"\x11finished_split_id\x18\\ \x01(\x04H\x00R\x0ffinishedSplitId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18] \x01(\tR\thistoryId\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
@@ -5506,20 +5446,19 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	59, // 54: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
 	1,  // 55: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
 	1,  // 56: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
-	1,  // 57: tessera.control.MapUpdate.finish_split:type_name -> tessera.control.Split
-	60, // 58: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	22, // 59: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	4,  // 60: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	56, // 61: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	22, // 62: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	50, // 63: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	57, // 64: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	40, // 65: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	60, // 57: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	22, // 58: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 59: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	56, // 60: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	22, // 61: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	50, // 62: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	57, // 63: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	40, // 64: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -5548,7 +5487,7 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_TargetVersion)(nil),
 		(*MapUpdate_StartSplit)(nil),
 		(*MapUpdate_PublishSplit)(nil),
-		(*MapUpdate_FinishSplit)(nil),
+		(*MapUpdate_FinishedSplitId)(nil),
 	}
 	file_internal_cluster_control_controlpb_control_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}

@@ -289,8 +289,8 @@ func (m *Split) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AttemptId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptId))
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -590,6 +590,25 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPlacedByLoad {
+		i--
+		if m.IsPlacedByLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.InitialVoters) > 0 {
+		for iNdEx := len(m.InitialVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.InitialVoters[iNdEx])
+			copy(dAtA[i:], m.InitialVoters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InitialVoters[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.PreferredLeader) > 0 {
 		i -= len(m.PreferredLeader)
@@ -2912,72 +2931,22 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UpperBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpperBytes))
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.MedianSizeNamespace != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MedianSizeNamespace))
-		i--
-		dAtA[i] = 0x59
-	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x20
 	}
-	if m.UpperCostPerSecond != 0 {
+	if m.Utilization != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.UpperCostPerSecond))))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Utilization))))
 		i--
-		dAtA[i] = 0x49
-	}
-	if m.MedianLoadNamespace != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MedianLoadNamespace))
-		i--
-		dAtA[i] = 0x41
-	}
-	if m.BusiestCostPerSecond != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BusiestCostPerSecond))))
-		i--
-		dAtA[i] = 0x39
-	}
-	if m.BusiestNamespace != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BusiestNamespace))
-		i--
-		dAtA[i] = 0x31
-	}
-	if m.CostPerSecond != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CostPerSecond))))
-		i--
-		dAtA[i] = 0x29
+		dAtA[i] = 0x19
 	}
 	if m.CommandsPerSecond != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CommandsPerSecond))))
 		i--
-		dAtA[i] = 0x21
-	}
-	if m.HasRates {
-		i--
-		if m.HasRates {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Term != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x11
 	}
 	if m.Shard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
@@ -3530,10 +3499,10 @@ func (m *MapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if len(m.SplitHistoryId) > 0 {
-		i -= len(m.SplitHistoryId)
-		copy(dAtA[i:], m.SplitHistoryId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SplitHistoryId)))
+	if len(m.HistoryId) > 0 {
+		i -= len(m.HistoryId)
+		copy(dAtA[i:], m.HistoryId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HistoryId)))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -3866,25 +3835,18 @@ func (m *MapUpdate_PublishSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
-func (m *MapUpdate_FinishSplit) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MapUpdate_FinishedSplitId) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *MapUpdate_FinishSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MapUpdate_FinishedSplitId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.FinishSplit != nil {
-		size, err := m.FinishSplit.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xe2
-	}
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedSplitId))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
 func (m *PartitionList) MarshalVT() (dAtA []byte, err error) {
@@ -4784,8 +4746,8 @@ func (m *Split) SizeVT() (n int) {
 	if m.Last != 0 {
 		n += 9
 	}
-	if m.AttemptId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptId))
+	if m.Id != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4896,6 +4858,15 @@ func (m *Group) SizeVT() (n int) {
 	l = len(m.PreferredLeader)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.InitialVoters) > 0 {
+		for _, s := range m.InitialVoters {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsPlacedByLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5854,38 +5825,14 @@ func (m *ShardLoad) SizeVT() (n int) {
 	if m.Shard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shard))
 	}
-	if m.Term != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
-	}
-	if m.HasRates {
-		n += 2
-	}
 	if m.CommandsPerSecond != 0 {
 		n += 9
 	}
-	if m.CostPerSecond != 0 {
-		n += 9
-	}
-	if m.BusiestNamespace != 0 {
-		n += 9
-	}
-	if m.BusiestCostPerSecond != 0 {
-		n += 9
-	}
-	if m.MedianLoadNamespace != 0 {
-		n += 9
-	}
-	if m.UpperCostPerSecond != 0 {
+	if m.Utilization != 0 {
 		n += 9
 	}
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
-	}
-	if m.MedianSizeNamespace != 0 {
-		n += 9
-	}
-	if m.UpperBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpperBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6099,7 +6046,7 @@ func (m *MapUpdate) SizeVT() (n int) {
 		l = m.ObservedCounters.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.SplitHistoryId)
+	l = len(m.HistoryId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6289,16 +6236,13 @@ func (m *MapUpdate_PublishSplit) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *MapUpdate_FinishSplit) SizeVT() (n int) {
+func (m *MapUpdate_FinishedSplitId) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.FinishSplit != nil {
-		l = m.FinishSplit.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedSplitId))
 	return n
 }
 func (m *PartitionList) SizeVT() (n int) {
@@ -7379,9 +7323,9 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AttemptId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
 			}
-			m.AttemptId = 0
+			m.Id = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7391,7 +7335,7 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AttemptId |= uint64(b&0x7F) << shift
+				m.Id |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8096,6 +8040,58 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PreferredLeader = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InitialVoters = append(m.InitialVoters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlacedByLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlacedByLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14361,45 +14357,6 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRates", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRates = bool(v != 0)
-		case 4:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommandsPerSecond", wireType)
 			}
@@ -14410,9 +14367,9 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.CommandsPerSecond = float64(math.Float64frombits(v))
-		case 5:
+		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CostPerSecond", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Utilization", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -14420,50 +14377,8 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.CostPerSecond = float64(math.Float64frombits(v))
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BusiestNamespace", wireType)
-			}
-			m.BusiestNamespace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BusiestNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 7:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BusiestCostPerSecond", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.BusiestCostPerSecond = float64(math.Float64frombits(v))
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MedianLoadNamespace", wireType)
-			}
-			m.MedianLoadNamespace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MedianLoadNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpperCostPerSecond", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.UpperCostPerSecond = float64(math.Float64frombits(v))
-		case 10:
+			m.Utilization = float64(math.Float64frombits(v))
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
 			}
@@ -14478,35 +14393,6 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Bytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MedianSizeNamespace", wireType)
-			}
-			m.MedianSizeNamespace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MedianSizeNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpperBytes", wireType)
-			}
-			m.UpperBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UpperBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16388,10 +16274,10 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 92:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishSplit", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishedSplitId", wireType)
 			}
-			var msglen int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16401,36 +16287,15 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Update.(*MapUpdate_FinishSplit); ok {
-				if err := oneof.FinishSplit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Split{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Update = &MapUpdate_FinishSplit{FinishSplit: v}
-			}
-			iNdEx = postIndex
+			m.Update = &MapUpdate_FinishedSplitId{FinishedSplitId: v}
 		case 93:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SplitHistoryId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -16458,7 +16323,7 @@ func (m *MapUpdate) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SplitHistoryId = string(dAtA[iNdEx:postIndex])
+			m.HistoryId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -19313,9 +19178,9 @@ func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AttemptId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
 			}
-			m.AttemptId = 0
+			m.Id = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19325,7 +19190,7 @@ func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AttemptId |= uint64(b&0x7F) << shift
+				m.Id |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20050,6 +19915,62 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PreferredLeader = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.InitialVoters = append(m.InitialVoters, stringValue)
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPlacedByLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPlacedByLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26522,45 +26443,6 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasRates", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasRates = bool(v != 0)
-		case 4:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommandsPerSecond", wireType)
 			}
@@ -26571,9 +26453,9 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.CommandsPerSecond = float64(math.Float64frombits(v))
-		case 5:
+		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CostPerSecond", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Utilization", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -26581,50 +26463,8 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.CostPerSecond = float64(math.Float64frombits(v))
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BusiestNamespace", wireType)
-			}
-			m.BusiestNamespace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BusiestNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 7:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BusiestCostPerSecond", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.BusiestCostPerSecond = float64(math.Float64frombits(v))
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MedianLoadNamespace", wireType)
-			}
-			m.MedianLoadNamespace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MedianLoadNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpperCostPerSecond", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.UpperCostPerSecond = float64(math.Float64frombits(v))
-		case 10:
+			m.Utilization = float64(math.Float64frombits(v))
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
 			}
@@ -26639,35 +26479,6 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Bytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MedianSizeNamespace", wireType)
-			}
-			m.MedianSizeNamespace = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MedianSizeNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpperBytes", wireType)
-			}
-			m.UpperBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UpperBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -28577,10 +28388,10 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 92:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishSplit", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishedSplitId", wireType)
 			}
-			var msglen int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -28590,36 +28401,15 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Update.(*MapUpdate_FinishSplit); ok {
-				if err := oneof.FinishSplit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Split{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Update = &MapUpdate_FinishSplit{FinishSplit: v}
-			}
-			iNdEx = postIndex
+			m.Update = &MapUpdate_FinishedSplitId{FinishedSplitId: v}
 		case 93:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SplitHistoryId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -28651,7 +28441,7 @@ func (m *MapUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.SplitHistoryId = stringValue
+			m.HistoryId = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -311,7 +311,7 @@ func (s *Service) authorizeMapUpdate(ctx context.Context, update *controlpb.MapU
 	if nodeID := update.GetSuspects().GetDamagedNodeId(); nodeID != "" && len(update.AuditEvents) == 0 {
 		return node.CheckCallerIdentity(ctx, nodeID, node.RoleStorage)
 	}
-	if update.GetPublishSplit() != nil || update.GetFinishSplit() != nil {
+	if update.HistoryId != "" {
 		return node.CheckCallerHoldsAuthority(ctx)
 	}
 	if update.GetSuspects() != nil && len(update.AuditEvents) == 0 {

@@ -115,14 +115,8 @@ func (b *Builder) ApplyUpdate(request *controlpb.MapUpdate) error {
 		b.GCEpoch, b.GCEpochTime, b.PinExpiryCount = b.GCEpoch+1, b.now, b.PinExpiryCount+1
 	case *controlpb.MapUpdate_TargetVersion:
 		return b.startFinalization(update.TargetVersion)
-	case *controlpb.MapUpdate_StartSplit:
-		return b.StartSplit(int(update.StartSplit.GetParent()), update.StartSplit.GetFirst(), update.StartSplit.GetLast())
-	case *controlpb.MapUpdate_PublishSplit:
-		return b.publishSplit(request.SplitHistoryId, clustermap.DecodeSplit(update.PublishSplit))
-	case *controlpb.MapUpdate_FinishSplit:
-		b.finishSplits(func(pending clustermap.PendingSplit) bool {
-			return pending.Parent == int(update.FinishSplit.GetParent()) && pending.AttemptID == update.FinishSplit.GetAttemptId()
-		})
+	case *controlpb.MapUpdate_StartSplit, *controlpb.MapUpdate_PublishSplit, *controlpb.MapUpdate_FinishedSplitId:
+		return b.applyShardUpdate(request)
 	case *controlpb.MapUpdate_Settings:
 		return b.updateSettings(update.Settings.GetValues())
 	case *controlpb.MapUpdate_Drain:

@@ -4,13 +4,32 @@ import (
 	"slices"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/placement"
 	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
-// StartSplit adds a pending split of the namespaces first through last of parent, and a group for them on the voters of
+// applyShardUpdate applies an update that was derived from the state of shards in request.HistoryId.
+func (b *Builder) applyShardUpdate(request *controlpb.MapUpdate) error {
+	if request.HistoryId != b.HistoryID {
+		return rpc.Errorf(rpc.FailedPrecondition, "the update belongs to history %q, and the current history is %q", request.HistoryId, b.HistoryID)
+	}
+	switch update := request.Update.(type) {
+	case *controlpb.MapUpdate_StartSplit:
+		return b.startSplit(int(update.StartSplit.GetParent()), update.StartSplit.GetFirst(), update.StartSplit.GetLast())
+	case *controlpb.MapUpdate_PublishSplit:
+		return b.publishSplit(clustermap.DecodeSplit(update.PublishSplit))
+	case *controlpb.MapUpdate_FinishedSplitId:
+		b.PendingSplits = slices.DeleteFunc(slices.Clone(b.PendingSplits), func(pending routing.Split) bool { return pending.ID == update.FinishedSplitId })
+		b.ChangedRoles[clustermap.RoleMetadata] = true
+	}
+	return nil
+}
+
+// startSplit adds a pending split of the namespaces first through last of parent, and a group for them on the voters of
 // parent. It has no effect if that split is pending or published.
-func (b *Builder) StartSplit(parent int, first, last uint64) error {
+func (b *Builder) startSplit(parent int, first, last uint64) error {
 	routes := b.GetRoutes()
 	isRequested := func(split routing.Split) bool {
 		return split.Parent == parent && split.First == first && split.Last == last
@@ -19,17 +38,20 @@ func (b *Builder) StartSplit(parent int, first, last uint64) error {
 	switch {
 	case b.GetClusterVersion() < clustermap.SplitsClusterVersion:
 		return rpc.Errorf(rpc.FailedPrecondition, "a split needs cluster version %d; run `tessera cluster finalize`", clustermap.SplitsClusterVersion)
-	case isPending && isRequested(pending.Split) || slices.ContainsFunc(routes.Splits, isRequested):
+	case isPending && isRequested(pending) || slices.ContainsFunc(routes.Splits, isRequested):
 		return nil
 	case isPending:
 		return rpc.Errorf(rpc.AlreadyExists, "group %d is part of another split", parent+1)
 	}
-	split := routing.Split{Parent: parent, Child: b.findUnusedShard(), First: first, Last: last}
+	if slices.ContainsFunc(b.PendingSplits, func(other routing.Split) bool { return other.ID == b.Version }) {
+		return rpc.Errorf(rpc.Unavailable, "map version %d has started a split already", b.Version)
+	}
+	split := routing.Split{ID: b.Version, Parent: parent, Child: b.findUnusedShard(), First: first, Last: last}
 	if _, err := routes.WithSplit(split); err != nil {
 		return rpc.Errorf(rpc.FailedPrecondition, "cannot split group %d: %v", parent+1, err)
 	}
-	b.placeChild(split)
-	b.PendingSplits = append(slices.Clip(b.PendingSplits), clustermap.PendingSplit{Split: split, AttemptID: b.Version})
+	b.placeChild(split, true)
+	b.PendingSplits = append(slices.Clip(b.PendingSplits), split)
 	return nil
 }
 
@@ -43,35 +65,34 @@ func (b *Builder) findUnusedShard() int {
 	}
 }
 
-// placeChild gives the child of split the placement of its parent, and adds the groups that the map lacks up to it.
-func (b *Builder) placeChild(split routing.Split) {
+// placeChild gives the child of split the placement of its parent. It adds the groups that the map lacks up to
+// that child, which the voters of the parent create if isNew is set.
+func (b *Builder) placeChild(split routing.Split, isNew bool) {
 	b.BaseShardCount, b.Groups = b.GetRoutes().BaseCount, slices.Clone(b.Groups)
+	parent := b.Groups[split.Parent+1]
 	for b.ShardCount() <= split.Child {
-		b.Groups = append(b.Groups, b.Groups[split.Parent+1])
+		if b.Groups = append(b.Groups, placement.Group{Voters: parent.Voters}); isNew {
+			b.Groups[len(b.Groups)-1].InitialVoters = parent.Voters
+		}
 	}
-	b.Groups[split.Child+1] = b.Groups[split.Parent+1]
+	child := &b.Groups[split.Child+1]
+	child.Voters, child.PreferredLeader, child.IsPlacedByLoad = parent.Voters, parent.PreferredLeader, false
 }
 
-// publishSplit routes a split that its parent has committed in historyID. A forced recovery may have lost its pending record and its group.
-func (b *Builder) publishSplit(historyID string, split routing.Split) error {
-	if historyID != b.HistoryID {
-		return rpc.Errorf(rpc.FailedPrecondition, "the split belongs to history %q, and the current history is %q", historyID, b.HistoryID)
-	}
+// publishSplit routes a split that its parent has cut, and makes it pending. A restore or a forced recovery may have lost its record and its group.
+func (b *Builder) publishSplit(split routing.Split) error {
 	routes, err := b.GetRoutes().WithSplit(split)
 	if err != nil {
 		return rpc.Errorf(rpc.FailedPrecondition, "cannot publish the split of group %d: %v", split.Parent+1, err)
 	}
 	if split.Child >= b.ShardCount() {
-		b.placeChild(split)
+		b.placeChild(split, false)
+	}
+	if len(routes.Splits) > len(b.Splits) && !slices.Contains(b.PendingSplits, split) {
+		b.PendingSplits = append(slices.Clip(b.PendingSplits), split)
 	}
 	b.Splits = routes.Splits
 	return nil
-}
-
-// finishSplits ends the pending splits that isFinished selects, after which the voters of their groups may move.
-func (b *Builder) finishSplits(isFinished func(clustermap.PendingSplit) bool) {
-	b.PendingSplits = slices.DeleteFunc(slices.Clone(b.PendingSplits), isFinished)
-	b.ChangedRoles[clustermap.RoleMetadata] = true
 }
 
 // isGroupPinned keeps the replicas of a split on the same nodes, unless one of those leaves.

@@ -31,21 +31,20 @@ func newSplittableBuilder(t *testing.T) *Builder {
 }
 
 func publishSplit(b *Builder, historyID string, split routing.Split) error {
-	return b.ApplyUpdate(&controlpb.MapUpdate{Update: &controlpb.MapUpdate_PublishSplit{PublishSplit: clustermap.EncodeSplit(split)}, SplitHistoryId: historyID})
+	return b.ApplyUpdate(&controlpb.MapUpdate{Update: &controlpb.MapUpdate_PublishSplit{PublishSplit: clustermap.EncodeSplit(split)}, HistoryId: historyID})
 }
 
-func finishSplit(t *testing.T, b *Builder, parent int, attemptID uint64) {
-	update := &controlpb.MapUpdate_FinishSplit{FinishSplit: &controlpb.Split{Parent: uint32(parent), AttemptId: attemptID}}
-	require.NoError(t, b.ApplyUpdate(&controlpb.MapUpdate{Update: update}))
+func finishSplit(t *testing.T, b *Builder, splitID uint64) {
+	require.NoError(t, b.ApplyUpdate(&controlpb.MapUpdate{Update: &controlpb.MapUpdate_FinishedSplitId{FinishedSplitId: splitID}, HistoryId: b.HistoryID}))
 }
 
 func TestSplitIsRoutedOnlyOncePublishedAndPinsItsVoters(t *testing.T) {
 	b := newSplittableBuilder(t)
-	require.NoError(t, b.StartSplit(1, 5, 5))
-	require.NoError(t, b.StartSplit(1, 5, 5))
-	require.Equal(t, rpc.AlreadyExists, rpc.GetCode(b.StartSplit(1, 7, 7)))
-	split := routing.Split{Parent: 1, Child: 2, First: 5, Last: 5}
-	require.Equal(t, []clustermap.PendingSplit{{Split: split, AttemptID: b.Version}}, b.PendingSplits)
+	require.NoError(t, b.startSplit(1, 5, 5))
+	require.NoError(t, b.startSplit(1, 5, 5))
+	require.Equal(t, rpc.AlreadyExists, rpc.GetCode(b.startSplit(1, 7, 7)))
+	split := routing.Split{ID: b.Version, Parent: 1, Child: 2, First: 5, Last: 5}
+	require.Equal(t, []routing.Split{split}, b.PendingSplits)
 	require.Equal(t, 1, b.GetRoutes().FindShard(5))
 
 	voters := b.Groups[2].Voters
@@ -60,21 +59,25 @@ func TestSplitIsRoutedOnlyOncePublishedAndPinsItsVoters(t *testing.T) {
 	decoded := (&clustermap.Map{}).WithDelta(b.ComputeDelta(&clustermap.Map{}))
 	require.Equal(t, routing.Table{BaseCount: 2, Splits: []routing.Split{split}}, decoded.GetRoutes())
 	require.Equal(t, b.PendingSplits, decoded.PendingSplits)
+	require.Equal(t, b.Groups, decoded.Groups)
 
-	finishSplit(t, b, 1, b.Version+1)
+	finishSplit(t, b, b.Version+1)
 	require.Len(t, b.PendingSplits, 1)
-	finishSplit(t, b, 1, b.Version)
+	finishSplit(t, b, b.Version)
 	b.PlanAssignments()
 	require.NotEqual(t, b.Groups[2].Voters, b.Groups[3].Voters)
 }
 
 func TestSplitReusesTheGroupOfAnAbandonedOne(t *testing.T) {
 	b := newSplittableBuilder(t)
-	require.NoError(t, b.StartSplit(1, 5, 5))
-	finishSplit(t, b, 1, b.Version)
-	require.Error(t, b.StartSplit(2, 5, 5), "the parent is not routed")
-	require.NoError(t, b.StartSplit(0, 4, 4))
-	require.NoError(t, b.StartSplit(1, 5, 5))
+	require.NoError(t, b.startSplit(1, 5, 5))
+	finishSplit(t, b, b.Version)
+	require.Error(t, b.startSplit(2, 5, 5), "the parent is not routed")
+	require.NoError(t, b.startSplit(0, 4, 4))
+	require.Equal(t, rpc.Unavailable, rpc.GetCode(b.startSplit(1, 5, 5)), "the splits would share an ID")
+	b.Version++
+	require.NoError(t, b.startSplit(1, 5, 5))
+	require.Equal(t, b.Groups[2].Voters, b.Groups[3].InitialVoters)
 	require.Equal(t, []int{2, 3}, []int{b.PendingSplits[0].Child, b.PendingSplits[1].Child})
 	require.Equal(t, 4, b.ShardCount())
 }
@@ -83,12 +86,12 @@ func TestPublishAddsTheGroupsThatAForcedRecoveryLost(t *testing.T) {
 	b := newSplittableBuilder(t)
 	require.NoError(t, publishSplit(b, "first", routing.Split{Parent: 0, Child: 3, First: 4, Last: 4}))
 	require.Equal(t, []int{0, 1, 3}, b.GetRoutes().ListShards())
-	require.Equal(t, b.Groups[1], b.Groups[4])
+	require.Equal(t, placement.Group{Voters: b.Groups[1].Voters, PreferredLeader: b.Groups[1].PreferredLeader}, b.Groups[4])
 }
 
 func TestSplitNeedsAFinalizedCluster(t *testing.T) {
 	b := newSplittableBuilder(t)
 	b.FinalizedVersion = 0
-	require.Equal(t, rpc.FailedPrecondition, rpc.GetCode(b.StartSplit(0, 4, 4)))
+	require.Equal(t, rpc.FailedPrecondition, rpc.GetCode(b.startSplit(0, 4, 4)))
 	require.Zero(t, b.BaseShardCount)
 }
