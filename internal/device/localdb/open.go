@@ -4,11 +4,17 @@ package localdb
 import (
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// cacheSize covers the blocks and memtables of all databases of a process.
+const cacheSize = 32 << 20
+
+var getSharedCache = sync.OnceValue(func() *pebble.Cache { return pebble.NewCache(cacheSize) })
 
 // Open opens or creates the database in directory.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*pebble.DB, error) {
@@ -19,7 +25,7 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*pebble.DB,
 func NewOptions(filesystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS: filesystem, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatVirtualSSTables,
-		CacheSize: 24 << 20, MemTableSize: 8 << 20, MaxOpenFiles: 128,
+		Cache: getSharedCache(), MemTableSize: 8 << 20, MaxOpenFiles: 128,
 		// The default listener ends the process; the read that found the damage returns an error.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}

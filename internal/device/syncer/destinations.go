@@ -26,7 +26,7 @@ import (
 // destinationFinder implements engine.Config.FindDestinations. It reads the other
 // directories and asks the server, because their processes may be stopped or suspended.
 type destinationFinder struct {
-	*process
+	*group
 	sourcePath string
 	// arrivals holds the uncommitted results of the last search, by the identity of their departure. They stay valid after an edit.
 	arrivals map[uint64]arrival
@@ -35,8 +35,8 @@ type destinationFinder struct {
 // arrival is an entry of another synced directory that matches a departure.
 type arrival struct{ rootPath, entryPath string }
 
-func newDestinationFinder(shared *process, sourcePath string) *destinationFinder {
-	return &destinationFinder{process: shared, sourcePath: sourcePath}
+func newDestinationFinder(shared *group, sourcePath string) *destinationFinder {
+	return &destinationFinder{group: shared, sourcePath: sourcePath}
 }
 
 // findDestinations does not wait for its search after ctx has ended, because another directory may be on a volume that hangs.

@@ -30,10 +30,10 @@ type Login struct {
 
 // loginFollower moves a disconnected process to a new login of the same user and cluster; see journal/login-reload.md.
 type loginFollower struct {
-	client    *client.Client
-	stream    *stream
-	logger    *slog.Logger
-	loadLogin func() (Login, error)
+	client      *client.Client
+	listStreams func() []*stream
+	logger      *slog.Logger
+	loadLogin   func() (Login, error)
 	// fingerprint is that of the last login that was adopted or refused.
 	fingerprint [32]byte
 
@@ -45,7 +45,7 @@ type loginFollower struct {
 func (f *loginFollower) run(ctx context.Context) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		delay = loginPollInterval
-		cursors, isDisconnected := f.stream.listCursors()
+		cursors, isDisconnected := f.listCursors()
 		if !isDisconnected {
 			f.refusal.Store(nil)
 		} else if saved, err := f.loadLogin(); err == nil && saved.Fingerprint != f.fingerprint && len(cursors) > 0 {
@@ -55,6 +55,16 @@ func (f *loginFollower) run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// listCursors returns the cursors of the streams whose last connection attempt has failed, and whether there is such a stream.
+func (f *loginFollower) listCursors() (cursors []api.Cursor, isDisconnected bool) {
+	for _, current := range f.listStreams() {
+		if streamCursors, hasFailed := current.listCursors(); hasFailed {
+			cursors, isDisconnected = append(cursors, streamCursors...), true
+		}
+	}
+	return cursors, isDisconnected
 }
 
 // adoptLogin uses saved or records why not. It fails if that is undecided.
@@ -78,7 +88,9 @@ func (f *loginFollower) adoptLogin(ctx context.Context, saved Login, cursors []a
 	}
 	f.refusal.Store(nil)
 	f.replacementCount.Add(1)
-	f.stream.notifySubscribers()
+	for _, current := range f.listStreams() {
+		current.notifySubscribers()
+	}
 	return nil
 }
 

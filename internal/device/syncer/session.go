@@ -12,7 +12,6 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/localdb"
-	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
@@ -43,18 +42,27 @@ type session struct {
 	historyID string
 	// loginCount is loginFollower.replacementCount at the start of the session.
 	loginCount int64
+	// activityTime is that of the start, the last change of the cursor or the last check for idleness.
+	activityTime time.Time
+	cursor       api.Cursor
 }
 
 func (s *supervisor) runSession(ctx context.Context) (err error) {
 	events := inbox.New()
-	current := &session{supervisor: s, watcher: watcher.NewInactive(errPollingRequested, events.RequestScan)}
+	current := &session{supervisor: s, activityTime: time.Now(), watcher: watcher.NewInactive(errPollingRequested, events.RequestScan)}
 	current.loginCount = s.logins.replacementCount.Load()
 	if current.marker, err = os.Stat(s.directory.getStatePath(processLockName)); err != nil {
 		return errRootMissing
 	}
+	if err := s.removeIdleRecord(); err != nil {
+		return err
+	}
 	var jobs sync.WaitGroup
 	config := engine.Config{Options: s.config.Options, Server: s.config.Client, Logger: s.logger, StartJob: jobs.Go, Siblings: s.siblings, MaxConcurrentFsyncs: maxConcurrentFsyncs}
-	if !s.config.IsOnce && !s.config.IsPolling {
+	if s.directory.Frontend != nil {
+		current.watcher = watcher.NewInactive(nil, events.RequestScan)
+		config.IsWatched = func() bool { return true }
+	} else if !s.config.IsOnce && !s.config.IsPolling {
 		current.watcher = watcher.Start(s.directory.Path, events.RequestScan)
 		defer current.watcher.Close()
 		config.WatchDirectory = current.watcher.WatchDirectory
@@ -66,7 +74,7 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 			s.logger.Warn("reads are not observed, so a save is based on the revision on disk", "error", err)
 		}
 	}
-	config.FindDestinations = newDestinationFinder(s.process, s.directory.Path).findDestinations
+	config.FindDestinations = newDestinationFinder(s.group, s.directory.Path).findDestinations
 	rootPath := s.directory.Path
 	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
 		return s.linkResolver.ResolveLinks(ctx, rootPath, linkPaths)
@@ -101,23 +109,26 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 		return cmp.Or(stateFS.GetFailure(), err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	var filesystem localfs.Filesystem = current.filesystem
-	if config.Accesses != nil {
-		filesystem = config.Accesses.WrapFilesystem(filesystem)
-	}
+	filesystem := current.engineFilesystem
+	s.handle.setEngine(current.engine, nil)
 	if !s.config.IsOnce {
 		jobs.Go(func() { s.restoreLostBlocks(ctx, filesystem) })
 	}
 	if err = current.runSteps(ctx); err == nil && s.config.IsOnce && s.lastReport.Load().State != status.Offline {
 		s.restoreLostBlocks(ctx, filesystem)
 	}
+	s.handle.setEngine(nil, nil)
 	cancel()
-	if jobs.Wait(); err == nil && current.isRootPresent() {
+	isIdle := errors.Is(err, errIdle)
+	if jobs.Wait(); isIdle || err == nil && current.isRootPresent() {
 		err = current.engine.Stop()
 	}
 	s.stream.removeSubscriber(s.directory.Namespace)
 	if err = errors.Join(err, current.Close()); err != nil && !current.isRootPresent() {
 		return errRootMissing
+	}
+	if err == nil && isIdle {
+		return cmp.Or(current.writeIdleRecord(), errIdle)
 	}
 	if err == nil && current.hasStaleLogin() {
 		return errLoginReplaced
@@ -144,7 +155,18 @@ func (s *session) runSteps(ctx context.Context) error {
 		if time.Now().After(s.reportTime) {
 			s.publishReport()
 		}
+		if pending := s.firstRequest; pending != nil {
+			s.firstRequest, idleTime = nil, 0
+			err = s.executeRequest(ctx, *pending)
+		} else {
+			err = s.checkIdle()
+		}
+		if err != nil {
+			return err
+		}
 		select {
+		case call := <-s.handle.calls:
+			call(s.engine)
 		case pending := <-s.requests:
 			if err := s.executeRequest(ctx, pending); err != nil {
 				return err
@@ -173,7 +195,9 @@ func (s *session) runStep(ctx context.Context) (idleTime time.Duration, err erro
 	idleTime, err = s.engine.RunStep(ctx)
 	if cursor, isValid := s.engine.GetCursor(); isValid {
 		s.stream.updateSubscriber(cursor, s.engine.Inbox)
-		s.updateRegistration(cursor.HistoryID)
+		if s.updateRegistration(cursor.HistoryID); cursor != s.cursor {
+			s.cursor, s.activityTime = cursor, time.Now()
+		}
 	} else {
 		s.stream.removeSubscriber(s.directory.Namespace)
 	}
@@ -183,7 +207,9 @@ func (s *session) runStep(ctx context.Context) (idleTime time.Duration, err erro
 // executeRequest scans first, so that the report covers every change made before the request.
 func (s *session) executeRequest(ctx context.Context, pending request) error {
 	defer close(pending.reply)
-	s.watcher.FlushEvents(ctx)
+	if s.directory.Frontend == nil {
+		s.watcher.FlushEvents(ctx)
+	}
 	switch pending.kind {
 	case ipc.ConfirmDeletions:
 		s.engine.ConfirmDeletions()

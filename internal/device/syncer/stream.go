@@ -12,15 +12,10 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 )
 
-const (
-	streamRetryInterval = time.Second
-	// gatewayRefreshInterval is how long a running process may not know of a new gateway.
-	gatewayRefreshInterval = 5 * time.Minute
-)
+const streamRetryInterval = time.Second
 
-// stream is the one watch of a process.
+// stream is the watch of a group.
 type stream struct {
-	client  *client.Client
 	watcher *client.Watcher
 	logger  *slog.Logger
 
@@ -37,7 +32,7 @@ type subscriber struct {
 }
 
 func newStream(sdk *client.Client, logger *slog.Logger) *stream {
-	s := &stream{client: sdk, logger: logger, subscribers: map[api.NamespaceID]*subscriber{}}
+	s := &stream{logger: logger, subscribers: map[api.NamespaceID]*subscriber{}}
 	s.watcher = sdk.NewWatcher(client.WatchHandler{OnEntries: s.passEntries, OnConnectionChange: s.recordConnection, OnRefusal: s.recordRefusal, WillDownload: true})
 	return s
 }
@@ -70,6 +65,12 @@ func (s *stream) getError(namespace api.NamespaceID) error {
 	return s.err
 }
 
+func (s *stream) isRefused(namespace api.NamespaceID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.subscribers[namespace] != nil && s.subscribers[namespace].refusal != nil
+}
+
 // listCursors returns the cursor of each subscriber, and whether the last connection attempt has failed.
 func (s *stream) listCursors() (cursors []api.Cursor, isDisconnected bool) {
 	s.mutex.Lock()
@@ -82,13 +83,6 @@ func (s *stream) listCursors() (cursors []api.Cursor, isDisconnected bool) {
 
 // deliverEntries runs the stream until ctx ends.
 func (s *stream) deliverEntries(ctx context.Context) {
-	var refresher sync.WaitGroup
-	defer refresher.Wait()
-	refresher.Go(func() {
-		for wait.Sleep(ctx, gatewayRefreshInterval) == nil {
-			_, _ = s.client.GetIdentity(ctx) // It updates the client's gateways. After a failure they stay.
-		}
-	})
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = streamRetryInterval {
 		if err := s.watcher.Run(ctx); ctx.Err() == nil {
 			s.recordConnection(err)

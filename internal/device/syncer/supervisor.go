@@ -48,7 +48,8 @@ type request struct {
 
 // supervisor runs a session for one directory whenever it is present, and answers requests throughout.
 type supervisor struct {
-	*process
+	*group
+	handle     *Handle
 	directory  Directory
 	logger     *slog.Logger
 	stateFS    *localdb.StallingFS
@@ -63,22 +64,27 @@ type supervisor struct {
 	// verificationCount is the number of calls of engine.VerifyLocalTree, including a running one.
 	verificationCount atomic.Uint64
 	isVerifying       atomic.Bool
+	// firstRequest, if set, has opened an idle engine, which answers it after its first step.
+	firstRequest *request
 	// linkResolver outlasts a session, so that each one does not add a blocked resolution.
 	linkResolver localfs.LinkResolver
 }
 
-func newSupervisor(shared *process, directory Directory) *supervisor {
+func newSupervisor(handle *Handle, directory Directory) *supervisor {
 	s := &supervisor{
-		process: shared, directory: directory, logger: shared.config.Logger.With("directory", directory.Path),
+		group: handle.group, handle: handle, directory: directory, logger: handle.group.config.Logger.With("directory", directory.Path),
 		stateFS: &localdb.StallingFS{FS: vfs.Default}, requests: make(chan request, maxQueuedRequests),
 	}
-	shared.rootPaths.Store(directory.Path, nil)
 	s.lastReport.Store(&status.Report{Namespace: directory.Namespace, State: status.Pending})
 	return s
 }
 
 func (s *supervisor) runSessions(ctx context.Context) error {
-	if err := atomicfile.CreateDirectory(s.directory.Path, 0o777); err != nil {
+	if s.directory.MustExist {
+		if err := s.reloadBinding(); err != nil {
+			return err
+		}
+	} else if err := atomicfile.CreateDirectory(s.directory.Path, 0o777); err != nil {
 		return err
 	}
 	if err := atomicfile.CreateDirectory(s.directory.getStatePath(""), 0o700); isReadOnlyError(err) {
@@ -93,6 +99,10 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.sessionError.Store(nil)
+	s.handle.setEngine(nil, nil)
+	s.rootPaths.Store(s.directory.Path, nil)
+	defer s.rootPaths.Delete(s.directory.Path)
 	if err := s.directory.recordVolume(); err != nil {
 		s.logger.Warn("a later start cannot tell whether the volume of this directory is mounted", "error", err)
 	}
@@ -107,10 +117,15 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	})
 	for failureCount := 0; ; failureCount++ {
 		startTime := time.Now()
-		err = s.monitorSession(ctx)
+		for err = errIdle; errors.Is(err, errIdle); {
+			if s.awaitActivity(ctx); ctx.Err() != nil && s.directory.IdleTimeout > 0 {
+				return lock.Close()
+			}
+			err = s.monitorSession(ctx)
+		}
 		lock.Close()
 		s.siblings.StopEngine(s.directory.Namespace)
-		if !isRecoverable(err) || s.config.IsOnce || ctx.Err() != nil && !errors.Is(err, errRootMissing) {
+		if err == nil || s.isSingle && !isRecoverable(err) || s.config.IsOnce || ctx.Err() != nil && !errors.Is(err, errRootMissing) {
 			return err
 		}
 		if errors.Is(err, errRootMissing) || time.Since(startTime) > sessionBackoff.Max {
@@ -161,7 +176,9 @@ func (s *supervisor) claimDirectory() (*flock.Flock, error) {
 // awaitDirectory pauses for at least delay, and claims the directory once it is present. It returns nil if ctx ends first, or after a relocation.
 func (s *supervisor) awaitDirectory(ctx context.Context, reason error, delay time.Duration) *flock.Flock {
 	s.logger.Warn("sync is paused", "reason", reason)
-	s.sessionError.Store(&reason)
+	if s.sessionError.Store(&reason); !errors.Is(reason, errLoginReplaced) {
+		s.handle.setEngine(nil, reason)
+	}
 	for ; wait.Sleep(ctx, delay) == nil && !s.findRelocation(); delay = healthCheckInterval {
 		if binding, err := ReadBinding(s.directory.Path); err == nil && binding.Namespace == s.directory.Namespace {
 			if lock, err := s.claimDirectory(); err == nil {
@@ -228,6 +245,20 @@ func (s *supervisor) completeReport(report status.Report) status.Report {
 	return report
 }
 
+func (s *supervisor) awaitReply(pending request) (report status.Report, isAnswered bool) {
+	timeout := time.After(replyTimeout)
+	select {
+	case s.requests <- pending:
+	case <-timeout:
+		return report, false
+	}
+	select {
+	case report, isAnswered = <-pending.reply:
+	case <-timeout:
+	}
+	return report, isAnswered
+}
+
 func (s *supervisor) handleRequest(kind ipc.Request) status.Report {
 	pending := request{kind, s.verificationCount.Load() + 1, make(chan status.Report, 1)}
 	if command, argument := kind.SplitPath(); command == ipc.GetStatus {
@@ -240,11 +271,7 @@ func (s *supervisor) handleRequest(kind ipc.Request) status.Report {
 	// Status requests leave room in the queue, so a decision is never dropped for them.
 	hasRoom := len(s.requests) < maxQueuedRequests/2 || pending.kind != ipc.GetStatus && len(s.requests) < maxQueuedRequests
 	if hasRoom && s.getPauseError() == nil {
-		s.requests <- pending
-		select {
-		case report, isAnswered = <-pending.reply:
-		case <-time.After(replyTimeout):
-		}
+		report, isAnswered = s.awaitReply(pending)
 	}
 	if !isAnswered {
 		report = *s.lastReport.Load()

@@ -1,5 +1,5 @@
 // Package syncer is the sync client. It runs one engine per directory on the
-// real disk and clock, and feeds them all from one watch stream.
+// real disk and clock, and feeds them all from one watch stream per 1,024 namespaces.
 //
 //	tree      the three trees            planner   the next action (pure)
 //	scanner   disk to local tree         engine    journal to remote tree; executes actions
@@ -13,16 +13,13 @@ package syncer
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
-	"github.com/tessera-drive/tessera/internal/device/syncer/engine/siblings"
 )
 
 // MaxDirectoryCount bounds Config.Directories. Each has its own database, watcher and periodic scan.
@@ -38,11 +35,18 @@ type Directory struct {
 	// Reopen is set, and Binding has only a namespace, if the directory's volume is missing; see FindMissingVolume.
 	// It returns the directory once that has returned.
 	Reopen func(ctx context.Context) (Directory, error)
+	// MustExist makes a directory without a binding of Namespace an error. The rest of Binding is then read from the directory.
+	MustExist bool
+	// Frontend, if set, reports the changes of the directory.
+	Frontend *Frontend
+	// IdleTimeout, if set, requires a Frontend. The engine then opens when it is used, has unsent
+	// changes or receives remote ones, and closes once it is synced and has been unused for this long.
+	IdleTimeout time.Duration
 }
 
 func (d Directory) getStatePath(name string) string { return getStatePath(d.Path, name) }
 
-// Config configures Run.
+// Config configures Run and NewManager.
 type Config struct {
 	engine.Options
 	Client      *client.Client
@@ -59,52 +63,21 @@ type Config struct {
 	IsPolling bool
 }
 
-// Run syncs the directories until ctx ends. With IsOnce it returns the final status of each.
+// Run syncs the directories until ctx ends, or one of them cannot be claimed. With IsOnce it returns the final status of each.
 func Run(ctx context.Context, config Config) ([]status.Report, error) {
-	shared := &process{config: config, stream: newStream(config.Client, config.Logger)}
-	shared.logins = &loginFollower{client: config.Client, stream: shared.stream, logger: config.Logger, loadLogin: config.LoadLogin, fingerprint: config.Login.Fingerprint}
-	if len(config.Directories) > 1 {
-		var namespaces []api.NamespaceID
-		for _, directory := range config.Directories {
-			namespaces = append(namespaces, directory.Namespace)
+	manager := NewManager(ctx, config)
+	defer manager.Close()
+	manager.isSingle = len(config.Directories) == 1
+	manager.onStartError = func(error) {
+		if !config.IsOnce {
+			manager.cancel()
 		}
-		shared.siblings = siblings.NewRegistry(namespaces)
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	reports := make([]status.Report, len(config.Directories))
-	for index, directory := range config.Directories {
-		group.Go(func() error {
-			directory, err := awaitVolume(ctx, config.Logger, directory)
-			if err != nil || directory.Reopen != nil {
-				return err
-			}
-			current := newSupervisor(shared, directory)
-			err = current.runSessions(ctx)
-			for err == nil && current.relocation != nil {
-				current = newSupervisor(shared, *current.relocation)
-				current.hasStarted = true
-				err = current.runSessions(ctx)
-			}
-			reports[index] = current.getLastReport()
-			return err
-		})
+	var reports []status.Report
+	var err error
+	for _, handle := range manager.Add(config.Directories...) {
+		<-handle.done
+		reports, err = append(reports, handle.GetLastReport()), errors.Join(err, handle.err)
 	}
-	if !config.IsOnce {
-		group.Go(func() error { shared.stream.deliverEntries(ctx); return nil })
-	}
-	if !config.IsOnce && config.LoadLogin != nil {
-		group.Go(func() error { shared.logins.run(ctx); return nil })
-	}
-	return reports, group.Wait()
-}
-
-// process is what the directories of one Run share.
-type process struct {
-	config   Config
-	stream   *stream
-	logins   *loginFollower
-	siblings *siblings.Registry
-	losses   lossPoller
-	// rootPaths has the paths of the directories as keys.
-	rootPaths sync.Map
+	return reports, err
 }

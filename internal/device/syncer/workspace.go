@@ -32,7 +32,17 @@ const (
 type workspace struct {
 	engine     *engine.Engine
 	filesystem localfs.Root
-	resources  []io.Closer
+	// engineFilesystem is filesystem with the decorators of the engine.
+	engineFilesystem localfs.Filesystem
+	resources        []io.Closer
+}
+
+// closerFunc adapts a function to io.Closer.
+type closerFunc func()
+
+func (f closerFunc) Close() error {
+	f()
+	return nil
 }
 
 // Close releases the resources. No job of the engine may be running.
@@ -71,12 +81,28 @@ func (o workspaceOpener) openWorkspace(ctx context.Context) (_ *workspace, err e
 	}
 	if config.Database, err = openDatabase(o.stateFS, o.directory.getStatePath(databaseName), config.Logger); err == nil {
 		opened.resources = append(opened.resources, config.Database)
-		opened.engine, err = engine.New(config, o.inbox)
+		err = opened.startEngine(config, o.directory.Frontend, o.inbox)
 	}
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, nil
+}
+
+func (w *workspace) startEngine(config engine.Config, frontend *Frontend, events *inbox.Inbox) (err error) {
+	if frontend != nil {
+		if err := frontend.Configure(&config); err != nil {
+			return err
+		}
+		if frontend.OnStop != nil {
+			w.resources = append(w.resources, closerFunc(frontend.OnStop))
+		}
+	}
+	if w.engineFilesystem = config.Filesystem; config.Accesses != nil {
+		w.engineFilesystem = config.Accesses.WrapFilesystem(config.Filesystem)
+	}
+	w.engine, err = engine.New(config, events)
+	return err
 }
 
 // GetStatus asks the running client of directory, a result of FindRoot, for its

@@ -53,11 +53,27 @@ func NewRegistry(namespaces []api.NamespaceID) *Registry {
 	return siblings
 }
 
+// AddEngine makes the other engines wait for the first scan of namespace.
+func (s *Registry) AddEngine(namespace api.NamespaceID) {
+	if s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.engines[namespace] = &sibling{}
+	}
+}
+
+// RemoveEngine forgets a stopped engine.
+func (s *Registry) RemoveEngine(namespace api.NamespaceID) {
+	s.withSibling(namespace, func(*sibling) { delete(s.engines, namespace) })
+}
+
 func (s *Registry) withSibling(namespace api.NamespaceID, action func(*sibling)) {
 	if s != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		action(s.engines[namespace])
+		if own := s.engines[namespace]; own != nil { // An engine that is blocked on a full volume may outlast its removal.
+			action(own)
+		}
 	}
 }
 
