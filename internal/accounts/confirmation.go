@@ -29,7 +29,8 @@ func (c *Client) ConfirmAccountChanges(ctx context.Context, revocation Revocatio
 	}
 	findLeader := c.control.SurveyLeaders(ctx)
 	var groupIDs []int
-	for groupID := clustermap.ControlGroupID + 1; groupID < len(clusterMap.Groups); groupID++ {
+	for _, shardIndex := range clusterMap.GetRoutes().ListShards() {
+		groupID := clustermap.ControlGroupID + 1 + shardIndex
 		// Gateways renew their leases from the voters in the map, which the members of a partitioned shard do not follow.
 		leader := findLeader(uint32(groupID))
 		voters, members := clusterMap.Groups[groupID].Voters, leader.GetMembers()

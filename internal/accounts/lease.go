@@ -122,12 +122,13 @@ func (c *Client) hasLiveShardMajority(ctx context.Context, hasAnswered map[strin
 	defer cancel()
 	var probes sync.WaitGroup
 	var isLive atomic.Bool
-	for groupID, group := range c.control.Map().Groups {
-		if groupID == clustermap.ControlGroupID || 2*countMembersIn(group.Voters, hasAnswered) <= len(group.Voters) {
+	clusterMap := c.control.Map()
+	for _, shardIndex := range clusterMap.GetRoutes().ListShards() {
+		if voters := clusterMap.Groups[clustermap.ControlGroupID+1+shardIndex].Voters; 2*countMembersIn(voters, hasAnswered) <= len(voters) {
 			continue
 		}
 		probes.Go(func() {
-			if probe := c.lease.probeShard.Load(); probe == nil || (*probe)(ctx, groupID-clustermap.ControlGroupID-1) {
+			if probe := c.lease.probeShard.Load(); probe == nil || (*probe)(ctx, shardIndex) {
 				isLive.Store(true)
 				cancel()
 			}

@@ -2,11 +2,13 @@ package accounts
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 )
 
 // A metadata node keeps account changes only in memory, so after a restart it cannot renew a gateway's lease by gossip.
@@ -17,6 +19,7 @@ const shardVersionsClusterVersion = 4
 
 // ShardVersions is the part of *shard.Client that stores account versions.
 type ShardVersions interface {
+	CoverShards(ctx context.Context, scan func(context.Context, routing.Table) error) error
 	RaiseAccountVersion(ctx context.Context, shardIndex int, historyID string, version uint64) error
 	ReadAccountVersion(ctx context.Context, shardIndex int, historyID string) (uint64, error)
 }
@@ -31,19 +34,25 @@ func (c *Client) raiseShardVersions(ctx context.Context, clusterMap *clustermap.
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	errorsByShard := make([]error, clusterMap.ShardCount())
-	var calls sync.WaitGroup
-	for index := range errorsByShard {
-		calls.Go(func() {
-			errorsByShard[index] = c.lease.shardVersions.RaiseAccountVersion(ctx, index, position.HistoryId, position.GetAccountVersion())
-		})
-	}
-	calls.Wait()
-	for index, err := range errorsByShard {
-		if err != nil {
-			groupIDs = append(groupIDs, clustermap.ControlGroupID+1+index)
+	// A child inherits the version that its parent has at the cut, so a split during the calls needs them again.
+	_ = c.lease.shardVersions.CoverShards(ctx, func(ctx context.Context, routes routing.Table) error { // groupIDs describes the error.
+		shards := routes.ListShards()
+		failures := make([]error, len(shards))
+		var calls sync.WaitGroup
+		for index, shardIndex := range shards {
+			calls.Go(func() {
+				failures[index] = c.lease.shardVersions.RaiseAccountVersion(ctx, shardIndex, position.HistoryId, position.GetAccountVersion())
+			})
 		}
-	}
+		calls.Wait()
+		groupIDs = nil
+		for index, err := range failures {
+			if err != nil {
+				groupIDs = append(groupIDs, clustermap.ControlGroupID+1+shards[index])
+			}
+		}
+		return errors.Join(failures...)
+	})
 	return groupIDs
 }
 
@@ -57,7 +66,7 @@ func (c *Client) hasVersionOfLiveShard(ctx context.Context) bool {
 	position := c.GetPosition()
 	var isCurrent atomic.Bool
 	var reads sync.WaitGroup
-	for index := range c.control.Map().ShardCount() {
+	for _, index := range c.control.Map().GetRoutes().ListShards() {
 		reads.Go(func() {
 			if version, err := c.lease.shardVersions.ReadAccountVersion(ctx, index, position.HistoryId); err == nil && version <= position.GetAccountVersion() {
 				isCurrent.Store(true)

@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/control/controlpb"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 )
 
 // shardedControl is a cluster with two shards, whose gateway "absent" is down.
@@ -30,6 +31,10 @@ func (c *shardedControl) Map() *clustermap.Map {
 
 func (c *shardedControl) SurveyLeaders(context.Context) func(uint32) *controlpb.ReplicaStatus {
 	return func(uint32) *controlpb.ReplicaStatus { return &controlpb.ReplicaStatus{} }
+}
+
+func (c *shardedControl) CoverShards(ctx context.Context, scan func(context.Context, routing.Table) error) error {
+	return scan(ctx, c.Map().GetRoutes())
 }
 
 func (c *shardedControl) RaiseAccountVersion(ctx context.Context, shardIndex int, historyID string, version uint64) error {

@@ -27,6 +27,8 @@ const (
 	feedTimeout      = 3 * time.Second
 	ringBytes        = 16 << 20
 	catchUpPageBytes = 256 << 10
+	// routeCheckInterval bounds the time from learning of a split to the start of its child's feed.
+	routeCheckInterval = 100 * time.Millisecond
 )
 
 var errHistoryChanged = api.NewProblem(api.CodeHistoryMismatch, "the cluster's history ID has changed")
@@ -71,43 +73,56 @@ func (g *Gateway) newHub(ctx context.Context, shards *shard.Client) *fanout.Hub 
 	return hub
 }
 
-// startFeeds runs the hub and one feed and probe per shard in group until feedContext ends.
+// startFeeds runs the hub and one feed and probe per shard in group until feedContext ends, also for the shards that splits add.
 // It returns when every feed has been confirmed, or after feedTimeout: a shard
 // without a quorum must not keep the gateway from serving the others.
 func (g *Gateway) startFeeds(ctx, feedContext context.Context, group *errgroup.Group) error {
-	shardCount := g.shards.ShardCount()
-	g.hub.SetShardCount(shardCount)
-	g.control.Accounts.SetShardProbe(func(ctx context.Context, shardIndex int) bool { return probeShard(ctx, g.shards, shardIndex) })
+	g.control.Accounts.SetShardProbe(g.shards.ProbeShard)
 	group.Go(func() error {
 		g.hub.Run()
 		return nil
 	})
-	confirmations := make(chan struct{}, shardCount)
-	for index := range shardCount {
-		probe := &shardProbe{requests: make(chan struct{})}
-		g.probes = append(g.probes, probe)
-		group.Go(func() error { return probe.run(feedContext, g.shards, index) })
-		reportConfirmed := sync.OnceFunc(func() { confirmations <- struct{}{} })
-		group.Go(func() error {
-			g.shards.Subscribe(feedContext, index, g.hub.GetFeedFilter(index), func(batch *shard.FeedBatch) {
-				g.files.ApplyFeedBatch(index, batch)
-				g.handler.VerifyStreams(feedContext)
-				if g.hub.Publish(index, batch); batch.IsConfirmed {
-					reportConfirmed()
-				}
-			})
-			return nil
-		})
+	shards := g.shards.GetRoutes().ListShards()
+	isStarted, confirmations := map[int]bool{}, make(chan struct{}, len(shards))
+	for _, index := range shards {
+		isStarted[index] = true
+		g.startFeed(feedContext, group, index, sync.OnceFunc(func() { confirmations <- struct{}{} }))
 	}
+	group.Go(func() error {
+		for wait.Sleep(feedContext, routeCheckInterval) == nil {
+			for _, split := range g.shards.GetRoutes().Splits {
+				if !isStarted[split.Child] {
+					isStarted[split.Child] = true
+					g.startFeed(feedContext, group, split.Child, func() {})
+				}
+			}
+		}
+		return nil
+	})
 	waitContext, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
-	for range shardCount {
+	for range shards {
 		select {
 		case <-confirmations:
 		case <-waitContext.Done():
 		}
 	}
 	return ctx.Err()
+}
+
+func (g *Gateway) startFeed(ctx context.Context, group *errgroup.Group, shardIndex int, reportConfirmed func()) {
+	filter := g.hub.GetFeedFilter(shardIndex)
+	group.Go(func() error { return g.getProbe(shardIndex).run(ctx, g.shards, shardIndex) })
+	group.Go(func() error {
+		g.shards.Subscribe(ctx, shardIndex, filter, func(batch *shard.FeedBatch) {
+			g.files.ApplyFeedBatch(shardIndex, batch)
+			g.handler.VerifyStreams(ctx)
+			if g.hub.Publish(shardIndex, batch); batch.IsConfirmed {
+				reportConfirmed()
+			}
+		})
+		return nil
+	})
 }
 
 // closeUnverifiedStreams calls VerifyStreams periodically until ctx ends.

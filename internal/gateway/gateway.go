@@ -6,6 +6,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,7 +45,7 @@ type Gateway struct {
 	handler  *httpapi.Handler
 	channels *channel.Server
 	reach    *reachMonitor
-	probes   []*shardProbe // by shard
+	probes   sync.Map // *shardProbe by shard index
 	listener *httpstream.Listener
 
 	revocations *revocations.Log
@@ -112,10 +113,7 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	})
 	g.listener.Admission = g.admission
 	shardPool := runtime.NewPool()
-	g.shards = shard.NewClientWithListingPool(shardPool, runtime.NewPool(), g.control.Router(), func() shard.Cluster {
-		clusterMap := g.control.Map()
-		return shard.Cluster{ShardCount: clusterMap.ShardCount(), HistoryID: clusterMap.HistoryID, Version: clusterMap.GetClusterVersion()}
-	})
+	g.shards = shard.NewClientWithListingPool(shardPool, runtime.NewPool(), g.control.Router(), func() shard.Cluster { return shard.NewCluster(g.control.Map()) })
 	g.revocations = revocations.NewLog(runtime, g.control, g.control.Accounts, g.shards)
 	g.control.Accounts.SetShardVersions(g.shards)
 	g.reach = newReachMonitor(runtime, g.control, shardPool)

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/gateway/httpapi"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
@@ -20,9 +19,17 @@ type shardProbe struct {
 	startTime time.Time // of the unanswered round trip, or zero
 }
 
+func (g *Gateway) getProbe(shardIndex int) *shardProbe {
+	probe, isFound := g.probes.Load(shardIndex)
+	if !isFound {
+		probe, _ = g.probes.LoadOrStore(shardIndex, &shardProbe{requests: make(chan struct{})})
+	}
+	return probe.(*shardProbe)
+}
+
 // isIsolated reports whether the shard is unreachable in either direction.
 func (g *Gateway) isIsolated(shardIndex int) bool {
-	probe := g.probes[shardIndex]
+	probe := g.getProbe(shardIndex)
 	wait.SendSignal(probe.requests)
 	probe.mu.Lock()
 	defer probe.mu.Unlock()
@@ -39,7 +46,7 @@ func (p *shardProbe) run(ctx context.Context, shards *shard.Client, shardIndex i
 		case <-p.requests:
 		}
 		p.setStartTime(time.Now())
-		probeShard(ctx, shards, shardIndex)
+		shards.ProbeShard(ctx, shardIndex)
 		p.setStartTime(time.Time{})
 	}
 }
@@ -48,10 +55,4 @@ func (p *shardProbe) setStartTime(startTime time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.startTime = startTime
-}
-
-// probeShard reports whether a shard answers a linearizable read. The namespace ID selects the shard, and the expected refusal is the answer.
-func probeShard(ctx context.Context, shards *shard.Client, shardIndex int) bool {
-	_, err := shards.GetNamespace(ctx, shard.Scope{Namespace: api.NamespaceID(shardIndex)})
-	return api.GetCode(err) == api.CodeNamespaceNotFound
 }

@@ -19,7 +19,7 @@ func (g *Gateway) listUnavailableBackends(maxFeedAge time.Duration) (backends []
 	if !g.reach.reachesWriteSet() {
 		backends = append(backends, 0)
 	}
-	for shardIndex := range g.probes {
+	for _, shardIndex := range g.shards.GetRoutes().ListShards() {
 		if g.hub.GetFeedAge(shardIndex) >= maxFeedAge {
 			backends = append(backends, uint32(shardIndex)+1)
 		}

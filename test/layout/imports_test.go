@@ -33,7 +33,7 @@ var allowedImports = map[string][]string{
 	"internal/cluster":   {"internal/transport", "internal/raft/group", "internal/raft/kv", "internal/accounts", "internal/testing/simnet"},
 	"internal/accounts": {
 		"internal/transport", "internal/cluster/clustermap", "internal/cluster/control/controlpb", "internal/cluster/control/records",
-		"internal/cluster/node", "internal/cluster/placement", "internal/cluster/settings", "internal/raft/kv", "internal/metadata/shard", "internal/metadata/journal/journalpb",
+		"internal/cluster/node", "internal/cluster/placement", "internal/cluster/routing", "internal/cluster/settings", "internal/raft/kv", "internal/metadata/shard", "internal/metadata/journal/journalpb",
 	},
 	"internal/storage": {"internal/transport", "internal/cluster", "internal/accounts", "internal/metadata/shard"},
 	"internal/backup":  {"internal/transport", "internal/cluster", "internal/raft/kv", "internal/raft/multiraft"},

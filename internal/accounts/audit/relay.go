@@ -57,7 +57,7 @@ type Relay struct {
 // RunPeriodically flushes the outbox of each shard for which isLeader reports true, until ctx ends.
 func (r Relay) RunPeriodically(ctx context.Context, logger *slog.Logger, isLeader func(shardIndex int) bool) {
 	for wait.Sleep(ctx, flushInterval) == nil {
-		for shardIndex := range r.Shards.ShardCount() {
+		for _, shardIndex := range r.Shards.GetRoutes().ListShards() {
 			if !isLeader(shardIndex) {
 				continue
 			}

@@ -11,8 +11,8 @@ import (
 // replayWaitTimeout is how long a request waits for the replay. It exceeds collectionGracePeriod.
 const replayWaitTimeout = 3 * time.Second
 
-// progress says that the control group has the repeated revocations of historyID, and so has every shard but pendingShards.
-// It is immutable.
+// progress says that the control group has the repeated revocations of historyID, and so has every shard
+// that does not descend from one of the base shards in pendingShards. It is immutable.
 type progress struct {
 	historyID     string
 	pendingShards map[int]bool

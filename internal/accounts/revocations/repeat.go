@@ -72,7 +72,7 @@ func (l *Log) replayGrants(ctx context.Context, grants []accounts.Grant, reportP
 	var accountGrants []accounts.Grant
 	for _, grant := range grants {
 		if grant.Kind == accounts.GrantMembership || grant.Kind == accounts.GrantRole || grant.Kind == accounts.GrantFile {
-			shardIndex := l.shards.GetShard(api.NamespaceID(grant.Namespace))
+			shardIndex := l.shards.GetRoutes().FindBase(l.shards.GetShard(api.NamespaceID(grant.Namespace))) // A split does not change it.
 			grantsByShard[shardIndex], pendingShards[shardIndex] = append(grantsByShard[shardIndex], grant), true
 		} else {
 			accountGrants = append(accountGrants, grant)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/retry"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -23,7 +24,8 @@ const retryDelay = 100 * time.Millisecond
 
 // feed holds the topics of one shard.
 type feed struct {
-	hub *Hub
+	hub        *Hub
+	shardIndex int
 	// filter selects the namespaces of mu.topics, and changes under mu.
 	filter           *shard.FeedFilter
 	confirmationTime atomic.Pointer[time.Time]
@@ -34,8 +36,8 @@ type feed struct {
 	}
 }
 
-func newFeed(hub *Hub) *feed {
-	feed := &feed{hub: hub, filter: shard.NewFeedFilter()}
+func newFeed(hub *Hub, shardIndex int) *feed {
+	feed := &feed{hub: hub, shardIndex: shardIndex, filter: shard.NewFeedFilter()}
 	feed.confirmationTime.Store(new(time.Now()))
 	feed.mu.topics = make(map[api.NamespaceID]*topic)
 	return feed
@@ -44,7 +46,8 @@ func newFeed(hub *Hub) *feed {
 // Publish applies one batch of the shard's feed. Calls for one shard must be
 // sequential. Publish keeps no reference to batch, and blocks only after a reset.
 func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
-	feed := h.getFeeds()[shardIndex]
+	feed := h.getFeed(shardIndex)
+	feed.removeMovedTopics(batch.Splits)
 	if batch.IsReset && feed.resynchronize() != nil {
 		return
 	}
@@ -88,11 +91,11 @@ func (h *Hub) Publish(shardIndex int, batch *shard.FeedBatch) {
 }
 
 // GetFeedFilter returns the filter for the subscription whose batches go to Publish.
-func (h *Hub) GetFeedFilter(shardIndex int) *shard.FeedFilter { return h.getFeeds()[shardIndex].filter }
+func (h *Hub) GetFeedFilter(shardIndex int) *shard.FeedFilter { return h.getFeed(shardIndex).filter }
 
 // GetFeedAge returns the time since a quorum last confirmed the shard's feed.
 func (h *Hub) GetFeedAge(shardIndex int) time.Duration {
-	return time.Since(*h.getFeeds()[shardIndex].confirmationTime.Load())
+	return time.Since(*h.getFeed(shardIndex).confirmationTime.Load())
 }
 
 // isStale allows FeedTimeout for an election. If all of several feeds are unconfirmed, the gateway is probably
@@ -104,7 +107,12 @@ func (f *feed) isStale(now time.Time) bool {
 		return false
 	}
 	feeds := f.hub.getFeeds()
-	return now.Sub(*f.confirmationTime.Load()) > timeout || len(feeds) > 1 && !slices.ContainsFunc(feeds, isRecent)
+	for _, other := range feeds {
+		if isRecent(other) || len(feeds) == 1 {
+			return now.Sub(*f.confirmationTime.Load()) > timeout
+		}
+	}
+	return true
 }
 
 func (f *feed) findTopic(namespace api.NamespaceID) *topic {
@@ -161,6 +169,19 @@ func (f *feed) removeTopic(topic *topic, reason *api.Problem) {
 	f.forgetTopicLocked(topic)
 	topic.visitSubscribers(func(stream *Stream) { stream.Close(reason) })
 	topic.skipTo(math.MaxUint64) // empties the ring and ignores later entries
+}
+
+// removeMovedTopics ends the streams of the namespaces that splits have moved. Their devices resume by cursor in
+// the child's feed. A topic cannot follow, because the positions of its removals and access checks belong to this feed.
+func (f *feed) removeMovedTopics(splits []routing.Split) {
+	if len(splits) == 0 {
+		return
+	}
+	for _, topic := range f.listTopics() {
+		if slices.ContainsFunc(splits, func(split routing.Split) bool { return split.Contains(uint64(topic.namespace)) }) {
+			f.removeTopic(topic, errNamespaceMoved)
+		}
+	}
 }
 
 // resynchronize replaces what a reset feed may have skipped: it reads each
@@ -227,7 +248,9 @@ func (f *feed) resynchronizeUser(ctx context.Context, topic *topic, user string,
 			topic.closeUserStreams(user, math.MaxUint64)
 			return nil
 		}
-		if err == nil && head.Seq < knownSeq {
+		if err == nil && head.Shard != f.shardIndex {
+			f.removeTopic(topic, errNamespaceMoved)
+		} else if err == nil && head.Seq < knownSeq {
 			f.removeTopic(topic, newFutureCursorProblem(topic.namespace, knownSeq, head.Seq)) // The journal was restored.
 		} else if err == nil {
 			check.recordHead(head.Seq)

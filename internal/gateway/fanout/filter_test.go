@@ -12,7 +12,7 @@ import (
 func TestEntriesThatTheFeedFilteredOutBeforeItsConfirmationAreDelivered(t *testing.T) {
 	runWithHarness(t, 1<<20, func(t *testing.T, h *harness) {
 		const namespace = 1
-		h.hub.SetShardCount(1) // Nothing confirms the new feed's filter.
+		h.hub.feeds.Store(&map[int]*feed{}) // Nothing confirms the new feed's filter.
 		sink := &recordingSink{}
 		go func() {
 			stream, err := h.hub.Open(t.Context(), Identity{User: "alice"}, CompactFrames, []api.Cursor{{Namespace: namespace}})

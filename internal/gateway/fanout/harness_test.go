@@ -30,6 +30,8 @@ type harness struct {
 
 	pageReplyDelay               time.Duration
 	lastPurgeSeq, readEntryCount atomic.Uint64
+	// owner answers reads, and cachedOwner follows it at each read, as the routes of a shard.Client do.
+	owner, cachedOwner atomic.Int64
 	// Page reads wait until partitionEnd is closed, unless it is nil.
 	partitionEnd chan struct{}
 
@@ -53,15 +55,19 @@ func newHarness(t *testing.T, ringBytes int) *harness {
 }
 
 func (h *harness) setShardCount(shardCount int) {
-	h.hub.SetShardCount(shardCount)
+	h.hub.feeds.Store(&map[int]*feed{})
+	for shardIndex := range shardCount {
+		h.hub.getFeed(shardIndex)
+	}
 	go h.hub.GetFeedFilter(0).ConfirmAdditions(h.t.Context())
 }
 
-func (h *harness) GetShard(api.NamespaceID) int { return 0 }
+func (h *harness) GetShard(api.NamespaceID) int { return int(h.cachedOwner.Load()) }
 
 func (h *harness) ReadHead(_ context.Context, user string, namespace api.NamespaceID) (shard.Head, error) {
 	entries, err := h.getJournal(user, namespace)
-	return shard.Head{Seq: uint64(len(entries)), LastPurgeSeq: h.lastPurgeSeq.Load()}, err
+	h.cachedOwner.Store(h.owner.Load())
+	return shard.Head{Seq: uint64(len(entries)), LastPurgeSeq: h.lastPurgeSeq.Load(), Shard: int(h.owner.Load())}, err
 }
 
 func (h *harness) ReadEntries(ctx context.Context, user string, namespace api.NamespaceID, afterSeq uint64, limit int) ([][]byte, error) {

@@ -13,6 +13,8 @@ package fanout
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"runtime"
 	"slices"
 	"sync"
@@ -72,14 +74,15 @@ type Stats struct {
 
 // Hub owns the topics and streams of one gateway.
 type Hub struct {
-	config    Config
-	ctx       context.Context
-	feeds     atomic.Pointer[[]*feed]
-	workers   []*worker
-	startTime time.Time
-	pages     *pageCache
-	pageReads sync.WaitGroup
-	holds     entryHolds
+	config     Config
+	ctx        context.Context
+	feeds      atomic.Pointer[map[int]*feed] // by shard index; replaced under feedsMutex
+	feedsMutex sync.Mutex
+	workers    []*worker
+	startTime  time.Time
+	pages      *pageCache
+	pageReads  sync.WaitGroup
+	holds      entryHolds
 	// popularTopics has a key for each *topic with at least minLimitedSubscribers.
 	popularTopics sync.Map
 	loads         map[*topic]*topicLoad // owned by Run
@@ -95,23 +98,29 @@ func NewHub(ctx context.Context, config Config) *Hub {
 	hub := &Hub{config: config, ctx: ctx, startTime: time.Now()}
 	hub.pages = newPageCache(hub)
 	hub.holds.countByKey, hub.holds.bytesByUser = map[holdKey]int{}, map[string]int{}
-	hub.SetShardCount(0)
+	hub.feeds.Store(&map[int]*feed{})
 	for range max(2, runtime.GOMAXPROCS(0)/4) {
 		hub.workers = append(hub.workers, newWorker())
 	}
 	return hub
 }
 
-// SetShardCount creates the feeds. Call it before Publish and Open.
-func (h *Hub) SetShardCount(shardCount int) {
-	feeds := make([]*feed, shardCount)
-	for index := range feeds {
-		feeds[index] = newFeed(h)
+// getFeed creates the feed of a shard at its first use, so that a split needs no preparation.
+func (h *Hub) getFeed(shardIndex int) *feed {
+	if found := h.getFeeds()[shardIndex]; found != nil {
+		return found
 	}
-	h.feeds.Store(&feeds)
+	h.feedsMutex.Lock()
+	defer h.feedsMutex.Unlock()
+	feeds := maps.Clone(h.getFeeds())
+	if feeds[shardIndex] == nil {
+		feeds[shardIndex] = newFeed(h, shardIndex)
+		h.feeds.Store(&feeds)
+	}
+	return feeds[shardIndex]
 }
 
-func (h *Hub) getFeeds() []*feed { return *h.feeds.Load() }
+func (h *Hub) getFeeds() map[int]*feed { return *h.feeds.Load() }
 
 // IsLate reports whether a worker is behind with its heartbeats, which means that it lacks CPU time.
 func (h *Hub) IsLate() bool { return slices.ContainsFunc(h.workers, (*worker).isLate) }
@@ -159,6 +168,15 @@ func (h *Hub) Run() {
 // Open subscribes a stream to the cursors' namespaces, which must be distinct.
 // The caller must call Start or Discard on the result.
 func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
+	for {
+		// The read that has found the other shard has also corrected Journal.GetShard.
+		if stream, err := h.tryOpen(ctx, identity, encoding, cursors); !errors.Is(err, errNamespaceMoved) || ctx.Err() != nil {
+			return stream, err
+		}
+	}
+}
+
+func (h *Hub) tryOpen(ctx context.Context, identity Identity, encoding Encoding, cursors []api.Cursor) (*Stream, error) {
 	stream := &Stream{
 		hub:           h,
 		worker:        h.workers[h.openCount.Add(1)%uint64(len(h.workers))],
@@ -174,7 +192,7 @@ func (h *Hub) Open(ctx context.Context, identity Identity, encoding Encoding, cu
 	h.streamCount.Add(1)
 	// Subscribing precedes the access check, so that no removal falls between them.
 	for index, cursor := range cursors {
-		feed := h.getFeeds()[h.config.Journal.GetShard(cursor.Namespace)]
+		feed := h.getFeed(h.config.Journal.GetShard(cursor.Namespace))
 		stream.subscriptions[index] = subscription{topic: feed.subscribe(cursor.Namespace, stream), seq: uint64(cursor.Seq)}
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -205,12 +223,18 @@ func (h *Hub) verifySubscription(ctx context.Context, stream *Stream, index int)
 	if err != nil {
 		return err
 	}
+	// A head from the feed's shard precedes any split of the namespace, which the feed will then report.
+	if head.Shard != topic.feed.shardIndex {
+		return errNamespaceMoved
+	}
 	if subscription.seq > head.Seq {
 		return newFutureCursorProblem(topic.namespace, subscription.seq, head.Seq)
 	}
 	topic.applyPurge(head.LastPurgeSeq) // The feed may not have reported it yet.
 	if !topic.initialize(head.Seq) {    // The user may have been removed between head and a concurrent read.
-		head, err = h.config.Journal.ReadHead(ctx, user, topic.namespace)
+		if head, err = h.config.Journal.ReadHead(ctx, user, topic.namespace); err == nil && head.Shard != topic.feed.shardIndex {
+			return errNamespaceMoved
+		}
 	}
 	stream.recordAccessCheck(index, head.FeedPosition)
 	return err

@@ -7,6 +7,8 @@ var ErrDisconnected = api.NewProblem(api.CodeUnavailable, "the watch stream's co
 
 var errFeedReset = api.NewProblem(api.CodeUnavailable, "the gateway's feed restarted while the stream was opening; reconnect")
 
+var errNamespaceMoved = api.NewProblem(api.CodeUnavailable, "a watched namespace has moved to another shard; reconnect")
+
 var errStaleFeed = api.NewProblem(api.CodeUnavailable, "this gateway cannot reach a quorum of a watched namespace's shard; reconnect to another gateway")
 
 var errTooManyHeldBytes = api.NewProblem(api.CodeUnavailable, "other streams of this user are still receiving too many large entries; reconnect")

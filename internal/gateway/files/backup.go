@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/storage/chain"
 )
 
@@ -71,18 +72,20 @@ func (s *Service) ReadBlocksForBackup(ctx context.Context, refs block.List) ([][
 func (s *Service) findReferencedBlocks(ctx context.Context, refs block.List) (map[block.Ref]bool, error) {
 	var mutex sync.Mutex
 	isReferenced := map[block.Ref]bool{}
-	queries, ctx := errgroup.WithContext(ctx)
-	queries.SetLimit(maxParallelBackupReads)
-	for shardIndex := range s.shards.ShardCount() {
-		queries.Go(func() error {
-			referenced, err := s.shards.FilterReferencedBlocks(ctx, shardIndex, refs)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, ref := range referenced {
-				isReferenced[ref] = true
-			}
-			return err
-		})
-	}
-	return isReferenced, queries.Wait()
+	return isReferenced, s.shards.CoverShards(ctx, func(ctx context.Context, routes routing.Table) error {
+		queries, ctx := errgroup.WithContext(ctx)
+		queries.SetLimit(maxParallelBackupReads)
+		for _, shardIndex := range routes.ListShards() {
+			queries.Go(func() error {
+				referenced, err := s.shards.FilterReferencedBlocks(ctx, shardIndex, refs)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, ref := range referenced {
+					isReferenced[ref] = true
+				}
+				return err
+			})
+		}
+		return queries.Wait()
+	})
 }

@@ -35,8 +35,11 @@ type editorKey struct {
 	user      string
 }
 
-// editorVersion changes whenever a user may have lost a role in a namespace.
-type editorVersion struct{ feed, namespace uint64 }
+// editorVersion changes whenever a user may have lost a role in a namespace, and when a split moves it to another feed.
+type editorVersion struct {
+	shardIndex      int
+	feed, namespace uint64
+}
 
 type feedState struct {
 	// version counts the resets of the feed and the gaps between its confirmations.
@@ -58,7 +61,7 @@ func (e *editorCache) getFeedState(shardIndex int) feedState {
 // getVersion returns the version of namespace, and whether entries of that version are valid at now.
 func (e *editorCache) getVersion(shardIndex int, namespace api.NamespaceID, now time.Time) (version editorVersion, isCurrent bool) {
 	feed := e.getFeedState(shardIndex)
-	return editorVersion{feed.version, e.namespaceVersions[namespace%namespaceVersionCount].Load()}, now.Sub(feed.confirmationTime) < maxFeedAge
+	return editorVersion{shardIndex, feed.version, e.namespaceVersions[namespace%namespaceVersionCount].Load()}, now.Sub(feed.confirmationTime) < maxFeedAge
 }
 
 func (e *editorCache) hasEditor(shardIndex int, key editorKey, now time.Time) bool {

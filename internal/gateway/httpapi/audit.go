@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -25,7 +26,22 @@ func (h *Handler) recordAudit(ctx context.Context, call *call, action, target, d
 // flushAuditOutbox makes an action in the call's namespace visible in the audit log before its acknowledgement, and copies
 // its revocation. It fails only without such a copy: a late event is harmless, and the shard's leader also flushes the outbox.
 func (h *Handler) flushAuditOutbox(ctx context.Context, call *call) error {
-	relay, shardIndex := audit.Relay{Shards: h.shards, Log: h.accounts, Copier: h.revocations.Copier}, h.shards.GetShard(call.scope.Namespace)
+	current, routes := h.control.Map(), h.shards.GetRoutes()
+	for shardIndex := routes.FindShard(uint64(call.scope.Namespace)); ; {
+		if err := h.flushShardOutbox(ctx, shardIndex); err != nil {
+			return err
+		}
+		// An action from before a split has its record in the parent, whose outbox is flushed before the split finishes.
+		origin, isChild := routes.FindOrigin(shardIndex)
+		if !isChild || slices.Contains(current.Splits, origin) && !slices.Contains(current.PendingSplits, origin) {
+			return nil
+		}
+		shardIndex = origin.Parent
+	}
+}
+
+func (h *Handler) flushShardOutbox(ctx context.Context, shardIndex int) error {
+	relay := audit.Relay{Shards: h.shards, Log: h.accounts, Copier: h.revocations.Copier}
 	err := relay.FlushOutbox(ctx, shardIndex)
 	if errors.Is(err, audit.ErrNotCopied) && h.shards.GetClusterVersion() >= 4 {
 		return revocations.NewNotCopiedProblem(err)

@@ -32,7 +32,7 @@ func (h fileEndpoints) purgeFile(ctx context.Context, call *call) error {
 		return err
 	}
 	// After a failure, the shard's leader continues the erasure.
-	if err := h.shards.FinishPurges(ctx, h.shards.GetShard(call.scope.Namespace)); err != nil {
+	if err := h.shards.FinishNamespacePurges(ctx, call.scope.Namespace); err != nil {
 		return api.NewProblem(api.CodeUnavailable, "file ID %s is purged, but some of its blocks are still referenced: %v", result.FileID, err)
 	}
 	return call.writeJSON(http.StatusOK, result)

@@ -30,7 +30,6 @@ func (slowlyFlushedResponse) Flush() { time.Sleep(100 * time.Millisecond) }
 func TestErrorEventFollowsAWriteInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := fanout.NewHub(t.Context(), fanout.Config{Journal: emptyJournal{}, FeedTimeout: time.Minute})
-		hub.SetShardCount(1)
 		go hub.GetFeedFilter(0).ConfirmAdditions(t.Context())
 		go hub.Run()
 		stream, err := hub.Open(t.Context(), fanout.Identity{User: "ana"}, fanout.ServerSentEvents, []api.Cursor{{Namespace: 1}})

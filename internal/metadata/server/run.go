@@ -157,10 +157,7 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 		return err
 	}
 	pool := s.runtime.NewPool()
-	shards := shard.NewClient(pool, s.controlClient.Router(), func() shard.Cluster {
-		current := s.controlClient.Map()
-		return shard.Cluster{ShardCount: current.ShardCount(), HistoryID: current.HistoryID, Version: current.GetClusterVersion()}
-	})
+	shards := shard.NewClient(pool, s.controlClient.Router(), func() shard.Cluster { return shard.NewCluster(s.controlClient.Map()) })
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	copier := revocations.Copier{Pool: pool, GetMap: s.controlClient.Map}

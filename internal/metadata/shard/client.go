@@ -16,8 +16,10 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
 
 // ConfirmationInterval is the period at which a feed is confirmed by a quorum.
@@ -43,8 +45,9 @@ type Transport interface {
 
 // Cluster holds the parts of the cluster map that a Client needs.
 type Cluster struct {
-	// ShardCount is 0 until the map is known, and constant afterwards.
+	// ShardCount and Splits are the BaseCount and the Splits of a routing.Table.
 	ShardCount int
+	Splits     []routing.Split
 	HistoryID  string
 	// Version is the cluster version. 0 means api.BaseClusterVersion.
 	Version uint32
@@ -52,7 +55,7 @@ type Cluster struct {
 
 // Client reads and changes namespaces. It is safe for concurrent use.
 //
-// Every read is linearizable. Calls follow leader changes until their context
+// Every read is linearizable. Calls follow leader changes and splits until their context
 // ends. A refusal, which changed nothing, is an *api.Problem or ErrStalePins.
 // After any other error the outcome of a change is unknown.
 type Client struct {
@@ -61,11 +64,12 @@ type Client struct {
 	// waitForReplay may be nil; see WithReplayGate.
 	waitForReplay     ReplayGate
 	membershipBatcher *membershipBatcher
+	routes            *routeCache
 }
 
 // NewClientWithTransport returns a client that sends its requests through transport.
 func NewClientWithTransport(transport Transport, getCluster func() Cluster) *Client {
-	return &Client{transport: transport, getCluster: getCluster, membershipBatcher: new(membershipBatcher)}
+	return &Client{transport: transport, getCluster: getCluster, membershipBatcher: new(membershipBatcher), routes: new(routeCache)}
 }
 
 // Scope names a namespace and the caller whose role in it the shard checks.
@@ -128,35 +132,31 @@ type FeedBatch struct {
 	Delay time.Duration
 	// Position is that of the batch's last events, which include all of Removals. It is 0 if unknown.
 	Position uint64
+	// Splits is empty, or has all splits of the shard. No later batch concerns their namespaces.
+	Splits    []routing.Split
+	historyID string
 }
 
 // Subscribe passes the events of shard to receive, in order and on the caller's
 // goroutine, until ctx ends. It replaces a replica that fails or stops
 // confirming, without repeating events. A nil filter selects all namespaces.
 func (c *Client) Subscribe(ctx context.Context, shard int, filter *FeedFilter, receive func(*FeedBatch)) {
-	c.transport.Subscribe(ctx, shard, filter, receive)
+	c.transport.Subscribe(ctx, shard, filter, func(batch *FeedBatch) {
+		if len(batch.Splits) > 0 {
+			c.routes.load(c.getCluster, batch.historyID, batch.Splits)
+		}
+		receive(batch)
+	})
 }
-
-// ShardCount returns the number of shards, or 0 until the cluster map is known.
-func (c *Client) ShardCount() int { return c.getCluster().ShardCount }
 
 // GetClusterVersion returns the cluster version. Every later command of this client is applied at that version or above.
 func (c *Client) GetClusterVersion() uint32 {
 	return max(c.getCluster().Version, api.BaseClusterVersion)
 }
 
-// GetShard returns the index of the shard that holds namespace, or -1 until the cluster map is known.
-func (c *Client) GetShard(namespace api.NamespaceID) int {
-	shardCount := c.ShardCount()
-	if shardCount == 0 {
-		return -1
-	}
-	return int(uint64(namespace) % uint64(shardCount))
-}
-
 func (c *Client) checkShard(shard int) error {
-	if shardCount := c.ShardCount(); shard < 0 || shard >= shardCount {
-		return fmt.Errorf("shard %d is not in the cluster map, which has %d shards", shard, shardCount)
+	if routes := c.GetRoutes(); !routes.IsRouted(shard) {
+		return fmt.Errorf("shard %d is not in the cluster map, which has %d shards", shard, len(routes.ListShards()))
 	}
 	return nil
 }
@@ -176,6 +176,12 @@ func (s Scope) newCommand(idempotencyKey string) *journalpb.Command {
 }
 
 func (c *Client) executeInShard(ctx context.Context, shard int, command *journalpb.Command) (*journalpb.Result, error) {
+	return c.executeAttempts(ctx, shard, command, new(false))
+}
+
+// executeAttempts sends command until shard is not frozen. *mayBeApplied is set once a split has refused
+// an attempt, because the transport may have repeated that attempt after an unknown outcome.
+func (c *Client) executeAttempts(ctx context.Context, shard int, command *journalpb.Command, mayBeApplied *bool) (result *journalpb.Result, err error) {
 	if err := c.checkShard(shard); err != nil {
 		return nil, err
 	}
@@ -185,32 +191,39 @@ func (c *Client) executeInShard(ctx context.Context, shard int, command *journal
 	if size := command.SizeVT(); size > maxBatchBytes {
 		return nil, api.NewProblem(api.CodeTooLarge, "the encoded request has %d bytes, the limit is %d", size, maxBatchBytes)
 	}
-	result, err := c.transport.Execute(ctx, shard, command)
-	if err != nil {
-		return nil, err
-	}
-	return result, convertRefusal(result.Refusal)
+	err = c.sendUntilUnfrozen(ctx, shard, command.HistoryId, func() (_ *journalpb.Refusal, err error) {
+		result, err = c.transport.Execute(ctx, shard, command)
+		if _, isRefusal := errors.AsType[*api.Problem](err); isRefusal && *mayBeApplied {
+			return nil, rpc.Errorf(rpc.Unavailable, "the outcome is unknown, and the retry after a split was refused: %v", err)
+		}
+		code := api.Code(result.GetRefusal().GetCode())
+		*mayBeApplied = *mayBeApplied || code == journal.CodeFrozen || code == journal.CodeWrongOwner
+		return result.GetRefusal(), err
+	})
+	return result, err
 }
 
 func (c *Client) executeInNamespace(ctx context.Context, command *journalpb.Command) (result *journalpb.Result, err error) {
-	shard := c.GetShard(api.NamespaceID(command.Namespace))
-	err = c.callWhenServing(ctx, shard, command.HistoryId, func(historyID string) (err error) {
+	mayBeApplied := false
+	err = c.callInOwner(ctx, command.Namespace, command.HistoryId, func(shard int, historyID string) (err error) {
 		command.HistoryId = historyID
-		result, err = c.executeInShard(ctx, shard, command)
+		result, err = c.executeAttempts(ctx, shard, command, &mayBeApplied)
 		return err
 	})
 	return result, err
 }
 
-func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Query) (*journalpb.Answer, error) {
+func (c *Client) queryShard(ctx context.Context, shard int, query *journalpb.Query) (answer *journalpb.Answer, err error) {
 	if err := c.checkShard(shard); err != nil {
 		return nil, err
 	}
-	answer, err := c.transport.Query(ctx, shard, query)
-	if err != nil {
-		return nil, err
-	}
-	return answer, convertRefusal(answer.Refusal)
+	err = c.sendUntilUnfrozen(ctx, shard, query.HistoryId, func() (_ *journalpb.Refusal, err error) {
+		if answer, err = c.transport.Query(ctx, shard, query); err != nil {
+			answer = nil
+		}
+		return answer.GetRefusal(), err
+	})
+	return answer, err
 }
 
 // queryInHistory is queryShard that also sets query.HistoryId to the history of the answer.
@@ -224,8 +237,19 @@ func (c *Client) queryInHistory(ctx context.Context, shard int, query *journalpb
 }
 
 func (c *Client) queryNamespace(ctx context.Context, scope Scope, query *journalpb.Query) (*journalpb.Answer, error) {
+	answer, _, err := c.queryOwner(ctx, scope, query)
+	return answer, err
+}
+
+// queryOwner is queryNamespace that also returns the shard that answered.
+func (c *Client) queryOwner(ctx context.Context, scope Scope, query *journalpb.Query) (answer *journalpb.Answer, owner int, err error) {
 	query.Namespace, query.User, query.HistoryId = uint64(scope.Namespace), scope.User, scope.HistoryID
-	return c.queryInHistory(ctx, c.GetShard(scope.Namespace), query)
+	err = c.callInOwner(ctx, query.Namespace, query.HistoryId, func(shard int, historyID string) (err error) {
+		query.HistoryId, owner = historyID, shard
+		answer, err = c.queryShard(ctx, shard, query)
+		return err
+	})
+	return answer, owner, err
 }
 
 func convertRefusal(refusal *journalpb.Refusal) error {

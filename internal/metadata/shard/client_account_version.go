@@ -9,7 +9,7 @@ import (
 // RaiseAccountVersion sets the account version of shard to at least version. It fails unless the shard is in historyID.
 func (c *Client) RaiseAccountVersion(ctx context.Context, shard int, historyID string, version uint64) error {
 	action := &journalpb.Command_RaiseAccountVersion{RaiseAccountVersion: version}
-	_, err := c.executeUntilAdmitted(ctx, shard, &journalpb.Command{Namespace: auditQueue, HistoryId: historyID, Action: action})
+	_, err := c.executeWithCoverage(ctx, shard, &journalpb.Command{Namespace: auditQueue, HistoryId: historyID, Action: action})
 	return err
 }
 

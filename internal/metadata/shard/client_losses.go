@@ -11,7 +11,7 @@ import (
 
 // FilterReferencedBlocks returns those of refs that a revision or staged page of shard references.
 func (c *Client) FilterReferencedBlocks(ctx context.Context, shard int, refs block.List) (block.List, error) {
-	answer, err := c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_FILTER_REFERENCED_BLOCKS, Blocks: refs.Pack()})
+	answer, err := c.queryWithCoverage(ctx, shard, &journalpb.Query{Type: journalpb.Query_FILTER_REFERENCED_BLOCKS, Blocks: refs.Pack()})
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +25,7 @@ func (c *Client) RecordLostBlocks(ctx context.Context, shard int, refs block.Lis
 		if areLost {
 			record = &journalpb.RecordLostBlocks{Lost: record.Recovered}
 		}
-		if _, err := c.executeInShard(ctx, shard, &journalpb.Command{Action: &journalpb.Command_RecordLostBlocks{RecordLostBlocks: record}}); err != nil {
+		if _, err := c.executeWithCoverage(ctx, shard, &journalpb.Command{Action: &journalpb.Command_RecordLostBlocks{RecordLostBlocks: record}}); err != nil {
 			return err
 		}
 	}
@@ -34,7 +34,7 @@ func (c *Client) RecordLostBlocks(ctx context.Context, shard int, refs block.Lis
 
 // ListLostBlocks returns at most limit of the blocks that shard records as lost, in hash order from startHash (inclusive).
 func (c *Client) ListLostBlocks(ctx context.Context, shard int, startHash block.Hash, limit int) (blocks block.List, hasMore bool, err error) {
-	answer, err := c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_LOST_BLOCKS, Hashes: startHash[:], Limit: clampToUint32(limit)})
+	answer, err := c.queryWithCoverage(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_LOST_BLOCKS, Hashes: startHash[:], Limit: clampToUint32(limit)})
 	if err != nil {
 		return nil, false, err
 	}

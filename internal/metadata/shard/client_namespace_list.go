@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
 
@@ -19,21 +20,36 @@ var errSkippedShard = errors.New("the shard is unreachable")
 
 // ListNamespaces returns the namespaces of which user is a member, ordered by name. It reads every shard.
 func (c *Client) ListNamespaces(ctx context.Context, user string) ([]api.Namespace, error) {
-	namespaces, err := c.listCurrentNamespaces(ctx, user, func(int) bool { return false }, func(_ int, err error) error { return err })
+	var namespaces []api.Namespace
+	err := c.callWithCurrentRoutes(ctx, func(*cachedRoutes) (err error) {
+		namespaces, err = c.listCurrentNamespaces(ctx, user, func(int) bool { return false }, func(_ routing.Table, _ int, err error) error { return err })
+		return err
+	})
 	return sortNamespaces(namespaces), err
 }
 
 // ListAvailableNamespaces is ListNamespaces that reads any replica of a shard that does not answer in
 // time, or for which isUnreachable is true. That read is not linearizable, and the result is marked.
-func (c *Client) ListAvailableNamespaces(ctx context.Context, user string, isUnreachable func(shard int) bool) (api.NamespaceList, error) {
+func (c *Client) ListAvailableNamespaces(ctx context.Context, user string, isUnreachable func(shard int) bool) (list api.NamespaceList, err error) {
+	err = c.callWithCurrentRoutes(ctx, func(*cachedRoutes) (err error) {
+		list, err = c.tryListAvailableNamespaces(ctx, user, isUnreachable)
+		return err
+	})
+	return list, err
+}
+
+func (c *Client) tryListAvailableNamespaces(ctx context.Context, user string, isUnreachable func(shard int) bool) (api.NamespaceList, error) {
 	quorumContext, cancel := context.WithTimeout(ctx, QuorumWaitTimeout)
 	defer cancel()
 	var list api.NamespaceList
 	var mutex sync.Mutex
 	var staleReaders sync.WaitGroup
-	current, err := c.listCurrentNamespaces(quorumContext, user, isUnreachable, func(shard int, _ error) error {
+	current, err := c.listCurrentNamespaces(quorumContext, user, isUnreachable, func(routes routing.Table, shard int, err error) error {
+		if errors.Is(err, errStaleRoutes) && c.GetRoutes().CountChildren(shard) > routes.CountChildren(shard) {
+			return err
+		}
 		staleReaders.Go(func() {
-			namespaces, err := c.listStaleNamespaces(ctx, shard, user)
+			namespaces, err := c.listStaleNamespaces(ctx, routes, shard, user)
 			mutex.Lock()
 			defer mutex.Unlock()
 			list.Namespaces, list.IsStale, list.IsIncomplete = append(list.Namespaces, namespaces...), true, list.IsIncomplete || err != nil
@@ -50,20 +66,20 @@ func (c *Client) ListAvailableNamespaces(ctx context.Context, user string, isUnr
 
 // listCurrentNamespaces calls handleFailure for each shard that is skipped, fails or has not answered when ctx ends. An error from it ends the list.
 func (c *Client) listCurrentNamespaces(ctx context.Context, user string, isSkipped func(shard int) bool,
-	handleFailure func(shard int, err error) error) ([]api.Namespace, error) {
+	handleFailure func(routes routing.Table, shard int, err error) error) ([]api.Namespace, error) {
 	if err := c.checkShard(0); err != nil {
 		return nil, err
 	}
 	batch, leave := c.joinMembershipBatch(user)
 	defer leave()
 	namespaces := []api.Namespace{}
-	for shard := range batch.reads {
-		read, err := &batch.reads[shard], errSkippedShard
-		if !isSkipped(shard) {
+	for index := range batch.reads {
+		read, err := &batch.reads[index], errSkippedShard
+		if !isSkipped(read.shard) {
 			err = read.waitForResult(ctx)
 		}
 		if err != nil {
-			if err := handleFailure(shard, err); err != nil {
+			if err := handleFailure(batch.routes, read.shard, err); err != nil {
 				return nil, err
 			}
 		} else if memberships := read.membershipsByUser[user]; len(memberships) > 0 {
@@ -73,11 +89,11 @@ func (c *Client) listCurrentNamespaces(ctx context.Context, user string, isSkipp
 	return namespaces, nil
 }
 
-func (c *Client) listStaleNamespaces(ctx context.Context, shard int, user string) ([]api.Namespace, error) {
+func (c *Client) listStaleNamespaces(ctx context.Context, routes routing.Table, shard int, user string) ([]api.Namespace, error) {
 	if err := c.passReplayGate(ctx, shard, c.getCluster().HistoryID); err != nil {
 		return nil, err
 	}
-	answer, err := c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user, AllowsStale: true})
+	answer, err := c.queryShard(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user, AllowsStale: true, Coverage: NewCoverage(routes, shard)})
 	namespaces := decodeMemberships(answer, c.getCluster().HistoryID, user)
 	for index := range namespaces {
 		namespaces[index].IsUnavailable = true
@@ -87,7 +103,12 @@ func (c *Client) listStaleNamespaces(ctx context.Context, shard int, user string
 
 // FindJoinTime returns when user joined namespace, or 0 if that was in format version 1.
 func (c *Client) FindJoinTime(ctx context.Context, namespace api.NamespaceID, user string) (unixNano int64, isMember bool, err error) {
-	answer, err := c.queryInHistory(ctx, c.GetShard(namespace), &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user})
+	var answer *journalpb.Answer
+	err = c.callWithCurrentRoutes(ctx, func(routes *cachedRoutes) (err error) {
+		shard := routes.FindShard(uint64(namespace))
+		answer, err = c.queryInHistory(ctx, shard, &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: user, Coverage: NewCoverage(routes.Table, shard)})
+		return err
+	})
 	for _, membership := range answer.GetMemberships() {
 		if api.NamespaceID(membership.Namespace) == namespace {
 			return membership.Join.GetTimeUnixNano(), true, nil

@@ -37,7 +37,7 @@ func (c *Client) CreateNamespaceOnce(ctx context.Context, scope Scope, idempoten
 // has a quorum. If no shard has one, it returns the ID of scope.
 func (c *Client) SelectAvailableID(ctx context.Context, scope Scope) api.NamespaceID {
 	candidate := scope
-	for range c.ShardCount() {
+	for range c.GetRoutes().BaseCount {
 		quorumContext, cancel := context.WithTimeout(ctx, QuorumWaitTimeout)
 		_, err := c.GetHead(quorumContext, candidate)
 		cancel()
@@ -65,16 +65,18 @@ type Head struct {
 	Role api.Role
 	// FeedPosition is the FeedBatch.Position of the last events that the read observed.
 	FeedPosition uint64
+	// Shard answered the read. FeedPosition belongs to its feed.
+	Shard int
 }
 
 // GetHead returns the end of the journal.
 func (c *Client) GetHead(ctx context.Context, scope Scope) (Head, error) {
-	answer, err := c.queryNamespace(ctx, scope, &journalpb.Query{Type: journalpb.Query_GET_NAMESPACE})
+	answer, owner, err := c.queryOwner(ctx, scope, &journalpb.Query{Type: journalpb.Query_GET_NAMESPACE})
 	var role api.Role
 	if memberships := answer.GetMemberships(); len(memberships) > 0 {
 		role = api.Role(memberships[0].Role)
 	}
-	return Head{Seq: answer.GetSeq(), LastPurgeSeq: answer.GetLastPurgeSeq(), Role: role, FeedPosition: answer.GetFeedPosition()}, err
+	return Head{Seq: answer.GetSeq(), LastPurgeSeq: answer.GetLastPurgeSeq(), Role: role, FeedPosition: answer.GetFeedPosition(), Shard: owner}, err
 }
 
 func decodeNamespaces(answer *journalpb.Answer, historyID string) []api.Namespace {

@@ -10,7 +10,9 @@ import (
 
 // AtReplica returns a client whose reads are answered, linearizably, by the replica at address and no other.
 func (c *Client) AtReplica(pool *rpc.Pool, address string) *Client {
-	return NewClientWithTransport(replicaTransport{c.transport, pool, address}, c.getCluster)
+	replica := NewClientWithTransport(replicaTransport{c.transport, pool, address}, c.getCluster)
+	replica.routes = c.routes
+	return replica
 }
 
 type replicaTransport struct {

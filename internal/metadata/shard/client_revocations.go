@@ -13,8 +13,9 @@ import (
 // Revocation is a removal, a lowered role or a purge.
 type Revocation = journalpb.Revocation
 
-// ReplayGate returns nil once the revocations of earlier histories are in effect in shard, in the history with historyID.
-type ReplayGate func(ctx context.Context, shard int, historyID string) error
+// ReplayGate returns nil once the revocations of earlier histories are in effect in baseShard and the shards
+// that descend from it, in the history with historyID.
+type ReplayGate func(ctx context.Context, baseShard int, historyID string) error
 
 // WithReplayGate returns a client whose requests for namespaces wait for gate.
 func (c *Client) WithReplayGate(gate ReplayGate) *Client {
@@ -27,7 +28,7 @@ func (c *Client) passReplayGate(ctx context.Context, shard int, historyID string
 	if c.waitForReplay == nil {
 		return nil
 	}
-	return c.waitForReplay(ctx, shard, historyID)
+	return c.waitForReplay(ctx, c.GetRoutes().FindBase(shard), historyID)
 }
 
 // callWhenServing is callInHistory that also waits for the replay gate and for pending purges.
@@ -85,5 +86,5 @@ func (c *Client) ReplayRevocation(ctx context.Context, namespace api.NamespaceID
 	if err != nil || command.GetPurge() == nil {
 		return err
 	}
-	return c.FinishPurges(ctx, c.GetShard(namespace))
+	return c.FinishNamespacePurges(ctx, namespace)
 }

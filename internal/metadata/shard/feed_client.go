@@ -221,6 +221,9 @@ func (s *subscription) deliverMessage(message *shardpb.FeedMessage, delay time.D
 	for _, omission := range message.Omissions {
 		batch.Omissions = append(batch.Omissions, Omission{api.NamespaceID(omission.Namespace), omission.Seq, int(omission.Size)})
 	}
+	if len(message.Children) > 0 {
+		batch.Splits, batch.historyID = DecodeChildren(int(s.group)-1, message.Children), s.historyID
+	}
 	s.transport.recordQueueReport(s.group, message, delay)
 	s.position = &message.Position
 	s.receive(batch)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 	"github.com/tessera-drive/tessera/internal/transport/rpc"
 )
@@ -24,7 +25,8 @@ const (
 type membershipBatch struct {
 	ctx    context.Context
 	cancel context.CancelFunc
-	reads  []membershipRead // by shard
+	routes routing.Table
+	reads  []membershipRead // in the order of routes.ListShards
 
 	// membershipBatcher.mutex guards these. The batch is canceled when its last reader leaves.
 	users       map[string]struct{}
@@ -33,6 +35,7 @@ type membershipBatch struct {
 
 // membershipRead is valid once finished is closed.
 type membershipRead struct {
+	shard             int
 	finished          chan struct{}
 	historyID         string
 	membershipsByUser map[string][]*journalpb.Membership
@@ -68,7 +71,7 @@ func (c *Client) joinMembershipBatch(user string) (batch *membershipBatch, leave
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
 	if batcher.pending == nil {
-		batcher.pending = newMembershipBatch(c.ShardCount())
+		batcher.pending = newMembershipBatch(c.GetRoutes())
 	}
 	batch = batcher.pending
 	batch.users[user], batch.readerCount = struct{}{}, batch.readerCount+1
@@ -87,11 +90,11 @@ func (c *Client) joinMembershipBatch(user string) (batch *membershipBatch, leave
 	}
 }
 
-func newMembershipBatch(shardCount int) *membershipBatch {
-	batch := &membershipBatch{reads: make([]membershipRead, shardCount), users: map[string]struct{}{}}
+func newMembershipBatch(routes routing.Table) *membershipBatch {
+	batch := &membershipBatch{routes: routes, users: map[string]struct{}{}}
 	batch.ctx, batch.cancel = context.WithCancel(context.Background())
-	for shard := range batch.reads {
-		batch.reads[shard].finished = make(chan struct{})
+	for _, shard := range routes.ListShards() {
+		batch.reads = append(batch.reads, membershipRead{shard: shard, finished: make(chan struct{})})
 	}
 	return batch
 }
@@ -112,19 +115,21 @@ func (c *Client) startPendingBatchLocked() {
 		defer startSuccessor()
 		defer time.AfterFunc(maxBatchDelay, startSuccessor).Stop()
 		var readers sync.WaitGroup
-		for shard := range batch.reads {
-			readers.Go(func() { c.readMemberships(batch.ctx, shard, users, &batch.reads[shard]) })
+		for index := range batch.reads {
+			readers.Go(func() { c.readMemberships(batch.ctx, batch.routes, users, &batch.reads[index]) })
 		}
 		readers.Wait()
 	}()
 }
 
-func (c *Client) readMemberships(ctx context.Context, shard int, users []string, read *membershipRead) {
+func (c *Client) readMemberships(ctx context.Context, routes routing.Table, users []string, read *membershipRead) {
 	defer close(read.finished)
 	read.membershipsByUser = map[string][]*journalpb.Membership{}
 	for len(users) > 0 {
-		query := &journalpb.Query{Type: journalpb.Query_LIST_NAMESPACES, User: users[0], FurtherUsers: users[1:], HistoryId: read.historyID}
-		answer, err := c.queryInHistory(ctx, shard, query)
+		query := &journalpb.Query{
+			Type: journalpb.Query_LIST_NAMESPACES, User: users[0], FurtherUsers: users[1:], HistoryId: read.historyID, Coverage: NewCoverage(routes, read.shard),
+		}
+		answer, err := c.queryInHistory(ctx, read.shard, query)
 		if read.historyID, read.err = query.HistoryId, err; err != nil {
 			return
 		}

@@ -179,13 +179,11 @@ func (j *Job) finishRestore(ctx context.Context, pool *rpc.Pool, cluster *admin.
 	}
 	if j.Point.PurgedBlockCount > 0 { // Some of them may belong to unfinished uploads, which no revocation names.
 		current := cluster.Map()
-		shards := shard.NewClient(pool, cluster.Router(), func() shard.Cluster {
-			return shard.Cluster{ShardCount: current.ShardCount(), HistoryID: current.HistoryID, Version: current.GetClusterVersion()}
-		})
-		for shardIndex := range current.ShardCount() {
-			if err := shards.ExpirePages(ctx, shardIndex, j.Point.StartTime.AddDate(100, 0, 0)); err != nil {
-				return fmt.Errorf("discard the unfinished uploads of shard %d: %w", shardIndex, err)
-			}
+		shards := shard.NewClient(pool, cluster.Router(), func() shard.Cluster { return shard.NewCluster(current) })
+		if err := shards.VisitShards(ctx, func(ctx context.Context, shardIndex int) error {
+			return shards.ExpirePages(ctx, shardIndex, j.Point.StartTime.AddDate(100, 0, 0))
+		}); err != nil {
+			return fmt.Errorf("discard the unfinished uploads: %w", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)

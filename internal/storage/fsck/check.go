@@ -103,7 +103,7 @@ func (c *check) findDamage(ctx context.Context, selected map[placement.Partition
 
 func (c *check) newIndex(list references.ListFunc, selected map[placement.PartitionID]bool) references.Index {
 	return references.Index{
-		List: list, ShardCount: c.Shards.ShardCount(), PartitionCount: len(c.Control.Map().Table), Selected: selected,
+		List: list, Cover: c.Shards.CoverShards, PartitionCount: len(c.Control.Map().Table), Selected: selected,
 		PageLength: references.DefaultPageLength, WindowLength: references.DefaultWindowLength,
 	}
 }
@@ -192,16 +192,16 @@ func (c *check) waitForHolders(ctx context.Context, blocks []blockCopies) bool {
 
 func (c *check) findReferenced(ctx context.Context, refs block.List) (isReferenced map[block.Hash]bool, err error) {
 	isReferenced = map[block.Hash]bool{}
-	for shardIndex := range c.Shards.ShardCount() {
+	return isReferenced, c.Shards.VisitShards(ctx, func(ctx context.Context, shardIndex int) error {
 		referenced, err := c.Shards.FilterReferencedBlocks(ctx, shardIndex, refs)
 		if err != nil {
-			return nil, fmt.Errorf("reread %d references in shard %d: %w", len(refs), shardIndex, err)
+			return fmt.Errorf("reread %d references in shard %d: %w", len(refs), shardIndex, err)
 		}
 		for _, ref := range referenced {
 			isReferenced[ref.Hash] = true
 		}
-	}
-	return isReferenced, nil
+		return nil
+	})
 }
 
 // locateCopies replaces the valid copies of blocks and adds to the corrupt ones. Members are asked

@@ -119,16 +119,11 @@ func (m *Monitor) RunRound(ctx context.Context) error {
 	if len(isDue) == 0 && (clusterMap.Losses.Summary == nil || m.Environment.Now().Before(m.reviewTime)) {
 		return nil
 	}
-	// A restored backup may hold an unfinished purge whose blocks have been erased since. They are not lost.
-	for shardIndex := 0; len(isDue) > 0 && shardIndex < m.Shards.ShardCount(); shardIndex++ {
-		if err := m.Shards.FinishPurges(ctx, shardIndex); err != nil {
-			return fmt.Errorf("finish the purges of shard %d: %w", shardIndex, err)
-		}
-		// Nor are those of its unfinished uploads, which the suspended GC does not expire.
-		if clusterMap.HistoryUnixMs != 0 {
-			if err := m.Shards.ExpirePages(ctx, shardIndex, time.UnixMilli(clusterMap.HistoryUnixMs)); err != nil {
-				return fmt.Errorf("expire the staged pages of earlier histories in shard %d: %w", shardIndex, err)
-			}
+	if len(isDue) > 0 {
+		if err := m.Shards.VisitShards(ctx, func(ctx context.Context, shardIndex int) error {
+			return m.releaseRestoredReferences(ctx, clusterMap, shardIndex)
+		}); err != nil {
+			return err
 		}
 	}
 	findings, err := m.findDamage(ctx, isDue)
@@ -190,20 +185,32 @@ func (m *Monitor) raiseFences(ctx context.Context, epoch uint64) error {
 			return fmt.Errorf("begin epoch %d: %w", epoch, err)
 		}
 	}
-	for shardIndex := range m.Shards.ShardCount() {
-		if err := m.Shards.RaiseFence(ctx, shardIndex, epoch); err != nil {
-			return fmt.Errorf("fence shard %d at epoch %d: %w", shardIndex, epoch, err)
-		}
+	if err := m.Shards.VisitShards(ctx, func(ctx context.Context, shardIndex int) error { return m.Shards.RaiseFence(ctx, shardIndex, epoch) }); err != nil {
+		return fmt.Errorf("fence the shards at epoch %d: %w", epoch, err)
 	}
 	m.fenceEpoch, m.fenceHistoryID = epoch, clusterMap.HistoryID
 	return nil
 }
 
-func (c Checker) recordInShards(ctx context.Context, refs block.List, areLost bool) error {
-	for shardIndex := range c.Shards.ShardCount() {
-		if err := c.Shards.RecordLostBlocks(ctx, shardIndex, refs, areLost); err != nil {
-			return fmt.Errorf("record %d blocks in shard %d: %w", len(refs), shardIndex, err)
+func (m *Monitor) releaseRestoredReferences(ctx context.Context, clusterMap *clustermap.Map, shardIndex int) error {
+	// A restored backup may hold an unfinished purge whose blocks have been erased since. They are not lost.
+	if err := m.Shards.FinishPurges(ctx, shardIndex); err != nil {
+		return fmt.Errorf("finish the purges of shard %d: %w", shardIndex, err)
+	}
+	// Nor are those of its unfinished uploads, which the suspended GC does not expire.
+	if clusterMap.HistoryUnixMs != 0 {
+		if err := m.Shards.ExpirePages(ctx, shardIndex, time.UnixMilli(clusterMap.HistoryUnixMs)); err != nil {
+			return fmt.Errorf("expire the staged pages of earlier histories in shard %d: %w", shardIndex, err)
 		}
 	}
 	return nil
+}
+
+func (c Checker) recordInShards(ctx context.Context, refs block.List, areLost bool) error {
+	return c.Shards.VisitShards(ctx, func(ctx context.Context, shardIndex int) error {
+		if err := c.Shards.RecordLostBlocks(ctx, shardIndex, refs, areLost); err != nil {
+			return fmt.Errorf("record %d blocks in shard %d: %w", len(refs), shardIndex, err)
+		}
+		return nil
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 )
 
@@ -39,16 +40,28 @@ func mergeReport(total *api.FsckReport, addition api.FsckReport) {
 // NameDamagedRevisions fills the revisions of report.Blocks. Lost blocks are looked up first, so that
 // the limit on revisions omits those of repairable blocks.
 func NameDamagedRevisions(ctx context.Context, shards *shard.Client, report *api.FsckReport) error {
+	if len(report.Blocks) == 0 {
+		return nil
+	}
+	return shards.CoverShards(ctx, func(ctx context.Context, routes routing.Table) error {
+		return nameRevisions(ctx, shards, routes, report)
+	})
+}
+
+func nameRevisions(ctx context.Context, shards *shard.Client, routes routing.Table, report *api.FsckReport) error {
 	hashes, indexByHash := make([]block.Hash, len(report.Blocks)), map[block.Hash]int{}
 	for index, damaged := range report.Blocks {
 		if err := hashes[index].UnmarshalText([]byte(damaged.Hash)); err != nil {
 			return err
 		}
-		indexByHash[hashes[index]] = index
+		indexByHash[hashes[index]], report.Blocks[index].Revisions = index, damaged.Revisions[:0]
 	}
 	lostCount, limit := min(report.LostBlocks, uint64(len(hashes))), api.MaxFsckRevisions
 	for _, group := range [][]block.Hash{hashes[:lostCount], hashes[lostCount:]} {
-		for shardIndex := 0; shardIndex < shards.ShardCount() && len(group) > 0 && limit > 0; shardIndex++ {
+		for _, shardIndex := range routes.ListShards() {
+			if len(group) == 0 || limit <= 0 {
+				break
+			}
 			uses, err := shards.FindRevisions(ctx, shardIndex, group, limit)
 			if err != nil {
 				return fmt.Errorf("find revisions of %d damaged blocks in shard %d: %w", len(group), shardIndex, err)

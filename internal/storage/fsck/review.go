@@ -10,6 +10,7 @@ import (
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/storage/references"
 )
 
@@ -66,13 +67,18 @@ func (m *Monitor) reviewLosses(ctx context.Context, previous *clustermap.LossSum
 	if err != nil || summary.Digest == previous.GetDigest() {
 		return previous, err
 	}
-	return summary, m.nameFiles(ctx, summary, sample)
+	return summary, m.Shards.CoverShards(ctx, func(ctx context.Context, routes routing.Table) error {
+		return m.nameFiles(ctx, routes, summary, sample)
+	})
 }
 
 // nameFiles lists in summary the first files that use a block of sample.
-func (m *Monitor) nameFiles(ctx context.Context, summary *clustermap.LossSummary, sample []block.Hash) error {
-	summary.HasMoreFiles = uint64(len(sample)) < summary.BlockCount
-	for shardIndex := 0; shardIndex < m.Shards.ShardCount() && len(summary.Files) <= maxAlarmFiles; shardIndex++ {
+func (m *Monitor) nameFiles(ctx context.Context, routes routing.Table, summary *clustermap.LossSummary, sample []block.Hash) error {
+	summary.Files, summary.HasMoreFiles = nil, uint64(len(sample)) < summary.BlockCount
+	for _, shardIndex := range routes.ListShards() {
+		if len(summary.Files) > maxAlarmFiles {
+			break
+		}
 		uses, err := m.Shards.FindRevisions(ctx, shardIndex, sample, api.MaxFsckRevisions)
 		if err != nil {
 			return fmt.Errorf("find revisions of %d lost blocks in shard %d: %w", len(sample), shardIndex, err)

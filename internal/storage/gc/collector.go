@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/cluster/jobs"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/storage/gc/gcpb"
 	"github.com/tessera-drive/tessera/internal/storage/noderpc"
@@ -142,14 +143,9 @@ func (s *jobState) getReport() api.GCReport {
 
 // finishPass fences the shards, which a resumed pass repeats harmlessly, and collects the pending partitions.
 func (c Collector) finishPass(ctx context.Context, run *jobs.Run, state *jobState) (api.GCReport, error) {
-	if err := run.RunWorkers(ctx, run.Map().ShardCount(), func(ctx context.Context, shardIndex int) error {
-		if err := c.Shards.ExpirePages(ctx, shardIndex, state.ExpirePagesBefore); err != nil {
-			return fmt.Errorf("expire pages of shard %d: %w", shardIndex, err)
-		}
-		if err := c.Shards.RaiseFence(ctx, shardIndex, state.Report.Epoch); err != nil {
-			return fmt.Errorf("fence shard %d at epoch %d: %w", shardIndex, state.Report.Epoch, err)
-		}
-		return nil
+	if err := c.Shards.CoverShards(ctx, func(ctx context.Context, routes routing.Table) error {
+		shards := routes.ListShards()
+		return run.RunWorkers(ctx, len(shards), func(ctx context.Context, index int) error { return c.fenceShard(ctx, shards[index], state) })
 	}); err != nil {
 		return api.GCReport{}, err
 	}
@@ -163,6 +159,16 @@ func (c Collector) finishPass(ctx context.Context, run *jobs.Run, state *jobStat
 			maps.Copy(state.Deferred, result.Deferred)
 		})
 	return state.getReport(), err
+}
+
+func (c Collector) fenceShard(ctx context.Context, shardIndex int, state *jobState) error {
+	if err := c.Shards.ExpirePages(ctx, shardIndex, state.ExpirePagesBefore); err != nil {
+		return fmt.Errorf("expire pages of shard %d: %w", shardIndex, err)
+	}
+	if err := c.Shards.RaiseFence(ctx, shardIndex, state.Report.Epoch); err != nil {
+		return fmt.Errorf("fence shard %d at epoch %d: %w", shardIndex, state.Report.Epoch, err)
+	}
+	return nil
 }
 
 // NewSliceHandler returns the handler of MethodCollectSlice, which works on the cycles of any leader.

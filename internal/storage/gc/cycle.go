@@ -4,6 +4,8 @@
 // commits whose pins are older than E, then reads the references, and trashes a copy only if it is
 // unreferenced and its stamp is below E. A commit applied before the fence is in the mark, and one
 // applied after it holds pins of at least E. Cycles may therefore overlap, repeat or abort at any point.
+//
+// Both steps run under shard.Client.CoverShards. A child that a later split creates inherits the fence of its parent.
 package gc
 
 import (
@@ -55,7 +57,7 @@ func (c Collector) collectSlice(ctx context.Context, task sliceTask, selected ma
 	}
 	result := sliceResult{api.GCReport{SkippedNodes: task.SkippedNodes}, map[placement.PartitionID]bool{}}
 	index := references.Index{
-		List: c.NewListFunc(task.Epoch, agreeingReplicaCount), ShardCount: clusterMap.ShardCount(), PartitionCount: len(clusterMap.Table),
+		List: c.NewListFunc(task.Epoch, agreeingReplicaCount), Cover: c.Shards.CoverShards, PartitionCount: len(clusterMap.Table),
 		PageLength: c.PageLength, WindowLength: c.WindowLength, Selected: selected,
 	}
 	err = index.Walk(ctx, func(ctx context.Context, window *references.Window) error {

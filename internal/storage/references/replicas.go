@@ -59,6 +59,9 @@ func (r *Reader) readReplicas(ctx context.Context, shardIndex, replicaCount int,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	clusterMap := r.GetMap()
+	if shardIndex >= clusterMap.ShardCount() {
+		return nil, fmt.Errorf("map version %d does not have group %d yet", clusterMap.Version, shardIndex+1)
+	}
 	voters := slices.Clone(clusterMap.Groups[shardIndex+1].Voters)
 	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	voters = slices.Concat(slices.DeleteFunc(slices.Clone(voters), func(id string) bool { return !clusterMap.IsUp(id) }), slices.DeleteFunc(voters, clusterMap.IsUp))

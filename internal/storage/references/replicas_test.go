@@ -29,7 +29,7 @@ func TestReferenceThatOneReplicaHasLostStaysInItsWindow(t *testing.T) {
 				}
 			}
 		}
-		index := Index{ShardCount: 1, PartitionCount: 1 + random.IntN(8), PageLength: 1 + random.IntN(20), WindowLength: 1 + random.IntN(30)}
+		index := Index{Cover: newFixedCover(1), PartitionCount: 1 + random.IntN(8), PageLength: 1 + random.IntN(20), WindowLength: 1 + random.IntN(30)}
 		index.List = func(_ context.Context, _ int, from, _ block.Hash, limit int) (block.List, bool, error) {
 			var pages []Page
 			for _, refs := range replicas {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 )
 
 // Default lengths, in references. A scanner holds one page per shard and one window.
@@ -26,8 +27,9 @@ type ListFunc func(ctx context.Context, shard int, from, last block.Hash, limit 
 
 // Index describes the reference indexes of a cluster.
 type Index struct {
-	List           ListFunc
-	ShardCount     int
+	List ListFunc
+	// Cover is shard.Client.CoverShards.
+	Cover          func(ctx context.Context, scan func(context.Context, routing.Table) error) error
 	PartitionCount int
 	PageLength     int
 	WindowLength   int
@@ -61,8 +63,8 @@ func (w *Window) Contains(hash block.Hash) bool {
 // Walk calls visit, in order, for windows that cover every hash of the selected partitions exactly once, and stops
 // at the first error. A window is visited only after every shard has answered for its whole range.
 func (x Index) Walk(ctx context.Context, visit func(context.Context, *Window) error) error {
-	if x.ShardCount <= 0 || x.PartitionCount <= 0 {
-		return fmt.Errorf("the cluster map is incomplete: %d shards, %d partitions", x.ShardCount, x.PartitionCount)
+	if x.PartitionCount <= 0 {
+		return fmt.Errorf("the cluster map is incomplete: %d partitions", x.PartitionCount)
 	}
 	for start := 0; start < x.PartitionCount; start++ {
 		end := start
@@ -79,21 +81,25 @@ func (x Index) Walk(ctx context.Context, visit func(context.Context, *Window) er
 	return nil
 }
 
+// walkRange continues after a split with the first window that it has not visited, and with no page from before the split.
 func (x Index) walkRange(ctx context.Context, start, end int, visit func(context.Context, *Window) error) error {
-	scanner := x.newScanner(x.computeFirstHash(start), x.computeLastHash(end-1))
-	for partition := start; partition < end; {
-		window, err := scanner.readWindow(ctx)
-		if err != nil {
-			return err
+	first, partition := x.computeFirstHash(start), start
+	return x.Cover(ctx, func(scanContext context.Context, routes routing.Table) error {
+		scanner := x.newScanner(routes.ListShards(), first, x.computeLastHash(end-1))
+		for partition < end {
+			window, err := scanner.readWindow(scanContext)
+			if err != nil {
+				return err
+			}
+			if err := visit(ctx, window); err != nil {
+				return err
+			}
+			if first = scanner.first; window.IsFinal {
+				partition++
+			}
 		}
-		if err := visit(ctx, window); err != nil {
-			return err
-		}
-		if window.IsFinal {
-			partition++
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // computePrefix inverts placement.FindPartition: it returns the lowest 32-bit prefix of partition.
@@ -115,6 +121,7 @@ func (x Index) computeLastHash(partition int) block.Hash {
 }
 
 type shardCursor struct {
+	shard int
 	// buffered holds fetched references that no window has taken yet.
 	buffered block.List
 	// from is the lowest hash that has not been fetched.
@@ -130,8 +137,12 @@ type scanner struct {
 	merged block.List
 }
 
-func (x Index) newScanner(first, last block.Hash) *scanner {
-	return &scanner{Index: x, first: first, last: last, cursors: slices.Repeat([]shardCursor{{from: first, hasMore: true}}, x.ShardCount)}
+func (x Index) newScanner(shards []int, first, last block.Hash) *scanner {
+	created := &scanner{Index: x, first: first, last: last}
+	for _, shard := range shards {
+		created.cursors = append(created.cursors, shardCursor{shard: shard, from: first, hasMore: true})
+	}
+	return created
 }
 
 func (s *scanner) readWindow(ctx context.Context) (*Window, error) {
@@ -160,8 +171,8 @@ func (s *scanner) mergePages(ctx context.Context, last block.Hash) (bound block.
 	for index := range s.cursors {
 		cursor := &s.cursors[index]
 		if len(cursor.buffered) == 0 && cursor.hasMore {
-			if err := s.fetchPage(ctx, index, cursor); err != nil {
-				return bound, fmt.Errorf("list references of shard %d: %w", index, err)
+			if err := s.fetchPage(ctx, cursor); err != nil {
+				return bound, fmt.Errorf("list references of shard %d: %w", cursor.shard, err)
 			}
 		}
 		if cursor.hasMore && CompareHashes(cursor.from, bound) <= 0 {
@@ -181,8 +192,8 @@ func (s *scanner) mergePages(ctx context.Context, last block.Hash) (bound block.
 
 // fetchPage validates the order of the page, because a reference that is out of order would be
 // missing from its window and its block would be swept.
-func (s *scanner) fetchPage(ctx context.Context, shard int, cursor *shardCursor) error {
-	refs, hasMore, err := s.List(ctx, shard, cursor.from, s.last, s.PageLength)
+func (s *scanner) fetchPage(ctx context.Context, cursor *shardCursor) error {
+	refs, hasMore, err := s.List(ctx, cursor.shard, cursor.from, s.last, s.PageLength)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/cluster/placement"
+	"github.com/tessera-drive/tessera/internal/cluster/routing"
 )
 
 func sortDistinct(refs block.List) block.List {
@@ -18,13 +19,21 @@ func sortDistinct(refs block.List) block.List {
 	return slices.Compact(refs)
 }
 
+// newFixedCover returns an Index.Cover for shardCount shards that never split.
+func newFixedCover(shardCount int) func(context.Context, func(context.Context, routing.Table) error) error {
+	return func(ctx context.Context, scan func(context.Context, routing.Table) error) error {
+		return scan(ctx, routing.Table{BaseCount: shardCount})
+	}
+}
+
 // newRandomIndex includes the hashes at partition boundaries, and blocks shared between shards.
 func newRandomIndex(random *rand.Rand) (Index, block.List) {
+	shardCount := 1 + random.IntN(4)
 	index := Index{
-		ShardCount: 1 + random.IntN(4), PartitionCount: 1 + random.IntN(9),
+		Cover: newFixedCover(shardCount), PartitionCount: 1 + random.IntN(9),
 		PageLength: 1 + random.IntN(8), WindowLength: 1 + random.IntN(8),
 	}
-	shards := make([]block.List, index.ShardCount)
+	shards := make([]block.List, shardCount)
 	for range random.IntN(120) {
 		partition, shard := random.IntN(index.PartitionCount), random.IntN(len(shards))
 		hash := block.Sum([]byte{byte(random.Int())})
@@ -83,7 +92,7 @@ func TestIncompleteAnswerProducesNoWindow(t *testing.T) {
 		"unordered page":     {refs: block.List{{Hash: block.Hash{2}}, {Hash: block.Hash{1}}}},
 	}
 	for name, answer := range answers {
-		index := Index{ShardCount: 2, PartitionCount: 4, PageLength: 8, WindowLength: 8}
+		index := Index{Cover: newFixedCover(2), PartitionCount: 4, PageLength: 8, WindowLength: 8}
 		index.List = func(_ context.Context, shard int, _, _ block.Hash, _ int) (block.List, bool, error) {
 			if shard == 0 {
 				return nil, false, nil
