@@ -86,7 +86,7 @@ func FuzzReference(f *testing.F) {
 	f.Add(append([]byte("R"), make([]byte, 40)...), []byte{8, 1, 16, 5})
 	f.Add([]byte("A"), []byte{8, 4})
 	f.Fuzz(func(t *testing.T, key, value []byte) {
-		if ref, isReference, err := journal.ParseExportedReference(key, value); isReference && err == nil {
+		if ref, isReference, err := new(journal.ExportedReferenceParser).ParseReference(key, value); isReference && err == nil {
 			require.NoError(t, ref.Validate())
 			require.Equal(t, ref, parseBlockKey(makeBlockKey(ref)))
 		}

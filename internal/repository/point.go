@@ -181,11 +181,12 @@ func (p *Point) ListRevocations(ctx context.Context) (grants []accounts.Grant, e
 
 // newReferenceCollector returns a visitor of a group's pairs that adds the blocks which they reference to references.
 func newReferenceCollector(group int, references *externalsort.Sorter) func(key, value []byte) error {
+	var parser journal.ExportedReferenceParser
 	return func(key, value []byte) error {
 		if group == 0 {
 			return nil
 		}
-		ref, isReference, err := journal.ParseExportedReference(key, value)
+		ref, isReference, err := parser.ParseReference(key, value)
 		if err == nil && isReference {
 			err = references.Add(makeBlockKey(ref), nil)
 		}

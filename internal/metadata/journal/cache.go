@@ -45,7 +45,13 @@ func newCachedState() *cachedState {
 	return &cachedState{seed: maphash.MakeSeed(), sets: make([]cacheSet, cacheSetCount)}
 }
 
-// isCacheable excludes every key that DeleteRange or Merge is used on.
+// discardRecords must follow any write to a cacheable key that bypasses c.
+func (c *cachedState) discardRecords() {
+	clear(c.sets)
+	c.links = linkFilter{}
+}
+
+// isCacheable excludes every key that DeleteRange or Merge is used on, except by a split.
 func isCacheable(key []byte) bool {
 	return key[0] == prefixHead || key[0] == prefixMember || key[0] == prefixUserNamespace || key[0] == prefixNode || key[0] == prefixLink || key[0] == prefixChildCounts
 }

@@ -49,15 +49,19 @@ func checkExportedVersion(shard *journalpb.ShardState) error {
 	return nil
 }
 
-// ParseExportedReference returns the block that a pair of a shard's state references, if any.
+// ExportedReferenceParser reads the pairs of one shard, in key order.
+type ExportedReferenceParser struct{ splitStatus *journalpb.SplitStatus }
+
+// ParseReference returns the block that a pair references for a namespace of the shard, if any.
 // It fails at the state of a later version, which may reference blocks in other ways.
-func ParseExportedReference(key, value []byte) (ref block.Ref, isReference bool, err error) {
+func (p *ExportedReferenceParser) ParseReference(key, value []byte) (ref block.Ref, isReference bool, err error) {
 	switch {
 	case len(key) == 1 && key[0] == prefixShardState:
 		var shard journalpb.ShardState
 		if err := shard.UnmarshalVTUnsafe(value); err != nil {
 			return ref, false, fmt.Errorf("decode the shard state: %w", err)
 		}
+		p.splitStatus = shard.SplitStatus // Only its integers are used, and those do not alias value.
 		return ref, false, checkExportedVersion(&shard)
 	case len(key) == 0 || key[0] != prefixBlockReference:
 		return ref, false, nil
@@ -65,6 +69,9 @@ func ParseExportedReference(key, value []byte) (ref block.Ref, isReference bool,
 	var reference journalpb.BlockReference
 	if len(key) != 1+block.HashSize+integerSize || reference.UnmarshalVTUnsafe(value) != nil {
 		return ref, false, fmt.Errorf("the block reference with key %x is malformed", key)
+	}
+	if _, namespace := cutLastInteger(key); !isOwner(p.splitStatus, namespace) {
+		return ref, false, nil
 	}
 	ref = block.Ref{Hash: block.Hash(key[1:]), Size: reference.Size}
 	return ref, true, ref.Validate()
@@ -92,14 +99,18 @@ func openExportedState(state kv.Reader) (*writeBuffer, error) {
 	return &writeBuffer{Reader: reader}, checkExportedVersion(reader.shard)
 }
 
-// ListExportedNamespaces returns the namespaces of a shard.
+// ListExportedNamespaces returns the namespaces that a shard owns.
 func ListExportedNamespaces(state kv.Reader) (namespaces []ExportedNamespace, err error) {
 	buffer, err := openExportedState(state)
 	if err != nil {
 		return nil, err
 	}
+	status := getShardState(buffer).SplitStatus
 	for key, head := range decodeRecords[journalpb.Head](scanPrefix(buffer, newKey(prefixHead))) {
 		_, id := cutLastInteger(key)
+		if !isOwner(status, id) {
+			continue
+		}
 		namespace := ExportedNamespace{ID: api.NamespaceID(id), Name: head.Name, Seq: api.Seq(head.Seq)}
 		for _, member := range (&view{state: buffer, namespace: id}).listMembers() {
 			if namespace.Owner == "" && api.Role(member.Role) == api.RoleOwner {
@@ -118,7 +129,7 @@ func WalkExportedTree(state kv.Reader, namespace api.NamespaceID, visit func(Exp
 		return err
 	}
 	current := &view{state: buffer, namespace: uint64(namespace)}
-	if reason := current.loadHead(); reason != nil {
+	if !isOwner(getShardState(buffer).SplitStatus, current.namespace) || current.loadHead() != nil {
 		err = fmt.Errorf("the shard has no namespace %s", namespace)
 	} else {
 		current.seq = current.head.Seq

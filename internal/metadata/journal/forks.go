@@ -13,9 +13,9 @@ import (
 // forkFormatVersion is the first format version that records forks.
 const forkFormatVersion = 4
 
-// numberHistory gives m.history the next number, unless it is nil or already has the last one.
+// numberHistory gives m.history the next number, unless it is nil or already has the last one. A child continues the numbers of its parent.
 func (m *Machine) numberHistory(state kv.ReadWriter) {
-	if m.history == nil || m.shard.FormatVersion < forkFormatVersion {
+	if m.history == nil || m.shard.FormatVersion < forkFormatVersion || m.shard.SplitStatus.IsImporting() {
 		return
 	}
 	if count := m.shard.HistoryCount; count > 0 {

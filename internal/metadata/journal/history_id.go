@@ -68,6 +68,10 @@ func (m *Machine) setHistory(state kv.ReadWriter, history *journalpb.History) {
 		// history.Id aliases the whole Raft entry.
 		m.history = &journalpb.History{Id: strings.Clone(history.Id), RecoveryEpoch: history.RecoveryEpoch, MapVersion: history.MapVersion}
 		state.Set(newKey(prefixHistory), encodeRecord(m.history))
+		if history.IsChild && m.shard.SplitStatus.GetOrigin() == nil {
+			m.initializeSplitStatus().Origin = &journalpb.Origin{}
+		}
 		m.numberHistory(state)
+		m.restartSplits(history.AdoptedChildren)
 	}
 }

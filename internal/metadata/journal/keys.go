@@ -44,6 +44,7 @@ const (
 	prefixEarlierSpelling = 'y' // as prefixSpelling, NUL, folded name or nothing  the next folded name, or empty
 	prefixFork            = 'f' // namespace, history number                   seq before the namespace's first entry in that history
 	prefixHistoryID       = 'h' // history number                              history ID
+	prefixChangeLog       = 'c' // number of the change after its last one    changed keys of a split's range
 )
 
 const (

@@ -14,6 +14,7 @@
 //     stored page of that namespace contains it.
 //  5. A command that adds references carries pins of at least the GC fence.
 //  6. A command that states a history ID takes effect only in that history.
+//  7. A shard accepts no request for a namespace after the entry that cuts it off, and a child none before it is active.
 package journal
 
 import (
@@ -139,16 +140,29 @@ func (m *Machine) Apply(stored kv.ReadWriter, encodedBatch []byte) ([]*journalpb
 			results[index] = &journalpb.Result{}
 			continue
 		}
+		if reason := checkCommandOwnership(m.shard.SplitStatus, command, batch.TimeUnixNano); reason != nil {
+			results[index] = &journalpb.Result{Refusal: reason}
+			continue
+		}
+		if command.GetSplit() != nil {
+			results[index] = m.executeSplitCommand(command, batch.TimeUnixNano)
+			continue
+		}
 		if batch.FormatVersion > 1 && budget.isExhausted(command.Namespace) {
 			results[index] = &journalpb.Result{Refusal: &refusal{Code: string(CodeDeferred)}}
 			continue
 		}
 		m.buffer.lookupCount = 0
+		if needsCoverage(command) {
+			m.buffer.Reader = hideMovedKeys(m.cache, m.shard.SplitStatus)
+		}
 		execution = newTransaction(m.shard, &m.buffer, &events, command, batch.TimeUnixNano)
 		execution.isVersion1 = batch.FormatVersion == 1
 		results[index] = execution.executeCommand()
 		budget.addCost(command.Namespace, execution.getApplyCost())
+		m.logChangedKeys(command.Namespace)
 		m.buffer.flushWrites(m.cache)
+		m.buffer.Reader = m.cache
 		// The result of an accepted commit holds only integers. Other results may alias the arena.
 		if command.GetCommit() != nil && results[index].Refusal == nil {
 			m.buffer.reuseArena()

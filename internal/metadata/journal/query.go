@@ -16,9 +16,16 @@ const maxJournalRangeBytes = 4 << 20
 // AnswerQuery reads snapshot, which must be consistent. The answer is
 // valid only if snapshot.Err is nil afterwards.
 func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
-	state, answer := &writeBuffer{Reader: newCheckedReader(snapshot)}, &journalpb.Answer{}
-	var reason *refusal
+	checked := newCheckedReader(snapshot)
+	status := checked.shard.SplitStatus
+	reason := checkQueryOwnership(status, query)
+	if reason != nil {
+		return &journalpb.Answer{Refusal: reason}
+	}
+	state, answer := &writeBuffer{Reader: hideMovedKeys(checked, status)}, &journalpb.Answer{}
 	switch query.GetType() {
+	case journalpb.Query_GET_SPLIT_STATUS:
+		answer.SplitStatus = status
 	case journalpb.Query_UNSPECIFIED:
 		reason = newRefusal(api.CodeInvalidRequest, "query has no type")
 	case journalpb.Query_LIST_NAMESPACES:

@@ -3,13 +3,18 @@ package server
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+	"github.com/tessera-drive/tessera/internal/metadata/split"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
 )
 
 // fileIDBitsPerHistory gives each history a range of file IDs of its own, in every namespace.
 const fileIDBitsPerHistory = 32
+
+// childStatusTimeout keeps a child without a leader from delaying the histories of other shards for long.
+const childStatusTimeout = time.Second
 
 // historySource implements shard.HistorySource.
 type historySource struct{ *server }
@@ -32,5 +37,7 @@ func (h historySource) ReadHistory(ctx context.Context, groupID multiraft.GroupI
 	if number := current.GetHistoryNumber(); number > 0 {
 		history.Fence, history.FileIdFloor = current.GCEpoch, number<<fileIDBitsPerHistory
 	}
-	return history, nil
+	ctx, cancel := context.WithTimeout(ctx, childStatusTimeout)
+	defer cancel()
+	return history, split.CompleteHistory(ctx, h.shardService.SplitNetwork, current, int(groupID)-1, history)
 }

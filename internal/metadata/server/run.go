@@ -53,6 +53,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	runtime.Peers.SetRegistry(s.controlClient.NewReplicaRegistry(s.controlService.LocalMap))
 	s.shardService = shard.NewService(runtime, historySource{s})
 	s.shardService.Clock, s.controlService.Clock, s.controlClient.ListRaftPeers = &s.controlClient.Clock, &s.controlClient.Clock, s.listRaftPeers
+	s.shardService.SplitNetwork = s.newSplitNetwork()
 	watchdog := diskhealth.NewWatchdog(runtime, s.controlClient)
 	var err error
 	if s.host, err = multiraft.NewHost(runtime, backup.WrapFactory(s.newStateMachine)); err != nil {
@@ -98,6 +99,7 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 		return nil
 	})
 	tasks.Go(func() error { return s.flushAfterGatewayChanges(taskContext) })
+	tasks.Go(func() error { return s.bootstrapChildrenPeriodically(taskContext) })
 	tasks.Go(func() error { return s.runAfterRegistration(taskContext) })
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err

@@ -34,6 +34,9 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, commands 
 	if reason := source.checkHistory(group, request.HistoryId); reason != nil {
 		return rpc.Errorf(rpc.FailedPrecondition, "%s", reason.Detail)
 	}
+	if source.splits.Load().IsImporting {
+		return rpc.Errorf(rpc.Unavailable, "group %d is the child of a split, and is not active yet", id)
+	}
 	s.metrics.feeds.Inc()
 	defer s.metrics.feeds.Dec()
 	var selection *feedSelection
@@ -47,14 +50,18 @@ func (s *Service) serveFeed(ctx context.Context, host *multiraft.Host, commands 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return confirmPeriodically(ctx, group, confirmations) })
 	tasks.Go(func() error {
-		startTime := time.Now()
+		startTime, sentChildCount := time.Now(), 0
 		return sendEvents(ctx, host, source, request.AfterPosition, confirmations, func(message *shardpb.FeedMessage) error {
 			if selection != nil {
 				if err := selection.filterMessage(message); err != nil {
 					return err
 				}
 			}
-			if !message.IsConfirmed && !message.IsReset && len(message.Frames)+len(message.Removals)+len(message.Purges)+len(message.Omissions) == 0 {
+			children := source.splits.Load().Children
+			if message.ChildCount = uint32(len(children)); len(children) != sentChildCount {
+				message.Children, sentChildCount = children, len(children)
+			}
+			if !message.IsConfirmed && !message.IsReset && len(message.Frames)+len(message.Removals)+len(message.Purges)+len(message.Omissions)+len(message.Children) == 0 {
 				return nil
 			}
 			if status := group.Status(); message.IsConfirmed && status.Role != multiraft.RoleLeader {

@@ -32,6 +32,7 @@ type proposer struct {
 	propose     proposeFunc
 	encodeBatch func([]pendingCommand) []byte
 	metrics     *serviceMetrics
+	load        loadMeter
 
 	mutex         sync.Mutex
 	queue         *admissionQueue
@@ -141,6 +142,7 @@ func (p *proposer) finishBatch(batch []pendingCommand, startTime time.Time, resu
 		}
 		return
 	}
+	p.load.recordBatch(batch)
 	for index, commandResult := range results {
 		if !isDeferred(commandResult) {
 			finishRequest(batch[index].requester, commandResult, nil)

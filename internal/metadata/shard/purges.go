@@ -28,7 +28,11 @@ func (s *Service) finishPurgesPeriodically(ctx context.Context, getEndpoint func
 				continue
 			}
 			if target, err := getEndpoint(uint32(id)); err == nil && target.group.Status().Role == multiraft.RoleLeader {
-				target.proposeWithoutResult(&journalpb.Command{Action: &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{}}})
+				splits := replica.splits.Load()
+				target.proposeWithoutResult(&journalpb.Command{
+					Action:   &journalpb.Command_ExpirePages{ExpirePages: &journalpb.ExpirePages{}},
+					Coverage: journalpb.NewCoverage(len(splits.Children), splits.OriginSplitID),
+				})
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
@@ -34,6 +35,9 @@ type replica struct {
 	formatVersion    atomic.Uint32
 
 	needsMigrationStep atomic.Bool
+	splits             atomic.Pointer[journal.SplitSummary]
+	// applyTime is the total time.Duration of Apply.
+	applyTime atomic.Int64
 
 	mutex sync.Mutex
 	// retained holds consecutive batches, of which the last has the feed position lastPosition.
@@ -52,6 +56,7 @@ func newReplica(machine *journal.Machine) *replica {
 	created.history.Store(machine.History())
 	created.formatVersion.Store(machine.GetFormatVersion())
 	created.needsMigrationStep.Store(machine.NeedsMigrationStep())
+	created.splits.Store(new(machine.GetSplitSummary()))
 	return created
 }
 
@@ -65,7 +70,9 @@ func (r *replica) getFormatVersion() uint32 {
 
 // Apply implements multiraft.StateMachine. It returns an appliedBatch.
 func (r *replica) Apply(state kv.ReadWriter, _ uint64, entry []byte) any {
+	startTime := time.Now()
 	results, events := r.machine.Apply(state, entry)
+	r.applyTime.Add(int64(time.Since(startTime)))
 	if !events.IsEmpty() {
 		r.unpublished = append(r.unpublished, events)
 	}
@@ -79,11 +86,16 @@ func (r *replica) Publish(uint64) {
 	r.history.Store(r.machine.History())
 	r.formatVersion.Store(r.machine.GetFormatVersion())
 	r.needsMigrationStep.Store(r.machine.NeedsMigrationStep())
-	if len(r.unpublished) == 0 {
+	splits := r.machine.GetSplitSummary()
+	hasSplitChanged := !splits.Equal(*r.splits.Load())
+	if len(r.unpublished) == 0 && !hasSplitChanged {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if hasSplitChanged {
+		r.splits.Store(new(splits))
+	}
 	// Trimming first keeps new events available to a current feed, whatever their size.
 	for r.retainedBytes > maxRetainedEventBytes {
 		r.retainedBytes -= estimateMemory(r.retained[0])

@@ -2,10 +2,14 @@ package shard
 
 import (
 	"context"
+	"log/slog"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/internal/base/clock"
+	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/base/workclass"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
@@ -19,11 +23,17 @@ import (
 // maxGroupCount bounds the per-group state that requests can make a node allocate.
 const maxGroupCount = 1 << 16
 
+// leadershipCheckInterval is the longest time before a new leader resumes a split.
+const leadershipCheckInterval = 50 * time.Millisecond
+
 // Service serves the shards of which this metadata node has a replica.
 type Service struct {
 	// Clock gives entries their time. It may be replaced before Run.
 	Clock *clock.Clock
+	// SplitNetwork must be set before Run, unless no shard splits.
+	SplitNetwork SplitNetwork
 
+	logger    *slog.Logger
 	server    *rpc.Server
 	histories HistorySource
 	metrics   *serviceMetrics
@@ -48,6 +58,7 @@ type endpoint struct {
 	queries  chan pendingQuery
 	// getFormatVersion returns the higher of the shard's version and that of this node's map.
 	getFormatVersion func() uint32
+	isDrivingSplit   atomic.Bool
 }
 
 func (e *endpoint) encodeBatch(batch []pendingCommand) []byte {
@@ -70,6 +81,7 @@ func NewService(runtime *node.Runtime, histories HistorySource) *Service {
 	return &Service{
 		Clock:        new(clock.Clock),
 		histories:    histories,
+		logger:       runtime.Logger,
 		server:       runtime.Server,
 		metrics:      newServiceMetrics(runtime.Metrics),
 		scans:        make(chan pendingQuery, maxQueuedQueries),
@@ -115,7 +127,15 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 		}
 		return s.serveFeed(ctx, host, target.proposer, request, send)
 	})
+	rpc.HandleUnary(s.server, methodGetStatistics, func(requestContext context.Context, request *shardpb.StatisticsRequest) (*shardpb.Statistics, error) {
+		source, err := getEndpoint(request.Group)
+		if err != nil {
+			return nil, err
+		}
+		return s.readStatistics(requestContext, source, request)
+	})
 	s.startScanWorkers(ctx)
+	s.workers.Go(func() { s.followLeadership(ctx, getEndpoint) })
 	s.workers.Go(func() { s.recordHistories(ctx, getEndpoint) })
 	s.workers.Go(func() { s.runMigrations(ctx, getEndpoint) })
 	s.workers.Go(func() { s.finishPurgesPeriodically(ctx, getEndpoint) })
@@ -125,6 +145,21 @@ func (s *Service) Run(ctx context.Context, host *multiraft.Host) error {
 	s.mutex.Unlock()
 	s.workers.Wait()
 	return nil
+}
+
+// followLeadership measures the load and drives the splits of the shards that this node leads, until ctx ends.
+func (s *Service) followLeadership(ctx context.Context, getEndpoint func(group uint32) (*endpoint, error)) {
+	for wait.Sleep(ctx, leadershipCheckInterval) == nil {
+		s.mutex.RLock()
+		replicas := maps.Clone(s.replicas)
+		s.mutex.RUnlock()
+		for id, replica := range replicas {
+			if target, err := getEndpoint(uint32(id)); err == nil {
+				target.proposer.load.updateWindow(replica.getLoadPeriod(target.group), time.Now(), time.Duration(replica.applyTime.Load()))
+				s.startSplitDriver(ctx, id, target)
+			}
+		}
+	}
 }
 
 // requester receives the outcome of a request. *rpc.Request implements it.

@@ -47,3 +47,8 @@ func NewCoverage(childCount int, splitID uint64) *Coverage {
 	}
 	return &Coverage{ChildCount: uint32(childCount), SplitId: splitID}
 }
+
+// HasAllChanges reports whether a child at p has the state of a parent that has logged changeCount changes.
+func (p *ImportPosition) HasAllChanges(changeCount uint64) bool {
+	return p.GetIsScanComplete() && p.ChangeNumber == changeCount
+}

@@ -203,12 +203,11 @@ type Split struct {
 	Attempt     uint64 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	ChangeCount uint64 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// The time of the entry that last froze the range, or 0.
-	FreezeUnixNano   int64           `protobuf:"fixed64,5,opt,name=freeze_unix_nano,json=freezeUnixNano,proto3" json:"freeze_unix_nano,omitempty"`
-	Inherited        *InheritedState `protobuf:"bytes,6,opt,name=inherited,proto3" json:"inherited,omitempty"` // Set by the cut.
-	IsRouteConfirmed bool            `protobuf:"varint,7,opt,name=is_route_confirmed,json=isRouteConfirmed,proto3" json:"is_route_confirmed,omitempty"`
-	PruneCursor      []byte          `protobuf:"bytes,8,opt,name=prune_cursor,json=pruneCursor,proto3" json:"prune_cursor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	FreezeUnixNano int64           `protobuf:"fixed64,5,opt,name=freeze_unix_nano,json=freezeUnixNano,proto3" json:"freeze_unix_nano,omitempty"`
+	Inherited      *InheritedState `protobuf:"bytes,6,opt,name=inherited,proto3" json:"inherited,omitempty"` // Set by the cut.
+	PruneCursor    []byte          `protobuf:"bytes,8,opt,name=prune_cursor,json=pruneCursor,proto3" json:"prune_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -281,13 +280,6 @@ func (x *Split) GetInherited() *InheritedState {
 		return x.Inherited
 	}
 	return nil
-}
-
-func (x *Split) GetIsRouteConfirmed() bool {
-	if x != nil {
-		return x.IsRouteConfirmed
-	}
-	return false
 }
 
 func (x *Split) GetPruneCursor() []byte {
@@ -377,8 +369,7 @@ func (x *InheritedState) GetPurgingNamespaces() []uint64 {
 // Origin is the state of a child shard's import.
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *ChildRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`     // Absent until the first ResetImport.
-	Excluded      []*ChildRecord         `protobuf:"bytes,2,rep,name=excluded,proto3" json:"excluded,omitempty"` // The earlier records of the ancestors that overlap record.
+	Record        *ChildRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"` // Absent until the first ResetImport.
 	Attempt       uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Position      *ImportPosition        `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	IsActive      bool                   `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
@@ -419,13 +410,6 @@ func (*Origin) Descriptor() ([]byte, []int) {
 func (x *Origin) GetRecord() *ChildRecord {
 	if x != nil {
 		return x.Record
-	}
-	return nil
-}
-
-func (x *Origin) GetExcluded() []*ChildRecord {
-	if x != nil {
-		return x.Excluded
 	}
 	return nil
 }
@@ -593,12 +577,11 @@ func (x *SplitStatus) GetAbortedSplitId() uint64 {
 type SplitCommand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	SplitId uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
-	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // Not used by the first three actions.
+	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // Not used by the first two actions.
 	// Types that are valid to be assigned to Action:
 	//
 	//	*SplitCommand_Begin
 	//	*SplitCommand_Abort
-	//	*SplitCommand_ConfirmRoute
 	//	*SplitCommand_Freeze
 	//	*SplitCommand_Cut
 	//	*SplitCommand_Prune
@@ -679,15 +662,6 @@ func (x *SplitCommand) GetAbort() bool {
 	return false
 }
 
-func (x *SplitCommand) GetConfirmRoute() bool {
-	if x != nil {
-		if x, ok := x.Action.(*SplitCommand_ConfirmRoute); ok {
-			return x.ConfirmRoute
-		}
-	}
-	return false
-}
-
 func (x *SplitCommand) GetFreeze() bool {
 	if x != nil {
 		if x, ok := x.Action.(*SplitCommand_Freeze); ok {
@@ -706,16 +680,16 @@ func (x *SplitCommand) GetCut() uint64 {
 	return 0
 }
 
-func (x *SplitCommand) GetPrune() bool {
+func (x *SplitCommand) GetPrune() uint32 {
 	if x != nil {
 		if x, ok := x.Action.(*SplitCommand_Prune); ok {
 			return x.Prune
 		}
 	}
-	return false
+	return 0
 }
 
-func (x *SplitCommand) GetResetImport() *Origin {
+func (x *SplitCommand) GetResetImport() *ChildRecord {
 	if x != nil {
 		if x, ok := x.Action.(*SplitCommand_ResetImport); ok {
 			return x.ResetImport
@@ -755,10 +729,6 @@ type SplitCommand_Abort struct {
 	Abort bool `protobuf:"varint,4,opt,name=abort,proto3,oneof"` // No effect after the cut. Otherwise the split ID can never begin again.
 }
 
-type SplitCommand_ConfirmRoute struct {
-	ConfirmRoute bool `protobuf:"varint,5,opt,name=confirm_route,json=confirmRoute,proto3,oneof"` // All voters of the control group have the route, so the parent may prune.
-}
-
 type SplitCommand_Freeze struct {
 	// The parent's leader sends these to the parent.
 	Freeze bool `protobuf:"varint,6,opt,name=freeze,proto3,oneof"`
@@ -769,12 +739,12 @@ type SplitCommand_Cut struct {
 }
 
 type SplitCommand_Prune struct {
-	Prune bool `protobuf:"varint,8,opt,name=prune,proto3,oneof"`
+	Prune uint32 `protobuf:"varint,8,opt,name=prune,proto3,oneof"` // The number of keys to examine.
 }
 
 type SplitCommand_ResetImport struct {
 	// The parent's leader sends these to the child.
-	ResetImport *Origin `protobuf:"bytes,9,opt,name=reset_import,json=resetImport,proto3,oneof"`
+	ResetImport *ChildRecord `protobuf:"bytes,9,opt,name=reset_import,json=resetImport,proto3,oneof"`
 }
 
 type SplitCommand_ImportChunk struct {
@@ -788,8 +758,6 @@ type SplitCommand_Activate struct {
 func (*SplitCommand_Begin) isSplitCommand_Action() {}
 
 func (*SplitCommand_Abort) isSplitCommand_Action() {}
-
-func (*SplitCommand_ConfirmRoute) isSplitCommand_Action() {}
 
 func (*SplitCommand_Freeze) isSplitCommand_Action() {}
 
@@ -805,15 +773,15 @@ func (*SplitCommand_Activate) isSplitCommand_Action() {}
 
 // ImportChunk applies only if the child's position is start.
 type ImportChunk struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Start *ImportPosition        `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End   *ImportPosition        `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	// The first value is appended to the stored one if start.value_offset is not 0.
-	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
-	DeletedKeys   [][]byte `protobuf:"bytes,5,rep,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Start          *ImportPosition        `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End            *ImportPosition        `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Keys           [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values         [][]byte               `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
+	DeletedKeys    [][]byte               `protobuf:"bytes,5,rep,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
+	IsContinuation bool                   `protobuf:"varint,6,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"` // The first value is appended to the stored one.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportChunk) Reset() {
@@ -881,6 +849,13 @@ func (x *ImportChunk) GetDeletedKeys() [][]byte {
 	return nil
 }
 
+func (x *ImportChunk) GetIsContinuation() bool {
+	if x != nil {
+		return x.IsContinuation
+	}
+	return false
+}
+
 type Activation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChangeCount   uint64                 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
@@ -946,15 +921,14 @@ const file_internal_metadata_journal_journalpb_split_proto_rawDesc = "" +
 	"\bCoverage\x12\x1f\n" +
 	"\vchild_count\x18\x01 \x01(\rR\n" +
 	"childCount\x12\x19\n" +
-	"\bsplit_id\x18\x02 \x01(\x04R\asplitId\"\x9b\x03\n" +
+	"\bsplit_id\x18\x02 \x01(\x04R\asplitId\"\xed\x02\n" +
 	"\x05Split\x125\n" +
 	"\x05child\x18\x01 \x01(\v2\x1f.tessera.journal.v1.ChildRecordR\x05child\x125\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1f.tessera.journal.v1.Split.PhaseR\x05phase\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\x04R\vchangeCount\x12(\n" +
 	"\x10freeze_unix_nano\x18\x05 \x01(\x10R\x0efreezeUnixNano\x12@\n" +
-	"\tinherited\x18\x06 \x01(\v2\".tessera.journal.v1.InheritedStateR\tinherited\x12,\n" +
-	"\x12is_route_confirmed\x18\a \x01(\bR\x10isRouteConfirmed\x12!\n" +
+	"\tinherited\x18\x06 \x01(\v2\".tessera.journal.v1.InheritedStateR\tinherited\x12!\n" +
 	"\fprune_cursor\x18\b \x01(\fR\vpruneCursor\"*\n" +
 	"\x05Phase\x12\v\n" +
 	"\aCOPYING\x10\x00\x12\a\n" +
@@ -965,10 +939,9 @@ const file_internal_metadata_journal_journalpb_split_proto_rawDesc = "" +
 	"\x03age\x18\x02 \x01(\x04R\x03age\x12\"\n" +
 	"\rfile_id_floor\x18\x03 \x01(\x04R\vfileIdFloor\x12#\n" +
 	"\rhistory_count\x18\x04 \x01(\x04R\fhistoryCount\x12-\n" +
-	"\x12purging_namespaces\x18\x05 \x03(\x06R\x11purgingNamespaces\"\xf5\x01\n" +
+	"\x12purging_namespaces\x18\x05 \x03(\x06R\x11purgingNamespaces\"\xb8\x01\n" +
 	"\x06Origin\x127\n" +
-	"\x06record\x18\x01 \x01(\v2\x1f.tessera.journal.v1.ChildRecordR\x06record\x12;\n" +
-	"\bexcluded\x18\x02 \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\bexcluded\x12\x18\n" +
+	"\x06record\x18\x01 \x01(\v2\x1f.tessera.journal.v1.ChildRecordR\x06record\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12>\n" +
 	"\bposition\x18\x04 \x01(\v2\".tessera.journal.v1.ImportPositionR\bposition\x12\x1b\n" +
 	"\tis_active\x18\x05 \x01(\bR\bisActive\"\x94\x01\n" +
@@ -981,27 +954,27 @@ const file_internal_metadata_journal_journalpb_split_proto_rawDesc = "" +
 	"\bchildren\x18\x01 \x03(\v2\x1f.tessera.journal.v1.ChildRecordR\bchildren\x121\n" +
 	"\x06splits\x18\x02 \x03(\v2\x19.tessera.journal.v1.SplitR\x06splits\x122\n" +
 	"\x06origin\x18\x03 \x01(\v2\x1a.tessera.journal.v1.OriginR\x06origin\x12(\n" +
-	"\x10aborted_split_id\x18\x04 \x01(\x04R\x0eabortedSplitId\"\xd0\x03\n" +
+	"\x10aborted_split_id\x18\x04 \x01(\x04R\x0eabortedSplitId\"\xae\x03\n" +
 	"\fSplitCommand\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x127\n" +
 	"\x05begin\x18\x03 \x01(\v2\x1f.tessera.journal.v1.ChildRecordH\x00R\x05begin\x12\x16\n" +
-	"\x05abort\x18\x04 \x01(\bH\x00R\x05abort\x12%\n" +
-	"\rconfirm_route\x18\x05 \x01(\bH\x00R\fconfirmRoute\x12\x18\n" +
+	"\x05abort\x18\x04 \x01(\bH\x00R\x05abort\x12\x18\n" +
 	"\x06freeze\x18\x06 \x01(\bH\x00R\x06freeze\x12\x12\n" +
 	"\x03cut\x18\a \x01(\x04H\x00R\x03cut\x12\x16\n" +
-	"\x05prune\x18\b \x01(\bH\x00R\x05prune\x12?\n" +
-	"\freset_import\x18\t \x01(\v2\x1a.tessera.journal.v1.OriginH\x00R\vresetImport\x12D\n" +
+	"\x05prune\x18\b \x01(\rH\x00R\x05prune\x12D\n" +
+	"\freset_import\x18\t \x01(\v2\x1f.tessera.journal.v1.ChildRecordH\x00R\vresetImport\x12D\n" +
 	"\fimport_chunk\x18\n" +
 	" \x01(\v2\x1f.tessera.journal.v1.ImportChunkH\x00R\vimportChunk\x12<\n" +
 	"\bactivate\x18\v \x01(\v2\x1e.tessera.journal.v1.ActivationH\x00R\bactivateB\b\n" +
-	"\x06action\"\xcc\x01\n" +
+	"\x06action\"\xf5\x01\n" +
 	"\vImportChunk\x128\n" +
 	"\x05start\x18\x01 \x01(\v2\".tessera.journal.v1.ImportPositionR\x05start\x124\n" +
 	"\x03end\x18\x02 \x01(\v2\".tessera.journal.v1.ImportPositionR\x03end\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x04 \x03(\fR\x06values\x12!\n" +
-	"\fdeleted_keys\x18\x05 \x03(\fR\vdeletedKeys\"q\n" +
+	"\fdeleted_keys\x18\x05 \x03(\fR\vdeletedKeys\x12'\n" +
+	"\x0fis_continuation\x18\x06 \x01(\bR\x0eisContinuation\"q\n" +
 	"\n" +
 	"Activation\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12@\n" +
@@ -1039,23 +1012,22 @@ var file_internal_metadata_journal_journalpb_split_proto_depIdxs = []int32{
 	0,  // 1: tessera.journal.v1.Split.phase:type_name -> tessera.journal.v1.Split.Phase
 	4,  // 2: tessera.journal.v1.Split.inherited:type_name -> tessera.journal.v1.InheritedState
 	1,  // 3: tessera.journal.v1.Origin.record:type_name -> tessera.journal.v1.ChildRecord
-	1,  // 4: tessera.journal.v1.Origin.excluded:type_name -> tessera.journal.v1.ChildRecord
-	6,  // 5: tessera.journal.v1.Origin.position:type_name -> tessera.journal.v1.ImportPosition
-	1,  // 6: tessera.journal.v1.SplitStatus.children:type_name -> tessera.journal.v1.ChildRecord
-	3,  // 7: tessera.journal.v1.SplitStatus.splits:type_name -> tessera.journal.v1.Split
-	5,  // 8: tessera.journal.v1.SplitStatus.origin:type_name -> tessera.journal.v1.Origin
-	1,  // 9: tessera.journal.v1.SplitCommand.begin:type_name -> tessera.journal.v1.ChildRecord
-	5,  // 10: tessera.journal.v1.SplitCommand.reset_import:type_name -> tessera.journal.v1.Origin
-	9,  // 11: tessera.journal.v1.SplitCommand.import_chunk:type_name -> tessera.journal.v1.ImportChunk
-	10, // 12: tessera.journal.v1.SplitCommand.activate:type_name -> tessera.journal.v1.Activation
-	6,  // 13: tessera.journal.v1.ImportChunk.start:type_name -> tessera.journal.v1.ImportPosition
-	6,  // 14: tessera.journal.v1.ImportChunk.end:type_name -> tessera.journal.v1.ImportPosition
-	4,  // 15: tessera.journal.v1.Activation.inherited:type_name -> tessera.journal.v1.InheritedState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 4: tessera.journal.v1.Origin.position:type_name -> tessera.journal.v1.ImportPosition
+	1,  // 5: tessera.journal.v1.SplitStatus.children:type_name -> tessera.journal.v1.ChildRecord
+	3,  // 6: tessera.journal.v1.SplitStatus.splits:type_name -> tessera.journal.v1.Split
+	5,  // 7: tessera.journal.v1.SplitStatus.origin:type_name -> tessera.journal.v1.Origin
+	1,  // 8: tessera.journal.v1.SplitCommand.begin:type_name -> tessera.journal.v1.ChildRecord
+	1,  // 9: tessera.journal.v1.SplitCommand.reset_import:type_name -> tessera.journal.v1.ChildRecord
+	9,  // 10: tessera.journal.v1.SplitCommand.import_chunk:type_name -> tessera.journal.v1.ImportChunk
+	10, // 11: tessera.journal.v1.SplitCommand.activate:type_name -> tessera.journal.v1.Activation
+	6,  // 12: tessera.journal.v1.ImportChunk.start:type_name -> tessera.journal.v1.ImportPosition
+	6,  // 13: tessera.journal.v1.ImportChunk.end:type_name -> tessera.journal.v1.ImportPosition
+	4,  // 14: tessera.journal.v1.Activation.inherited:type_name -> tessera.journal.v1.InheritedState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_journal_journalpb_split_proto_init() }
@@ -1066,7 +1038,6 @@ func file_internal_metadata_journal_journalpb_split_proto_init() {
 	file_internal_metadata_journal_journalpb_split_proto_msgTypes[7].OneofWrappers = []any{
 		(*SplitCommand_Begin)(nil),
 		(*SplitCommand_Abort)(nil),
-		(*SplitCommand_ConfirmRoute)(nil),
 		(*SplitCommand_Freeze)(nil),
 		(*SplitCommand_Cut)(nil),
 		(*SplitCommand_Prune)(nil),

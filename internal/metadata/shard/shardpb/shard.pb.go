@@ -370,7 +370,7 @@ type FeedMessage struct {
 	FlowDelays   []*FlowDelay `protobuf:"bytes,12,rep,name=flow_delays,json=flowDelays,proto3" json:"flow_delays,omitempty"`
 	// The number of the shard's children. In a confirmation, it includes every cut that preceded the read barrier.
 	ChildCount uint32 `protobuf:"varint,13,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
-	// All of them, in the first message of a stream and whenever child_count changes.
+	// All of them, whenever child_count differs from that of the stream's previous message, or is not 0 in its first.
 	Children      []*journalpb.ChildRecord `protobuf:"bytes,14,rep,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -914,7 +914,7 @@ type NamespaceStatistics struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Namespace         uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	CommandsPerSecond float64                `protobuf:"fixed64,2,opt,name=commands_per_second,json=commandsPerSecond,proto3" json:"commands_per_second,omitempty"`
-	LoadShare         float64                `protobuf:"fixed64,3,opt,name=load_share,json=loadShare,proto3" json:"load_share,omitempty"` // Of the shard's apply cost, from 0 to 1.
+	LoadShare         float64                `protobuf:"fixed64,3,opt,name=load_share,json=loadShare,proto3" json:"load_share,omitempty"` // Of the shard's estimated cost, from 0 to 1.
 	EstimatedBytes    uint64                 `protobuf:"varint,4,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -1,0 +1,89 @@
+package journal
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
+	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
+)
+
+// This file has the child's steps of a split. They write around the cache, which nothing reads until the child is active.
+
+// resetImport empties the child for a later split or attempt than its own, and ignores any other.
+func (m *Machine) resetImport(record *journalpb.ChildRecord, attempt uint64) *refusal {
+	status := m.shard.SplitStatus
+	origin := status.GetOrigin()
+	if origin == nil || record.GetSplitId() == 0 {
+		return newRefusal(api.CodeInvalidState, "the shard is not the child of split %d", record.GetSplitId())
+	}
+	// A split that is cut outlives a history, so the history of an attempt outranks the split ID.
+	historyOrder := cmp.Compare(attempt>>clustermap.HistoryNumberShift, origin.Attempt>>clustermap.HistoryNumberShift)
+	if cmp.Or(historyOrder, cmp.Compare(record.SplitId, origin.Record.GetSplitId()), cmp.Compare(attempt, origin.Attempt)) <= 0 {
+		return nil
+	}
+	isSameSplit := record.SplitId == origin.Record.GetSplitId()
+	// An active child is replaced only after a forced recovery in which both its parent and the control group have lost its split.
+	if origin.IsActive && (isSameSplit || historyOrder == 0) {
+		return nil
+	}
+	for _, prefix := range append(listPrefixes(scopeLeadingNamespace, scopeTrailingNamespace, scopeShared), prefixChangeLog) {
+		deleteKeyRange(&m.checked, []byte{prefix}, []byte{prefix + 1})
+	}
+	m.cache.discardRecords()
+	if !isSameSplit && origin.Record != nil {
+		status.Children, status.Splits = nil, nil
+	}
+	status.Origin = &journalpb.Origin{Record: record, Attempt: attempt, Position: &journalpb.ImportPosition{}}
+	return nil
+}
+
+// advanceImport ignores a command of another attempt or position. The sender learns that from the status.
+func (m *Machine) advanceImport(step *journalpb.SplitCommand) *refusal {
+	origin := m.shard.SplitStatus.GetOrigin()
+	if origin.GetRecord() == nil || origin.IsActive || origin.Record.SplitId != step.SplitId || origin.Attempt != step.Attempt {
+		return nil
+	}
+	if activation := step.GetActivate(); activation != nil {
+		if origin.Position.HasAllChanges(activation.ChangeCount) {
+			m.activateChild(activation.Inherited)
+		}
+		return nil
+	}
+	chunk := step.GetImportChunk()
+	isForeignKey := func(key []byte) bool { return len(key) == 0 || keyScopes[key[0]] <= scopeLocal }
+	if chunk.GetEnd() == nil || len(chunk.Keys) != len(chunk.Values) || slices.ContainsFunc(chunk.Keys, isForeignKey) || slices.ContainsFunc(chunk.DeletedKeys, isForeignKey) {
+		return newRefusal(api.CodeInvalidRequest, "the import chunk is malformed")
+	}
+	if proto.Equal(chunk.Start, origin.Position) {
+		m.storeChunk(chunk)
+		origin.Position = proto.CloneOf(chunk.End) // The chunk aliases the whole Raft entry.
+	}
+	return nil
+}
+
+// storeChunk sets block references instead of merging them, because a key may be copied more than once.
+func (m *Machine) storeChunk(chunk *journalpb.ImportChunk) {
+	for index, key := range chunk.Keys {
+		value := chunk.Values[index]
+		if index == 0 && chunk.IsContinuation {
+			stored, _ := m.checked.Get(key)
+			value = append(stored, value...)
+		}
+		m.checked.Set(key, value)
+	}
+	for _, key := range chunk.DeletedKeys {
+		m.checked.Delete(key)
+	}
+}
+
+func (m *Machine) activateChild(inherited *journalpb.InheritedState) {
+	shard := m.shard
+	shard.SplitStatus.Origin.IsActive = true
+	shard.Fence, shard.FileIdFloor = max(shard.Fence, inherited.GetFence()), max(shard.FileIdFloor, inherited.GetFileIdFloor())
+	shard.Age, shard.HistoryCount, shard.PurgingNamespaces = inherited.GetAge(), inherited.GetHistoryCount(), inherited.GetPurgingNamespaces()
+	m.numberHistory(&m.checked)
+}
