@@ -26,6 +26,8 @@ func AnswerQuery(snapshot kv.Reader, query *journalpb.Query) *journalpb.Answer {
 	switch query.GetType() {
 	case journalpb.Query_GET_SPLIT_STATUS:
 		answer.SplitStatus = status
+	case journalpb.Query_FIND_NAMESPACE:
+		reason = (&view{state: state, namespace: query.Namespace}).loadHead()
 	case journalpb.Query_UNSPECIFIED:
 		reason = newRefusal(api.CodeInvalidRequest, "query has no type")
 	case journalpb.Query_LIST_NAMESPACES:

@@ -51,6 +51,7 @@ const (
 	Query_GET_ACCOUNT_VERSION      Query_Type = 70 // Added in version 4. Answer.seq has that of history_id.
 	Query_PLAN_REPLAY              Query_Type = 60
 	Query_GET_SPLIT_STATUS         Query_Type = 90 // Added in version 4.
+	Query_FIND_NAMESPACE           Query_Type = 91 // Added in version 4. It checks no membership, and has an empty answer if the namespace exists.
 )
 
 // Enum value maps for Query_Type.
@@ -83,6 +84,7 @@ var (
 		70: "GET_ACCOUNT_VERSION",
 		60: "PLAN_REPLAY",
 		90: "GET_SPLIT_STATUS",
+		91: "FIND_NAMESPACE",
 	}
 	Query_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -112,6 +114,7 @@ var (
 		"GET_ACCOUNT_VERSION":      70,
 		"PLAN_REPLAY":              60,
 		"GET_SPLIT_STATUS":         90,
+		"FIND_NAMESPACE":           91,
 	}
 )
 
@@ -1063,7 +1066,7 @@ var File_internal_metadata_journal_journalpb_query_proto protoreflect.FileDescri
 
 const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\n" +
-	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xca\n" +
+	"/internal/metadata/journal/journalpb/query.proto\x12\x12tessera.journal.v1\x1a1internal/metadata/journal/journalpb/command.proto\x1a/internal/metadata/journal/journalpb/split.proto\x1a/internal/metadata/journal/journalpb/state.proto\"\xde\n" +
 	"\n" +
 	"\x05Query\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.tessera.journal.v1.Query.TypeR\x04type\x12\x1c\n" +
@@ -1094,7 +1097,7 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"revocation\x12)\n" +
 	"\x10lists_restorable\x183 \x01(\bR\x0flistsRestorable\x12#\n" +
 	"\rfurther_users\x18P \x03(\tR\ffurtherUsers\x128\n" +
-	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\x95\x04\n" +
+	"\bcoverage\x18Z \x01(\v2\x1c.tessera.journal.v1.CoverageR\bcoverage\"\xa9\x04\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rGET_NAMESPACE\x10\x01\x12\x13\n" +
@@ -1124,7 +1127,8 @@ const file_internal_metadata_journal_journalpb_query_proto_rawDesc = "" +
 	"\x0fPLAN_UNDELETION\x10!\x12\x17\n" +
 	"\x13GET_ACCOUNT_VERSION\x10F\x12\x0f\n" +
 	"\vPLAN_REPLAY\x10<\x12\x14\n" +
-	"\x10GET_SPLIT_STATUS\x10Z\"\xbe\v\n" +
+	"\x10GET_SPLIT_STATUS\x10Z\x12\x12\n" +
+	"\x0eFIND_NAMESPACE\x10[\"\xbe\v\n" +
 	"\x06Answer\x125\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1b.tessera.journal.v1.RefusalR\arefusal\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
