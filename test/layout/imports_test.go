@@ -50,7 +50,7 @@ var allowedImports = map[string][]string{
 		"internal/transport", "internal/cluster", "internal/accounts", "internal/backup", "internal/metadata", "internal/raft/kv", "internal/storage/chain",
 	},
 	"internal/officecache":  {"internal/cluster/node"},
-	"internal/device":       {"client"},
+	"internal/device":       {"client", "internal/officecache/store"},
 	"internal/localcluster": {"client", "internal/transport", "internal/cluster", "internal/accounts", "internal/gateway", "internal/metadata/server", "internal/storage/server"},
 	"internal/bench":        {"client", "workloads", "internal/localcluster", "internal/cluster/node", "internal/storage/segment", "internal/device"},
 	"internal/testing":      {"client", "internal/localcluster", "internal/accounts/openid"},

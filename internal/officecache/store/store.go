@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,7 +41,7 @@ const (
 // Store is safe for concurrent use.
 type Store struct {
 	directory string
-	capacity  int64
+	capacity  atomic.Int64
 	lock      *flock.Flock
 
 	mutex    sync.Mutex
@@ -64,7 +65,7 @@ func Open(directory string, capacity int64, now time.Time) (*Store, error) {
 	if err := checkDirectory(directory); err != nil {
 		return nil, err
 	}
-	s := &Store{directory: directory, capacity: capacity, lock: flock.New(filepath.Join(directory, markerName)), elements: map[block.Hash]*list.Element{}}
+	s := &Store{directory: directory, lock: flock.New(filepath.Join(directory, markerName)), elements: map[block.Hash]*list.Element{}}
 	if isLocked, err := s.lock.TryLock(); err != nil {
 		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
 	} else if !isLocked {
@@ -73,7 +74,7 @@ func Open(directory string, capacity int64, now time.Time) (*Store, error) {
 	if err := errors.Join(os.RemoveAll(filepath.Join(directory, incomingName)), s.loadEntries(now)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.evictWhile(func(*entry) bool { return s.isOverLimitLocked() })
+	s.SetCapacity(capacity)
 	return s, nil
 }
 
@@ -191,8 +192,8 @@ func (s *Store) saveGrantTime(ref block.Ref) {
 // Put stores data as ref, after it has evicted the blocks with the oldest grants to make room. The caller serializes the calls for one block.
 func (s *Store) Put(ref block.Ref, data []byte, now time.Time) error {
 	size := getAllocatedSize(ref)
-	if size > s.capacity {
-		return fmt.Errorf("block has %d bytes, and the cache's size is %d", ref.Size, s.capacity)
+	if size > s.capacity.Load() {
+		return fmt.Errorf("block has %d bytes, and the cache's size is %d", ref.Size, s.capacity.Load())
 	}
 	s.Discard(ref)
 	s.mutex.Lock()
@@ -200,7 +201,7 @@ func (s *Store) Put(ref block.Ref, data []byte, now time.Time) error {
 	s.mutex.Unlock()
 	var err error
 	if !s.evictWhile(func(*entry) bool { return s.isOverLimitLocked() }) {
-		err = fmt.Errorf("concurrent writes fill the cache's size of %d bytes", s.capacity)
+		err = fmt.Errorf("concurrent writes fill the cache's size of %d bytes", s.capacity.Load())
 	} else if err = s.writeFile(ref, data); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		// The filesystem has less room than capacity. Without this eviction, the cache would keep its oldest blocks.
 		neededBytes := 2 * size
@@ -267,7 +268,7 @@ func (s *Store) DeleteUnused(cutoff time.Time) {
 }
 
 func (s *Store) isOverLimitLocked() bool {
-	return s.usedBytes > s.capacity || len(s.elements) > maxBlockCount
+	return s.usedBytes > s.capacity.Load() || len(s.elements) > maxBlockCount
 }
 
 // evictWhile deletes the oldest block until shouldEvict, which runs under the mutex, returns false.

@@ -1,0 +1,136 @@
+package readcache
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/base/flow"
+)
+
+const (
+	// Read-ahead covers baseLeadTime, for stalls and retries, and leadRoundTrips, for the bandwidth-delay product.
+	baseLeadTime, leadRoundTrips = time.Second, 8
+	minWindowSize                = 8 << 20
+	// A prediction shares the memory for activeDuration after its last use.
+	activeDuration = 2 * time.Second
+	// Previews bypass package flow, so they queue ahead of demand reads. Their backlog is previewGain times the
+	// bandwidth-delay product, which lets the rate grow and delays a read by a few round trips at most.
+	previewGain                          = 3
+	minPreviewBacklog, maxPreviewBacklog = 512 << 10, 24 << 20
+	// Each sample moves an estimate by estimateDecay toward a worse value, and at once to a better one.
+	estimateDecay = 0.05
+	rateHalfLife  = 500 * time.Millisecond
+)
+
+// linkEstimator measures the link from the cache's own requests, and sizes read-ahead. The zero value is ready.
+type linkEstimator struct {
+	mutex          sync.Mutex
+	bytesPerSecond float64
+	roundTripTime  time.Duration
+	deliveredBytes int64
+	// unscheduledBytes counts the requests in flight that are too small for package flow.
+	unscheduledBytes int64
+	// requestFinished is closed when the next request ends. It is nil while nothing waits.
+	requestFinished chan struct{}
+	lastUseTimes    map[context.Context]time.Time
+}
+
+type linkSample struct {
+	startTime                 time.Time
+	size, startDeliveredBytes int64
+}
+
+func (l *linkEstimator) startRequest(size int64) linkSample {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if size < flow.MinScheduledSize {
+		l.unscheduledBytes += size
+	}
+	return linkSample{time.Now(), size, l.deliveredBytes}
+}
+
+func (l *linkEstimator) finishRequest(sample linkSample, isDelivered bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if sample.size < flow.MinScheduledSize {
+		l.unscheduledBytes -= sample.size
+	}
+	if l.requestFinished != nil {
+		close(l.requestFinished)
+		l.requestFinished = nil
+	}
+	if !isDelivered {
+		return
+	}
+	l.deliveredBytes += sample.size
+	duration := max(time.Since(sample.startTime), time.Millisecond)
+	rate := float64(l.deliveredBytes-sample.startDeliveredBytes) / duration.Seconds()
+	l.bytesPerSecond = max(rate, l.bytesPerSecond+estimateDecay*(rate-l.bytesPerSecond))
+	if l.roundTripTime == 0 || duration < l.roundTripTime {
+		l.roundTripTime = duration
+	} else if sample.startDeliveredBytes+sample.size == l.deliveredBytes && sample.size < flow.MinScheduledSize { // It did not queue.
+		l.roundTripTime += time.Duration(estimateDecay * float64(duration-l.roundTripTime))
+	}
+}
+
+// computeWindow returns the bytes that the prediction with the context owner may prefetch for a reader that consumes readerRate bytes per second.
+func (l *linkEstimator) computeWindow(owner context.Context, readerRate float64, memorySize int64) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lastUseTimes == nil {
+		l.lastUseTimes = map[context.Context]time.Time{}
+	}
+	now := time.Now()
+	l.lastUseTimes[owner] = now
+	for other, lastUseTime := range l.lastUseTimes {
+		if other != owner && (other.Err() != nil || now.Sub(lastUseTime) > activeDuration) {
+			delete(l.lastUseTimes, other)
+		}
+	}
+	if l.bytesPerSecond > 0 {
+		readerRate = min(readerRate, 2*l.bytesPerSecond)
+	}
+	window := max(minWindowSize, readerRate*(baseLeadTime+leadRoundTrips*l.roundTripTime).Seconds())
+	// The remainder is for the rounding of buffers and blocks.
+	return int64(min(window, float64(memorySize*5/8)/float64(len(l.lastUseTimes))))
+}
+
+// waitForPreviewRoom reports false if ctx ends first.
+func (l *linkEstimator) waitForPreviewRoom(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		l.mutex.Lock()
+		if l.unscheduledBytes < min(maxPreviewBacklog, max(minPreviewBacklog, int64(previewGain*l.bytesPerSecond*l.roundTripTime.Seconds()))) {
+			l.mutex.Unlock()
+			return true
+		}
+		if l.requestFinished == nil {
+			l.requestFinished = make(chan struct{})
+		}
+		requestFinished := l.requestFinished
+		l.mutex.Unlock()
+		select {
+		case <-requestFinished:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// rateMeter is an exponentially weighted average of a reader's rate. The zero value is ready.
+type rateMeter struct {
+	lastTime       time.Time
+	bytes, seconds float64
+}
+
+// recordRead returns the bytes per second.
+func (m *rateMeter) recordRead(size int64, now time.Time) float64 {
+	if !m.lastTime.IsZero() {
+		elapsed := min(now.Sub(m.lastTime), 2*rateHalfLife) // After a pause, playback resumes at its former rate.
+		weight := math.Exp2(-float64(elapsed) / float64(rateHalfLife))
+		m.bytes, m.seconds = m.bytes*weight, m.seconds*weight+elapsed.Seconds()
+	}
+	m.lastTime, m.bytes = now, m.bytes+float64(size)
+	return m.bytes / max(m.seconds, 0.001)
+}
