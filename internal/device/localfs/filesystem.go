@@ -80,6 +80,9 @@ func (i Info) Fingerprint() Fingerprint {
 		return Fingerprint{Identity: i.Identity}
 	}
 	stamp := hashIntegers(uint64(i.Size), uint64(i.ModifiedTime), uint64(i.ChangeTime), uint64(i.Permissions))
+	if i.Placeholder != nil { // A hydration keeps the size and the mtime, and may fall into one tick of the ctime.
+		stamp = hashIntegers(stamp, uint64(i.Placeholder.FileID), uint64(i.Placeholder.Revision))
+	}
 	return Fingerprint{Identity: i.Identity, Stamp: stamp}
 }
 

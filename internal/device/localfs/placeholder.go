@@ -20,3 +20,11 @@ type Placeholder struct {
 	ContentID  block.Hash
 	Size       int64
 }
+
+// GetStoredSize returns the size of a complete file, and 0 for a stub.
+func (i Info) GetStoredSize() int64 {
+	if i.Placeholder != nil {
+		return 0
+	}
+	return i.Size
+}

@@ -41,6 +41,9 @@ func NewBudget(limitBytes int64) *Budget {
 	return &Budget{limitBytes: limitBytes, shares: map[*Filesystem]Share{}}
 }
 
+// GetLimitBytes returns the limit of NewBudget.
+func (b *Budget) GetLimitBytes() int64 { return b.limitBytes }
+
 // GetUsedBytes returns the sum of all shares.
 func (b *Budget) GetUsedBytes() int64 {
 	b.mutex.Lock()

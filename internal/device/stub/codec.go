@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
@@ -59,4 +60,10 @@ func decodeWithoutKey(data []byte) *localfs.Placeholder {
 		return nil
 	}
 	return &placeholder
+}
+
+// IsDamagedStub reports whether data, which has replaced a stub of contentID without a record, is a part of that stub or zeros.
+func IsDamagedStub(data []byte, contentID block.Hash) bool {
+	return len(data) <= Size && (bytes.HasPrefix(data, []byte(magic)) || bytes.HasPrefix([]byte(magic), data) ||
+		bytes.Contains(data, contentID[:]) || bytes.Count(data, []byte{0}) == len(data))
 }

@@ -4,12 +4,13 @@
 //  2. Filesystem reports the size of a stub's content, and never opens a stub, so no reader can take its bytes for content.
 //  3. Each removal, rename, hydration and truncation by an application has a record before it happens.
 //     The engine commits no deletion, and no change of a stub, without one. A lost record returns a file or makes a conflict copy.
-//  4. A hydration for an application keeps localfs.Info.Identity.
+//  4. A hydration or an eviction keeps localfs.Info.Identity.
 //
 // See journal/stubs.md.
 package stub
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"strings"
@@ -49,7 +50,7 @@ type Filesystem struct {
 	// compactionMutex keeps the file of log open during an fsync.
 	compactionMutex sync.RWMutex
 	stagedCount     atomic.Uint64
-	// guards has the localfs.Fingerprint of each path of GuardReplacement.
+	// guards has the localfs.Fingerprint of each target of ReplaceInPlace.
 	guards      sync.Map
 	requestScan atomic.Pointer[func(path string, isRecursive bool)]
 }
@@ -212,11 +213,33 @@ func (a aliasedFile) Stat() (localfs.Info, error) {
 	return info, err
 }
 
-// GuardReplacement makes the next Exchange with targetPath fail with localfs.ErrChanged unless that file is closed and has expected.
-// The drive opens no file during an Exchange, so a replacement that has no other revision to offer never causes a conflict copy.
-func (f *Filesystem) GuardReplacement(targetPath string, expected localfs.Fingerprint) (release func()) {
+// ReplaceInPlace calls install, which exchanges the file at stagedPath with the one at targetPath, and has the two exchange their identities too.
+// The exchange fails with localfs.ErrChanged unless targetPath is closed and has expected. The drive opens no file
+// during an Exchange, so an eviction never causes a conflict copy.
+func (f *Filesystem) ReplaceInPlace(stagedPath, targetPath string, expected localfs.Fingerprint, install func() error) error {
+	staged, stagedErr := f.Filesystem.Stat(stagedPath)
+	target, targetErr := f.Filesystem.Stat(targetPath)
+	if err := cmp.Or(stagedErr, targetErr); localfs.IsAbsent(err) || err == nil && f.MapIdentity(target.Identity) != expected.Identity {
+		return localfs.ErrChanged
+	} else if err != nil {
+		return err
+	}
 	f.guards.Store(targetPath, expected)
-	return func() { f.guards.Delete(targetPath) }
+	defer f.guards.Delete(targetPath)
+	f.aliasIdentity(staged, expected.Identity)
+	if err := install(); err != nil {
+		f.aliasIdentity(staged, staged.Identity)
+		return err
+	}
+	f.aliasIdentity(target, staged.Identity) // It may yet become a conflict copy.
+	return nil
+}
+
+// aliasIdentity makes the file with the metadata physical report identity. It does nothing on a volume that may reuse the identity of that file.
+func (f *Filesystem) aliasIdentity(physical localfs.Info, identity uint64) {
+	if !physical.HasWeakIdentity {
+		f.log.addAlias(physical.Identity, identity)
+	}
 }
 
 // Exchange implements localfs.Filesystem.

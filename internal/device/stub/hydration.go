@@ -18,7 +18,8 @@ type Staged struct {
 
 	filesystem  localfs.Filesystem
 	placeholder localfs.Placeholder
-	isEmpty     bool
+	// needsFsync makes the installation durable. An application's fsync of the file must keep its writes, and it does not know that the directory has changed.
+	needsFsync bool
 }
 
 func (f *Filesystem) newStaged(placeholder localfs.Placeholder) Staged {
@@ -36,6 +37,7 @@ func (s Staged) Discard() {
 // Without space, the error matches syscall.ENOSPC.
 func (f *Filesystem) StageContent(ctx context.Context, placeholder localfs.Placeholder) (Staged, error) {
 	staged := f.newStaged(placeholder)
+	staged.needsFsync = true
 	file := &transfer.File{
 		Path: staged.Path, Content: tree.Content{ID: placeholder.ContentID, Size: placeholder.Size}, FileID: placeholder.FileID, Revision: placeholder.Revision,
 	}
@@ -49,7 +51,6 @@ func (f *Filesystem) StageContent(ctx context.Context, placeholder localfs.Place
 // StageEmpty is StageContent for a truncation to 0 bytes. It needs no server.
 func (f *Filesystem) StageEmpty(placeholder localfs.Placeholder) (Staged, error) {
 	staged := f.newStaged(placeholder)
-	staged.isEmpty = true
 	file, err := f.OpenWritable(staged.Path)
 	if err != nil {
 		return Staged{}, err
@@ -57,8 +58,13 @@ func (f *Filesystem) StageEmpty(placeholder localfs.Placeholder) (Staged, error)
 	return staged, file.Close()
 }
 
-// InstallStaged replaces the stub at stubPath with staged, which gets its permissions, mtime and identity. The caller prevents
-// concurrent changes of that entry. The result is localfs.ErrChanged unless it is a stub of the content that was staged.
+// AdoptDownload is StageContent for a file that the engine has downloaded. The engine fsyncs the directory of its stub.
+func (f *Filesystem) AdoptDownload(file *transfer.File) Staged {
+	return Staged{Path: file.Path, filesystem: f.Filesystem, placeholder: localfs.Placeholder{ContentID: file.Content.ID}}
+}
+
+// InstallStaged replaces the stub at stubPath with staged, which gets its permissions, mtime and identity. The caller prevents concurrent
+// changes of that entry. The result is localfs.ErrChanged unless it is a stub of the content that was staged. After an error the stub is still there.
 func (f *Filesystem) InstallStaged(staged Staged, stubPath string) error {
 	current, err := f.Stat(stubPath)
 	if localfs.IsAbsent(err) || err == nil && (current.Placeholder == nil || current.Placeholder.ContentID != staged.placeholder.ContentID) {
@@ -71,13 +77,15 @@ func (f *Filesystem) InstallStaged(staged Staged, stubPath string) error {
 		return err
 	}
 	if requestScan := f.requestScan.Load(); requestScan != nil {
-		(*requestScan)(stubPath, false)
+		defer (*requestScan)(stubPath, false)
 	}
-	if staged.isEmpty {
+	if !staged.needsFsync {
 		return nil
 	}
-	// An application's fsync of the file must keep its writes, and it does not know that the directory has changed.
-	return errors.Join(f.SyncRecords(), f.SyncDirectory(path.Dir(stubPath)))
+	if err := errors.Join(f.SyncRecords(), f.SyncDirectory(path.Dir(stubPath))); err != nil && f.Filesystem.Exchange(staged.Path, stubPath) == nil {
+		return err
+	}
+	return nil
 }
 
 func (f *Filesystem) exchangeStaged(staged Staged, stubPath string, current localfs.Info) error {
@@ -85,17 +93,10 @@ func (f *Filesystem) exchangeStaged(staged Staged, stubPath string, current loca
 	if err != nil {
 		return err
 	}
-	if err := f.AliasIdentity(staged.Path, f.MapIdentity(current.Identity)); err != nil {
+	physical, err := f.Filesystem.Stat(staged.Path)
+	if err != nil {
 		return err
 	}
+	f.aliasIdentity(physical, current.Identity)
 	return f.Filesystem.Exchange(staged.Path, stubPath)
-}
-
-// AliasIdentity makes the file at stagedPath report identity. It does nothing on a volume that may reuse the identity of that file.
-func (f *Filesystem) AliasIdentity(stagedPath string, identity uint64) error {
-	physical, err := f.Filesystem.Stat(stagedPath)
-	if err == nil && !physical.HasWeakIdentity {
-		f.log.addAlias(physical.Identity, identity)
-	}
-	return err
 }

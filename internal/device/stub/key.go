@@ -85,5 +85,6 @@ func (f *Filesystem) renewStub(stubPath string, current localfs.Info) error {
 	if err := writeFile(f.Filesystem, staged.Path, f.key.encodeStub(*placeholder)); err != nil {
 		return err
 	}
+	current.Identity = f.MapIdentity(current.Identity)
 	return f.exchangeStaged(staged, stubPath, current)
 }

@@ -60,6 +60,8 @@ type File struct {
 	Fingerprint localfs.Fingerprint
 	// Content is the content to transfer. HashFiles sets its ID.
 	Content tree.Content
+	// IsStub means that Path is, or is to be, a stub of Content. Only the functions of stubs.go take such a file.
+	IsStub bool
 	// FileID and Revision select the remote version of a download.
 	FileID   api.FileID
 	Revision api.Seq

@@ -22,6 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/scrub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/selection"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/stale"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/uploads"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/usage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
@@ -49,6 +50,7 @@ type components struct {
 	copies       *copies.Registry
 	writers      *access.WriterPoller
 	accesses     *access.Log
+	storage      *storage.Policy
 	volumes      *volumes.Table
 	usage        *usage.Monitor
 	predecessors *predecessors.Log
@@ -107,6 +109,11 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, State: e.state, Copies: e.copies, Writers: e.writers, Database: config.Database, Filesystem: config.Filesystem,
 		Tracker: config.Accesses, Now: config.Now, IsWatched: config.IsWatched,
 	})
+	e.storage = storage.NewPolicy(storage.Config{
+		Trees: e.trees, State: e.state, Queue: e.queue, Store: e.store, Accesses: e.accesses, Stubs: config.Stubs, Budget: config.Budget,
+		Filesystem: config.Filesystem, Now: config.Now, Wake: e.Wake,
+	})
+	e.scanner.Stubs, e.accesses.OnUse = config.Stubs, e.storage.RecordUse
 	e.volumes = volumes.NewTable(volumes.Config{
 		Trees: e.trees, Scanner: e.scanner, Retained: e.retained, Accesses: e.accesses, Filesystem: config.Filesystem,
 		AllowsUnsafeRenames: config.AllowsUnsafeRenames,
@@ -133,7 +140,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.jobs = jobs.NewScheduler(jobs.Config{
 		Trees: e.trees, State: e.state, Transfers: e.transfers, Retained: e.retained, Queue: e.queue, Store: e.store, Copies: e.copies, Accesses: e.accesses,
 		Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Logger: config.Logger, Now: config.Now, RunJob: runJob, SettleDelay: config.SettleDelay,
-		OpenFileTimeout: config.OpenFileTimeout,
+		OpenFileTimeout: config.OpenFileTimeout, Storage: e.storage,
 	})
 	comparer := &classifier.Comparer{Jobs: e.jobs, Logger: config.Logger}
 	e.renames = classifier.NewRenameMatcher(classifier.RenameMatcherConfig{
@@ -179,12 +186,13 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.conditions = &conditions{
 		State: e.state, Scanner: e.scanner, LostChanges: e.lostChanges, Queue: e.queue, Selection: e.selection, Accesses: e.accesses, Volumes: e.volumes,
 		Usage: e.usage, Holds: e.holds, Jobs: e.jobs, Commits: e.commits, Saves: e.saves, Uploads: e.uploads, Restoration: e.restoration,
-		RenamedFiles: e.renamedFiles, HasAliases: config.KeepsLocalNames,
+		RenamedFiles: e.renamedFiles, HasAliases: config.KeepsLocalNames, Storage: e.storage,
+		IsWinnerMember: func(node *tree.Node) bool { return e.downloads.IsWinnerMember(node) },
 	}
 	e.disk = &install.Writer{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Copies: e.copies,
 		Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Predecessors: e.predecessors, Jobs: e.jobs, Commits: e.commits, Saves: e.saves,
-		Filesystem: config.Filesystem,
+		Filesystem: config.Filesystem, Storage: e.storage, InstallStaged: config.InstallStaged,
 	}
 	e.downloads = install.NewPackageDownloader(install.PackageDownloaderConfig{
 		Trees: e.trees, Scanner: e.scanner, Retained: e.retained, Inbox: e.Inbox, Store: e.store, Selection: e.selection, Accesses: e.accesses,
@@ -212,8 +220,8 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, Volumes: e.volumes, Database: config.Database, Filesystem: config.Filesystem, Now: config.Now, RunJob: runJob,
 	}
 	e.local = &observer.Observer{
-		Restoration: e.restoration,
-		Trees:       e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Writers: e.writers,
+		Restoration: e.restoration, Storage: e.storage,
+		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Selection: e.selection, Writers: e.writers,
 		Accesses: e.accesses, Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Rules: e.rules, Disk: e.disk, Recovery: e.recovery,
 		Siblings: config.Siblings, Now: config.Now, IsWatched: config.IsWatched, WatchDirectory: config.WatchDirectory, Namespace: config.Namespace,
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/restorecheck"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/selection"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/stale"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/uploads"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/usage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
@@ -20,6 +21,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
 // conditions gives the planner the facts that the components own. It implements planner.Conditions.
@@ -32,6 +34,7 @@ type conditions struct {
 	Accesses     *access.Log
 	Volumes      *volumes.Table
 	Usage        *usage.Monitor
+	Storage      *storage.Policy
 	Holds        *holds.Guard
 	Jobs         *jobs.Scheduler
 	Commits      *commits.Queue
@@ -40,6 +43,8 @@ type conditions struct {
 	Restoration  *restorecheck.Detector
 	RenamedFiles *renamedFiles
 	HasAliases   bool
+	// IsWinnerMember reports whether the staged file of a node belongs to the download of its document.
+	IsWinnerMember func(*tree.Node) bool
 }
 
 func (c *conditions) IsBusy(node *tree.Node) bool {
@@ -99,6 +104,18 @@ func (c *conditions) HasUncommittedWrite(node *tree.Node) bool {
 func (c *conditions) IsEditedBackup(node *tree.Node) bool { return c.Saves.IsEditedBackup(node) }
 
 func (c *conditions) IsLockFile(node *tree.Node) bool { return c.Usage.IsLockFile(node) }
+
+func (c *conditions) NeedsHydration(node *tree.Node) bool {
+	return c.Storage.NeedsHydration(node) && !c.IsWinnerMember(node)
+}
+
+func (c *conditions) NeedsStub(node *tree.Node) bool {
+	return c.Storage.NeedsStub(node) && !c.IsWinnerMember(node)
+}
+
+func (c *conditions) IsContentGone(node *tree.Node) bool {
+	return c.Queue.GetReason(node) == transfer.ErrContentGone.Error() && !c.Jobs.IsRunning(node) && c.Jobs.GetUpload(node).ContentID.IsZero() && !c.Uploads.IsReserved(node)
+}
 
 // renamedFiles indexes, by synced location, the files that the server has renamed and that have left that location
 // on disk too. An application may be between the steps of a save, which then belongs to the renamed file.

@@ -16,7 +16,6 @@ package engine
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -96,6 +95,8 @@ type Config struct {
 	Stubs *stub.Filesystem
 	// Budget bounds the complete files of on-demand directories that are in sync and not pinned. With nil, none is evicted.
 	Budget *stub.Budget
+	// InstallStaged, if set, calls Stubs.InstallStaged and moves the open descriptors of that stub to the content. Without it, only closed stubs are hydrated.
+	InstallStaged func(staged stub.Staged, stubPath string) error
 	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
 	IsReadOnly bool
 	// StoreExclusions durably replaces the ExcludedPaths of the next start, when an excluded entry moves.
@@ -134,6 +135,7 @@ func New(config Config, inbox *inbox.Inbox) (*Engine, error) {
 	}
 	if config.Stubs != nil {
 		config.Filesystem = config.Stubs
+		config.Stubs.SetScanRequester(inbox.RequestScan)
 	}
 	if config.Accesses != nil {
 		config.Filesystem = config.Accesses.WrapFilesystem(config.Filesystem)
@@ -183,6 +185,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.resolutions.TrackConflict(node)
 	e.jobs.TrackGrowth(node)
 	e.writers.TrackNode(node)
+	e.storage.TrackNode(node)
 	e.usage.TrackNode(node)
 	e.renamedFiles.trackNode(node)
 	e.accesses.TrackNode(node)
@@ -205,6 +208,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 		return 0, err
 	}
 	if e.local.GetPauseError() != nil || !e.journal.UpdateRemoteTree(ctx) {
+		e.storage.WithdrawCandidates()
 		return workqueue.MaxIdleTime, e.store.SaveState()
 	}
 	if !e.store.IsCursorDurable() {
@@ -214,6 +218,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	}
 	e.selection.DropReplacedExclusions() // After a crash they would hide what is about to be downloaded.
 	e.planActions(ctx)
+	e.storage.UpdateStorage()
 	e.uploads.DeleteAbandonedPackages()
 	e.holds.ReportMassChange()
 	if err := e.permissions.UpdateLockedPermissions(); err != nil {
@@ -268,6 +273,7 @@ func (e *Engine) GetCursor() (cursor api.Cursor, isValid bool) { return e.sessio
 // Stop records a clean shutdown. No step may follow it.
 func (e *Engine) Stop() error {
 	e.local.EndRun()
+	e.storage.WithdrawCandidates()
 	return e.store.SaveStateDurably()
 }
 
@@ -284,13 +290,7 @@ func (e *Engine) SetPinned(entryPath string, isPinned bool) error {
 	if err := e.local.UpdateLocalTree(); err != nil {
 		return err
 	}
-	node := e.trees.FindByPath(tree.Local, entryPath)
-	if node == nil {
-		return fmt.Errorf("%q is not a synced entry", entryPath)
-	}
-	node.SetFlag(tree.Pinned, isPinned)
-	e.trees.MarkChanged(node)
-	return e.store.SaveStateDurably()
+	return e.storage.SetPinned(entryPath, isPinned)
 }
 
 // VerifyLocalTree finds every change made before the call, without relying on notifications.

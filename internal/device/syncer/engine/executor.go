@@ -106,7 +106,7 @@ func (e *Engine) prepareAction(ctx context.Context, action planner.Action) error
 		return e.saves.LinkStaleSave(action.Node)
 	case planner.MoveRemote:
 		return e.saves.LinkStaleSave(action.Node)
-	case planner.Download, planner.MoveLocal, planner.VacateLocal, planner.DeleteLocal, planner.DownloadPackage, planner.DeletePackage, planner.DownloadGroup:
+	case planner.Download, planner.Hydrate, planner.Evict, planner.MoveLocal, planner.VacateLocal, planner.DeleteLocal, planner.DownloadPackage, planner.DeletePackage, planner.DownloadGroup:
 		// Conflict copies need no exclusive rename: they are plain renames to new names, under which no application saves.
 		return e.volumes.CheckExclusiveRename(action.Node)
 	}
@@ -159,6 +159,14 @@ func (e *Engine) executeAction(ctx context.Context, action planner.Action) error
 		return workqueue.ErrPostponed
 	case planner.Download:
 		return e.disk.DownloadNode(ctx, node)
+	case planner.Hydrate:
+		return e.disk.HydrateFile(ctx, node)
+	case planner.Evict:
+		return e.disk.EvictFile(ctx, node)
+	case planner.Distrust:
+		return e.disk.DistrustChange(node)
+	case planner.AbandonChange:
+		e.conflicts.AbandonChange(node, action.Members)
 	case planner.MoveLocal:
 		return e.disk.MoveLocal(node, node.Remote.Location)
 	case planner.VacateLocal:

@@ -36,6 +36,10 @@ func (e *Engine) BuildReport() status.Report {
 		}
 		if !node.IsInSync() && (node.Local != nil || node.Remote != nil) && !e.usage.IsContendedLock(node) && !isWaiting[node] {
 			e.reportUnsyncedNode(&report, node)
+		} else if needsHydration := e.storage.NeedsHydration(node); needsHydration && e.queue.IsBlocked(node) {
+			report.AddBlocked(node.GetDisplayPath(), e.queue.GetReason(node))
+		} else if needsHydration {
+			report.AddPending(node.GetDisplayPath(), cmp.Or(e.queue.GetReason(node), "downloading to keep it on this device"))
 		} else if node.IsVerificationDue() {
 			report.AddPending(node.GetDisplayPath(), "to be verified after a crash, reboot or remount")
 		}

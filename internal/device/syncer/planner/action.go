@@ -40,6 +40,8 @@ const (
 	RestoreReplaced Kind = "restore replaced"
 	// RestoreBackup cancels the deletion of a save's backup, which another device has edited, and lists it as a conflict.
 	RestoreBackup Kind = "restore backup"
+	// AbandonChange makes the local entries of Members their bases, because a stub among them has content that the server no longer has.
+	AbandonChange Kind = "abandon change"
 	// AliasCollision is RenameCollision for a device that keeps its local names.
 	AliasCollision Kind = "alias collision"
 	// AdoptAlias gives the new local entry Other the remote name of Node as its alias.
@@ -56,6 +58,12 @@ const (
 	Compare Kind = "compare"
 	// Download creates or replaces the local entry with the remote one.
 	Download Kind = "download"
+	// Hydrate replaces the stub of a file that is in sync with its content.
+	Hydrate Kind = "hydrate"
+	// Evict replaces a file that is in sync, or its outdated stub, with a stub of the current revision.
+	Evict Kind = "evict"
+	// Distrust keeps a change that has tree.Unrecorded from counting as an edit.
+	Distrust Kind = "distrust"
 	// MoveLocal moves the local entry to the remote location.
 	MoveLocal Kind = "move local"
 	// DeleteLocal removes an unchanged file or an empty directory.

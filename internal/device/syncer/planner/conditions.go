@@ -8,6 +8,7 @@ type Conditions interface {
 	Selection
 	Holds
 	Saves
+	Storage
 }
 
 // Work describes the jobs and the commit that are in progress.
@@ -64,4 +65,14 @@ type Saves interface {
 	IsEditedBackup(document *tree.Node) bool
 	// IsLockFile reports whether the local file of node marks a sibling document as open.
 	IsLockFile(node *tree.Node) bool
+}
+
+// Storage describes the stubs of an on-demand directory.
+type Storage interface {
+	// NeedsHydration reports whether node is in sync, and is a stub that must be complete.
+	NeedsHydration(node *tree.Node) bool
+	// NeedsStub reports whether node is in sync, and is to get a new stub.
+	NeedsStub(node *tree.Node) bool
+	// IsContentGone reports whether an upload has found that the server lacks the content of the stub node.
+	IsContentGone(node *tree.Node) bool
 }

@@ -8,7 +8,7 @@ import (
 
 // isPreparation reports whether an action only establishes what has changed.
 func isPreparation(kind Kind) bool {
-	return kind == Hash || kind == Verify || kind == SetBase || kind == Rebind
+	return kind == Hash || kind == Verify || kind == Distrust || kind == SetBase || kind == Rebind
 }
 
 // decideWithPackage replaces the action of a package member with one for the whole package, and likewise for a group.

@@ -35,7 +35,14 @@ func New(trees *tree.Tree, conditions Conditions) *Planner {
 
 // PlanNode returns the next action for node, or for a node on which it depends.
 func (p *Planner) PlanNode(node *tree.Node) Action {
-	return p.applyExceptions(p.followDependencies(node, p.decideWithPackage))
+	if action, isFound := p.decideAbandonment(node); isFound {
+		return action
+	}
+	action := p.applyExceptions(p.followDependencies(node, p.decideWithPackage))
+	if action.Kind == None && action.Node == node {
+		return p.decideStorage(node)
+	}
+	return action
 }
 
 // PlanMember is PlanNode for the members of a package action that is being executed.
@@ -92,6 +99,8 @@ func (p *Planner) decideNode(node *tree.Node) Action {
 		return Action{Kind: Hash, Node: node}
 	case p.needsVerification(node):
 		return Action{Kind: Verify, Node: node}
+	case node.Local != nil && node.HasFlag(tree.Unrecorded):
+		return Action{Kind: Distrust, Node: node}
 	case node.Local != nil && node.Remote != nil:
 		return p.decideMerge(node)
 	case node.Local != nil && node.Synced == nil:

@@ -127,3 +127,7 @@ func TestUploadedVersionIsCommittedOnlyOnItsBase(t *testing.T) {
 	node.Revision++
 	assert.Equal(t, Hash, New(trees, conditions).PlanNode(node).Kind)
 }
+
+func (fixedConditions) NeedsHydration(*tree.Node) bool { return false }
+func (fixedConditions) NeedsStub(*tree.Node) bool      { return false }
+func (fixedConditions) IsContentGone(*tree.Node) bool  { return false }

@@ -107,7 +107,7 @@ func (x examiner) probeFile(file *examination) (result probe, err error) {
 	if result.info, err = x.Filesystem.Stat(file.GetPath()); err != nil {
 		return probe{}, err
 	}
-	if file.size = result.info.Size; file.fingerprint != result.info.Fingerprint() {
+	if file.size = result.info.GetStoredSize(); file.fingerprint != result.info.Fingerprint() {
 		file.isHashed, file.isChanged = false, false
 	}
 	file.isHashFinal = file.isHashFinal && file.isHashed && result.isClosed
@@ -123,7 +123,7 @@ func (x examiner) hashFile(ctx context.Context, file *examination, probed probe,
 		return retained, nil
 	}
 	file.isHashed, file.isHashFinal, file.fingerprint = false, false, probed.info.Fingerprint()
-	isExpected, hashErr := x.hasExpectedBytes(ctx, file.File, probed.info.Size)
+	isExpected, hashErr := x.hasExpectedBytes(ctx, file.File, probed.info)
 	if file.isChanged = hashErr == nil && !isExpected; file.isChanged {
 		return changed, nil
 	}
@@ -149,8 +149,12 @@ func (x examiner) isReleasable(file *examination, isClosed bool) bool {
 	return file.isEvictable && x.Filesystem.SeemsClosed(file.GetPath())
 }
 
-// hasExpectedBytes reports whether the first size bytes of file have one of its content keys. A content ID also covers the block boundaries.
-func (x examiner) hasExpectedBytes(ctx context.Context, file File, size int64) (bool, error) {
+// hasExpectedBytes reports whether the bytes of file, whose metadata is info, have one of its content keys. A content ID also covers the block boundaries.
+func (x examiner) hasExpectedBytes(ctx context.Context, file File, info localfs.Info) (bool, error) {
+	if info.Placeholder != nil {
+		return slices.Contains(file.ContentKeys[:], GetContentKey(info.Placeholder.ContentID)), nil
+	}
+	size := info.Size
 	source, err := x.Filesystem.Open(file.GetPath())
 	if err != nil {
 		return false, err

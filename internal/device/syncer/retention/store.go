@@ -105,7 +105,7 @@ func (s *Store) RetainFile(volumePath, filePath, name string, origin Origin) err
 		err = s.config.Filesystem.Rename(filePath, file.GetPath())
 	}
 	if err == nil {
-		s.addEntry(examination{File: file, size: info.Size})
+		s.addEntry(examination{File: file, size: info.GetStoredSize()})
 	}
 	return err
 }
@@ -123,7 +123,7 @@ func (s *Store) LoadVolume(volumePath string) error {
 		case !isValid || info.Kind != localfs.KindFile: // Such as .DS_Store.
 		case known == nil:
 			hashed, _ := s.config.HashedFiles.FindRecord(file.displacementTime)
-			s.addEntry(examination{File: file, size: info.Size, isHashed: hashed == info.Fingerprint(), fingerprint: hashed})
+			s.addEntry(examination{File: file, size: info.GetStoredSize(), isHashed: hashed == info.Fingerprint(), fingerprint: hashed})
 		case known.lane == nil:
 			known.listedFingerprint = info.Fingerprint()
 			s.invalidateHash(known, info.Fingerprint())

@@ -137,6 +137,7 @@ func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 	s.carryExclusions(node, entry)
 	node.Fingerprint, node.Device = entry.info.Fingerprint(), entry.info.Device
 	node.SetFlag(tree.MountPoint, entry.parent.hasMountPoint(entry.info))
+	node.SetFlag(tree.Unrecorded, false)
 	s.trees.SetLocal(node, &tree.Entry{Location: entry.getLocation()})
 	s.scanDirectory(directory{node, localfs.JoinPath(entry.parent.path, entry.info.Name), entry.info.Device}, &Changes{isRecursive: true})
 }
@@ -145,6 +146,7 @@ func (s *Scanner) attachDirectory(node *tree.Node, entry arrival) {
 func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 	fingerprint := entry.info.Fingerprint()
 	s.trackIdentity(node, entry.info)
+	s.trackStub(node, entry.info)
 	if entry.info.HasOtherLinks {
 		s.LinkedFiles[node], s.linkCounts[fingerprint.Identity] = struct{}{}, entry.info.LinkCount
 	} else {
@@ -176,7 +178,9 @@ func (s *Scanner) updateNode(node *tree.Node, entry arrival) {
 		}
 		isMoved := node.Local == nil && node.Fingerprint.Stamp != 0
 		hasNewMode := node.Local != nil && !node.NeedsHash() && node.Local.IsExecutable != content.IsExecutable
-		if node.Fingerprint.Identity != fingerprint.Identity {
+		if placeholder := entry.info.Placeholder; placeholder != nil {
+			content.ID = placeholder.ContentID
+		} else if node.Fingerprint.Identity != fingerprint.Identity {
 			node.SetFlag(tree.PresumedUnwritten, false)
 		} else if (isMoved || hasNewMode) && !node.HasFlag(tree.HashedWhileOpen) {
 			node.SetFlag(tree.PresumedUnwritten, true) // That explains the new ctime.

@@ -19,6 +19,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/ignore"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -47,6 +48,8 @@ type Scanner struct {
 	LinkedFiles map[*tree.Node]struct{}
 	// Deselections is updated in place. The caller stores it with the tree.
 	Deselections Deselections
+	// Stubs has the records of an on-demand directory, and is nil for any other.
+	Stubs *stub.Filesystem
 
 	filesystem localfs.Filesystem
 	trees      *tree.Tree
@@ -398,6 +401,7 @@ func (s *Scanner) detachSubtree(node *tree.Node, isIgnored bool) {
 			s.trees.SetEntries(descendant, nil, nil, descendant.Remote)
 			continue
 		}
+		s.flagUnrecordedAbsence(descendant)
 		s.vanished[descendant.Fingerprint.Identity] = descendant
 		if identity := descendant.Fingerprint.Identity; s.hasScanned {
 			s.linkCounts[identity] = max(1, s.linkCounts[identity])

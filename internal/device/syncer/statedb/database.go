@@ -210,8 +210,8 @@ type State struct {
 	PartialSaves
 	// Marks is indexed by the superseded revision.
 	Marks Table[string, Mark]
-	// Pins has the pinned entries of an on-demand directory.
-	Pins Table[api.FileID, struct{}]
+	// Pins has the pinned entries of an on-demand directory, each with the history ID in which its file ID is valid.
+	Pins Table[api.FileID, string]
 	// RetainedFiles has the fingerprint of each retained file at its last hash, by displacement time.
 	RetainedFiles Table[int64, localfs.Fingerprint]
 	// DepartedDirectories has, by identity, the node that a directory has left since the last restore check.

@@ -5,7 +5,6 @@
 package tree
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -136,6 +135,8 @@ type Node struct {
 	// Verification is not stored.
 	Verification Verification
 	isUnsaved    bool
+	// StubKey is GetStubKey of the local stub. It is not stored.
+	StubKey uint32
 
 	Local, Synced, Remote *Entry
 
@@ -174,21 +175,6 @@ func (n *Node) SetFlag(flag Flags, isSet bool) {
 
 // IsDirectory reports whether the node is a directory.
 func (n *Node) IsDirectory() bool { return n.Kind == localfs.KindDirectory }
-
-// IsStub reports whether the local entry of n is a stub.
-func (n *Node) IsStub() bool { return n.Local != nil && n.HasFlag(Placeholder) }
-
-// IsPinned reports whether n or an ancestor has the flag Pinned. It follows the local entry of each node, or else the remote one.
-func (n *Node) IsPinned() bool {
-	for visitCount := 0; !n.HasFlag(Pinned); visitCount++ {
-		entry := cmp.Or(n.Local, n.Remote)
-		if n.ID == RootID || entry == nil || visitCount > api.MaxPathBytes { // Entries of both sides can form a cycle.
-			return false
-		}
-		n = entry.Parent
-	}
-	return true
-}
 
 // GetWatchKey returns localfs.Info.GetWatchKey of a local directory.
 func (n *Node) GetWatchKey() uint64 {

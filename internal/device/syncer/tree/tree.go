@@ -173,8 +173,8 @@ func (t *Tree) SetEntries(node *Node, local, synced, remote *Entry) {
 func (t *Tree) TransferLocal(source, target *Node, location Location) {
 	target.Fingerprint, source.Fingerprint = source.Fingerprint, localfs.Fingerprint{}
 	const localFlags = MountPoint | Placeholder
-	target.Flags = target.Flags&^localFlags | source.Flags&localFlags
-	target.Verification, target.Device = source.Verification, source.Device
+	target.Flags = target.Flags&^localFlags | source.Flags&(localFlags|Pinned)
+	target.Verification, target.Device, target.StubKey = source.Verification, source.Device, source.StubKey
 	t.SetLocal(target, source.Local.WithLocation(location))
 	for _, child := range t.ListChildren(Local, source) {
 		t.SetLocal(child, child.Local.WithLocation(Location{target, child.Local.Name}))

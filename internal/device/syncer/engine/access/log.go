@@ -32,6 +32,8 @@ type Config struct {
 // earlier version was used here, and that the one on disk was certainly never opened. Any doubt unpins it; see classifier.Classifier.
 type Log struct {
 	Config
+	// OnUse is called for each open and read of a known file.
+	OnUse       func(node *tree.Node)
 	directories map[uint64]*tree.Node // By watch key.
 	// overwritten holds the pinned files that have an uncommitted write.
 	overwritten tree.Set
@@ -146,7 +148,9 @@ func (l *Log) applyEvents(events []readbase.Event) (unresolved []readbase.Event)
 	for _, event := range events {
 		node := l.findFile(event)
 		if node != nil && node.Kind == localfs.KindFile {
-			l.recordChangeCause(node, event.Kind)
+			if l.recordChangeCause(node, event.Kind); event.Kind == readbase.Read || event.Kind == readbase.Opened {
+				l.OnUse(node)
+			}
 		}
 		switch {
 		case event.Kind == readbase.Lost:

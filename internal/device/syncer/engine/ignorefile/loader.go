@@ -99,7 +99,9 @@ func (l *Loader) LoadRules(isForced bool) (hasChanged bool, err error) {
 
 func (l *Loader) readPatterns(filePath string) ([]byte, error) {
 	file, err := l.Filesystem.Open(filePath)
-	if err != nil {
+	if errors.Is(err, localfs.ErrNotPresent) { // An application has given a stub this name.
+		return l.Transfers.ReadStub(context.Background(), filePath, ignore.MaxFileBytes+1)
+	} else if err != nil {
 		return nil, err
 	}
 	patterns, err := io.ReadAll(io.NewSectionReader(file, 0, ignore.MaxFileBytes+1))

@@ -41,11 +41,14 @@ func New() *Inbox { return &Inbox{wakeups: make(chan struct{}, 1)} }
 // Wakeups delivers a value after each event.
 func (i *Inbox) Wakeups() <-chan struct{} { return i.wakeups }
 
+// Wake makes the owner run a step.
+func (i *Inbox) Wake() { wait.SendSignal(i.wakeups) }
+
 func (i *Inbox) postEvent(record func()) {
 	i.mutex.Lock()
 	record()
 	i.mutex.Unlock()
-	wait.SendSignal(i.wakeups)
+	i.Wake()
 }
 
 // RequestScan reports that the entry at path, or with isRecursive anything beneath it, may have changed.

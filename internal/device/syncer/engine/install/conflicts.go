@@ -162,6 +162,7 @@ func (r *ConflictResolver) transferToCopy(node, conflictCopy *tree.Node, locatio
 	r.Permissions.RestoreCopyPermissions(node, location)
 	entry := node.Local.WithLocation(location)
 	conflictCopy.Fingerprint = node.Fingerprint
+	conflictCopy.SetFlag(tree.Placeholder, node.IsStub())
 	conflictCopy.SetFlag(tree.HashedWhileOpen, node.HasFlag(tree.HashedWhileOpen))
 	// The requested scan finds the members of a package again as new entries. The copy waits for it.
 	r.Queue.DelayNode(conflictCopy, workqueue.DelayBrief, "new conflict copy")

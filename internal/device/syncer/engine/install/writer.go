@@ -15,12 +15,14 @@ import (
 
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/access"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/copies"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/jobs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/selection"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/usage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
@@ -32,21 +34,23 @@ import (
 
 // Writer creates, replaces, moves and deletes single local entries.
 type Writer struct {
-	Trees      *tree.Tree
-	State      *statedb.State
-	Scanner    *scanner.Scanner
-	Store      *checkpoint.Store
-	Selection  *selection.Selection
-	Copies     *copies.Registry
-	Accesses   *access.Log
-	Volumes    *volumes.Table
-	Usage      *usage.Monitor
-	Jobs       *jobs.Scheduler
-	Commits    interface{ IsBatched(node *tree.Node) bool }
-	Saves      interface{ LinkSaveAtReadPath(node *tree.Node) error }
-	Filesystem localfs.Filesystem
-	Inbox      inbox.ScanRequester
-	Queue      interface {
+	Trees         *tree.Tree
+	State         *statedb.State
+	Scanner       *scanner.Scanner
+	Store         *checkpoint.Store
+	Selection     *selection.Selection
+	Copies        *copies.Registry
+	Accesses      *access.Log
+	Volumes       *volumes.Table
+	Usage         *usage.Monitor
+	Jobs          *jobs.Scheduler
+	Storage       *storage.Policy
+	InstallStaged func(staged stub.Staged, stubPath string) error
+	Commits       interface{ IsBatched(node *tree.Node) bool }
+	Saves         interface{ LinkSaveAtReadPath(node *tree.Node) error }
+	Filesystem    localfs.Filesystem
+	Inbox         inbox.ScanRequester
+	Queue         interface {
 		DelayNode(node *tree.Node, class workqueue.DelayClass, reason string)
 	}
 	Predecessors interface {
@@ -146,7 +150,7 @@ func (w *Writer) setInstalledEntry(node *tree.Node, version *tree.Entry, fingerp
 	node.Fingerprint, node.Device = fingerprint, version.Parent.Device
 	node.SetFlag(tree.MountPoint|tree.OverwrittenByMove|tree.PresumedUnwritten, false)
 	w.Trees.SetEntries(node, version, version, node.Remote)
-	if !node.IsDirectory() {
+	if node.SetPlaceholder(w.readPlaceholder(node)); !node.IsDirectory() {
 		w.Predecessors.BindPathVersions(node)
 	}
 	if fingerprint.Stamp == 0 { // A directory, which needs a watch, or a file that has already changed.

@@ -41,7 +41,7 @@ type Job struct {
 }
 
 func (j *Job) addFile(node *tree.Node, file *transfer.File) {
-	j.nodes, j.files, j.size = append(j.nodes, node), append(j.files, file), j.size+file.Content.Size
+	j.nodes, j.files, j.size = append(j.nodes, node), append(j.files, file), j.size+file.GetTransferSize()
 	j.startStates = append(j.startStates, node.CaptureState())
 }
 

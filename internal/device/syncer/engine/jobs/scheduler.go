@@ -17,6 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/access"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
@@ -36,6 +37,7 @@ type Config struct {
 	Copies          interface{ DiscardBase(node *tree.Node) error }
 	Accesses        *access.Log
 	Volumes         *volumes.Table
+	Storage         *storage.Policy
 	Logger          *slog.Logger
 	Now             func() time.Time
 	RunJob          inbox.JobRunner
@@ -132,9 +134,12 @@ func (s *Scheduler) startFileJob(ctx context.Context, kind Kind, node *tree.Node
 	if kind == Download {
 		delete(s.staged, node) // The job reuses its temporary file.
 	}
-	sequenceSize := s.getSequenceSize(kind, node)
+	var sequenceSize int64
+	if !file.IsStub {
+		sequenceSize = s.getSequenceSize(kind, node)
+	}
 	key := batchKey{kind, sequenceSize > max(2*file.Content.Size, maxBatchedFileSize)}
-	selected, hasCapacity := s.selectLane(kind, file.Content.Size, key.isInLongSequence)
+	selected, hasCapacity := s.selectLane(kind, file.GetTransferSize(), key.isInLongSequence)
 	if !hasCapacity && (selected != batchLane || s.batches[key] == nil) {
 		return workqueue.ErrPostponed
 	}
@@ -166,7 +171,7 @@ func (s *Scheduler) describeFile(kind Kind, node *tree.Node) *transfer.File {
 		if node.Local == nil && node.Remote.Parent.Local != nil {
 			file.InheritedPath = node.Remote.GetPath(tree.Local)
 		}
-		return file
+		return s.describeStub(kind, node, file)
 	}
 	file := &transfer.File{NodeID: node.ID, Path: node.GetPath(tree.Local), Fingerprint: node.Fingerprint, Content: node.Local.Content}
 	if s.describeVersions(file, node); kind == Hash {
@@ -181,7 +186,7 @@ func (s *Scheduler) describeFile(kind Kind, node *tree.Node) *transfer.File {
 		file.IsSettled = !s.Now().Before(earlier.settleTime)
 		file.MayBeOpen = s.Usage.MayHashWhileOpen(node, s.Now().Sub(earlier.time))
 	}
-	return file
+	return s.describeStub(kind, node, file)
 }
 
 // LaunchBatchedJobs follows each planning pass. It starts the batches that are not full.
@@ -205,26 +210,30 @@ func (s *Scheduler) launchJob(ctx context.Context, launched *Job) {
 	if launched.cancel = cancel; len(launched.nodes) == 1 && !launched.isPackage {
 		s.cancellations[launched.nodes[0]] = cancel
 	}
+	files, handleStubs := s.prepareStubs(launched.kind, launched.files)
 	s.RunJob(func() {
 		defer cancel()
+		if handleStubs(ctx); len(files) == 0 {
+			return
+		}
 		switch launched.kind {
 		case Hash:
-			s.Transfers.HashFiles(ctx, launched.files, s.Now(), s.SettleDelay)
-			s.Store.SyncHashedFiles(launched.files)
+			s.Transfers.HashFiles(ctx, files, s.Now(), s.SettleDelay)
+			s.Store.SyncHashedFiles(files)
 		case Verify:
-			s.verifyFiles(ctx, launched.files)
+			s.verifyFiles(ctx, files)
 		case Compare:
-			s.Transfers.CompareFiles(ctx, launched.files)
+			s.Transfers.CompareFiles(ctx, files)
 		case Classify:
-			s.Transfers.ClassifyFiles(ctx, launched.files)
+			s.Transfers.ClassifyFiles(ctx, files)
 		case Upload:
 			if launched.isPackage {
-				s.Transfers.UploadPackage(ctx, launched.files)
+				s.Transfers.UploadPackage(ctx, files)
 			} else {
-				s.Transfers.UploadFiles(ctx, launched.files)
+				s.Transfers.UploadFiles(ctx, files)
 			}
 		case Download:
-			s.Transfers.DownloadFiles(ctx, launched.files)
+			s.Transfers.DownloadFiles(ctx, files)
 		}
 	}, func() { s.completeJob(launched) })
 }

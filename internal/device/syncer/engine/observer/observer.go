@@ -25,15 +25,18 @@ import (
 
 // Observer keeps the local tree up to date.
 type Observer struct {
-	Trees          *tree.Tree
-	State          *statedb.State
-	Scanner        *scanner.Scanner
-	Queue          *workqueue.Queue
-	Store          interface{ SaveState() error }
-	Writers        interface{ PollWriters() }
-	Accesses       *access.Log
-	Volumes        *volumes.Table
-	Usage          *usage.Monitor
+	Trees    *tree.Tree
+	State    *statedb.State
+	Scanner  *scanner.Scanner
+	Queue    *workqueue.Queue
+	Store    interface{ SaveState() error }
+	Writers  interface{ PollWriters() }
+	Accesses *access.Log
+	Volumes  *volumes.Table
+	Usage    *usage.Monitor
+	Storage  interface {
+		BeginScan() (finish func(isComplete bool) error)
+	}
 	Holds          *holds.Guard
 	Restoration    interface{ RecordReplacedFiles() }
 	Disk           interface{ FinishPendingRename() }
@@ -101,6 +104,7 @@ func (o *Observer) EndRun() {
 func (o *Observer) ScanChanges() error {
 	o.Holds.DiscardCensus()
 	o.Usage.PollLinkedFiles()
+	finishScan := o.Storage.BeginScan()
 	changes := o.Inbox.TakeChanges()
 	hasNewRules, err := o.Rules.LoadRules(!o.hasScanned || o.pauseError != nil) // A pause must end with a full scan.
 	if o.pauseError = err; err != nil {
@@ -114,7 +118,7 @@ func (o *Observer) ScanChanges() error {
 		changes.AddPath(node.GetPath(tree.Local), false) // Unmounting causes no event.
 	}
 	if changes.IsEmpty() {
-		return nil
+		return finishScan(true)
 	}
 	o.Scanner.AcceptsMountChanges = o.Holds.IsConfirming()
 	o.Scanner.HasUnknownMounts = o.State.PresenceTime == 0
@@ -149,7 +153,7 @@ func (o *Observer) ScanChanges() error {
 	}
 	o.Holds.ConfirmLocalChanges()
 	o.hasScanned = true
-	return nil
+	return finishScan(!result.IsIncomplete && result.ChangedMountPoint == nil)
 }
 
 // maxUnsavedNodeCount bounds the memory of one database batch during a scan.
@@ -219,7 +223,7 @@ func (o *Observer) verifyRemountedVolumes() {
 			continue
 		}
 		for _, node := range o.Trees.ListSubtree(tree.Local, volume) {
-			if node.Kind == localfs.KindFile {
+			if node.Kind == localfs.KindFile && !node.IsStub() {
 				node.Verification = tree.VerificationDue
 				o.Queue.AddVerification(node)
 			}

@@ -58,7 +58,7 @@ func (c *Checker) isCacheRefresh(ctx context.Context, node *tree.Node, changed *
 			return gitindex.Version{}
 		}
 		return gitindex.Version{Size: entry.Size, Read: func() ([]byte, bool, error) {
-			if entry != node.Local {
+			if entry != node.Local || node.IsStub() {
 				return c.Transfers.ReadVersion(ctx, transfer.Version{Content: entry.Content, FileID: node.FileID, NodeID: node.ID})
 			}
 			data, err := c.Volumes.ReadLocalFile(node)

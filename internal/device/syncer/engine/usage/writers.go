@@ -83,7 +83,7 @@ func (u *Monitor) findHiddenWrites(nodes iter.Seq[*tree.Node]) (isFound bool) {
 	var checkedNodes []*tree.Node
 	hidesWrites := map[string]bool{} // By the path of a volume.
 	for node := range nodes {
-		if node.Kind != localfs.KindFile || node.Local == nil || node.NeedsHash() || node.Local.Size == 0 {
+		if node.Kind != localfs.KindFile || node.Local == nil || node.NeedsHash() || node.IsStub() || node.Local.Size == 0 {
 			continue
 		}
 		volumePath := u.Volumes.GetVolumePath(node.Local.Parent)

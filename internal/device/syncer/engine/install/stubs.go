@@ -1,0 +1,163 @@
+package install
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/readbase"
+	"github.com/tessera-drive/tessera/internal/device/stub"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/jobs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
+	"github.com/tessera-drive/tessera/internal/device/syncer/staging"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// A hydration or an eviction keeps the content and the identity of a file. It is therefore no replacement for the bases of later saves.
+
+// takeStagedFile returns the staged remote version of node if that is a stub as isStub says. Otherwise it starts the job for it, and returns nil.
+func (w *Writer) takeStagedFile(ctx context.Context, node *tree.Node, isStub bool) (*transfer.File, error) {
+	version, staged := w.Jobs.FindInstallableDownload(node)
+	if version != node.Remote || staged.IsStub != isStub {
+		return nil, w.Jobs.StartJob(ctx, jobs.Download, node)
+	}
+	w.Jobs.DropDownloads(node)
+	return staged, nil
+}
+
+// HydrateFile executes planner.Hydrate. A job stages the content first.
+func (w *Writer) HydrateFile(ctx context.Context, node *tree.Node) error {
+	current, err := w.Volumes.StatNode(node)
+	if err != nil {
+		return err
+	}
+	stubPath, install := node.GetPath(tree.Local), w.InstallStaged
+	if install == nil {
+		if install = w.Storage.Stubs.InstallStaged; w.Filesystem.IsOpen(stubPath, localfs.OpenForReading) {
+			return staging.ErrInUse
+		}
+	}
+	file, err := w.takeStagedFile(ctx, node, false)
+	if file == nil {
+		return err
+	}
+	staged := w.Storage.Stubs.AdoptDownload(file)
+	defer staged.Discard()
+	w.Store.MarkUnsynced(node.Local.Parent)
+	if err := install(staged, stubPath); err != nil {
+		return err
+	}
+	installed, err := w.Filesystem.Stat(stubPath)
+	if err != nil || !installed.MatchesAfterRename(current) || installed.Permissions != current.Permissions || w.Filesystem.IsOpen(stubPath, localfs.OpenForWriting) {
+		return localfs.ErrChanged // The scan has it hashed.
+	}
+	w.setStoredForm(node, installed.Fingerprint(), installed.Placeholder)
+	return nil
+}
+
+func (w *Writer) setStoredForm(node *tree.Node, fingerprint localfs.Fingerprint, placeholder *localfs.Placeholder) {
+	node.Fingerprint, node.Verification = fingerprint, tree.Verified
+	node.SetPlaceholder(placeholder)
+	w.Trees.MarkChanged(node)
+}
+
+// EvictFile executes planner.Evict. The displaced file goes through retention. No user waits for it, so a failure only postpones it.
+func (w *Writer) EvictFile(ctx context.Context, node *tree.Node) error {
+	err := w.replaceWithStub(ctx, node)
+	if err == nil || errors.Is(err, workqueue.ErrPostponed) {
+		return err
+	}
+	if w.Storage.PostponeStub(node); errors.Is(err, localfs.ErrChanged) {
+		w.Inbox.RequestScan(node.GetPath(tree.Local), false)
+	}
+	return nil
+}
+
+func (w *Writer) replaceWithStub(ctx context.Context, node *tree.Node) error {
+	current, err := w.checkReplaceable(node)
+	if err != nil {
+		return err
+	}
+	if current.HasOtherLinks || w.Storage.Stubs.GetChange(current.Identity) != 0 { // Such a record would also explain a later change of the stub.
+		return staging.ErrInUse
+	}
+	staged, err := w.takeStagedFile(ctx, node, true)
+	if staged == nil {
+		return err
+	}
+	targetPath, err := w.prepareLocation(node.Local.Location)
+	if err != nil {
+		return err
+	}
+	area := w.Volumes.GetStagingArea(node.Local.Parent)
+	area.Origins = w.describeOrigins(node, nil)
+	var fingerprint localfs.Fingerprint
+	err = w.Storage.Stubs.ReplaceInPlace(staged.Path, targetPath, node.Fingerprint, func() (err error) {
+		fingerprint, err = area.InstallFile(staged.Path, targetPath, &current)
+		return err
+	})
+	if err == nil {
+		w.setStoredForm(node, fingerprint, w.readPlaceholder(node))
+	}
+	return err
+}
+
+// readPlaceholder returns nil unless the local file of node is a stub. If that has changed since its installation, a scan follows.
+func (w *Writer) readPlaceholder(node *tree.Node) *localfs.Placeholder {
+	if w.Storage.Stubs == nil || node.Kind != localfs.KindFile {
+		return nil
+	}
+	info, err := w.Filesystem.Stat(node.GetPath(tree.Local))
+	if err != nil || info.Fingerprint() != node.Fingerprint {
+		w.Inbox.RequestScan(node.GetPath(tree.Local), false)
+	}
+	return info.Placeholder
+}
+
+// DistrustChange executes planner.Distrust. What remains of a damaged stub is removed, and any other content conflicts with the server's.
+func (w *Writer) DistrustChange(node *tree.Node) error {
+	isKnown := func(entry *tree.Entry) bool { return entry != nil && entry.HasSameData(node.Local.Content) }
+	if node.Synced != nil && !isKnown(node.Synced) && !isKnown(node.Remote) {
+		if isRemoved, err := w.removeDamagedStub(node); isRemoved || err != nil {
+			return err
+		}
+		if node.Synced.ID != readbase.UnknownContentID {
+			w.Store.AddNotice(node.GetPath(tree.Local), "was changed in the cache directory, or just before a power loss; that version is kept as a conflict")
+			_ = w.Copies.DiscardBase(node) // The result only says that the planner decides again.
+		}
+	}
+	node.SetFlag(tree.Unrecorded, false)
+	w.Trees.MarkChanged(node)
+	return nil
+}
+
+func (w *Writer) removeDamagedStub(node *tree.Node) (isRemoved bool, _ error) {
+	if node.IsStub() || node.Local.Size > stub.Size {
+		return false, nil
+	}
+	if data, err := w.Volumes.ReadLocalFile(node); err != nil || !stub.IsDamagedStub(data, node.Synced.ID) {
+		return false, err
+	}
+	if err := w.removeFile(node); err != nil { // Retention expects the content ID of the local entry.
+		return false, err
+	}
+	w.Store.MarkUnsynced(node.Local.Parent)
+	node.SetFlag(tree.Unrecorded, false)
+	w.Trees.SetEntries(node, nil, nil, node.Remote)
+	return true, nil
+}
+
+// AbandonChange executes planner.AbandonChange. The server's version then replaces the local one, until a device that has the content resubmits it.
+func (r *ConflictResolver) AbandonChange(node *tree.Node, members []*tree.Node) {
+	r.Store.AddNotice(node.GetPath(tree.Local), "had a version that was never downloaded here, and that the server no longer has")
+	for _, member := range members {
+		base := member.Local
+		if member == node && node.FindDocument() == node && node.Synced != nil && node.Remote != nil { // A move can still be committed.
+			base = node.Synced.WithContent(node.Local.Content)
+		}
+		member.SetFlag(tree.OverwrittenByMove|tree.UnsentConflict, false)
+		r.Queue.ClearDelay(member)
+		r.Trees.SetSynced(member, base)
+	}
+}

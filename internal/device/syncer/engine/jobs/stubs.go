@@ -1,0 +1,51 @@
+package jobs
+
+import (
+	"context"
+	"path"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+	"github.com/tessera-drive/tessera/internal/device/transfer"
+)
+
+// describeStub completes the file of a job of kind that writes or reads a stub.
+func (s *Scheduler) describeStub(kind Kind, node *tree.Node, file *transfer.File) *transfer.File {
+	if kind != Download {
+		file.IsStub = node.IsStub()
+	} else if file.IsStub = !s.Storage.NeedsContent(node); file.IsStub {
+		file.Path = path.Dir(file.Path) + "/stub-" + path.Base(file.Path) // No download resumes from the bytes of a stub.
+	}
+	return file
+}
+
+// prepareStubs returns the files of a job of kind that are no stubs, and a function that handles the others in the job.
+func (s *Scheduler) prepareStubs(kind Kind, files []*transfer.File) (completeFiles []*transfer.File, handleStubs func(context.Context)) {
+	var stubs []*transfer.File
+	for _, file := range files {
+		if file.IsStub {
+			stubs = append(stubs, file)
+		} else {
+			completeFiles = append(completeFiles, file)
+		}
+	}
+	if len(stubs) == 0 {
+		return files, func(context.Context) {}
+	}
+	historyKey := retention.GetHistoryKey(s.State.HistoryID)
+	return completeFiles, func(ctx context.Context) {
+		switch kind {
+		case Download:
+			s.Transfers.WriteStubs(stubs, func(file *transfer.File) []byte {
+				return s.Storage.Stubs.EncodeStub(localfs.Placeholder{
+					Namespace: s.Transfers.Namespace, HistoryKey: historyKey, FileID: file.FileID, Revision: file.Revision, ContentID: file.Content.ID, Size: file.Content.Size,
+				})
+			})
+		case Upload:
+			s.Transfers.ReferenceStubs(ctx, stubs, historyKey)
+		default:
+			s.Transfers.ExamineStubs(stubs)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package scanner
+
+import (
+	"cmp"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/stub"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// flagUnrecordedAbsence precedes the detachment of node. Only an application's removal of node, or its move of node or an ancestor, explains that.
+func (s *Scanner) flagUnrecordedAbsence(node *tree.Node) {
+	if s.Stubs == nil {
+		return
+	}
+	isRecorded := s.Stubs.GetChange(node.Fingerprint.Identity)&stub.Removed != 0
+	for moved := node; !isRecorded && moved.ID != tree.RootID && moved.Local != nil; moved = moved.Local.Parent {
+		isRecorded = s.Stubs.GetChange(moved.Fingerprint.Identity)&stub.Moved != 0
+	}
+	node.SetFlag(tree.Unrecorded, !isRecorded)
+}
+
+// trackStub runs before the file node gets info. It sets tree.Unrecorded if a stub has become, or has replaced, other content without a record.
+func (s *Scanner) trackStub(node *tree.Node, info localfs.Info) {
+	if s.Stubs == nil {
+		return
+	}
+	previous, isStub, wasStub := cmp.Or(node.Local, node.Synced), info.Placeholder != nil, node.HasFlag(tree.Placeholder)
+	isUnchanged := node.Fingerprint == info.Fingerprint() || isStub && previous != nil && previous.ID == info.Placeholder.ContentID
+	isRecorded := s.Stubs.GetChange(node.Fingerprint.Identity) != 0 || node.Local == nil && !node.HasFlag(tree.Unrecorded)
+	if isUnrecorded := (isStub || wasStub) && !isUnchanged && !isRecorded; isUnrecorded || node.Local == nil {
+		node.SetFlag(tree.Unrecorded, isUnrecorded)
+	}
+	if node.SetPlaceholder(info.Placeholder); isStub != wasStub {
+		s.trees.MarkChanged(node)
+	}
+}
