@@ -12,6 +12,7 @@ const MediaTypeBackup = "application/vnd.tessera.backup.v1"
 type BackupPlan struct {
 	BackupID  string `json:"backup_id"`
 	ClusterID string `json:"cluster_id"`
+	// HistoryID is for the further requests of the backup. It changes with the cluster's history ID, and with each shard split.
 	HistoryID string `json:"history_id"`
 	// StartTime is by the cluster's clock. The backup has every commit acknowledged before it.
 	StartTime time.Time `json:"start_time"`

@@ -130,6 +130,12 @@ type Group struct {
 	CurrentVoters []string `json:"current_voters"`
 	// WaitingFor lists the nodes that the group lacks for a leader or for full health.
 	WaitingFor []string `json:"waiting_for"`
+	// Load is nil for the control group, and for a shard that has not been measured.
+	Load *GroupLoad `json:"load,omitempty"`
+	// Split is nil for the groups with which the cluster was created.
+	Split *GroupSplit `json:"split,omitempty"`
+	// IsUnused marks the group of an abandoned split, which the next split uses.
+	IsUnused bool `json:"unused,omitempty"`
 }
 
 // Node is the state of a registered server process.

@@ -1443,6 +1443,29 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/cluster/splits:
+    post:
+      operationId: splitShard
+      tags: [Operation]
+      summary: Give a namespace a Raft group of its own
+      description: >-
+        Administrators only; they need not be members. Answers when the split is finished, and at once if the namespace has its own group.
+        A split that has started continues if the request ends.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/SplitRequest"}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/SplitResult"}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/cluster/force-recover:
     post:
       operationId: forceRecover
@@ -1497,7 +1520,7 @@ paths:
       operationId: downloadBackupGroup
       tags: [Operation]
       summary: Download the Zstandard frame of one group of a backup
-      description: Administrators only. `history_id` is required, and is that of the plan.
+      description: Administrators only. `history_id` is required, and is that of the plan. After `history_mismatch`, start again with a new plan.
       parameters:
         - $ref: "#/components/parameters/history_id"
       responses:
@@ -1902,7 +1925,9 @@ components:
       properties:
         backup_id: {type: string}
         cluster_id: {type: string}
-        history_id: {type: string}
+        history_id:
+          description: For the further requests of the backup. It changes with the cluster's history ID, and with each shard split.
+          type: string
         start_time:
           description: By the cluster's clock. The backup has every commit acknowledged before it.
           type: string
@@ -2125,6 +2150,47 @@ components:
           description: Lists the nodes that the group lacks for a leader or for full health.
           type: array
           items: {type: string}
+        load: {$ref: "#/components/schemas/GroupLoad"}
+        split: {$ref: "#/components/schemas/GroupSplit"}
+        unused:
+          description: Marks the group of an abandoned split, which the next split uses.
+          type: boolean
+    GroupLoad:
+      description: The latest measurement of a journal shard.
+      type: object
+      required: [commands_per_second, utilization, bytes]
+      properties:
+        commands_per_second: {type: number}
+        utilization:
+          description: The fraction of the time that the leader spends applying commands.
+          type: number
+        bytes:
+          description: An estimate of the size of the shard's namespaces in one replica.
+          type: integer
+          format: int64
+    GroupSplit:
+      description: The split that creates a group. The group receives those namespaces of its parent whose IDs are in the range.
+      type: object
+      required: [parent_group, first_namespace, last_namespace, state]
+      properties:
+        parent_group: {type: integer}
+        first_namespace: {$ref: "#/components/schemas/NamespaceID"}
+        last_namespace: {$ref: "#/components/schemas/NamespaceID"}
+        state: {type: string, enum: [copying, pruning, finished]}
+    SplitRequest:
+      description: Asks for a Raft group that holds only this namespace.
+      type: object
+      required: [namespace]
+      properties:
+        namespace: {$ref: "#/components/schemas/NamespaceID"}
+    SplitResult:
+      description: Names the group that holds only the namespace, and the group that held it before.
+      type: object
+      required: [namespace, group, parent_group]
+      properties:
+        namespace: {$ref: "#/components/schemas/NamespaceID"}
+        group: {type: integer}
+        parent_group: {type: integer}
     Node:
       description: The state of a registered server process.
       type: object

@@ -131,15 +131,37 @@ func writeSites(output io.Writer, sites []api.Site) {
 
 func writeGroups(output io.Writer, groups []api.Group) {
 	writeRow(output)
-	writeRow(output, "GROUP", "LEADER", "TERM", "APPLIED", "VOTERS", "WAITING FOR")
+	writeRow(output, "GROUP", "LEADER", "TERM", "APPLIED", "VOTERS", "WAITING FOR", "COMMANDS/S", "BUSY", "BYTES", "SPLIT")
 	for _, group := range groups {
 		name := fmt.Sprint(group.ID)
 		if group.ID == control.GroupID {
 			name += " (control)"
 		}
+		rate, utilization, size := "-", "-", "-"
+		if load := group.Load; load != nil {
+			rate, utilization, size = fmt.Sprintf("%.0f", load.CommandsPerSecond), fmt.Sprintf("%.0f%%", 100*load.Utilization), humanize.IBytes(load.Bytes)
+		}
 		writeRow(output, name, cmp.Or(group.Leader, "NONE"), group.Term, group.AppliedIndex,
-			fmt.Sprintf("%d/%d", len(group.CurrentVoters), len(group.Voters)), cmp.Or(strings.Join(group.WaitingFor, ", "), "-"))
+			fmt.Sprintf("%d/%d", len(group.CurrentVoters), len(group.Voters)), cmp.Or(strings.Join(group.WaitingFor, ", "), "-"), rate, utilization, size, formatSplit(group))
 	}
+}
+
+func formatSplit(group api.Group) string {
+	split := group.Split
+	switch {
+	case group.IsUnused:
+		return "unused"
+	case split == nil:
+		return "-"
+	}
+	text := fmt.Sprintf("%s from group %d", split.FirstNamespace, split.ParentGroup)
+	if split.FirstNamespace != split.LastNamespace {
+		text = fmt.Sprintf("%s to %s from group %d", split.FirstNamespace, split.LastNamespace, split.ParentGroup)
+	}
+	if split.State != api.SplitFinished {
+		text += fmt.Sprintf(" (%s)", split.State)
+	}
+	return text
 }
 
 func writeNodes(output io.Writer, nodes []api.Node) {

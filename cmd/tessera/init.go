@@ -82,7 +82,7 @@ func init() {
 	}
 	flags := command.Flags()
 	flags.IntVar(&plan.StorageNodeCount, "storage-nodes", 3, "number of storage nodes that must join before the first save")
-	flags.IntVar(&plan.ShardCount, "shards", 64, "number of journal shards; permanent")
+	flags.IntVar(&plan.ShardCount, "shards", 64, "number of journal shards to start with; splits add more")
 	flags.IntVar(&plan.VoterCount, "voters", 5, "voters in each metadata group: 5, or 3 to tolerate only one failure")
 	flags.IntVar(&plan.PartitionCount, "partitions", 4096, "number of block partitions; permanent. Choose 32768 for 1024 or more eventual storage nodes; that is the default if --storage-nodes has so many")
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")

@@ -36,7 +36,7 @@ node count adds nodes, and --sites gives sites to a cluster that has none.`,
 			if options.Settings, err = settings.ParseAssignments(assignments); err != nil {
 				return exitError{err, exitUsage}
 			}
-			for _, name := range []string{"storage-nodes", "metadata-nodes", "gateways", "domains", "sites"} {
+			for _, name := range []string{"storage-nodes", "metadata-nodes", "gateways", "domains", "sites", "shards"} {
 				if flag := command.Flag(name); flag.Changed && flag.Value.String() == "0" {
 					return newUsageError("--%s is 0, expected a positive count", name)
 				}
@@ -61,6 +61,7 @@ node count adds nodes, and --sites gives sites to a cluster that has none.`,
 	flags.IntVar(&options.GatewayCount, "gateways", 0, fmt.Sprintf("number of gateways (default %d)", localcluster.DefaultGatewayCount))
 	flags.IntVar(&options.DomainCount, "domains", 0, fmt.Sprintf("number of simulated failure domains (default %d)", localcluster.DefaultDomainCount))
 	flags.IntVar(&options.SiteCount, "sites", 0, "number of simulated sites, at least 3; each defaults to 2 domains, 4 storage nodes, 2 metadata nodes and a gateway")
+	flags.IntVar(&options.ShardCount, "shards", 0, "number of journal shards with which a new cluster starts (default 2 per metadata node)")
 	flags.StringArrayVar(&assignments, "set", nil, "cluster setting as `KEY=VALUE`; repeatable")
 	flags.BoolVar(&options.IsPlaintext, "plaintext", false, "disable TLS")
 	flags.BoolVar(&isDemo, "demo", false, "create two users who share a namespace, and sync it to two directories")

@@ -55,17 +55,30 @@ func (d *Download) getGroupPath(plan api.BackupPlan, group int) string {
 }
 
 // Run replaces the file by a complete, verified backup. With isResumed it continues the backup of
-// an earlier Run, if there is one of the current history. Otherwise it discards that.
+// an earlier Run, if there is one of the current history and splits. Otherwise it discards that.
 func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
 	unlock, err := d.lockCheckpoint()
 	if err != nil {
 		return Summary{}, err
 	}
 	defer unlock()
-	plan, err := d.loadPlan(ctx, isResumed)
+	first, err := d.Source.PlanBackup(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
+	var summary Summary
+	err = RunWithPlan(ctx, d.Source, first, func(current api.BackupPlan) error {
+		plan, err := d.loadPlan(current, isResumed)
+		if err == nil {
+			summary, err = d.writeFile(ctx, plan)
+		}
+		return err
+	})
+	return summary, err
+}
+
+func (d *Download) writeFile(ctx context.Context, plan api.BackupPlan) (Summary, error) {
+	d.DoneGroupCount.Store(0)
 	d.GroupCount.Store(int64(plan.GroupCount))
 	var stateBytes atomic.Uint64
 	if err := ForEachGroup(ctx, plan, func(ctx context.Context, group int) error {
@@ -91,11 +104,8 @@ func (d *Download) Run(ctx context.Context, isResumed bool) (Summary, error) {
 	return summary, os.RemoveAll(d.GetCheckpointDirectory())
 }
 
-func (d *Download) loadPlan(ctx context.Context, isResumed bool) (api.BackupPlan, error) {
-	current, err := d.Source.PlanBackup(ctx)
-	if err != nil {
-		return current, err
-	}
+// loadPlan returns the plan of the checkpoint if that continues, and otherwise stores current.
+func (d *Download) loadPlan(current api.BackupPlan, isResumed bool) (api.BackupPlan, error) {
 	var stored checkpoint
 	switch err := atomicfile.ReadVersionedJSON(d.getPlanPath(), formatVersion, &stored); {
 	case errors.Is(err, fs.ErrNotExist):

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -25,15 +27,23 @@ const (
 	chunkBytes = 1 << 20
 	// pairOverheadBytes bounds the protobuf framing of a key and its value.
 	pairOverheadBytes = 8
+	// exportMemory covers the time between two exports of one backup.
+	exportMemory = time.Minute
 )
 
 // maxRate keeps the scan and the compression to about half a core.
 var maxRate = settings.Bytes("backup.max_rate", 64<<20,
 	"Uncompressed metadata that each metadata node reads per second for backups. 0 removes the limit.")
 
+// ExportCheck refuses request with rpc.FailedPrecondition if state has other splits than it states.
+type ExportCheck func(request *backuppb.ExportRequest, group *multiraft.Group, state kv.Reader) error
+
 // HandleRequests makes a metadata node serve exports and imports of its groups. An export scans the result of redactState.
-func HandleRequests(runtime *node.Runtime, host *multiraft.Host, redactState func(group uint32, state kv.Reader) kv.Reader) {
+// isExporting reports whether an export has made progress within exportMemory.
+func HandleRequests(runtime *node.Runtime, host *multiraft.Host, check ExportCheck, redactState func(group uint32, state kv.Reader) kv.Reader) (isExporting func() bool) {
 	var limiter settings.Limiter
+	var exportTime atomic.Pointer[time.Time]
+	exportTime.Store(&time.Time{})
 	exportedBytes := promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tessera_backup_exported_bytes_total", Help: "Uncompressed metadata that this node has read for backups.",
 	})
@@ -43,7 +53,11 @@ func HandleRequests(runtime *node.Runtime, host *multiraft.Host, redactState fun
 		defer cancel()
 		err := sendOutput(ctx, send, func(output io.Writer) error {
 			return group.ReadLong(ctx, func(state kv.Reader) error {
+				if err := check(request, group, state); err != nil {
+					return err
+				}
 				return writeGroup(output, request.Group, redactState(request.Group, state), func(byteCount int) error {
+					exportTime.Store(new(time.Now()))
 					exportedBytes.Add(float64(byteCount))
 					return limiter.Wait(ctx, byteCount, func() int64 { return maxRate.Get(runtime.Settings) })
 				})
@@ -57,6 +71,7 @@ func HandleRequests(runtime *node.Runtime, host *multiraft.Host, redactState fun
 	rpc.HandleUnary(runtime.Server, methodImport, func(ctx context.Context, request *backuppb.ImportRequest) (rpc.Bytes, error) {
 		return nil, proposeImport(ctx, host.Group(multiraft.GroupID(request.Chunk.GetGroup())), request)
 	})
+	return func() bool { return time.Since(*exportTime.Load()) < exportMemory }
 }
 
 // sendOutput sends what write writes. A write fails when ctx ends, even while send waits for a peer that does not read.

@@ -49,7 +49,7 @@ type Summary struct {
 
 func makeHeader(plan api.BackupPlan) *backuppb.Header {
 	return &backuppb.Header{
-		FormatVersion: formatVersion, BackupId: plan.BackupID, ClusterId: plan.ClusterID, HistoryId: plan.HistoryID,
+		FormatVersion: formatVersion, BackupId: plan.BackupID, ClusterId: plan.ClusterID, HistoryId: GetHistoryID(plan),
 		GroupCount: uint32(plan.GroupCount), StartUnixMs: plan.StartTime.UnixMilli(),
 	}
 }

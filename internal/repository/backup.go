@@ -64,7 +64,7 @@ func (b *Backup) Run(ctx context.Context) (Summary, error) {
 		return Summary{}, err
 	}
 	defer unlock()
-	if err := b.writePoint(ctx, plan); err != nil {
+	if err := backup.RunWithPlan(ctx, b.Source, plan, func(plan api.BackupPlan) error { return b.writePoint(ctx, plan) }); err != nil {
 		return Summary{}, cmp.Or(context.Cause(ctx), err)
 	}
 	return b.manifest.Summary, nil
@@ -109,7 +109,7 @@ func (b *Backup) openRepository(ctx context.Context, clusterID string) (lockCont
 }
 
 func (b *Backup) writePoint(ctx context.Context, plan api.BackupPlan) error {
-	b.manifest = manifest{Summary: Summary{ClusterID: plan.ClusterID, HistoryID: plan.HistoryID, StartTime: plan.StartTime}, Groups: make([]stream, plan.GroupCount)}
+	b.manifest = manifest{Summary: Summary{ClusterID: plan.ClusterID, HistoryID: backup.GetHistoryID(plan), StartTime: plan.StartTime}, Groups: make([]stream, plan.GroupCount)}
 	var missingSorter externalsort.Sorter
 	defer missingSorter.Close()
 	if err := b.findMissingBlocks(ctx, plan, &missingSorter); err != nil {

@@ -218,6 +218,7 @@ func (c *cluster) checkAdministratorEndpoints(t *testing.T) {
 		newRequest("DELETE", "/v1/cluster/nodes/storage-0", nil),
 		newRequest("POST", "/v1/cluster/force-recover", object{"accept_data_loss": true}),
 		newRequest("POST", "/v1/cluster/finalize", nil),
+		newRequest("POST", "/v1/cluster/splits", nil),
 	}
 	for _, path := range []string{"gc/runs", "gc/resume", "fsck"} {
 		requests = append(requests, newRequest("POST", "/v1/"+path, nil))

@@ -185,8 +185,12 @@ func (x *Chunk) GetIsLast() bool {
 }
 
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Added in version 4. A shard refuses the export unless it has this history and this tessera.journal.v1.Coverage.
+	HistoryId     string `protobuf:"bytes,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	ChildCount    uint32 `protobuf:"varint,3,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	SplitId       uint64 `protobuf:"varint,4,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +228,27 @@ func (*ExportRequest) Descriptor() ([]byte, []int) {
 func (x *ExportRequest) GetGroup() uint32 {
 	if x != nil {
 		return x.Group
+	}
+	return 0
+}
+
+func (x *ExportRequest) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
+}
+
+func (x *ExportRequest) GetChildCount() uint32 {
+	if x != nil {
+		return x.ChildCount
+	}
+	return 0
+}
+
+func (x *ExportRequest) GetSplitId() uint64 {
+	if x != nil {
+		return x.SplitId
 	}
 	return 0
 }
@@ -370,9 +395,14 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x12'\n" +
 	"\x0fis_continuation\x18\x04 \x01(\bR\x0eisContinuation\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"%\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\x80\x01\n" +
 	"\rExportRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"}\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\tR\thistoryId\x12\x1f\n" +
+	"\vchild_count\x18\x03 \x01(\rR\n" +
+	"childCount\x12\x19\n" +
+	"\bsplit_id\x18\x04 \x01(\x04R\asplitId\"}\n" +
 	"\rImportRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vchunk_index\x18\x02 \x01(\x04R\n" +

@@ -54,8 +54,10 @@ var ForwardedMethods = slices.Concat(accounts.ForwardedMethods, []rpc.Method{
 
 // Further methods of the control group's replicas.
 const (
-	MethodListJobs  rpc.Method = 240
-	MethodReadClock rpc.Method = 290
+	MethodListJobs rpc.Method = 240
+	// MethodIsolateNamespace is served by package resharding.
+	MethodIsolateNamespace rpc.Method = 247
+	MethodReadClock        rpc.Method = 290
 )
 
 // Methods that package agent serves.

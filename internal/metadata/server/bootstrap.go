@@ -51,11 +51,13 @@ type BootstrapNode struct {
 	ID, Address, Domain, Site, Host string
 }
 
-// BootstrapSpec describes a new cluster. The counts cannot be changed later.
+// BootstrapSpec describes a new cluster. Only splits change one of the counts later.
 type BootstrapSpec struct {
 	Nodes []BootstrapNode
 	// ShardCount defaults to two per node.
 	ShardCount int
+	// restoredGroupCount overrides ShardCount. Splits may have raised it above maxShardCount.
+	restoredGroupCount int
 	// VoterCount is 3 or 5. It defaults to 5 if Nodes span five domains.
 	VoterCount int
 	// PartitionCount defaults to ten per expected storage node, rounded up to a power of two.
@@ -211,7 +213,7 @@ func (spec BootstrapSpec) buildMap() (clustermap.Map, error) {
 		voterCount = 5
 	}
 	var err error
-	first.Groups, err = placement.NewGroups(1+cmp.Or(spec.ShardCount, 2*len(nodes)), cmp.Or(spec.VoterCount, voterCount), nodes)
+	first.Groups, err = placement.NewGroups(cmp.Or(spec.restoredGroupCount, 1+cmp.Or(spec.ShardCount, 2*len(nodes))), cmp.Or(spec.VoterCount, voterCount), nodes)
 	return first, err
 }
 

@@ -52,7 +52,7 @@ func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nod
 		return RestoreResult{}, fmt.Errorf("the backup belongs to cluster %s, and the credentials to cluster %s", summary.ClusterID, clusterID)
 	}
 	// Only the nodes and groups of this map are used, so the token is never stored.
-	planned, err := planRestoredGroups(BootstrapSpec{Nodes: nodes, VoterCount: len(backedUp.Groups[control.GroupID].Voters), AdministratorToken: accounts.NewToken()}, backedUp)
+	planned, err := planRestoredGroups(BootstrapSpec{Nodes: nodes, VoterCount: len(backedUp.Groups[control.GroupID].Voters), AdministratorToken: accounts.NewToken()}, backedUp, summary.GroupCount)
 	if err != nil {
 		return RestoreResult{}, err
 	}
@@ -66,9 +66,9 @@ func restoreInLineage(ctx context.Context, pool *rpc.Pool, clusterID string, nod
 	return RestoreResult{Backup: summary, HistoryID: historyID}, err
 }
 
-// planRestoredGroups returns the first map of spec, with the shard count and the version of backedUp.
-func planRestoredGroups(spec BootstrapSpec, backedUp *clustermap.Map) (clustermap.Map, error) {
-	spec.ShardCount, spec.ClusterVersion = backedUp.ShardCount(), max(backedUp.TargetVersion, backedUp.GetClusterVersion())
+// planRestoredGroups returns the first map of spec, with groupCount groups and the version of backedUp.
+func planRestoredGroups(spec BootstrapSpec, backedUp *clustermap.Map, groupCount int) (clustermap.Map, error) {
+	spec.restoredGroupCount, spec.ClusterVersion = groupCount, max(backedUp.TargetVersion, backedUp.GetClusterVersion())
 	planned, err := spec.buildMap()
 	if err != nil {
 		return planned, fmt.Errorf("the metadata nodes cannot host the backup's groups: %w", err)
@@ -101,12 +101,19 @@ func isMapKey(group uint32, key []byte) bool {
 	return group == control.GroupID && statemachine.IsMapKey(key)
 }
 
-// readBackupMap verifies file and returns the cluster map in it.
+// readBackupMap verifies file and returns the cluster map in it, with the routes of its shards.
 func readBackupMap(file io.Reader) (summary backup.Summary, backedUp *clustermap.Map, err error) {
+	records := splitRecords{}
 	backedUp, err = extractMap(func(receive func(*backup.Chunk) error) (err error) {
-		summary, err = backup.ReadFile(file, receive)
+		summary, err = backup.ReadFile(file, func(chunk *backup.Chunk) error {
+			_ = records.storeChunk(chunk) // The whole file is verified.
+			return receive(chunk)
+		})
 		return err
 	})
+	if err == nil {
+		err = records.rebuildRoutes(backedUp)
+	}
 	return summary, backedUp, err
 }
 

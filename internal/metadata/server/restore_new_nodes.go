@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -36,7 +37,18 @@ func RestoreOntoNewNodes(ctx context.Context, pool *rpc.Pool, spec BootstrapSpec
 	if err != nil {
 		return err
 	}
-	planned, err := planRestoredGroups(spec, backedUp)
+	if backedUp.BaseShardCount > 0 { // Otherwise no split had started.
+		records := splitRecords{}
+		for group := control.GroupID + 1; group < source.GroupCount; group++ {
+			if err := source.ReadGroup(ctx, group, records.storeChunk); err != nil && !errors.Is(err, errPastSplitStatus) {
+				return err
+			}
+		}
+		if err := records.rebuildRoutes(backedUp); err != nil {
+			return err
+		}
+	}
+	planned, err := planRestoredGroups(spec, backedUp, source.GroupCount)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/jobs"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/metadata/journal"
+	"github.com/tessera-drive/tessera/internal/metadata/resharding"
 	"github.com/tessera-drive/tessera/internal/metadata/shard"
 	"github.com/tessera-drive/tessera/internal/raft/kv"
 	"github.com/tessera-drive/tessera/internal/raft/multiraft"
@@ -70,7 +71,8 @@ func Run(ctx context.Context, runtime *node.Runtime) error {
 	s.controlClient.AddStatsSource(s.reportSlowNodes)
 	s.controlClient.HandleRelayRequests()
 	s.controlClient.HandleCachedMapRequests(s.controlService.LocalMap)
-	backup.HandleRequests(runtime, s.host, statemachine.OmitSecret)
+	isExporting := backup.HandleRequests(runtime, s.host, checkExport, statemachine.OmitSecret)
+	s.controlClient.AddStatsSource(func(stats *control.NodeStats) { stats.IsExporting = isExporting() })
 	route.HandleForwardRequests(runtime.Server, runtime.NewPool(), s.host.ListPeerAddresses, slices.Concat(shard.ForwardedMethods, control.ForwardedMethods))
 	route.HandleProbes(runtime.Server, s.listLeaders)
 	rpc.HandleUnary(runtime.Server, methodCreateGroups, s.createGroups)
@@ -166,9 +168,14 @@ func (s *server) runAfterRegistration(ctx context.Context) error {
 	tasks.Go(func() {
 		copier.FlushAccountOutboxPeriodically(ctx, s.controlClient.Accounts, s.runtime.Logger, s.isControlLeader)
 	})
-	tasks.Go(func() {
-		audit.Relay{Shards: shards, Log: s.controlClient.Accounts, Copier: copier}.RunPeriodically(ctx, s.runtime.Logger, s.isShardLeader)
-	})
+	relay := audit.Relay{Shards: shards, Log: s.controlClient.Accounts, Copier: copier}
+	tasks.Go(func() { relay.RunPeriodically(ctx, s.runtime.Logger, s.isShardLeader) })
+	coordinator := &resharding.Coordinator{
+		Control: s.controlClient, Shards: shards, FlushOutbox: relay.FlushOutbox, IsLeader: s.isControlLeader, Logger: s.runtime.Logger,
+		CountGroups: func(ctx context.Context) int { return int(s.controlClient.RunSurvey(ctx).CountGroups()) },
+	}
+	rpc.HandleUnary(s.runtime.Server, control.MethodIsolateNamespace, coordinator.IsolateNamespace)
+	tasks.Go(func() { coordinator.Run(ctx) })
 	reader := &references.Reader{GetMap: s.controlClient.Map, Shards: shards, Pool: pool, Settings: s.runtime.Settings}
 	collector, checker := gc.NewCollector(s.controlClient, s.controlClient.Clock.Now, reader), fsck.NewChecker(s.controlClient, reader)
 	rpc.HandleUnary(s.runtime.Server, gc.MethodCollectSlice, collector.NewSliceHandler())

@@ -111,6 +111,7 @@ func (s *Survey) describeGroup(groupID uint32) api.Group {
 	}
 	slices.Sort(group.WaitingFor)
 	group.WaitingFor = slices.Compact(group.WaitingFor)
+	s.describeShard(&group)
 	return group
 }
 
@@ -145,7 +146,7 @@ func (s *Survey) addGroupAlarms(alarms *alarmList, groups []api.Group) {
 	var groupIDs []int
 	var waitingFor []string
 	for _, group := range groups {
-		if group.Leader == "" {
+		if group.Leader == "" && holdsData(group) {
 			groupIDs, waitingFor = append(groupIDs, group.ID), append(waitingFor, group.WaitingFor...)
 		}
 	}

@@ -3729,6 +3729,8 @@ type MapUpdate struct {
 	//	*MapUpdate_StartSplit
 	//	*MapUpdate_PublishSplit
 	//	*MapUpdate_FinishedSplitId
+	//	*MapUpdate_MinShardCount
+	//	*MapUpdate_GroupMoves
 	Update isMapUpdate_Update `protobuf_oneof:"update"`
 	// Accompanies the updates of splits, which fail in another history.
 	HistoryId string `protobuf:"bytes,93,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
@@ -3932,6 +3934,24 @@ func (x *MapUpdate) GetFinishedSplitId() uint64 {
 	return 0
 }
 
+func (x *MapUpdate) GetMinShardCount() uint32 {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_MinShardCount); ok {
+			return x.MinShardCount
+		}
+	}
+	return 0
+}
+
+func (x *MapUpdate) GetGroupMoves() *GroupMoves {
+	if x != nil {
+		if x, ok := x.Update.(*MapUpdate_GroupMoves); ok {
+			return x.GroupMoves
+		}
+	}
+	return nil
+}
+
 func (x *MapUpdate) GetHistoryId() string {
 	if x != nil {
 		return x.HistoryId
@@ -4032,6 +4052,14 @@ type MapUpdate_FinishedSplitId struct {
 	FinishedSplitId uint64 `protobuf:"varint,92,opt,name=finished_split_id,json=finishedSplitId,proto3,oneof"`
 }
 
+type MapUpdate_MinShardCount struct {
+	MinShardCount uint32 `protobuf:"varint,94,opt,name=min_shard_count,json=minShardCount,proto3,oneof"` // Adds groups that exist, and that a forced recovery has removed from the map.
+}
+
+type MapUpdate_GroupMoves struct {
+	GroupMoves *GroupMoves `protobuf:"bytes,95,opt,name=group_moves,json=groupMoves,proto3,oneof"`
+}
+
 func (*MapUpdate_Settings) isMapUpdate_Update() {}
 
 func (*MapUpdate_Drain) isMapUpdate_Update() {}
@@ -4066,6 +4094,169 @@ func (*MapUpdate_PublishSplit) isMapUpdate_Update() {}
 
 func (*MapUpdate_FinishedSplitId) isMapUpdate_Update() {}
 
+func (*MapUpdate_MinShardCount) isMapUpdate_Update() {}
+
+func (*MapUpdate_GroupMoves) isMapUpdate_Update() {}
+
+// GroupMoves changes the voters or preferred leaders of groups. It fails unless each still has its former placement.
+type GroupMoves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         []*GroupMove           `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupMoves) Reset() {
+	*x = GroupMoves{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupMoves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupMoves) ProtoMessage() {}
+
+func (x *GroupMoves) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupMoves.ProtoReflect.Descriptor instead.
+func (*GroupMoves) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *GroupMoves) GetMoves() []*GroupMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type GroupMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Former        *Group                 `protobuf:"bytes,2,opt,name=former,proto3" json:"former,omitempty"`
+	Next          *Group                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupMove) Reset() {
+	*x = GroupMove{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupMove) ProtoMessage() {}
+
+func (x *GroupMove) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupMove.ProtoReflect.Descriptor instead.
+func (*GroupMove) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *GroupMove) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupMove) GetFormer() *Group {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *GroupMove) GetNext() *Group {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// IsolateRequest is answered with the finished Split whose child holds only the namespace.
+type IsolateRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// Appended if the request starts the split.
+	AuditEvents   []*AuditEvent `protobuf:"bytes,2,rep,name=audit_events,json=auditEvents,proto3" json:"audit_events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IsolateRequest) Reset() {
+	*x = IsolateRequest{}
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IsolateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IsolateRequest) ProtoMessage() {}
+
+func (x *IsolateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IsolateRequest.ProtoReflect.Descriptor instead.
+func (*IsolateRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *IsolateRequest) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *IsolateRequest) GetAuditEvents() []*AuditEvent {
+	if x != nil {
+		return x.AuditEvents
+	}
+	return nil
+}
+
 type PartitionList struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Partitions []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
@@ -4077,7 +4268,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4280,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[43]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4293,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PartitionList) GetPartitions() []uint32 {
@@ -4131,7 +4322,7 @@ type LossReport struct {
 
 func (x *LossReport) Reset() {
 	*x = LossReport{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4334,7 @@ func (x *LossReport) String() string {
 func (*LossReport) ProtoMessage() {}
 
 func (x *LossReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[44]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4347,7 @@ func (x *LossReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossReport.ProtoReflect.Descriptor instead.
 func (*LossReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LossReport) GetSummary() *LossSummary {
@@ -4190,7 +4381,7 @@ type SettingsUpdate struct {
 
 func (x *SettingsUpdate) Reset() {
 	*x = SettingsUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4393,7 @@ func (x *SettingsUpdate) String() string {
 func (*SettingsUpdate) ProtoMessage() {}
 
 func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[45]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4406,7 @@ func (x *SettingsUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsUpdate.ProtoReflect.Descriptor instead.
 func (*SettingsUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SettingsUpdate) GetValues() map[string]string {
@@ -4235,7 +4426,7 @@ type DrainUpdate struct {
 
 func (x *DrainUpdate) Reset() {
 	*x = DrainUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +4438,7 @@ func (x *DrainUpdate) String() string {
 func (*DrainUpdate) ProtoMessage() {}
 
 func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[46]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4451,7 @@ func (x *DrainUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainUpdate.ProtoReflect.Descriptor instead.
 func (*DrainUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DrainUpdate) GetNodeId() string {
@@ -4289,7 +4480,7 @@ type RemoveUpdate struct {
 
 func (x *RemoveUpdate) Reset() {
 	*x = RemoveUpdate{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4492,7 @@ func (x *RemoveUpdate) String() string {
 func (*RemoveUpdate) ProtoMessage() {}
 
 func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[47]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4505,7 @@ func (x *RemoveUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveUpdate.ProtoReflect.Descriptor instead.
 func (*RemoveUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RemoveUpdate) GetNodeId() string {
@@ -4348,7 +4539,7 @@ type AuditQuery struct {
 
 func (x *AuditQuery) Reset() {
 	*x = AuditQuery{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4551,7 @@ func (x *AuditQuery) String() string {
 func (*AuditQuery) ProtoMessage() {}
 
 func (x *AuditQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[48]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4564,7 @@ func (x *AuditQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditQuery.ProtoReflect.Descriptor instead.
 func (*AuditQuery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AuditQuery) GetAfter() uint64 {
@@ -4400,7 +4591,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4603,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[49]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4616,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AuditPage) GetEvents() []*AuditEvent {
@@ -4466,7 +4657,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4669,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[50]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4682,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -4603,7 +4794,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4806,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[51]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4819,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HostStatus) GetNodeId() string {
@@ -4716,7 +4907,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4919,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[52]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4932,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ForceRecoverRequest) GetForce() bool {
@@ -4789,7 +4980,7 @@ type ForceRecoverResult struct {
 
 func (x *ForceRecoverResult) Reset() {
 	*x = ForceRecoverResult{}
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4801,7 +4992,7 @@ func (x *ForceRecoverResult) String() string {
 func (*ForceRecoverResult) ProtoMessage() {}
 
 func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[53]
+	mi := &file_internal_cluster_control_controlpb_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4814,7 +5005,7 @@ func (x *ForceRecoverResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResult.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{53}
+	return file_internal_cluster_control_controlpb_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ForceRecoverResult) GetHistoryId() string {
@@ -5205,7 +5396,8 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\x17growth_bytes_per_second\x18) \x01(\x01R\x14growthBytesPerSecond\x1aV\n" +
 	"\vByNodeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\x9c\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tessera.control.NodeReportR\x05value:\x028\x01\"\x86\n" +
+	"\n" +
 	"\tMapUpdate\x12=\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.tessera.control.SettingsUpdateH\x00R\bsettings\x124\n" +
 	"\x05drain\x18\x02 \x01(\v2\x1c.tessera.control.DrainUpdateH\x00R\x05drain\x127\n" +
@@ -5227,13 +5419,26 @@ const file_internal_cluster_control_controlpb_control_proto_rawDesc = "" +
 	"\vstart_split\x18Z \x01(\v2\x16.tessera.control.SplitH\x00R\n" +
 	"startSplit\x12=\n" +
 	"\rpublish_split\x18[ \x01(\v2\x16.tessera.control.SplitH\x00R\fpublishSplit\x12,\n" +
-	"\x11finished_split_id\x18\\ \x01(\x04H\x00R\x0ffinishedSplitId\x12\x1d\n" +
+	"\x11finished_split_id\x18\\ \x01(\x04H\x00R\x0ffinishedSplitId\x12(\n" +
+	"\x0fmin_shard_count\x18^ \x01(\rH\x00R\rminShardCount\x12>\n" +
+	"\vgroup_moves\x18_ \x01(\v2\x1b.tessera.control.GroupMovesH\x00R\n" +
+	"groupMoves\x12\x1d\n" +
 	"\n" +
 	"history_id\x18] \x01(\tR\thistoryId\x12\"\n" +
 	"\rbase_gc_epoch\x18\r \x01(\x04R\vbaseGcEpoch\x12M\n" +
 	"\x11observed_counters\x18= \x01(\v2 .tessera.control.HistoryCountersR\x10observedCounters\x12>\n" +
 	"\faudit_events\x18\a \x03(\v2\x1b.tessera.control.AuditEventR\vauditEventsB\b\n" +
-	"\x06update\"W\n" +
+	"\x06update\">\n" +
+	"\n" +
+	"GroupMoves\x120\n" +
+	"\x05moves\x18\x01 \x03(\v2\x1a.tessera.control.GroupMoveR\x05moves\"}\n" +
+	"\tGroupMove\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12.\n" +
+	"\x06former\x18\x02 \x01(\v2\x16.tessera.control.GroupR\x06former\x12*\n" +
+	"\x04next\x18\x03 \x01(\v2\x16.tessera.control.GroupR\x04next\"n\n" +
+	"\x0eIsolateRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12>\n" +
+	"\faudit_events\x18\x02 \x03(\v2\x1b.tessera.control.AuditEventR\vauditEvents\"W\n" +
 	"\rPartitionList\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
@@ -5324,7 +5529,7 @@ func file_internal_cluster_control_controlpb_control_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_control_controlpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_internal_cluster_control_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*Cluster)(nil),              // 0: tessera.control.Cluster
 	(*Split)(nil),                // 1: tessera.control.Split
@@ -5369,24 +5574,27 @@ var file_internal_cluster_control_controlpb_control_proto_goTypes = []any{
 	(*NodeReport)(nil),           // 40: tessera.control.NodeReport
 	(*NodeReports)(nil),          // 41: tessera.control.NodeReports
 	(*MapUpdate)(nil),            // 42: tessera.control.MapUpdate
-	(*PartitionList)(nil),        // 43: tessera.control.PartitionList
-	(*LossReport)(nil),           // 44: tessera.control.LossReport
-	(*SettingsUpdate)(nil),       // 45: tessera.control.SettingsUpdate
-	(*DrainUpdate)(nil),          // 46: tessera.control.DrainUpdate
-	(*RemoveUpdate)(nil),         // 47: tessera.control.RemoveUpdate
-	(*AuditQuery)(nil),           // 48: tessera.control.AuditQuery
-	(*AuditPage)(nil),            // 49: tessera.control.AuditPage
-	(*ReplicaStatus)(nil),        // 50: tessera.control.ReplicaStatus
-	(*HostStatus)(nil),           // 51: tessera.control.HostStatus
-	(*ForceRecoverRequest)(nil),  // 52: tessera.control.ForceRecoverRequest
-	(*ForceRecoverResult)(nil),   // 53: tessera.control.ForceRecoverResult
-	nil,                          // 54: tessera.control.NodeStats.SlowNodesEntry
-	nil,                          // 55: tessera.control.NodeReports.ByNodeEntry
-	nil,                          // 56: tessera.control.SettingsUpdate.ValuesEntry
-	nil,                          // 57: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	(*Job)(nil),                  // 58: tessera.control.Job
-	(*GroupEpoch)(nil),           // 59: tessera.control.GroupEpoch
-	(*HistoryCounters)(nil),      // 60: tessera.control.HistoryCounters
+	(*GroupMoves)(nil),           // 43: tessera.control.GroupMoves
+	(*GroupMove)(nil),            // 44: tessera.control.GroupMove
+	(*IsolateRequest)(nil),       // 45: tessera.control.IsolateRequest
+	(*PartitionList)(nil),        // 46: tessera.control.PartitionList
+	(*LossReport)(nil),           // 47: tessera.control.LossReport
+	(*SettingsUpdate)(nil),       // 48: tessera.control.SettingsUpdate
+	(*DrainUpdate)(nil),          // 49: tessera.control.DrainUpdate
+	(*RemoveUpdate)(nil),         // 50: tessera.control.RemoveUpdate
+	(*AuditQuery)(nil),           // 51: tessera.control.AuditQuery
+	(*AuditPage)(nil),            // 52: tessera.control.AuditPage
+	(*ReplicaStatus)(nil),        // 53: tessera.control.ReplicaStatus
+	(*HostStatus)(nil),           // 54: tessera.control.HostStatus
+	(*ForceRecoverRequest)(nil),  // 55: tessera.control.ForceRecoverRequest
+	(*ForceRecoverResult)(nil),   // 56: tessera.control.ForceRecoverResult
+	nil,                          // 57: tessera.control.NodeStats.SlowNodesEntry
+	nil,                          // 58: tessera.control.NodeReports.ByNodeEntry
+	nil,                          // 59: tessera.control.SettingsUpdate.ValuesEntry
+	nil,                          // 60: tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	(*Job)(nil),                  // 61: tessera.control.Job
+	(*GroupEpoch)(nil),           // 62: tessera.control.GroupEpoch
+	(*HistoryCounters)(nil),      // 63: tessera.control.HistoryCounters
 }
 var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	5,  // 0: tessera.control.Cluster.settings:type_name -> tessera.control.Setting
@@ -5419,46 +5627,51 @@ var file_internal_cluster_control_controlpb_control_proto_depIdxs = []int32{
 	15, // 27: tessera.control.Command.revoke_share_links_of_user:type_name -> tessera.control.ShareLink
 	24, // 28: tessera.control.Command.reserve_namespace:type_name -> tessera.control.NamespaceReservation
 	10, // 29: tessera.control.Command.delta_fragment:type_name -> tessera.control.DeltaFragment
-	58, // 30: tessera.control.Command.start_job:type_name -> tessera.control.Job
-	58, // 31: tessera.control.Command.update_job:type_name -> tessera.control.Job
+	61, // 30: tessera.control.Command.start_job:type_name -> tessera.control.Job
+	61, // 31: tessera.control.Command.update_job:type_name -> tessera.control.Job
 	17, // 32: tessera.control.Command.copied_grants:type_name -> tessera.control.RevokedGrant
 	15, // 33: tessera.control.Receipt.share_link:type_name -> tessera.control.ShareLink
 	9,  // 34: tessera.control.Changes.map_delta:type_name -> tessera.control.MapDelta
 	20, // 35: tessera.control.Changes.account_delta:type_name -> tessera.control.AccountDelta
 	33, // 36: tessera.control.NodeStats.disk:type_name -> tessera.control.DiskState
-	54, // 37: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
+	57, // 37: tessera.control.NodeStats.slow_nodes:type_name -> tessera.control.NodeStats.SlowNodesEntry
 	32, // 38: tessera.control.NodeStats.shard_loads:type_name -> tessera.control.ShardLoad
 	37, // 39: tessera.control.ReportBatch.reports:type_name -> tessera.control.PartitionReport
 	7,  // 40: tessera.control.Heartbeat.node:type_name -> tessera.control.Node
 	28, // 41: tessera.control.Heartbeat.position:type_name -> tessera.control.Position
 	31, // 42: tessera.control.Heartbeat.stats:type_name -> tessera.control.NodeStats
 	31, // 43: tessera.control.NodeReport.stats:type_name -> tessera.control.NodeStats
-	55, // 44: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
-	45, // 45: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
-	46, // 46: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
-	47, // 47: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
+	58, // 44: tessera.control.NodeReports.by_node:type_name -> tessera.control.NodeReports.ByNodeEntry
+	48, // 45: tessera.control.MapUpdate.settings:type_name -> tessera.control.SettingsUpdate
+	49, // 46: tessera.control.MapUpdate.drain:type_name -> tessera.control.DrainUpdate
+	50, // 47: tessera.control.MapUpdate.remove:type_name -> tessera.control.RemoveUpdate
 	27, // 48: tessera.control.MapUpdate.advance_gc_epoch:type_name -> tessera.control.Empty
 	38, // 49: tessera.control.MapUpdate.reports:type_name -> tessera.control.ReportBatch
-	43, // 50: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
-	44, // 51: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
+	46, // 50: tessera.control.MapUpdate.suspects:type_name -> tessera.control.PartitionList
+	47, // 51: tessera.control.MapUpdate.losses:type_name -> tessera.control.LossReport
 	36, // 52: tessera.control.MapUpdate.verified:type_name -> tessera.control.VerifiedPartition
 	27, // 53: tessera.control.MapUpdate.expire_pins:type_name -> tessera.control.Empty
-	59, // 54: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
+	62, // 54: tessera.control.MapUpdate.group_epoch:type_name -> tessera.control.GroupEpoch
 	1,  // 55: tessera.control.MapUpdate.start_split:type_name -> tessera.control.Split
 	1,  // 56: tessera.control.MapUpdate.publish_split:type_name -> tessera.control.Split
-	60, // 57: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
-	22, // 58: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
-	4,  // 59: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
-	56, // 60: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
-	22, // 61: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
-	50, // 62: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
-	57, // 63: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
-	40, // 64: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	43, // 57: tessera.control.MapUpdate.group_moves:type_name -> tessera.control.GroupMoves
+	63, // 58: tessera.control.MapUpdate.observed_counters:type_name -> tessera.control.HistoryCounters
+	22, // 59: tessera.control.MapUpdate.audit_events:type_name -> tessera.control.AuditEvent
+	44, // 60: tessera.control.GroupMoves.moves:type_name -> tessera.control.GroupMove
+	6,  // 61: tessera.control.GroupMove.former:type_name -> tessera.control.Group
+	6,  // 62: tessera.control.GroupMove.next:type_name -> tessera.control.Group
+	22, // 63: tessera.control.IsolateRequest.audit_events:type_name -> tessera.control.AuditEvent
+	4,  // 64: tessera.control.LossReport.summary:type_name -> tessera.control.LossSummary
+	59, // 65: tessera.control.SettingsUpdate.values:type_name -> tessera.control.SettingsUpdate.ValuesEntry
+	22, // 66: tessera.control.AuditPage.events:type_name -> tessera.control.AuditEvent
+	53, // 67: tessera.control.HostStatus.replicas:type_name -> tessera.control.ReplicaStatus
+	60, // 68: tessera.control.ForceRecoverRequest.reached_addresses_by_node:type_name -> tessera.control.ForceRecoverRequest.ReachedAddressesByNodeEntry
+	40, // 69: tessera.control.NodeReports.ByNodeEntry.value:type_name -> tessera.control.NodeReport
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_controlpb_control_proto_init() }
@@ -5488,15 +5701,17 @@ func file_internal_cluster_control_controlpb_control_proto_init() {
 		(*MapUpdate_StartSplit)(nil),
 		(*MapUpdate_PublishSplit)(nil),
 		(*MapUpdate_FinishedSplitId)(nil),
+		(*MapUpdate_MinShardCount)(nil),
+		(*MapUpdate_GroupMoves)(nil),
 	}
-	file_internal_cluster_control_controlpb_control_proto_msgTypes[51].OneofWrappers = []any{}
+	file_internal_cluster_control_controlpb_control_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_controlpb_control_proto_rawDesc), len(file_internal_cluster_control_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

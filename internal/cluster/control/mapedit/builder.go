@@ -115,7 +115,7 @@ func (b *Builder) ApplyUpdate(request *controlpb.MapUpdate) error {
 		b.GCEpoch, b.GCEpochTime, b.PinExpiryCount = b.GCEpoch+1, b.now, b.PinExpiryCount+1
 	case *controlpb.MapUpdate_TargetVersion:
 		return b.startFinalization(update.TargetVersion)
-	case *controlpb.MapUpdate_StartSplit, *controlpb.MapUpdate_PublishSplit, *controlpb.MapUpdate_FinishedSplitId:
+	case *controlpb.MapUpdate_StartSplit, *controlpb.MapUpdate_PublishSplit, *controlpb.MapUpdate_FinishedSplitId, *controlpb.MapUpdate_MinShardCount:
 		return b.applyShardUpdate(request)
 	case *controlpb.MapUpdate_Settings:
 		return b.updateSettings(update.Settings.GetValues())

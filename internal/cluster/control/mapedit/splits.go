@@ -20,6 +20,10 @@ func (b *Builder) applyShardUpdate(request *controlpb.MapUpdate) error {
 		return b.startSplit(int(update.StartSplit.GetParent()), update.StartSplit.GetFirst(), update.StartSplit.GetLast())
 	case *controlpb.MapUpdate_PublishSplit:
 		return b.publishSplit(clustermap.DecodeSplit(update.PublishSplit))
+	case *controlpb.MapUpdate_MinShardCount:
+		if shardCount := min(int(update.MinShardCount), routing.MaxShardCount); shardCount > b.ShardCount() {
+			b.placeChild(routing.Split{Child: shardCount - 1}, false)
+		}
 	case *controlpb.MapUpdate_FinishedSplitId:
 		b.PendingSplits = slices.DeleteFunc(slices.Clone(b.PendingSplits), func(pending routing.Split) bool { return pending.ID == update.FinishedSplitId })
 		b.ChangedRoles[clustermap.RoleMetadata] = true
