@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,17 +10,13 @@ import (
 	"github.com/tessera-drive/tessera/api"
 )
 
-type planSource struct{ Source }
-
-func (planSource) PlanBackup(context.Context) (api.BackupPlan, error) { return api.BackupPlan{}, nil }
-
 func TestCheckpointWithoutAPlanIsReplacedUnlessItHoldsOtherFiles(t *testing.T) {
 	for name, isReplaced := range map[string]bool{"1f-2.group": true, ".tessera-ABC234.tmp": true, "notes.txt": false} {
-		download := Download{Source: planSource{}, Path: filepath.Join(t.TempDir(), "metadata.backup")}
+		download := Download{Path: filepath.Join(t.TempDir(), "metadata.backup")}
 		path := filepath.Join(download.GetCheckpointDirectory(), name)
 		require.NoError(t, os.Mkdir(download.GetCheckpointDirectory(), 0o700))
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
-		if _, err := download.loadPlan(t.Context(), true); isReplaced {
+		if _, err := download.loadPlan(api.BackupPlan{}, true); isReplaced {
 			require.NoError(t, err)
 			require.NoFileExists(t, path)
 		} else {

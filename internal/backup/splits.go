@@ -14,7 +14,7 @@ import (
 // A backup is whole only if each shard is exported with exactly the splits that the map had at its plan. The plan's
 // history_id therefore ends with the number of those splits. A client of any release returns it with each request, and
 // takes a change of it for the end of the plan.
-const splitCountSeparator = "+"
+const splitCountSeparator = "."
 
 const (
 	// A backup starts again up to maxPlanCount times because of splits.

@@ -96,7 +96,7 @@ func TestRepositoryRestoresAndExtractsSplitNamespaces(t *testing.T) {
 	device, err := f.Admin.CreateBackupDevice(t.Context(), "admin", "backup-host")
 	require.NoError(t, err)
 	offline := newBackupHost(t, filepath.Join(t.TempDir(), "repository"), nil)
-	require.NotContains(t, offline.withCluster(f.Manifest, device.Token).runBackup().HistoryID, "+")
+	require.NotContains(t, offline.withCluster(&f.Manifest, device.Token).runBackup().HistoryID, ".")
 	require.NoError(t, f.Kill())
 
 	outputDirectory := t.TempDir()

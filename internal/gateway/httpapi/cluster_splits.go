@@ -23,6 +23,9 @@ func (h clusterEndpoints) splitShard(ctx context.Context, call *call) error {
 	if err == nil {
 		err = api.CheckClusterVersion(current.GetClusterVersion(), clustermap.SplitsClusterVersion, "a shard split")
 	}
+	if err == nil {
+		err = h.shards.RequireNamespace(ctx, request.Namespace)
+	}
 	if err != nil {
 		return err
 	}

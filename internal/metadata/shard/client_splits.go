@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/cluster/routing"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
@@ -30,4 +31,10 @@ func (c *Client) AbortSplit(ctx context.Context, historyID string, split routing
 func (c *Client) executeSplitCommand(ctx context.Context, shard int, historyID string, step *journalpb.SplitCommand) (*journalpb.SplitStatus, error) {
 	result, err := c.executeInShard(ctx, shard, &journalpb.Command{Namespace: auditQueue, HistoryId: historyID, Action: &journalpb.Command_Split{Split: step}})
 	return result.GetSplitStatus(), err
+}
+
+// RequireNamespace gives api.CodeNamespaceNotFound unless namespace exists. It checks no membership.
+func (c *Client) RequireNamespace(ctx context.Context, namespace api.NamespaceID) error {
+	_, err := c.queryNamespace(ctx, Scope{Namespace: namespace}, &journalpb.Query{Type: journalpb.Query_FIND_NAMESPACE})
+	return err
 }
