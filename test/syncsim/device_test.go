@@ -50,6 +50,8 @@ type device struct {
 	maxPackageOperationCount int
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
+	// listsOnDemand is that of engine.Config.
+	listsOnDemand bool
 	// isPolling leaves the client without access events, as on macOS and Windows.
 	isPolling bool
 	// resolveLinks, if set before the start of the client, is engine.Config.ResolveLinks.
@@ -141,8 +143,9 @@ func (d *device) startClient() {
 			d.rootID = rootID
 			return d.interceptOperation("stored root", "")
 		},
-		ResolveLinks: d.resolveLinks,
-		StartJob:     func(job func()) { d.jobs = append(d.jobs, job) },
+		ResolveLinks:  d.resolveLinks,
+		ListsOnDemand: d.listsOnDemand,
+		StartJob:      func(job func()) { d.jobs = append(d.jobs, job) },
 	}, events)
 	require.NoError(d.world.t, err)
 }

@@ -110,7 +110,11 @@ func (c connection) ListPage(ctx context.Context, _ api.NamespaceID, kind client
 	if kind == client.History {
 		return c.shards.ListHistory(ctx, c.scope, shard.Selector{FileID: query.FileID, Path: query.Path}, pagination)
 	}
-	listing, err = c.shards.ListSubtree(ctx, c.scope, shard.Selector{FileID: query.FileID, Seq: query.Seq}, pagination)
+	listDirectory := c.shards.ListSubtree
+	if kind == client.Children {
+		listDirectory = c.shards.ListChildren
+	}
+	listing, err = listDirectory(ctx, c.scope, shard.Selector{FileID: query.FileID, Seq: query.Seq}, pagination)
 	listing.HistoryID = c.historyID
 	return listing, err
 }

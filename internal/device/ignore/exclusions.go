@@ -43,6 +43,13 @@ func (r Rules) isSelected(entryPath string, isDirectory bool) bool {
 	})
 }
 
+// HasPathBeneath reports whether an exclusion or a selected path is a descendant of directoryPath.
+func (r Rules) HasPathBeneath(directoryPath string) bool {
+	prefix := api.FoldName(directoryPath) + "/"
+	isBeneath := func(entryPath string) bool { return strings.HasPrefix(entryPath, prefix) }
+	return slices.ContainsFunc(r.excludedPaths, isBeneath) || slices.ContainsFunc(r.onlyPaths, isBeneath)
+}
+
 // ListExclusions returns the case-folded exclusions. The caller does not modify them.
 func (r Rules) ListExclusions() []string { return r.excludedPaths }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/ignorefile"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/install"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/jobs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/marks"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/observer"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/permissions"
@@ -63,6 +64,8 @@ type components struct {
 	classifier   *classifier.Classifier
 	marks        *marks.Table
 	commits      *commits.Queue
+	listings     *listings.Tracker
+	gate         *listings.Gate
 	permissions  *permissions.Keeper
 	saves        *stale.Checker
 	resolutions  *stale.ResolutionTracker
@@ -101,6 +104,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, Scanner: e.scanner, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Filesystem: config.Filesystem,
 		StoreExclusions: config.StoreExclusions, StoreOnlyPaths: config.StoreOnlyPaths, ExcludedPaths: config.ExcludedPaths, OnlyPaths: config.OnlyPaths,
 	}
+	e.selection.SetPatterns(e.scanner.Rules)
 	e.copies = copies.NewRegistry(copies.Config{
 		Trees: e.trees, State: e.state, Queue: e.queue, Store: e.store, Session: e.session, Logger: config.Logger, Now: config.Now,
 	})
@@ -160,6 +164,10 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Session: e.session, Selection: e.selection, Jobs: e.jobs, Classifier: e.classifier,
 		Database: config.Database, Server: config.Server, RunJob: runJob, Namespace: config.Namespace,
 	}
+	e.listings = listings.NewTracker(listings.Config{
+		Trees: e.trees, State: e.state, Queue: e.queue, Selection: e.selection, Now: config.Now, IsOnDemand: config.ListsOnDemand,
+	})
+	e.gate = listings.NewGate(listings.GateConfig{Tracker: e.listings, Scanner: e.scanner, Inbox: e.Inbox, Filesystem: config.Filesystem})
 	e.permissions = permissions.NewKeeper(permissions.Config{
 		Trees: e.trees, State: e.state, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session, Accesses: e.accesses, Volumes: e.volumes,
 		Filesystem: config.Filesystem,
@@ -215,6 +223,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, State: e.state, Transfers: e.transfers, LostChanges: e.lostChanges, Inbox: e.Inbox, Queue: e.queue, Store: e.store, Session: e.session,
 		Selection: e.selection, Copies: e.copies, Predecessors: e.predecessors, Marks: e.marks, Commits: e.commits, Permissions: e.permissions,
 		Resolutions: e.resolutions, Restoration: e.restoration, Database: config.Database, StoreRootID: config.StoreRootID, RootID: config.RootID,
+		Listings: e.listings, IsConcurrent: config.MaxConcurrentFsyncs > 0,
 	}
 	e.scrubber = &scrub.Scrubber{
 		Trees: e.trees, Volumes: e.volumes, Database: config.Database, Filesystem: config.Filesystem, Now: config.Now, RunJob: runJob,

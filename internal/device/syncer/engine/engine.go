@@ -15,6 +15,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -97,6 +98,8 @@ type Config struct {
 	Budget *stub.Budget
 	// InstallStaged, if set, calls Stubs.InstallStaged and moves the open descriptors of that stub to the content. Without it, only closed stubs are hydrated.
 	InstallStaged func(staged stub.Staged, stubPath string) error
+	// ListsOnDemand leaves each directory empty on disk until it is pinned, or EnsureListed is called for it.
+	ListsOnDemand bool
 	// IsReadOnly is for BuildOfflineReport. The engine then changes neither the state nor the directory.
 	IsReadOnly bool
 	// StoreExclusions durably replaces the ExcludedPaths of the next start, when an excluded entry moves.
@@ -165,6 +168,7 @@ func New(config Config, inbox *inbox.Inbox) (*Engine, error) {
 		e.disk.RemoveTemporaryLinks()
 		e.disk.RemoveDownloadedLocks()
 	}
+	e.gate.PublishDirectories()
 	e.RequestScan(".", true)
 	return e, nil
 }
@@ -177,6 +181,8 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	} else if node.IsVerificationDue() {
 		e.queue.AddVerification(node)
 	}
+	e.listings.TrackNode(node)
+	e.gate.TrackDirectory(node)
 	e.lostChanges.TrackNode(node)
 	e.restoration.TrackDirectory(node)
 	e.store.TrackLocalChange(node)
@@ -200,6 +206,19 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 // time, or when Wakeups delivers. An error means that the state cannot be saved;
 // the engine must then be discarded. Network failures are not errors.
 func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error) {
+	e.gate.AcceptRequests()
+	if idleTime, err = e.runComponents(ctx); err != nil {
+		e.gate.Stop()
+		return 0, err
+	}
+	obstacle := cmp.Or(e.local.GetPauseError(), e.session.GetOfflineError())
+	if e.gate.AnswerRequests(obstacle); obstacle == nil && e.listings.HasQueries() {
+		return 0, nil
+	}
+	return idleTime, nil
+}
+
+func (e *Engine) runComponents(ctx context.Context) (idleTime time.Duration, err error) {
 	for _, complete := range e.TakeCompletions() {
 		complete()
 	}
@@ -207,6 +226,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 	if err := e.local.UpdateLocalTree(); err != nil {
 		return 0, err
 	}
+	e.gate.DemandListings()
 	if e.local.GetPauseError() != nil || !e.journal.UpdateRemoteTree(ctx) {
 		e.storage.WithdrawCandidates()
 		return workqueue.MaxIdleTime, e.store.SaveState()
@@ -217,6 +237,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 		}
 	}
 	e.selection.DropReplacedExclusions() // After a crash they would hide what is about to be downloaded.
+	e.gate.PrioritizeRequests()
 	e.planActions(ctx)
 	e.storage.UpdateStorage()
 	e.uploads.DeleteAbandonedPackages()
@@ -264,7 +285,7 @@ func (e *Engine) IsSettled() bool {
 		return true
 	}
 	return !e.state.IsRestoreCheckPending && e.state.Commit == nil && !e.uploads.HasUploads() && !e.session.NeedsJournalRead() &&
-		e.queue.IsSettled() && !e.queue.HasVerifications() && !e.queue.HasDeadline() && !e.rules.HasUnloadedRules() && e.retained.IsSettled()
+		!e.listings.HasQueries() && e.queue.IsSettled() && !e.queue.HasVerifications() && !e.queue.HasDeadline() && !e.rules.HasUnloadedRules() && e.retained.IsSettled()
 }
 
 // GetCursor returns the journal position of the remote tree, if it has been listed and the user is still a member.
@@ -272,6 +293,7 @@ func (e *Engine) GetCursor() (cursor api.Cursor, isValid bool) { return e.sessio
 
 // Stop records a clean shutdown. No step may follow it.
 func (e *Engine) Stop() error {
+	e.gate.Stop()
 	e.local.EndRun()
 	e.storage.WithdrawCandidates()
 	return e.store.SaveStateDurably()

@@ -32,12 +32,18 @@ func (e *Engine) planActions(ctx context.Context) {
 		priorityCount = 0
 	}
 	pass := planner.New(e.trees, e.conditions)
+	planNode := func(node *tree.Node) planner.Action {
+		if e.listings.IsListingRequired() { // The last action has merged a local directory with an unlisted one.
+			return planner.Action{Kind: planner.Wait, Node: node}
+		}
+		return pass.PlanNode(node)
+	}
 	for actionCount := 0; actionCount < maxActionsPerStep && !e.commits.IsFull() && (priorityCount > 0 || e.jobs.HasCapacity()); priorityCount-- {
 		node := e.queue.PopNode()
 		if node == nil {
 			break
 		}
-		actionCount += e.advanceNode(ctx, node, pass.PlanNode)
+		actionCount += e.advanceNode(ctx, node, planNode)
 	}
 	e.restoration.CheckForRestore(ctx)
 	isIdle := !e.queue.HasReadyNodes() && !e.state.IsRestoreCheckPending

@@ -130,7 +130,8 @@ func (e *Engine) summarizeReport(report status.Report) (state status.State, reas
 		return status.Offline, e.session.GetOfflineError().Error()
 	case report.HeldDeletionCount+report.HeldRewriteCount > 0:
 		return status.Blocked, describeHolds(report)
-	case report.PendingCount > 0 || !e.state.HasRemoteTree || e.state.Commit != nil || e.uploads.HasUploads() || e.session.NeedsJournalRead() && !e.config.IsReadOnly || e.HasChanges():
+	case report.PendingCount > 0 || !e.state.HasRemoteTree || e.state.Commit != nil || e.uploads.HasUploads() || e.session.NeedsJournalRead() && !e.config.IsReadOnly || e.HasChanges(),
+		e.listings.IsIncomplete():
 		return status.Pending, ""
 	case report.BlockedCount > 0:
 		return status.Blocked, english.Plural(report.BlockedCount, "entry", "entries") + " cannot be synced"

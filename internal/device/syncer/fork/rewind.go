@@ -42,6 +42,8 @@ type ListedEntry struct {
 // Rewind collects a listing, and then applies it at once. The trees must not change in between.
 type Rewind struct {
 	*Tracker
+	// IsPartial means that the remote tree has omitted some directories. An entry without a node may then never have been on this device.
+	IsPartial bool
 	seq       api.Seq
 	precision Precision
 	// hasUnreadCommit means that bases may be newer than the remote tree, because a commit is acknowledged and its entry is not yet read.
@@ -153,7 +155,7 @@ func (r *Rewind) applyEntry(listed ListedEntry) *tree.Node {
 	var base *tree.Entry
 	if !isDeleted && node.Synced != nil {
 		base = r.rewindBase(node, entry, listed.Revision)
-	} else if isDeleted && (r.precision == Recorded || r.precision == Estimated && r.hints.HasLeftLocation(listed.FileID, listed.ParentID, listed.Name)) {
+	} else if isDeleted && (r.precision == Recorded && !r.IsPartial || r.precision != Unknown && r.hints.HasLeftLocation(listed.FileID, listed.ParentID, listed.Name)) {
 		base = entry
 	}
 	r.setConflictLink(node, listed.ConflictOf)

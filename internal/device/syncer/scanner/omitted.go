@@ -86,7 +86,7 @@ func (s *Scanner) FindOmittedPath(node *tree.Node) string {
 	foundPath, isSearched := s.omittedPaths[identity]
 	if foundPath != "" {
 		info, err := s.filesystem.Stat(foundPath)
-		isSearched = err == nil && info.Identity == identity && s.isOmitted(foundPath, info)
+		isSearched = err == nil && info.Identity == identity && s.IsOmitted(foundPath, info)
 	}
 	if !isSearched || s.hasStaleUnreadablePath() {
 		s.FindOmittedPaths([]Departure{s.describeIdentity(identity)})
@@ -94,9 +94,9 @@ func (s *Scanner) FindOmittedPath(node *tree.Node) string {
 	return s.omittedPaths[identity]
 }
 
-// isOmitted reports whether the entry at entryPath, or one of its ancestors, is not syncable.
-func (s *Scanner) isOmitted(entryPath string, info localfs.Info) bool {
-	return !s.IsSyncable(entryPath, info) || path.Dir(entryPath) != "." && s.isOmitted(path.Dir(entryPath), localfs.Info{Name: path.Base(path.Dir(entryPath)), Kind: localfs.KindDirectory})
+// IsOmitted reports whether the entry at entryPath, or one of its ancestors, is not syncable.
+func (s *Scanner) IsOmitted(entryPath string, info localfs.Info) bool {
+	return !s.IsSyncable(entryPath, info) || path.Dir(entryPath) != "." && s.IsOmitted(path.Dir(entryPath), localfs.Info{Name: path.Base(path.Dir(entryPath)), Kind: localfs.KindDirectory})
 }
 
 // FindOmittedPaths searches the entries that scans omit for departures, and for the vanished nodes.

@@ -107,6 +107,8 @@ type Metadata struct {
 	RootPath string `json:"root_path,omitempty"`
 	// RootAncestorIDs are the directories on RootPath, nearest first, without the root of the namespace.
 	RootAncestorIDs []api.FileID `json:"root_ancestor_ids,omitempty"`
+	// IsRootInstalled is the inverse of tree.Installing for the root.
+	IsRootInstalled bool `json:"root_installed,omitempty"`
 	// NodeIDLimit is at least every stored node ID. It bounds the memory that a damaged record can allocate.
 	NodeIDLimit tree.NodeID `json:"node_id_limit,omitempty"`
 	// CopyChecksums tell whether anyone has edited this device's conflict copies since it made them.
@@ -149,6 +151,8 @@ type Metadata struct {
 	HeldDeletionCount int         `json:"held_deletion_count,omitempty"`
 	HeldRewriteCount  int         `json:"held_rewrite_count,omitempty"`
 	Locks             locks.Table `json:"locks"`
+	// OmittedLocks holds the locked files that Locks lacks, because the remote tree does. If it is nil, the locks are listed again.
+	OmittedLocks map[api.FileID]bool `json:"omitted_locks"`
 	// PendingModes holds the executable bit that each file gets once a concurrent edit of it is synced.
 	PendingModes map[api.FileID]bool `json:"pending_modes,omitempty"`
 	// RemovedPermissions holds the write permissions that each locked file gets back after its lock.

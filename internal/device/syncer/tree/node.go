@@ -101,10 +101,12 @@ const (
 	Placeholder
 	// Pinned marks an entry whose files stay complete on disk. IsPinned includes the ancestors.
 	Pinned
-	// Unlisted marks a directory whose children are in no tree.
+	// Unlisted marks a directory of which the remote tree may lack children; see package engine/listings.
 	Unlisted
 	// Unrecorded marks a node of an on-demand directory whose local entry has vanished or was replaced without a record; see package stub.
 	Unrecorded
+	// Installing marks a directory that was listed on demand, until its children are on disk.
+	Installing
 )
 
 // Verification says whether the fingerprint of a local file vouches for its content ID.

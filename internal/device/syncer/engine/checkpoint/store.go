@@ -38,6 +38,8 @@ type Config struct {
 type Store struct {
 	Config
 	durableCursor api.Seq
+	// hasNewListing means that the remote tree has grown since the last durable save, without a change of the cursor.
+	hasNewListing bool
 	// unsyncedDirectories have entries that the engine changed and has not fsynced.
 	unsyncedDirectories tree.Set
 	// editedDirectories have entries that an application changed, and may not have fsynced.
@@ -149,7 +151,7 @@ func (s *Store) SaveState() error {
 		}
 		delete(s.unsyncedDirectories, directory)
 	}
-	s.durableCursor = s.State.Cursor
+	s.durableCursor, s.hasNewListing = s.State.Cursor, false
 	return errors.Join(s.Database.Save(s.State, isDurable), s.Database.GetFailure())
 }
 
@@ -169,8 +171,11 @@ func (s *Store) MarkEdited(directory *tree.Node) {
 	s.editedDirectories[directory] = struct{}{}
 }
 
-// IsCursorDurable reports whether every applied journal entry is fsynced.
-func (s *Store) IsCursorDurable() bool { return s.State.Cursor == s.durableCursor }
+// IsCursorDurable reports whether every applied journal entry and listing is fsynced.
+func (s *Store) IsCursorDurable() bool { return s.State.Cursor == s.durableCursor && !s.hasNewListing }
+
+// TrackListing precedes the application of a listing at the cursor.
+func (s *Store) TrackListing() { s.hasNewListing = true }
 
 // TransferLocal gives the local entry of source to target, with any fsync that is pending for it.
 func (s *Store) TransferLocal(source, target *tree.Node) {

@@ -17,6 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/commits"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/marks"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/permissions"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/remote"
@@ -50,6 +51,7 @@ type Follower struct {
 	Predecessors interface{ TrackChange(change api.Change) }
 	Marks        *marks.Table
 	Commits      *commits.Queue
+	Listings     *listings.Tracker
 	Permissions  *permissions.Keeper
 	Resolutions  interface{ SetOwnEntry(isOwnEntry bool) }
 	Database     *statedb.Database
@@ -59,6 +61,8 @@ type Follower struct {
 		ExcuseChange(node *tree.Node)
 		RestartTracking()
 	}
+	// IsConcurrent lets the listings of several directories overlap. Without it the follower is deterministic.
+	IsConcurrent bool
 
 	isRootVerified bool
 }
@@ -114,7 +118,7 @@ func (f *Follower) exchangeChanges(ctx context.Context, pushed []api.JournalEntr
 	}
 	if f.State.IsRestoreCheckPending && f.State.Cursor >= f.State.CommittedSeq {
 		f.Session.RequestJournalRead()
-		return nil
+		return f.listDueDirectories(ctx)
 	}
 	if err := f.applyEntries(ctx, pushed); err != nil {
 		return err
@@ -135,37 +139,11 @@ func (f *Follower) exchangeChanges(ctx context.Context, pushed []api.JournalEntr
 		return err
 	}
 	if !f.isRootVerified {
-		return f.verifyRoot(ctx, false)
-	}
-	return nil
-}
-
-// listRemoteTree makes the first listing. Entries are matched by path, and an absence on either side is no deletion.
-func (f *Follower) listRemoteTree(ctx context.Context) error {
-	f.LostChanges.StartRewind(0, fork.Unknown, false).Apply() // Discards the pages of an interrupted listing.
-	f.restartHistory()
-	f.State.Cursor = 0
-	isFirstPage := true
-	for page, err := range f.Session.ListTree(ctx, f.RootID, 0) {
-		if isFirstPage && (err == nil || api.GetCode(err) == api.CodeNotFound) {
-			err = cmp.Or(f.verifyRoot(ctx, f.State.HistoryID != "" && page.HistoryID != f.State.HistoryID), err)
-		}
-		if err != nil {
-			return err
-		}
-		for _, file := range page.Files {
-			if err := f.applyFileState(file); err != nil {
-				return err
-			}
-		}
-		if isFirstPage = false; page.NextPageToken == "" {
-			f.State.HasRemoteTree, f.State.HistoryID, f.State.Cursor = true, page.HistoryID, page.Seq
-		}
-		if err := f.Store.SaveState(); err != nil {
+		if err := f.verifyRoot(ctx, false); err != nil {
 			return err
 		}
 	}
-	return nil
+	return f.listDueDirectories(ctx)
 }
 
 // restartHistory makes the other components drop what they knew about the journal up to the former cursor.
@@ -184,7 +162,7 @@ func (f *Follower) applyEntries(ctx context.Context, entries []api.JournalEntry)
 			}
 			continue
 		}
-		arrivals, err := f.listArrivals(ctx, entry)
+		destinations, err := f.listDestinations(ctx, entry)
 		if err != nil {
 			return err
 		}
@@ -192,19 +170,16 @@ func (f *Follower) applyEntries(ctx context.Context, entries []api.JournalEntry)
 			return err
 		}
 		for _, change := range entry.Changes {
-			if err := f.applyChange(entry, change); err != nil {
+			if err := f.applyChange(entry, change, destinations); err != nil {
 				return err
 			}
-		}
-		if err := f.applyArrivals(arrivals); err != nil {
-			return err
 		}
 		f.State.Cursor, f.State.CursorTime = entry.Seq, localfs.ConvertTime(entry.Time)
 	}
 	return nil
 }
 
-func (f *Follower) applyChange(entry api.JournalEntry, change api.Change) error {
+func (f *Follower) applyChange(entry api.JournalEntry, change api.Change, destinations map[api.FileID]bool) error {
 	f.Resolutions.SetOwnEntry(entry.User == f.Session.GetIdentity().User)
 	defer f.Resolutions.SetOwnEntry(false)
 	if err := f.recordRemoval(entry, change); err != nil {
@@ -214,7 +189,7 @@ func (f *Follower) applyChange(entry api.JournalEntry, change api.Change) error 
 		f.LostChanges.ApplyPurge(change.FileID)
 	}
 	f.Marks.ApplyChange(entry, change)
-	change, err := f.convertChange(change)
+	change, err := f.convertChange(change, destinations)
 	if err != nil {
 		return err
 	}
@@ -228,6 +203,7 @@ func (f *Follower) applyChange(entry api.JournalEntry, change api.Change) error 
 		}
 		if change.Op == api.ChangeMove && change.Kind == api.KindDirectory {
 			f.Queue.RequeueSkipped()
+			f.Listings.RequestSweep()
 		}
 		if node := f.Trees.FindByFileID(change.FileID); change.Op == api.ChangeUpdate && entry.Device != f.Session.GetIdentity().Device && node != nil && node.IsDeletedLocally() {
 			// A new revision wins over the deletion even if its data is the same; see tree.OverwrittenByMove.
@@ -240,7 +216,7 @@ func (f *Follower) applyChange(entry api.JournalEntry, change api.Change) error 
 		if node := f.Trees.FindByFileID(change.FileID); change.Op == api.ChangeUpdate && node != nil {
 			f.LostChanges.ApplySave(node, tree.ConvertContent(file, node.Remote))
 		}
-		return f.applyFileState(file)
+		return f.applyFileState(file, change.Op == api.ChangeMkdir)
 	case api.ChangeDelete, api.ChangePurge:
 		if node := f.Trees.FindByFileID(change.FileID); node != nil && node.Remote != nil && node.ID != tree.RootID {
 			for _, descendant := range slices.Backward(f.Trees.ListSubtree(tree.Remote, node)) {
@@ -258,7 +234,8 @@ func (f *Follower) applyChange(entry api.JournalEntry, change api.Change) error 
 }
 
 // applyFileState records one entry of a listing or of the journal in the remote tree.
-func (f *Follower) applyFileState(file api.FileInfo) error {
+// A directory that is new there is unlisted, unless isEmpty and this device uses it: the journal then has all its children.
+func (f *Follower) applyFileState(file api.FileInfo, isEmpty bool) error {
 	listed, isValid := f.convertListedFile(file)
 	location := tree.Location{Parent: f.Trees.FindByFileID(file.ParentID), Name: listed.Name}
 	if !isValid || location.Parent == nil || location.Parent.Remote == nil {
@@ -288,7 +265,13 @@ func (f *Follower) applyFileState(file api.FileInfo) error {
 		node.ConflictOf = file.ConflictOf
 	}
 	f.State.CursorTime = max(f.State.CursorTime, localfs.ConvertTime(file.Time))
-	f.Trees.SetRemote(node, entry)
+	isArrival := node.Remote == nil
+	if f.Trees.SetRemote(node, entry); isArrival {
+		f.Permissions.TrackArrival(node.FileID)
+	}
+	if isArrival && node.IsDirectory() && (!isEmpty || node.Local == nil && !f.Listings.IsUsed(node)) {
+		f.Listings.MarkUnlisted(node)
+	}
 	f.LostChanges.AdvanceBase(node)
 	f.Queue.CancelDelay(node)
 	f.Selection.RetryKeptDirectories(location)
@@ -341,7 +324,7 @@ func (f *Follower) applyOwnChange(file api.FileInfo) error {
 	} else if parent := f.Trees.FindByFileID(file.ParentID); parent != nil {
 		saved = f.Trees.FindChild(tree.Local, tree.Location{Parent: parent, Name: path.Base(file.Path)})
 	}
-	if err := f.applyFileState(file); err != nil || saved == nil {
+	if err := f.applyFileState(file, false); err != nil || saved == nil {
 		return err
 	}
 	node := f.Trees.FindByFileID(file.FileID)

@@ -98,6 +98,7 @@ func (f *Follower) rewindTrees(ctx context.Context, historyID string, seq api.Se
 		f.applyRewind(rewind, 0, precision, 0)
 		return nil
 	}
+	filter := f.newRewindFilter(rewind)
 	for page, err := range f.Session.ListTree(ctx, f.RootID, seq) {
 		if api.GetCode(err) == api.CodeNotFound && precision != fork.Unknown { // The synced subdirectory did not exist at seq.
 			return f.rewindTrees(ctx, historyID, 0, fork.Unknown)
@@ -106,14 +107,15 @@ func (f *Follower) rewindTrees(ctx context.Context, historyID string, seq api.Se
 			return err
 		}
 		for _, file := range page.Files {
-			if listed, isValid := f.convertListedFile(file); !isValid || !rewind.AddEntry(listed) {
-				return newInconsistencyError(file)
+			if err := filter.addFile(file); err != nil {
+				return err
 			}
 			cursorTime = max(cursorTime, localfs.ConvertTime(file.Time))
 		}
 		seq = page.Seq
 	}
 	f.applyRewind(rewind, seq, precision, cursorTime)
+	filter.markDirectories()
 	return nil
 }
 

@@ -54,12 +54,12 @@ func NewKeeper(config Config) *Keeper {
 
 // ListServerLocks fills the lock table once per history. The journal then keeps it current.
 func (k *Keeper) ListServerLocks(ctx context.Context) error {
-	if k.State.Locks != nil {
+	if k.State.Locks != nil && k.State.OmittedLocks != nil {
 		return nil
 	}
 	listing, err := k.Session.ListLocks(ctx)
 	if err == nil {
-		k.State.Locks = locks.NewTable(listing, k.Session.GetIdentity().User)
+		k.State.Locks, k.State.OmittedLocks = locks.NewTable(listing, k.Session.GetIdentity().User), map[api.FileID]bool{}
 	}
 	return err
 }
@@ -67,8 +67,16 @@ func (k *Keeper) ListServerLocks(ctx context.Context) error {
 // DiscardLocks makes the next ListServerLocks fill the table again.
 func (k *Keeper) DiscardLocks() { k.State.Locks = nil }
 
+// TrackArrival takes each entry that is added to the remote tree.
+func (k *Keeper) TrackArrival(fileID api.FileID) {
+	if k.State.OmittedLocks[fileID] {
+		k.State.OmittedLocks = nil
+	}
+}
+
 // ApplyLockChange cancels the local deletion that a lock has blocked, so that the end of the lock does not replay it.
 func (k *Keeper) ApplyLockChange(entry api.JournalEntry, change api.Change) {
+	delete(k.State.OmittedLocks, change.FileID)
 	holder, node := k.State.Locks.ApplyChange(change, entry.User, k.Session.GetIdentity().User), k.Trees.FindByFileID(change.FileID)
 	if holder != "" && node != nil && node.IsDeletedLocally() {
 		for node.Remote.Parent.IsDeletedLocally() {
@@ -90,6 +98,9 @@ func (k *Keeper) UpdateLockedPermissions() error {
 		switch node := k.Trees.FindByFileID(fileID); {
 		case node == nil || node.Remote == nil:
 			delete(k.State.Locks, fileID) // A deletion by the holder ends the lock.
+			if k.State.OmittedLocks != nil {
+				k.State.OmittedLocks[fileID] = true
+			}
 		case node.Local != nil && node.Kind == localfs.KindFile && k.readOnlyIdentities[node] != node.Fingerprint.Identity:
 			changes[node] = 0
 		}

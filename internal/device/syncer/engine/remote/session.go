@@ -129,6 +129,37 @@ func (s *Session) ListTree(ctx context.Context, fileID api.FileID, seq api.Seq) 
 	return s.listPages(ctx, client.Tree, client.Query{FileID: fileID, Seq: seq, Limit: listingPageLength})
 }
 
+// PageRequest selects a page of the children of the directory FileID at Seq, or with IsRecursive of all its descendants. Limit may be 0.
+type PageRequest struct {
+	FileID      api.FileID
+	Seq         api.Seq
+	IsRecursive bool
+	PageToken   string
+	Limit       int
+}
+
+// ListPage is safe for concurrent use.
+func (s *Session) ListPage(ctx context.Context, request PageRequest) (api.Listing, error) {
+	kind := client.Children
+	if request.IsRecursive {
+		kind = client.Tree
+	}
+	query := client.Query{FileID: request.FileID, Seq: request.Seq, PageToken: request.PageToken, Limit: cmp.Or(request.Limit, listingPageLength)}
+	return s.Server.ListPage(ctx, s.Namespace, kind, query)
+}
+
+// VerifyHistory returns an error unless the cursor is in the server's current history.
+func (s *Session) VerifyHistory(ctx context.Context) error {
+	cursor, _ := s.GetCursor()
+	_, err := s.Server.ReadJournal(ctx, cursor, 1)
+	return err
+}
+
+// StatAtCursor returns the entry fileID as of the cursor, which is not 0.
+func (s *Session) StatAtCursor(ctx context.Context, fileID api.FileID) (api.FileInfo, error) {
+	return s.Server.Stat(ctx, s.Namespace, client.Query{FileID: fileID, Seq: s.State.Cursor})
+}
+
 // ListHistory yields the pages of the revisions of fileID, newest first.
 func (s *Session) ListHistory(ctx context.Context, fileID api.FileID) iter.Seq2[api.Listing, error] {
 	return s.listPages(ctx, client.History, client.Query{FileID: fileID})
@@ -149,12 +180,6 @@ func (s *Session) listPages(ctx context.Context, kind client.ListingKind, query 
 // CheckHistory returns nil if the server has a revision of the file fileID, or else of entryPath.
 func (s *Session) CheckHistory(ctx context.Context, fileID api.FileID, entryPath string) error {
 	_, err := s.Server.ListPage(ctx, s.Namespace, client.History, client.Query{FileID: fileID, Path: entryPath, Limit: 1})
-	return err
-}
-
-// CheckDirectory returns nil if the directory fileID existed at seq.
-func (s *Session) CheckDirectory(ctx context.Context, fileID api.FileID, seq api.Seq) error {
-	_, err := s.Server.ListPage(ctx, s.Namespace, client.Tree, client.Query{FileID: fileID, Seq: seq, Limit: 1})
 	return err
 }
 

@@ -37,6 +37,9 @@ type Selection struct {
 	// replacedExclusions are stored, but no longer apply; see FollowExclusions.
 	replacedExclusions []string
 	storeError         error
+	// pathRules has the paths of Scanner.Rules without its patterns. version counts its changes.
+	pathRules ignore.Rules
+	version   int
 }
 
 // FollowExclusions keeps what is excluded at or beneath a moved entry excluded at its new path.
@@ -61,7 +64,7 @@ func (s *Selection) FollowExclusions(move api.Change) error {
 		return isReplaced && slices.Contains(replaced, excluded) || slices.Contains(added, excluded)
 	})
 	s.ExcludedPaths, s.replacedExclusions = append(remaining, added...), append(s.replacedExclusions, replaced...)
-	s.Scanner.Rules = s.Scanner.Rules.WithExclusions(s.ExcludedPaths)
+	s.SetPatterns(s.Scanner.Rules)
 	s.Inbox.RequestScan(".", true)
 	return nil
 }
@@ -126,7 +129,7 @@ func (s *Selection) applySelection() {
 // AddExclusion runs during a scan, which fails if excludedPath cannot be stored. A stopped client's status stores nothing.
 func (s *Selection) AddExclusion(excludedPath string) {
 	s.ExcludedPaths = append(slices.Clone(s.ExcludedPaths), excludedPath)
-	s.Scanner.Rules = s.Scanner.Rules.WithExclusions(s.ExcludedPaths)
+	s.SetPatterns(s.Scanner.Rules)
 	if s.StoreExclusions != nil {
 		s.storeError = errors.Join(s.storeError, s.StoreExclusions(slices.Concat(s.ExcludedPaths, s.replacedExclusions)))
 	}
@@ -143,7 +146,37 @@ func (s *Selection) GetPaths() (excludedPaths, onlyPaths []string) {
 // SetPatterns replaces the rules of the ignore file, and keeps the selection.
 func (s *Selection) SetPatterns(rules ignore.Rules) {
 	s.Scanner.Rules = rules.WithExclusions(s.ExcludedPaths).WithOnlyPaths(s.OnlyPaths)
+	s.pathRules = ignore.Rules{}.WithExclusions(s.ExcludedPaths).WithOnlyPaths(s.OnlyPaths)
+	s.version++
 }
+
+// Coverage says how much of a directory the selection includes.
+type Coverage uint8
+
+const (
+	// Absent means nothing.
+	Absent Coverage = iota
+	// Partial means that an excluded or selected path is beneath the directory.
+	Partial
+	// Full means everything that no pattern ignores.
+	Full
+)
+
+// GetCoverage takes the remote path of a directory.
+func (s *Selection) GetCoverage(directoryPath string) Coverage {
+	switch {
+	case len(s.ExcludedPaths)+len(s.OnlyPaths) == 0:
+		return Full
+	case directoryPath == ".", s.pathRules.HasPathBeneath(directoryPath):
+		return Partial
+	case s.pathRules.IsIgnored(directoryPath, true):
+		return Absent
+	}
+	return Full
+}
+
+// GetVersion changes whenever the results of GetCoverage may.
+func (s *Selection) GetVersion() int { return s.version }
 
 // ExcludeInCopy gives location, to which the engine moves the directory node aside, exclusions of its own.
 func (s *Selection) ExcludeInCopy(node *tree.Node, location tree.Location) {

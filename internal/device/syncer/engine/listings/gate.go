@@ -1,0 +1,330 @@
+package listings
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+// ErrStopped is the result of the requests to an engine that has stopped.
+var ErrStopped = errors.New("the sync engine has stopped")
+
+// Entry is a child that is listed and not yet on disk.
+type Entry struct {
+	Name string
+	Kind localfs.Kind
+	tree.Content
+}
+
+// Goal is the state of a directory for which a request waits.
+type Goal uint8
+
+const (
+	// Listed means that the children are known.
+	Listed Goal = iota
+	// Installed means that they are on disk.
+	Installed
+	// SubtreeInstalled means that all descendants are on disk.
+	SubtreeInstalled
+)
+
+// Result answers a request. Only one with the goal Listed has PendingEntries.
+type Result struct {
+	PendingEntries []Entry
+	Err            error
+}
+
+type request struct {
+	path     string
+	identity uint64
+	goal     Goal
+	// results has room for the one result.
+	results chan Result
+	// isPrioritized means that the children of the directory have been put on top of the queue.
+	isPrioritized bool
+}
+
+// GateConfig holds the dependencies of a Gate.
+type GateConfig struct {
+	*Tracker
+	Scanner    *scanner.Scanner
+	Inbox      inbox.ScanRequester
+	Filesystem localfs.Filesystem
+}
+
+// Gate makes other goroutines wait until a directory is complete, which means listed and installed.
+// It knows directories by identity, because an application may have renamed one since the last scan.
+type Gate struct {
+	GateConfig
+	// rootIdentity is that of the root, whose node has no fingerprint.
+	rootIdentity uint64
+	// incomplete holds the local directories that are not published, and identities those that are.
+	incomplete tree.Set
+	identities map[*tree.Node]uint64
+	// accepted holds the unanswered requests that precede the last scan.
+	accepted []*request
+
+	mutex sync.Mutex
+	// useTimes has the last use of each complete directory, by identity.
+	useTimes  map[uint64]time.Time
+	posted    []*request
+	isStopped bool
+}
+
+// NewGate returns a Gate that knows no complete directory yet.
+func NewGate(config GateConfig) *Gate {
+	gate := &Gate{GateConfig: config, incomplete: tree.Set{config.Trees.Root(): {}}, identities: map[*tree.Node]uint64{}, useTimes: map[uint64]time.Time{}}
+	if config.IsOnDemand {
+		root, _ := config.Filesystem.Stat(".") // The scan reports the error.
+		gate.rootIdentity = root.Identity
+	}
+	return gate
+}
+
+// IsListed reports whether the directory with identity is known to be complete. Any goroutine may call it.
+func (g *Gate) IsListed(identity uint64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	_, isComplete := g.useTimes[identity]
+	return isComplete || !g.IsOnDemand
+}
+
+// PostRequest returns the channel that receives the result for the directory with identity at directoryPath. Any goroutine may call it.
+func (g *Gate) PostRequest(directoryPath string, identity uint64, goal Goal) <-chan Result {
+	if directoryPath == "." {
+		identity = g.rootIdentity
+	}
+	results := make(chan Result, 1)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch _, isComplete := g.useTimes[identity]; {
+	case !g.IsOnDemand:
+		results <- Result{}
+	case isComplete && goal != SubtreeInstalled:
+		g.useTimes[identity] = g.Now()
+		results <- Result{}
+	case g.isStopped:
+		results <- Result{Err: ErrStopped}
+	default:
+		g.Inbox.RequestScan(directoryPath, false)
+		g.posted = append(g.posted, &request{path: directoryPath, identity: identity, goal: goal, results: results})
+	}
+	return results
+}
+
+// WaitForResult returns the result of PostRequest, or the error of ctx.
+func WaitForResult(ctx context.Context, results <-chan Result) ([]Entry, error) {
+	select {
+	case result := <-results:
+		return result.PendingEntries, result.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// RecordNewDirectory takes a directory that an application has just created. Any goroutine may call it.
+func (g *Gate) RecordNewDirectory(identity uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.useTimes[identity] = g.Now()
+}
+
+// TrackDirectory follows every change of node. It withdraws a directory at once, and leaves it to AnswerRequests to publish one.
+func (g *Gate) TrackDirectory(node *tree.Node) {
+	if !g.IsOnDemand || !node.IsDirectory() {
+		return
+	}
+	isIncomplete := node.Local != nil && node.HasFlag(tree.Unlisted|tree.Installing)
+	identity, isPublished := g.identities[node]
+	isWithdrawn := isPublished && (isIncomplete || node.Local == nil || identity != node.Fingerprint.Identity)
+	g.incomplete.SetMembership(node, node.Local != nil && !node.HasFlag(tree.Unlisted) && (isWithdrawn || !isPublished))
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if isWithdrawn {
+		delete(g.identities, node)
+		delete(g.useTimes, identity)
+	}
+	if isIncomplete {
+		delete(g.useTimes, node.Fingerprint.Identity)
+	}
+}
+
+// AcceptRequests precedes the scan of a step, which therefore covers the path of each accepted request.
+func (g *Gate) AcceptRequests() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.accepted, g.posted = append(g.accepted, g.posted...), nil
+}
+
+// findDirectory returns nil if the local tree lacks the directory of current.
+func (g *Gate) findDirectory(current *request) *tree.Node {
+	node := g.Trees.FindByPath(tree.Local, current.path)
+	if node == nil || node.ID != tree.RootID && (!node.IsDirectory() || node.Fingerprint.Identity != current.identity) {
+		return nil
+	}
+	return node
+}
+
+// DemandListings follows the scan of a step. It has the follower list what the requests wait for.
+func (g *Gate) DemandListings() {
+	clear(g.demanded)
+	for _, current := range g.accepted {
+		switch directory := g.findDirectory(current); {
+		case directory == nil:
+		case current.goal == SubtreeInstalled:
+			for _, node := range g.Trees.ListSubtree(tree.Local, directory) {
+				if node.HasFlag(tree.Unlisted) {
+					g.demanded[node] = Subtree
+				}
+			}
+		case directory.HasFlag(tree.Unlisted) && g.demanded[directory] == None:
+			g.demanded[directory] = Children
+			g.recordMiss(directory)
+		}
+	}
+}
+
+// PrioritizeRequests precedes a planning pass. It answers those who wait for a listing, and puts the children that others wait for on top of the queue.
+func (g *Gate) PrioritizeRequests() {
+	g.accepted = slices.DeleteFunc(g.accepted, func(current *request) bool {
+		directory := g.findDirectory(current)
+		if directory == nil || directory.Remote == nil || directory.HasFlag(tree.Unlisted) || current.isPrioritized {
+			return false
+		}
+		var result Result
+		for _, child := range slices.Backward(g.listMissingChildren(directory)) {
+			if g.Queue.PushNode(child); current.goal == Listed {
+				result.PendingEntries = append(result.PendingEntries, Entry{child.Remote.Name, child.Kind, child.Remote.Content})
+			}
+		}
+		if current.isPrioritized = true; current.goal == Listed {
+			current.results <- result
+		}
+		return current.goal == Listed
+	})
+}
+
+// isMissing reports whether the remote entry of node has yet to be created on disk.
+func (g *Gate) isMissing(node *tree.Node) bool {
+	return node.Local == nil && node.Synced == nil && !g.Trees.IsOccupied(tree.Local, node.Remote.Location) && !g.Selection.IsExcluded(node)
+}
+
+func (g *Gate) listMissingChildren(directory *tree.Node) []*tree.Node {
+	return slices.DeleteFunc(g.Trees.ListChildren(tree.Remote, directory), func(child *tree.Node) bool { return !g.isMissing(child) })
+}
+
+func (g *Gate) hasMissingChild(directory *tree.Node) bool {
+	return slices.ContainsFunc(g.Trees.ListChildren(tree.Remote, directory), g.isMissing)
+}
+
+// isComplete also takes a new local directory, which may be about to merge with a remote one.
+func (g *Gate) isComplete(directory *tree.Node) bool {
+	switch {
+	case !g.State.HasRemoteTree || !directory.IsInLocalTree():
+		return false
+	case directory.ID == tree.RootID:
+		return g.State.IsRootInstalled || !g.hasMissingChild(directory)
+	case directory.Remote != nil:
+		return !directory.HasFlag(tree.Unlisted) && (!directory.HasFlag(tree.Installing) || !g.hasMissingChild(directory))
+	}
+	if counterpart := g.Trees.FindRemoteCounterpart(directory); counterpart != nil && counterpart.Local == nil {
+		return !counterpart.HasFlag(tree.Unlisted | tree.Installing)
+	}
+	parent := directory.Local.Parent
+	return !parent.HasFlag(tree.Unlisted) && (parent.Remote != nil || g.isComplete(parent))
+}
+
+// PublishDirectories lets requests for the directories that have become complete pass without a step.
+func (g *Gate) PublishDirectories() {
+	if !g.IsOnDemand {
+		return
+	}
+	for _, directory := range tree.ListSortedNodes(g.incomplete) {
+		if !g.isComplete(directory) {
+			continue
+		}
+		identity := directory.Fingerprint.Identity
+		if directory.ID == tree.RootID {
+			g.State.IsRootInstalled, identity = true, g.rootIdentity
+		} else if directory.HasFlag(tree.Installing) {
+			directory.SetFlag(tree.Installing, false)
+			g.Trees.MarkChanged(directory)
+		}
+		delete(g.incomplete, directory)
+		g.identities[directory] = identity
+		g.RecordNewDirectory(identity)
+	}
+}
+
+// AnswerRequests ends a step. obstacle is the reason why the engine can neither list nor install anything, or nil.
+func (g *Gate) AnswerRequests(obstacle error) {
+	g.PublishDirectories()
+	g.accepted = slices.DeleteFunc(g.accepted, func(current *request) bool {
+		isDone, err := g.checkRequest(current)
+		if !isDone && err == nil {
+			err = obstacle
+		}
+		if err != nil {
+			current.results <- Result{Err: fmt.Errorf("list %q: %w", current.path, err)}
+		} else if isDone {
+			current.results <- Result{}
+		}
+		return isDone || err != nil
+	})
+}
+
+func (g *Gate) checkRequest(current *request) (isDone bool, err error) {
+	root := g.findDirectory(current)
+	if root == nil {
+		info, err := g.Filesystem.Stat(current.path)
+		switch {
+		case err != nil:
+			return false, err
+		case info.Identity != current.identity || info.Kind != localfs.KindDirectory:
+			return false, localfs.ErrChanged
+		case g.Scanner.IsOmitted(current.path, info): // The server has no part in it.
+			g.RecordNewDirectory(current.identity)
+			return true, nil
+		}
+		g.Inbox.RequestScan(current.path, false)
+		return false, nil
+	}
+	directories := []*tree.Node{root}
+	if current.goal == SubtreeInstalled {
+		directories = slices.DeleteFunc(g.Trees.ListSubtree(tree.Local, root), func(node *tree.Node) bool { return !node.IsDirectory() })
+	}
+	isDone = true
+	for _, directory := range directories {
+		if _, isPublished := g.identities[directory]; isPublished {
+			continue
+		}
+		isDone = false
+		if directory.HasFlag(tree.Unlisted) {
+			g.demanded[directory] = max(g.demanded[directory], Children) // The next step follows at once.
+		}
+		for _, child := range g.listMissingChildren(directory) {
+			if g.Queue.IsBlocked(child) {
+				return false, fmt.Errorf("%q cannot be created: %s", child.Remote.Name, g.Queue.GetReason(child))
+			}
+		}
+	}
+	return isDone, nil
+}
+
+// Stop fails the requests that wait, and the later ones that would.
+func (g *Gate) Stop() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, current := range slices.Concat(g.accepted, g.posted) {
+		current.results <- Result{Err: ErrStopped}
+	}
+	g.accepted, g.posted, g.isStopped = nil, nil, true
+}

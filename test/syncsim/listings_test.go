@@ -1,0 +1,193 @@
+package syncsim
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/listings"
+	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
+	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
+)
+
+func (d *device) requestListing(directoryPath string, goal listings.Goal) <-chan listings.Result {
+	info, err := d.disk.Stat(directoryPath)
+	require.NoError(d.world.t, err)
+	return d.engine.RequestListing(directoryPath, info.Identity, goal)
+}
+
+func (d *device) waitForListing(directoryPath string, goal listings.Goal) listings.Result {
+	results := d.requestListing(directoryPath, goal)
+	for deadline := d.world.now.Add(convergenceTimeout); len(results) == 0; d.world.runFor(roundDuration) {
+		require.True(d.world.t, d.world.now.Before(deadline), "the request for %q has no result: %+v", directoryPath, d.engine.BuildReport())
+	}
+	return <-results
+}
+
+// openDirectories lists each of directoryPaths, as a mount does.
+func (d *device) openDirectories(directoryPaths ...string) {
+	for _, directoryPath := range directoryPaths {
+		require.NoError(d.world.t, d.waitForListing(directoryPath, listings.Installed).Err)
+	}
+}
+
+// startWithLazyDevice commits files from ana. ben lists on demand, and has only the children of the root.
+func startWithLazyDevice(t *testing.T, files snapshot) (w *world, simulated *server, ana, ben *device) {
+	w, simulated = newSimulatedWorld(t, 2)
+	ana, ben = w.devices[0], w.devices[1]
+	ana.writeFiles(files)
+	ana.startClient()
+	w.runFor(10 * time.Second)
+	ben.listsOnDemand = true
+	ben.startClient()
+	w.runUntilSynced()
+	return w, simulated, ana, ben
+}
+
+func TestDirectoryIsListedOnlyOnRequest(t *testing.T) {
+	w, _, ana, ben := startWithLazyDevice(t, snapshot{"job/cut": "r1", "job/audio/mix": "mix", "index": "index"})
+	ana.writeFiles(snapshot{"job/notes": "notes", "new/clip": "clip"})
+	w.runFor(10 * time.Second)
+	require.Equal(t, snapshot{"index": "index", "job": directoryMarker, "new": directoryMarker}, ben.takeSnapshot("."))
+
+	var pendingNames []string
+	for _, entry := range ben.waitForListing("job", listings.Listed).PendingEntries {
+		pendingNames = append(pendingNames, entry.Name)
+	}
+	require.ElementsMatch(t, []string{"audio", "cut", "notes"}, pendingNames)
+	ben.openDirectories("job")
+	require.Equal(t, snapshot{"job": directoryMarker, "job/audio": directoryMarker, "job/cut": "r1", "job/notes": "notes"}, ben.takeSnapshot("job"))
+}
+
+func TestUnlistedDirectoryGivesAnErrorWhileOffline(t *testing.T) {
+	_, _, _, ben := startWithLazyDevice(t, snapshot{"job/cut": "r1", "other/cut": "r1"})
+	ben.openDirectories("job")
+	ben.isOffline = true
+	ben.restartClient()
+	require.Len(t, ben.requestListing("job", listings.Installed), 1, "a listed directory needs no step")
+	ben.openDirectories(".", "job")
+	for _, goal := range []listings.Goal{listings.Listed, listings.Installed, listings.SubtreeInstalled} {
+		require.ErrorIs(t, ben.waitForListing("other", goal).Err, errUnreachable)
+	}
+
+	ben.isOffline = false
+	ben.engine.ReportReconnection()
+	ben.openDirectories("other")
+	require.Equal(t, "r1", ben.readFile("other/cut"))
+}
+
+func TestRemovalOfAnUnlistedDirectoryDeletesNoUnseenEntry(t *testing.T) {
+	w, _, _, ben := startWithLazyDevice(t, snapshot{"job/seen": "seen", "job/audio/mix": "mix"})
+	ben.openDirectories("job")
+	ben.removeEntry("job")
+	w.runUntilSynced()
+	require.Equal(t, snapshot{"job": directoryMarker, "job/audio": directoryMarker, "job/audio/mix": "mix"}, w.readServer())
+}
+
+func TestEditFollowsAFileIntoAnUnlistedDirectory(t *testing.T) {
+	w, _, ana, ben := startWithLazyDevice(t, snapshot{"cut": "r1", "archive/2027/may/old": "old", "archive/2026/old": "old"})
+	w.editOffline(func() {
+		ana.moveEntry("cut", "archive/2027/may/cut")
+		ben.editFile("cut", "r2")
+	}, ana, ben)
+	w.runUntilSynced()
+	require.Equal(t, "r2", ana.readFile("archive/2027/may/cut"))
+	require.Equal(t, "r2", ben.readFile("archive/2027/may/cut"))
+	require.Equal(t, snapshot{"archive/2026": directoryMarker}, ben.takeSnapshot("archive/2026"))
+	require.NotContains(t, w.readServer(), "cut")
+}
+
+func TestPackageIsListedWhole(t *testing.T) {
+	w, _, _, ben := startWithLazyDevice(t, snapshot{"p.fcpbundle/event/a": "a", "job/event/b": "b"})
+	require.Equal(t, "a", ben.readFile("p.fcpbundle/event/a"))
+	ben.moveEntry("job", "q.fcpbundle")
+	w.requireConvergence()
+}
+
+func TestLockInAnUnlistedDirectoryAppliesOnceItIsListed(t *testing.T) {
+	w, simulated, _, ben := startWithLazyDevice(t, snapshot{"job/cut": "r1"})
+	_, err := simulated.shards.AcquireLock(t.Context(), ownerScope, "job/cut")
+	require.NoError(t, err)
+	ben.engine.ReportReconnection()
+	w.runFor(time.Second)
+	require.Empty(t, ben.engine.BuildReport().Locked)
+	ben.openDirectories("job")
+	require.Len(t, ben.engine.BuildReport().Locked, 1)
+}
+
+func TestRecursiveWalkIsPrefetchedAndOnePathIsNot(t *testing.T) {
+	files := snapshot{}
+	for index := range 100 {
+		files[fmt.Sprintf("job %d/reel %d/take/clip", index/10, index%10)] = "clip"
+	}
+	w, _, _, ben := startWithLazyDevice(t, files)
+	ben.openDirectories("job 5", "job 5/reel 5", "job 5/reel 5/take")
+	w.runUntilSynced()
+	require.Len(t, ben.takeSnapshot("."), 10+10+1+1)
+
+	w.runFor(time.Minute)
+	requestCount := 0
+	ben.intercept = func(operation, _ string) error {
+		if operation == "list" {
+			requestCount++
+		}
+		return nil
+	}
+	for index := range 100 {
+		jobPath, reelName := fmt.Sprintf("job %d", index/10), fmt.Sprintf("/reel %d", index%10)
+		ben.openDirectories(jobPath, jobPath+reelName, jobPath+reelName+"/take")
+	}
+	w.requireConvergence()
+	require.Less(t, requestCount, 210/4, "requests for 210 directories")
+}
+
+func TestOnlySelectedDirectoriesAndTheirAncestorsAreListed(t *testing.T) {
+	w, simulated := newSimulatedWorld(t, 2)
+	ana, ben := w.devices[0], w.devices[1]
+	ana.writeFiles(snapshot{"job/cut/a": "a", "job/raw/day 1/b": "b", "archive/2026/c": "c"})
+	ana.startClient()
+	w.runFor(10 * time.Second)
+	ben.options.OnlyPaths = []string{"job/cut"}
+	ben.startClient()
+	w.runUntilSynced()
+	w.commitDirectly(simulated, api.Operation{Op: api.OpMkdir, Path: "archive/2027"})
+	w.runUntilSynced()
+
+	ben.stopClient()
+	require.ElementsMatch(t, []string{"archive", "job", "job/cut", "job/cut/a", "job/raw"}, ben.listStoredRemotePaths())
+	ben.startClient()
+	w.runUntilSynced()
+	ben.engine.SetSelection(nil, nil)
+	w.requireConvergence()
+}
+
+func TestRestoreHoldsNoDeletionOfAnEntryThatLeftAnUnlistedDirectory(t *testing.T) {
+	w, simulated, ana, ben := startWithLazyDevice(t, snapshot{"job/cut": "r1", "archive/old": "old"})
+	commitCount := len(simulated.commits)
+	ana.moveEntry("job/cut", "archive/cut")
+	w.runFor(10 * time.Second)
+	ben.openDirectories("job")
+	ana.stopClient()
+	w.restoreServer(simulated, commitCount)
+	w.devices = w.devices[1:]
+	w.runFor(10 * time.Second)
+	w.runUntilSynced()
+	require.Equal(t, snapshot{"archive": directoryMarker, "job": directoryMarker, "job/cut": "r1"}, ben.takeSnapshot("."))
+}
+
+// listStoredRemotePaths reads the remote tree of a stopped device.
+func (d *device) listStoredRemotePaths() (remotePaths []string) {
+	database, err := statedb.OpenReadOnly(d.stateFS, "", slog.New(slog.DiscardHandler))
+	require.NoError(d.world.t, err)
+	defer database.Close()
+	state, err := database.Load()
+	require.NoError(d.world.t, err)
+	for _, node := range state.Trees.ListSubtree(tree.Remote, state.Trees.Root())[1:] {
+		remotePaths = append(remotePaths, node.GetPath(tree.Remote))
+	}
+	return remotePaths
+}
