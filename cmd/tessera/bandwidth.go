@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/bandwidth"
+	"github.com/tessera-drive/tessera/internal/device/service"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
@@ -23,20 +24,50 @@ func (f *bandwidthFlags) addFlags(set *pflag.FlagSet) {
 	set.StringVar(&f.downloadLimit, "download-limit", "0", "download `bytes` per second; 0 is unlimited")
 }
 
-// newLimitedClient stores the login of the client in login.
-func (f *bandwidthFlags) newLimitedClient(login *syncer.Login) (_ *client.Client, err error) {
+func (f *bandwidthFlags) parseRates() (uploadBytesPerSecond, downloadBytesPerSecond int64, err error) {
 	uploadRate, uploadErr := humanize.ParseBytes(f.uploadLimit)
 	downloadRate, downloadErr := humanize.ParseBytes(f.downloadLimit)
 	if uploadErr != nil || downloadErr != nil || int64(uploadRate|downloadRate) < 0 {
-		return nil, newUsageError("--upload-limit is %q and --download-limit is %q, expected sizes such as 5MB", f.uploadLimit, f.downloadLimit)
+		return 0, 0, newUsageError("--upload-limit is %q and --download-limit is %q, expected sizes such as 5MB", f.uploadLimit, f.downloadLimit)
+	}
+	return int64(uploadRate), int64(downloadRate), nil
+}
+
+// updateServiceLimits stores the limits whose flags are given.
+func (f *bandwidthFlags) updateServiceLimits(set *pflag.FlagSet, config *service.Config) error {
+	uploadRate, downloadRate, err := f.parseRates()
+	if set.Changed("upload-limit") {
+		config.UploadLimit = uploadRate
+	}
+	if set.Changed("download-limit") {
+		config.DownloadLimit = downloadRate
+	}
+	return err
+}
+
+// newLimitedClient stores the login of the client in login.
+func (f *bandwidthFlags) newLimitedClient(login *syncer.Login) (*client.Client, error) {
+	uploadRate, downloadRate, err := f.parseRates()
+	if err != nil {
+		return nil, err
 	}
 	if *login, err = loadLogin(); err != nil {
 		return nil, err
 	}
+	var limits *bandwidth.Limits
+	if uploadRate > 0 || downloadRate > 0 {
+		limits = &bandwidth.Limits{}
+		limits.SetRates(uploadRate, downloadRate)
+	}
+	return newSyncClient(*login, limits)
+}
+
+// newSyncClient accepts nil limits.
+func newSyncClient(login syncer.Login, limits *bandwidth.Limits) (*client.Client, error) {
 	config := login.Config
 	config.RetryTimeout = syncRetryTimeout
-	if uploadRate > 0 || downloadRate > 0 {
-		config.DialContext = bandwidth.LimitDialer((&net.Dialer{Timeout: syncRetryTimeout}).DialContext, int64(uploadRate), int64(downloadRate))
+	if limits != nil {
+		config.DialContext = limits.WrapDialer((&net.Dialer{Timeout: syncRetryTimeout}).DialContext)
 	}
 	return client.New(config)
 }

@@ -64,13 +64,13 @@ func (f *importFlags) runImport(ctx context.Context, directory string, target re
 	defer source.Close()
 	config := &f.config
 	config.Client, config.Namespace, config.RemotePath, config.Source = target.sdk, target.namespace.ID, target.path, source
-	if ledgerDirectory, err := syncer.ResolvePath(syncer.GetLedgerDirectory()); err == nil && syncer.GetLedgerDirectory() != "" && !containsPath(directory, ledgerDirectory) {
+	if ledgerDirectory, err := syncer.ResolvePath(syncer.GetLedgerDirectory()); err == nil && syncer.GetLedgerDirectory() != "" && !syncer.ContainsPath(directory, ledgerDirectory) {
 		config.LedgerDirectory = ledgerDirectory
 	}
 	if f.manifestPath == "" {
 		return f.importAndReport(ctx, directory)
 	}
-	if manifestPath, err := syncer.ResolvePath(f.manifestPath); err != nil || containsPath(directory, manifestPath) {
+	if manifestPath, err := syncer.ResolvePath(f.manifestPath); err != nil || syncer.ContainsPath(directory, manifestPath) {
 		return errors.Join(err, newUsageError("--manifest %q is inside %s, and an import does not write to its source", f.manifestPath, directory))
 	}
 	var importError error

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
@@ -22,8 +23,10 @@ func init() {
 	var isWaiting bool
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use:     "status [PATH]",
-		Short:   "Show what is synced, pending, blocked or in conflict in a synced directory, and why",
+		Use:   "status [PATH]",
+		Short: "Show what is synced, pending, blocked or in conflict in a synced directory, and why",
+		Long: "Show what is synced, pending, blocked or in conflict in a synced directory, and why.\n" +
+			"Without PATH, outside a synced directory, show all directories and the drive of this user.",
 		GroupID: groupSync,
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -34,6 +37,9 @@ func init() {
 				var cancel context.CancelFunc
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
+			}
+			if len(arguments) == 0 && !isInSyncedDirectory() {
+				return showCombinedStatus(ctx, isWaiting)
 			}
 			report, err := getSyncStatus(ctx, path, isWaiting)
 			if report.Directory == "" {
@@ -55,6 +61,9 @@ func getSyncStatus(ctx context.Context, path string, isWaiting bool) (status.Rep
 	root, err := syncer.FindRoot(path)
 	if err != nil {
 		return status.Report{}, err
+	}
+	if isWaiting {
+		_, _ = ipc.Send(root, ipc.FinishVerification) // The next request reports any error.
 	}
 	for {
 		report, err := syncer.GetStatus(ctx, root)
@@ -83,27 +92,29 @@ func describeSyncState(report status.Report) string {
 }
 
 func printSyncStatus(report status.Report) error {
-	return printReport(report, func(output io.Writer) {
-		writeRow(output, report.Directory+": "+describeSyncState(report))
-		writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
-		if report.PollingReason != "" {
-			writeRow(output, "polling for local changes: "+report.PollingReason)
-		}
-		writeStatusItems(output, "conflict", report.Conflicts, report.ConflictCount)
-		writeStatusItems(output, "blocked", report.Blocked, report.BlockedCount)
-		writeStatusItems(output, "pending", report.Pending, report.PendingCount)
-		writeStatusItems(output, "locked", report.Locked, report.LockedCount)
-		writeStatusItems(output, "local", report.LocalOnly, report.LocalOnlyCount)
-		for _, notice := range report.Notices {
-			writeRow(output, "notice", notice.Time, notice.Path+": "+notice.Message)
-		}
-		for _, path := range report.ExcludedPaths {
-			writeRow(output, "excluded", path)
-		}
-		for _, path := range report.OnlyPaths {
-			writeRow(output, "only", path)
-		}
-	})
+	return printReport(report, func(output io.Writer) { writeSyncStatus(output, report) })
+}
+
+func writeSyncStatus(output io.Writer, report status.Report) {
+	writeRow(output, report.Directory+": "+describeSyncState(report))
+	writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
+	if report.PollingReason != "" {
+		writeRow(output, "polling for local changes: "+report.PollingReason)
+	}
+	writeStatusItems(output, "conflict", report.Conflicts, report.ConflictCount)
+	writeStatusItems(output, "blocked", report.Blocked, report.BlockedCount)
+	writeStatusItems(output, "pending", report.Pending, report.PendingCount)
+	writeStatusItems(output, "locked", report.Locked, report.LockedCount)
+	writeStatusItems(output, "local", report.LocalOnly, report.LocalOnlyCount)
+	for _, notice := range report.Notices {
+		writeRow(output, "notice", notice.Time, notice.Path+": "+notice.Message)
+	}
+	for _, path := range report.ExcludedPaths {
+		writeRow(output, "excluded", path)
+	}
+	for _, path := range report.OnlyPaths {
+		writeRow(output, "only", path)
+	}
 }
 
 func writeStatusItems(output io.Writer, label string, items []status.Item, totalCount int) {

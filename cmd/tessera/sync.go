@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +19,8 @@ import (
 )
 
 type syncFlags struct {
-	config syncer.Config
+	config       syncer.Config
+	isBackground bool
 	selectionFlags
 	bandwidthFlags
 }
@@ -50,16 +49,16 @@ func init() {
 	set.BoolVar(&config.IsPolling, "poll", false, "scan periodically instead of watching, as network volumes require")
 	set.BoolVar(&config.AllowsUnsafeRenames, "allow-unsafe-renames", false, "download to a volume such as exFAT through FUSE, where that can destroy a file that is saved at the same moment")
 	set.BoolVar(&config.HasWindowsNames, "windows-names", false, "block the names that Windows forbids, as on an exFAT or SMB volume")
+	set.BoolVar(&flags.isBackground, "background", false, "add the directory to the background service and exit; the limits then apply to the whole service")
+	command.MarkFlagsMutuallyExclusive("background", "once")
+	command.MarkFlagsMutuallyExclusive("background", "confirm")
 	rootCommand.AddCommand(command)
 }
 
 func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err error) {
-	ctx, config := command.Context(), &f.config
-	if !signal.Ignored(syscall.SIGHUP) { // A closed terminal is a clean stop, except under nohup.
-		var stop context.CancelFunc
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stop()
-	}
+	config := &f.config
+	ctx, stop := notifyOnHangup(command.Context())
+	defer stop()
 	if len(arguments)%2 != 0 {
 		return newUsageError("namespace %q has no directory", arguments[len(arguments)-1])
 	}
@@ -86,6 +85,9 @@ func (f *syncFlags) runSync(command *cobra.Command, arguments []string) (err err
 			return err
 		}
 	}
+	if f.isBackground {
+		return f.addToService(command)
+	}
 	go syncer.LimitMemory(ctx)
 	reports, err := syncer.Run(ctx, *config)
 	if err != nil || !config.IsOnce {
@@ -104,7 +106,7 @@ func (f *syncFlags) addDirectory(ctx context.Context, namespace, path string) er
 	// With --once, another volume at the same mount point is usually the next camera card.
 	case missing == nil || f.config.IsConfirmed || f.config.IsOnce && missing.IsReplaced:
 		directory, err = f.openDirectory(ctx, namespace, givenPath)
-	case f.config.IsOnce:
+	case f.config.IsOnce || f.isBackground:
 		err = missing
 	default:
 		directory = syncer.Directory{Path: missing.Path, GivenPath: givenPath, Binding: syncer.Binding{Namespace: missing.Namespace}}
@@ -167,16 +169,11 @@ func (f *syncFlags) openDirectory(ctx context.Context, namespace, givenPath stri
 func (f *syncFlags) checkOverlap(path string, namespace api.NamespaceID, givenPath string) error {
 	for _, other := range f.config.Directories {
 		isSame := other.Reopen != nil && other.GivenPath == givenPath
-		if !isSame && (other.Namespace == namespace || containsPath(other.Path, path) || containsPath(path, other.Path)) {
+		if !isSame && (other.Namespace == namespace || syncer.ContainsPath(other.Path, path) || syncer.ContainsPath(path, other.Path)) {
 			return newUsageError("%s and %s overlap or have the same namespace", other.Path, path)
 		}
 	}
 	return nil
-}
-
-func containsPath(directory, path string) bool {
-	relativePath, err := filepath.Rel(directory, path)
-	return err == nil && filepath.IsLocal(relativePath)
 }
 
 // printFinalReports prints the results of --once and returns the error that sets its exit status.

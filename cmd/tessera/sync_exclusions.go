@@ -133,7 +133,7 @@ func listConflictCopies(ctx context.Context, sdk *client.Client, binding syncer.
 
 // parseNamespacePath accepts a path relative to root, or an absolute path beneath it.
 func parseNamespacePath(root, argument string) (string, error) {
-	if parent, err := syncer.ResolvePath(filepath.Dir(filepath.Clean(argument))); err == nil && filepath.IsAbs(argument) && containsPath(root, parent) {
+	if parent, err := syncer.ResolvePath(filepath.Dir(filepath.Clean(argument))); err == nil && filepath.IsAbs(argument) && syncer.ContainsPath(root, parent) {
 		argument = filepath.Join(parent[len(root):], filepath.Base(argument))
 	}
 	path := strings.Trim(filepath.ToSlash(filepath.Clean(argument)), "/")

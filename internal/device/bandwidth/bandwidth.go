@@ -5,6 +5,7 @@ package bandwidth
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,13 +23,28 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // LimitDialer returns a dialer whose connections share the two limits, in bytes per second. Zero is unlimited.
 func LimitDialer(dial DialFunc, uploadRate, downloadRate int64) DialFunc {
-	writeLimiter, readLimiter := newLimiter(uploadRate), newLimiter(downloadRate)
+	limits := &Limits{}
+	limits.SetRates(uploadRate, downloadRate)
+	return limits.WrapDialer(dial)
+}
+
+// Limits can be changed while its connections are open. The zero value is unlimited.
+type Limits struct{ readLimiter, writeLimiter atomic.Pointer[rate.Limiter] }
+
+// SetRates takes bytes per second. Zero is unlimited.
+func (l *Limits) SetRates(uploadRate, downloadRate int64) {
+	l.writeLimiter.Store(newLimiter(uploadRate))
+	l.readLimiter.Store(newLimiter(downloadRate))
+}
+
+// WrapDialer returns a dialer whose connections share the limits.
+func (l *Limits) WrapDialer(dial DialFunc) DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return limitedConn{Conn: connection, readLimiter: readLimiter, writeLimiter: writeLimiter}, nil
+		return limitedConn{Conn: connection, limits: l}, nil
 	}
 }
 
@@ -47,26 +63,28 @@ func chargeBytes(limiter *rate.Limiter, byteCount int) {
 
 type limitedConn struct {
 	net.Conn
-	readLimiter, writeLimiter *rate.Limiter
+	limits *Limits
 }
 
 func (c limitedConn) Read(buffer []byte) (int, error) {
-	if c.readLimiter == nil {
+	limiter := c.limits.readLimiter.Load()
+	if limiter == nil {
 		return c.Conn.Read(buffer)
 	}
-	count, err := c.Conn.Read(buffer[:min(len(buffer), c.readLimiter.Burst())])
-	chargeBytes(c.readLimiter, count)
+	count, err := c.Conn.Read(buffer[:min(len(buffer), limiter.Burst())])
+	chargeBytes(limiter, count)
 	return count, err
 }
 
 func (c limitedConn) Write(data []byte) (written int, err error) {
-	if c.writeLimiter == nil {
+	limiter := c.limits.writeLimiter.Load()
+	if limiter == nil {
 		return c.Conn.Write(data)
 	}
 	for written < len(data) && err == nil {
 		var count int
-		count, err = c.Conn.Write(data[written:min(len(data), written+c.writeLimiter.Burst())])
-		chargeBytes(c.writeLimiter, count)
+		count, err = c.Conn.Write(data[written:min(len(data), written+limiter.Burst())])
+		chargeBytes(limiter, count)
 		written += count
 	}
 	return written, err

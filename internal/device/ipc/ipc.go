@@ -33,6 +33,8 @@ const (
 	GetStatus        Request = "get_status"
 	ConfirmDeletions Request = "confirm_deletions"
 	RestoreDeletions Request = "restore_deletions"
+	// FinishVerification lifts the limit on the reads that follow a crash or reboot, because a user waits for them.
+	FinishVerification Request = "finish_verification"
 )
 
 // WithPath returns r with an argument.
@@ -51,7 +53,7 @@ func getSocketName(directory string) string {
 }
 
 // Serve answers requests for directory, an absolute path without symlinks, one at a time until ctx ends.
-func Serve(ctx context.Context, directory string, handle func(Request) status.Report) error {
+func Serve[Reply any](ctx context.Context, directory string, handle func(Request) Reply) error {
 	listener, err := listenOnSocket(directory)
 	if err != nil {
 		return err
@@ -80,7 +82,12 @@ func IsListening(directory string) bool {
 }
 
 // Send sends request to the client of directory.
-func Send(directory string, request Request) (report status.Report, err error) {
+func Send(directory string, request Request) (status.Report, error) {
+	return Call[status.Report](directory, request)
+}
+
+// Call is Send for a server whose replies have another type.
+func Call[Reply any](directory string, request Request) (report Reply, err error) {
 	connection, err := net.Dial("unix", getSocketAddress(directory))
 	if err != nil {
 		return report, fmt.Errorf("%w for %s", ErrNotRunning, directory)

@@ -114,3 +114,9 @@ func FindOverlappingRoot(path string) (otherRoot string) {
 	})
 	return otherRoot
 }
+
+// ContainsPath reports whether path is directory or is beneath it. It resolves no symlinks.
+func ContainsPath(directory, path string) bool {
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relativePath)
+}

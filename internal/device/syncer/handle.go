@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/status"
@@ -191,6 +192,9 @@ func (h *Handle) RequestScan(path string, isRecursive bool) {
 	}
 }
 
+// GetBinding returns the binding with which the directory was added.
+func (h *Handle) GetBinding() Binding { return h.directory.Binding }
+
 // IsOpen reports whether the engine is running.
 func (h *Handle) IsOpen() bool {
 	h.mutex.Lock()
@@ -234,6 +238,18 @@ func (h *Handle) Remove() {
 		delete(h.group.handles, namespace)
 		h.group.siblings.RemoveEngine(namespace)
 	}
+}
+
+// Bind creates directory with its binding, for a later Manager.Add with MustExist. It fails while a process syncs the directory.
+func Bind(directory Directory) error {
+	if err := errors.Join(atomicfile.CreateDirectory(directory.Path, 0o777), atomicfile.CreateDirectory(directory.getStatePath(""), 0o700)); err != nil {
+		return err
+	}
+	lock, err := (&supervisor{directory: directory}).claimDirectory()
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.recordVolume(), lock.Close())
 }
 
 // reloadBinding replaces the binding of a directory that must exist already.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,12 +32,16 @@ type Login struct {
 
 // loginFollower moves a disconnected process to a new login of the same user and cluster; see journal/login-reload.md.
 type loginFollower struct {
-	client      *client.Client
-	listStreams func() []*stream
-	logger      *slog.Logger
-	loadLogin   func() (Login, error)
-	// fingerprint is that of the last login that was adopted or refused.
+	client              *client.Client
+	listStreams         func() []*stream
+	logger              *slog.Logger
+	adoptsAnyFirstLogin bool
+	loadLogin           func() (Login, error)
+
+	mutex sync.Mutex
+	// fingerprint is that of the last login that was adopted or refused. token is that of the client.
 	fingerprint [32]byte
+	token       string
 
 	replacementCount atomic.Int64
 	// refusal is the reason why the saved login is not used, or nil.
@@ -45,24 +51,55 @@ type loginFollower struct {
 func (f *loginFollower) run(ctx context.Context) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; {
 		delay = loginPollInterval
-		cursors, isDisconnected := f.listCursors()
-		if !isDisconnected {
-			f.refusal.Store(nil)
-		} else if saved, err := f.loadLogin(); err == nil && saved.Fingerprint != f.fingerprint && len(cursors) > 0 {
-			if err := f.adoptLogin(ctx, saved, cursors); err != nil && ctx.Err() == nil {
-				f.logger.Warn("cannot check the new login", "error", err)
-				delay = loginRetryDelay
-			}
+		if err := f.checkLogin(ctx); err != nil && ctx.Err() == nil {
+			f.logger.Warn("cannot check the new login", "error", err)
+			delay = loginRetryDelay
 		}
 	}
 }
 
-// listCursors returns the cursors of the streams whose last connection attempt has failed, and whether there is such a stream.
+func (f *loginFollower) checkLogin(ctx context.Context) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	cursors, isDisconnected := f.listCursors()
+	isUnused := f.adoptsAnyFirstLogin && !slices.ContainsFunc(f.listStreams(), func(current *stream) bool { return current.hasHadSubscriber.Load() })
+	if !isDisconnected && !isUnused {
+		f.refusal.Store(nil)
+		return nil
+	}
+	saved, err := f.loadLogin()
+	switch isNew := err == nil && saved.Fingerprint != f.fingerprint; {
+	case isNew && isUnused && saved.Config.Token != f.token:
+		return f.replaceLogin(saved)
+	case isNew && len(cursors) > 0:
+		return f.adoptLogin(ctx, saved, cursors)
+	}
+	return nil
+}
+
+// UpdateLogin moves the manager to the saved login, even while it is connected, and returns the token that it then uses.
+// It keeps its login if that of a directory belongs to another user or cluster.
+func (m *Manager) UpdateLogin(ctx context.Context) (token string, err error) {
+	f := m.logins
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	saved, err := f.loadLogin()
+	if err != nil || saved.Config.Token == f.token {
+		return f.token, err
+	}
+	if cursors, _ := f.listCursors(); len(cursors) > 0 {
+		err = f.adoptLogin(ctx, saved, cursors)
+	} else if len(m.ListHandles()) == 0 {
+		err = f.replaceLogin(saved)
+	}
+	return f.token, err
+}
+
+// listCursors returns the cursors of all streams, and whether the last connection attempt of any has failed.
 func (f *loginFollower) listCursors() (cursors []api.Cursor, isDisconnected bool) {
 	for _, current := range f.listStreams() {
-		if streamCursors, hasFailed := current.listCursors(); hasFailed {
-			cursors, isDisconnected = append(cursors, streamCursors...), true
-		}
+		streamCursors, hasFailed := current.listCursors()
+		cursors, isDisconnected = append(cursors, streamCursors...), isDisconnected || hasFailed
 	}
 	return cursors, isDisconnected
 }
@@ -75,17 +112,24 @@ func (f *loginFollower) adoptLogin(ctx context.Context, saved Login, cursors []a
 		f.refusal.Store(nil)
 		return nil
 	}
-	if err == nil && mismatch == "" {
-		err = f.client.ReplaceLogin(saved.Config)
-	}
 	if err != nil {
 		return err
+	} else if mismatch == "" {
+		return f.replaceLogin(saved)
 	}
-	if f.fingerprint = saved.Fingerprint; mismatch != "" {
+	f.fingerprint = saved.Fingerprint
+	if _, isDisconnected := f.listCursors(); isDisconnected {
 		f.refusal.Store(new(fmt.Errorf("the new login is not used, because %s", mismatch)))
 		f.logger.Warn("sync is offline", "reason", *f.refusal.Load())
-		return nil
 	}
+	return nil
+}
+
+func (f *loginFollower) replaceLogin(saved Login) error {
+	if err := f.client.ReplaceLogin(saved.Config); err != nil {
+		return err
+	}
+	f.fingerprint, f.token = saved.Fingerprint, saved.Config.Token
 	f.refusal.Store(nil)
 	f.replacementCount.Add(1)
 	for _, current := range f.listStreams() {

@@ -31,6 +31,7 @@ type Manager struct {
 	logins           *loginFollower
 	losses           lossPoller
 	backgroundStarts *rate.Limiter
+	verifications    verificationPacer
 	goroutines       sync.WaitGroup
 	// isSingle means that Run has one directory, whose failure ends the process.
 	isSingle bool
@@ -58,6 +59,8 @@ func NewManager(ctx context.Context, config Config) *Manager {
 	m := &Manager{config: config, backgroundStarts: rate.NewLimiter(backgroundStartsPerSecond, backgroundStartsPerSecond)}
 	m.ctx, m.cancel = context.WithCancel(ctx)
 	m.logins = &loginFollower{client: config.Client, listStreams: m.listStreams, logger: config.Logger, loadLogin: config.LoadLogin, fingerprint: config.Login.Fingerprint}
+	m.logins.token, m.logins.adoptsAnyFirstLogin = config.Login.Config.Token, config.AdoptsAnyFirstLogin
+	m.verifications.bytesPerSecond = config.VerificationRate
 	if config.IsOnce {
 		return m
 	}

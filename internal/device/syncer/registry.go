@@ -19,11 +19,16 @@ func formatRegistryName(text string) string {
 	return fmt.Sprintf("%x", digest[:12])
 }
 
+func getCachedRegistry(historyID string) (string, error) {
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "tessera", "directories", formatRegistryName(historyID)), err
+}
+
 // listRegistries returns the usable copies of the registry. That in the cache directory
 // survives a reboot, and the temporary one is shared by processes that have different home directories.
 func listRegistries(historyID string) (registries []string) {
-	if cache, err := os.UserCacheDir(); err == nil {
-		registries = append(registries, filepath.Join(cache, "tessera", "directories", formatRegistryName(historyID)))
+	if registry, err := getCachedRegistry(historyID); err == nil {
+		registries = append(registries, registry)
 	}
 	temporary := filepath.Join(os.TempDir(), fmt.Sprint("tessera-directories-", os.Getuid()))
 	_ = os.Mkdir(temporary, 0o700) // It usually exists.

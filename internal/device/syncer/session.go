@@ -74,6 +74,9 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 			s.logger.Warn("reads are not observed, so a save is based on the revision on disk", "error", err)
 		}
 	}
+	if s.config.VerificationRate > 0 {
+		config.AdmitVerification = func(byteCount int64) bool { return s.isAwaited.Load() || s.verifications.admit(time.Now(), byteCount) }
+	}
 	config.FindDestinations = newDestinationFinder(s.group, s.directory.Path).findDestinations
 	rootPath := s.directory.Path
 	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
@@ -253,7 +256,9 @@ func (s *session) publishReport() {
 			s.logger.Warn("polling for local changes", "reason", err)
 		}
 	}
-	s.lastReport.Store(&report)
+	if s.lastReport.Store(&report); report.State == status.Synced {
+		s.isAwaited.Store(false)
+	}
 	switch {
 	case s.config.IsOnce || report.State == previous.State || report.State == status.Pending:
 	case report.State == status.Synced:

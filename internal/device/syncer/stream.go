@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessera-drive/tessera/api"
@@ -22,6 +23,8 @@ type stream struct {
 	mutex       sync.Mutex
 	subscribers map[api.NamespaceID]*subscriber
 	err         error
+	// hasHadSubscriber is set from the first subscription.
+	hasHadSubscriber atomic.Bool
 }
 
 type subscriber struct {
@@ -45,6 +48,7 @@ func (s *stream) updateSubscriber(cursor api.Cursor, inbox *inbox.Inbox) {
 		return
 	}
 	s.subscribers[cursor.Namespace] = &subscriber{cursor: cursor, inbox: inbox}
+	s.hasHadSubscriber.Store(true)
 	s.watcher.Add(cursor)
 }
 
@@ -78,7 +82,7 @@ func (s *stream) listCursors() (cursors []api.Cursor, isDisconnected bool) {
 	for _, current := range s.subscribers {
 		cursors = append(cursors, current.cursor)
 	}
-	return cursors, s.err != nil
+	return cursors, s.err != nil && len(cursors) > 0
 }
 
 // deliverEntries runs the stream until ctx ends.

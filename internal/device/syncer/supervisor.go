@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 
+	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/atomicfile"
 	"github.com/tessera-drive/tessera/internal/base/retry"
 	"github.com/tessera-drive/tessera/internal/base/wait"
@@ -49,7 +50,13 @@ type request struct {
 // supervisor runs a session for one directory whenever it is present, and answers requests throughout.
 type supervisor struct {
 	*group
-	handle     *Handle
+	handle *Handle
+	// namespace is that of directory, whose binding only the goroutine of the sessions may read.
+	namespace api.NamespaceID
+	// config is that of the manager, with the settings of the directory.
+	config Config
+	// isAwaited is set from a request to finish the verifications until the directory is synced.
+	isAwaited  atomic.Bool
 	directory  Directory
 	logger     *slog.Logger
 	stateFS    *localdb.StallingFS
@@ -72,8 +79,11 @@ type supervisor struct {
 
 func newSupervisor(handle *Handle, directory Directory) *supervisor {
 	s := &supervisor{
-		group: handle.group, handle: handle, directory: directory, logger: handle.group.config.Logger.With("directory", directory.Path),
+		group: handle.group, handle: handle, directory: directory, namespace: directory.Namespace, logger: handle.group.config.Logger.With("directory", directory.Path),
 		stateFS: &localdb.StallingFS{FS: vfs.Default}, requests: make(chan request, maxQueuedRequests),
+	}
+	if s.config = handle.group.config; directory.Settings != nil {
+		s.config.Options, s.config.HasWindowsNames, s.config.IsPolling = directory.Settings.Options, directory.Settings.HasWindowsNames, directory.Settings.IsPolling
 	}
 	s.lastReport.Store(&status.Report{Namespace: directory.Namespace, State: status.Pending})
 	return s
@@ -81,7 +91,9 @@ func newSupervisor(handle *Handle, directory Directory) *supervisor {
 
 func (s *supervisor) runSessions(ctx context.Context) error {
 	if s.directory.MustExist {
-		if err := s.reloadBinding(); err != nil {
+		if err := s.reloadBinding(); err != nil && s.findRelocation() {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	} else if err := atomicfile.CreateDirectory(s.directory.Path, 0o777); err != nil {
@@ -101,8 +113,10 @@ func (s *supervisor) runSessions(ctx context.Context) error {
 	}
 	s.sessionError.Store(nil)
 	s.handle.setEngine(nil, nil)
-	s.rootPaths.Store(s.directory.Path, nil)
-	defer s.rootPaths.Delete(s.directory.Path)
+	if s.namespace == s.handle.directory.Namespace { // After Reopen it may be one that the siblings do not know.
+		s.rootPaths.Store(s.directory.Path, nil)
+		defer s.rootPaths.Delete(s.directory.Path)
+	}
 	if err := s.directory.recordVolume(); err != nil {
 		s.logger.Warn("a later start cannot tell whether the volume of this directory is mounted", "error", err)
 	}
@@ -149,7 +163,7 @@ func (s *supervisor) claimDirectory() (*flock.Flock, error) {
 	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, err
 	} else if !isLocked {
-		return nil, fmt.Errorf("%s is in use by another tessera sync", s.directory.Path)
+		return nil, fmt.Errorf("%s is in use by another tessera sync, or by the background service", s.directory.Path)
 	}
 	binding := s.directory.Binding
 	binding.FormatVersion = formatVersion
@@ -181,6 +195,9 @@ func (s *supervisor) awaitDirectory(ctx context.Context, reason error, delay tim
 	}
 	for ; wait.Sleep(ctx, delay) == nil && !s.findRelocation(); delay = healthCheckInterval {
 		if binding, err := ReadBinding(s.directory.Path); err == nil && binding.Namespace == s.directory.Namespace {
+			if s.directory.MustExist {
+				s.directory.Binding = binding
+			}
 			if lock, err := s.claimDirectory(); err == nil {
 				if errors.Is(reason, errRootMissing) {
 					s.sessionError.Store(nil)
@@ -237,7 +254,7 @@ func (s *supervisor) completeReport(report status.Report) status.Report {
 		report.State, report.Reason = status.Paused, err.Error()
 	} else if refusal := s.logins.refusal.Load(); refusal != nil && report.State != status.Paused {
 		report.State, report.Reason = status.Offline, (*refusal).Error()
-	} else if err := s.stream.getError(s.directory.Namespace); err != nil && report.State != status.Paused && report.State != status.Offline {
+	} else if err := s.stream.getError(s.namespace); err != nil && report.State != status.Paused && report.State != status.Offline {
 		report.State, report.Reason = status.Offline, err.Error()
 	} else if loss := s.lossState.Load(); loss != nil && report.State == status.Synced {
 		report.State, report.Reason = loss.state, loss.reason
@@ -260,6 +277,12 @@ func (s *supervisor) awaitReply(pending request) (report status.Report, isAnswer
 }
 
 func (s *supervisor) handleRequest(kind ipc.Request) status.Report {
+	if kind == ipc.FinishVerification {
+		s.isAwaited.Store(true)
+		report := s.getLastReport()
+		report.IsRunning = true
+		return report
+	}
 	pending := request{kind, s.verificationCount.Load() + 1, make(chan status.Report, 1)}
 	if command, argument := kind.SplitPath(); command == ipc.GetStatus {
 		if number, err := strconv.ParseUint(argument, 10, 64); err == nil && number > 0 {

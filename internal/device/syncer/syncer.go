@@ -37,6 +37,8 @@ type Directory struct {
 	Reopen func(ctx context.Context) (Directory, error)
 	// MustExist makes a directory without a binding of Namespace an error. The rest of Binding is then read from the directory.
 	MustExist bool
+	// Settings, if set, replaces that of Config.
+	Settings *Settings
 	// Frontend, if set, reports the changes of the directory.
 	Frontend *Frontend
 	// IdleTimeout, if set, requires a Frontend. The engine then opens when it is used, has unsent
@@ -46,15 +48,25 @@ type Directory struct {
 
 func (d Directory) getStatePath(name string) string { return getStatePath(d.Path, name) }
 
+// Settings are the parts of Config that may differ between directories.
+type Settings struct {
+	Options                    engine.Options
+	HasWindowsNames, IsPolling bool
+}
+
 // Config configures Run and NewManager.
 type Config struct {
 	engine.Options
-	Client      *client.Client
-	Directories []Directory
-	Logger      *slog.Logger
+	// VerificationRate, if not 0, is the average number of bytes per second that all engines read to verify their files after a crash or reboot.
+	VerificationRate int64
+	Client           *client.Client
+	Directories      []Directory
+	Logger           *slog.Logger
 	// LoadLogin, if set, returns the saved login, which a process that is disconnected compares with Login, that of Client.
 	LoadLogin func() (Login, error)
 	Login     Login
+	// AdoptsAnyFirstLogin accepts a new saved login of any user or cluster, as a restart would, until an engine has listed a namespace.
+	AdoptsAnyFirstLogin bool
 	// IsOnce makes Run return as soon as nothing more can be synced.
 	IsOnce bool
 	// HasWindowsNames enforces the file name rules of Windows on any platform.

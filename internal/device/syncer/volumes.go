@@ -68,6 +68,9 @@ func findVolume(path string) (volume, error) {
 
 // recordVolume stores the volume of d under both of its paths, because a symlink to it dangles while it is unmounted.
 func (d Directory) recordVolume() error {
+	if d.Frontend != nil { // Users do not name such a directory.
+		return nil
+	}
 	current, err := findVolume(d.Path)
 	if err != nil {
 		return err
@@ -96,6 +99,21 @@ func (d Directory) recordVolume() error {
 func readVolumeRecord(recordPath string) (record volumeRecord, isValid bool) {
 	err := atomicfile.ReadVersionedJSON(recordPath, volumeFormatVersion, &record)
 	return record, err == nil
+}
+
+// ListRunningDirectories returns the directories that a process with this user's cache directory is syncing.
+func ListRunningDirectories() (paths []string) {
+	registry, err := getCachedRegistry(volumeRegistry)
+	if err != nil {
+		return nil
+	}
+	entries, _ := os.ReadDir(registry) // It is absent until the first sync.
+	for _, entry := range entries {
+		if record, isStored := readVolumeRecord(filepath.Join(registry, entry.Name())); isStored && !slices.Contains(paths, record.Path) && ipc.IsListening(record.Path) {
+			paths = append(paths, record.Path)
+		}
+	}
+	return paths
 }
 
 // MissingVolume is the reason why a directory that was synced before must not be created again.

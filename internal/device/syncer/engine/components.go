@@ -94,7 +94,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.retained = retention.NewStore(retention.Config{
 		Filesystem: config.Filesystem, Now: config.Now, FindBlockList: config.Database.FindListByContentKey, HashedFiles: &state.RetainedFiles, StartJob: runJob,
 	})
-	e.queue = workqueue.New(workqueue.Config{Inbox: e.Inbox, Logger: config.Logger, Now: config.Now})
+	e.queue = workqueue.New(workqueue.Config{Inbox: e.Inbox, Logger: config.Logger, Now: config.Now, AdmitVerification: config.AdmitVerification})
 	e.store = checkpoint.NewStore(checkpoint.Config{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Database: config.Database, Filesystem: config.Filesystem, Logger: config.Logger,
 		Now: config.Now, MaxConcurrentFsyncs: config.MaxConcurrentFsyncs, IsReadOnly: config.IsReadOnly,

@@ -88,6 +88,8 @@ type Config struct {
 	MaxPackageOperationCount int
 	// WatchDirectory, if set, is called before a directory is listed.
 	WatchDirectory func(path string, identity uint64)
+	// AdmitVerification, if set, throttles the reads after a crash or reboot. A file that is about to be replaced or deleted does not wait for it.
+	AdmitVerification func(byteCount int64) bool
 	// IsWatched, if set, reports whether the owner requests a scan of each change.
 	IsWatched func() bool
 	// Accesses, if set, reports what applications read. Without it, only their bytes show that saves are stale.

@@ -30,6 +30,8 @@ type Config struct {
 	Inbox  interface{ RequestNodeScan(node *tree.Node) }
 	Logger *slog.Logger
 	Now    func() time.Time
+	// AdmitVerification, if set, reports whether byteCount bytes of the backlog may be read now.
+	AdmitVerification func(byteCount int64) bool
 }
 
 // Queue holds the nodes that are not in sync.
@@ -170,6 +172,9 @@ func (q *Queue) EndPass(mayVerify bool) {
 	}
 	for count := 0; mayVerify && count < maxQueuedVerificationCount && len(q.verifications) > 0; {
 		node := q.verifications[0]
+		if q.AdmitVerification != nil && node.IsVerificationDue() && !node.IsStub() && !q.AdmitVerification(node.Local.Size) {
+			break
+		}
 		if q.verifications = q.verifications[1:]; len(q.verifications) == 0 {
 			q.verifications = nil
 		}
