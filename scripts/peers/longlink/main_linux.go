@@ -1,5 +1,5 @@
 // Command longlink copies packets between two TUN devices at a fixed rate and with a fixed delay,
-// for kernels without netem. It runs until it is killed. scripts/benchmark-large-files uses it.
+// for kernels without netem. It runs until it is killed. scripts/benchmark-large-files and scripts/measure-drive use it.
 package main
 
 import (
@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 )
 
-const maxPacketSize = 9000
+const maxPacketSize = 65535
 
 type packet struct {
 	data    []byte
@@ -41,6 +43,7 @@ func forwardPackets(source, destination int, bitsPerSecond float64, roundTrip ti
 		for next := range packets {
 			time.Sleep(time.Until(next.dueTime))
 			_, _ = unix.Write(destination, next.data) // A failure is a lost packet.
+			bufferpool.Put(next.data)
 		}
 	}()
 	var idleTime time.Time
@@ -51,7 +54,7 @@ func forwardPackets(source, destination int, bitsPerSecond float64, roundTrip ti
 				idleTime = now
 			}
 			idleTime = idleTime.Add(time.Duration(float64(8*size) / bitsPerSecond * float64(time.Second)))
-			packets <- packet{append([]byte(nil), buffer[:size]...), idleTime.Add(roundTrip / 2)}
+			packets <- packet{append(bufferpool.Get(size)[:0], buffer[:size]...), idleTime.Add(roundTrip / 2)}
 		}
 	}
 }
