@@ -76,6 +76,9 @@ type directory struct {
 	mutex    sync.Mutex
 	siblings Siblings
 	pending  []openEvent
+	// lastReader is the latest one opened, and sampledEdges what was read of the last clip before it. An editor keeps clips open.
+	lastReader   *Reader
+	sampledEdges edges
 	// readsWholeFiles means that most of the last large file was read.
 	readsWholeFiles, hasWorker bool
 
@@ -92,7 +95,7 @@ func (r *Reader) HintSiblings(directoryKey, name string, siblings Siblings) {
 	c := r.cache
 	parent, isKnown := c.directories.Get(directoryKey)
 	if !isKnown {
-		parent = &directory{cache: c}
+		parent = &directory{cache: c, sampledEdges: defaultEdges}
 		parent.ctx, parent.cancel = context.WithCancel(c.ctx)
 		if existing, isFound, _ := c.directories.PeekOrAdd(directoryKey, parent); isFound {
 			parent.cancel()
@@ -103,9 +106,26 @@ func (r *Reader) HintSiblings(directoryKey, name string, siblings Siblings) {
 	parent.mutex.Lock()
 	defer parent.mutex.Unlock()
 	parent.siblings = siblings
+	parent.passEdgesLocked(r)
 	parent.pending = append(parent.pending[max(0, len(parent.pending)+1-maxPendingOpens):], openEvent{name, r.file.Size, time.Now()})
 	if isKnown { // A single open does not list the directory.
 		parent.startWorkerLocked()
+	}
+}
+
+// passEdgesLocked predicts that opened reads the same edges as the last clip.
+func (d *directory) passEdgesLocked(opened *Reader) {
+	if last := d.lastReader; last != nil {
+		last.mutex.Lock()
+		if last.readEdges.isSample(last.file.Size) {
+			d.sampledEdges = last.readEdges
+		}
+		last.mutex.Unlock()
+	}
+	if d.lastReader = opened; !d.readsWholeFiles {
+		opened.mutex.Lock()
+		defer opened.mutex.Unlock()
+		opened.expectedEdges, opened.pattern.headerSize = d.sampledEdges, 2*d.sampledEdges.headSize
 	}
 }
 
@@ -129,7 +149,7 @@ func (d *directory) startWorkerLocked() {
 func (d *directory) runWorker() {
 	for isIdle := false; ; {
 		d.mutex.Lock()
-		opens, siblings, readsWholeFiles := d.pending, d.siblings, d.readsWholeFiles
+		opens, siblings, readsWholeFiles, sampledEdges := d.pending, d.siblings, d.readsWholeFiles, d.sampledEdges
 		if d.pending = nil; isIdle && len(opens) == 0 || d.ctx.Err() != nil {
 			d.hasWorker = false
 			d.mutex.Unlock()
@@ -145,7 +165,7 @@ func (d *directory) runWorker() {
 		}
 		next, isFound := d.order.selectNext(len(d.names))
 		if isIdle = !isFound; isFound {
-			d.prefetchSibling(siblings, next)
+			d.prefetchSibling(siblings, next, sampledEdges)
 		}
 	}
 }
@@ -165,7 +185,7 @@ func (d *directory) findIndex(siblings Siblings, name string) (index int, isList
 	return index, isListed
 }
 
-func (d *directory) prefetchSibling(siblings Siblings, next siblingPrefetch) {
+func (d *directory) prefetchSibling(siblings Siblings, next siblingPrefetch, expected edges) {
 	content, isRemote := siblings.FindContent(d.names[next.index])
 	if !isRemote {
 		return
@@ -173,6 +193,6 @@ func (d *directory) prefetchSibling(siblings Siblings, next siblingPrefetch) {
 	if content.Size >= minSampledSize && content.Size <= next.maxWholeSize {
 		d.cache.prefetchBlocks(next.ctx, d.cache.getFile(content), span{0, content.Size}, next.distance)
 	} else if d.cache.link.waitForPreviewRoom(next.ctx) {
-		d.cache.prefetchEdges(next.ctx, d.cache.getFile(content))
+		d.cache.prefetchEdges(next.ctx, d.cache.getFile(content), expected)
 	}
 }

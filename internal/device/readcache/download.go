@@ -124,7 +124,7 @@ func (c *Cache) startDownloadLocked(started *download, distance int64) {
 		ctx = flow.WithPreemption(flow.WithTransferSize(ctx, minPrefetchDistance+distance))
 	}
 	c.downloads[started] = struct{}{}
-	sample := c.link.startRequest(started.size)
+	sample := c.link.startRequest(started.size, !started.chunks[0].isBlock())
 	c.tasks.Go(func() {
 		var err error
 		if started.chunks[0].isBlock() {

@@ -14,10 +14,8 @@ import (
 const (
 	// maxFileCount is the number of closed or prefetched files whose block lists stay in memory.
 	maxFileCount = 512
-	// An edge is the first or last edgeSize bytes of a file, where containers keep their headers and indexes.
-	edgeSize = 128 << 10
 	// A file below minSampledSize is little more than its edges, so it is fetched whole, as one range.
-	minSampledSize = 4 * edgeSize
+	minSampledSize = 512 << 10
 )
 
 // fileKey includes the revision, because the server may have purged another one with the same content.
@@ -161,11 +159,11 @@ func (c *Cache) prefetchPieces(ctx context.Context, file *remoteFile, selected s
 }
 
 // prefetchEdges requests what a parser of the container reads.
-func (c *Cache) prefetchEdges(ctx context.Context, file *remoteFile) {
+func (c *Cache) prefetchEdges(ctx context.Context, file *remoteFile, expected edges) {
 	if file.Size < minSampledSize {
 		c.prefetchPieces(ctx, file, span{0, file.Size}, 0)
 		return
 	}
-	c.prefetchPieces(ctx, file, span{0, edgeSize}, 0)
-	c.prefetchPieces(ctx, file, span{file.Size - edgeSize, file.Size}, 0)
+	c.prefetchPieces(ctx, file, span{0, expected.headSize}, 0)
+	c.prefetchPieces(ctx, file, span{file.Size - expected.tailSize, file.Size}, 0)
 }

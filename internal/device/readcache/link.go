@@ -15,7 +15,7 @@ const (
 	minWindowSize                = 8 << 20
 	// A prediction shares the memory for activeDuration after its last use.
 	activeDuration = 2 * time.Second
-	// Previews bypass package flow, so they queue ahead of demand reads. Their backlog is previewGain times the
+	// Previews are short ranges, which share a connection with demand reads. Their backlog is previewGain times the
 	// bandwidth-delay product, which lets the rate grow and delays a read by a few round trips at most.
 	previewGain                          = 3
 	minPreviewBacklog, maxPreviewBacklog = 512 << 10, 24 << 20
@@ -30,8 +30,8 @@ type linkEstimator struct {
 	bytesPerSecond float64
 	roundTripTime  time.Duration
 	deliveredBytes int64
-	// unscheduledBytes counts the requests in flight that are too small for package flow.
-	unscheduledBytes int64
+	// rangeBytes counts the pieces in flight.
+	rangeBytes int64
 	// requestFinished is closed when the next request ends. It is nil while nothing waits.
 	requestFinished chan struct{}
 	lastUseTimes    map[context.Context]time.Time
@@ -40,22 +40,23 @@ type linkEstimator struct {
 type linkSample struct {
 	startTime                 time.Time
 	size, startDeliveredBytes int64
+	isRange                   bool
 }
 
-func (l *linkEstimator) startRequest(size int64) linkSample {
+func (l *linkEstimator) startRequest(size int64, isRange bool) linkSample {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if size < flow.MinScheduledSize {
-		l.unscheduledBytes += size
+	if isRange {
+		l.rangeBytes += size
 	}
-	return linkSample{time.Now(), size, l.deliveredBytes}
+	return linkSample{time.Now(), size, l.deliveredBytes, isRange}
 }
 
 func (l *linkEstimator) finishRequest(sample linkSample, isDelivered bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if sample.size < flow.MinScheduledSize {
-		l.unscheduledBytes -= sample.size
+	if sample.isRange {
+		l.rangeBytes -= sample.size
 	}
 	if l.requestFinished != nil {
 		close(l.requestFinished)
@@ -101,7 +102,7 @@ func (l *linkEstimator) computeWindow(owner context.Context, readerRate float64,
 func (l *linkEstimator) waitForPreviewRoom(ctx context.Context) bool {
 	for ctx.Err() == nil {
 		l.mutex.Lock()
-		if l.unscheduledBytes < min(maxPreviewBacklog, max(minPreviewBacklog, int64(previewGain*l.bytesPerSecond*l.roundTripTime.Seconds()))) {
+		if l.rangeBytes < min(maxPreviewBacklog, max(minPreviewBacklog, int64(previewGain*l.bytesPerSecond*l.roundTripTime.Seconds()))) {
 			l.mutex.Unlock()
 			return true
 		}

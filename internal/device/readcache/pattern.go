@@ -87,6 +87,8 @@ type windowFunction func(owner context.Context, rate float64) int64
 type readPattern struct {
 	// runs is ordered by last use, latest first.
 	runs []*run
+	// headerSize is the length of the start of the file that is expected to be parsed and not played.
+	headerSize int64
 }
 
 func getMagnitude(value int64) int64 { return max(value, -value) }
@@ -94,7 +96,7 @@ func getMagnitude(value int64) int64 { return max(value, -value) }
 // recordRead returns a plan whose contexts end with parent at the latest. Its spans may exceed the file.
 func (p *readPattern) recordRead(parent context.Context, read span, now time.Time, computeWindow windowFunction) (plan readPlan) {
 	size := read.end - read.start
-	plan.needsEdges = len(p.runs) == 0 && read.start < edgeSize && size < minSequentialSize
+	plan.needsEdges = len(p.runs) == 0 && read.start < defaultEdges.headSize && size < max(minSequentialSize, p.headerSize+1)
 	current, previousLength := p.selectRun(read, now)
 	isFirstRead := current.readSize == 0
 	current.end, current.readSize, current.lastReadTime = max(current.end, read.end), current.readSize+size, now
@@ -108,7 +110,7 @@ func (p *readPattern) recordRead(parent context.Context, read span, now time.Tim
 		if isFirstRead {
 			plan.frame, plan.ctx = span{read.end, read.start + current.expectedSize}, current.getContext(parent)
 		}
-	case current.readSize >= minSequentialSize:
+	case current.readSize >= minSequentialSize && current.end > p.headerSize:
 		// The first read after a seek does not wait for the rest of its block.
 		plan.prefersBlocks = !isFirstRead
 		plan.prefetches = current.planWindow(computeWindow(current.getContext(parent), rate))

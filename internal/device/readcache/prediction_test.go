@@ -135,10 +135,30 @@ func TestLoadingAProjectFetchesOnlyEdges(t *testing.T) {
 				require.LessOrEqual(t, count, 20, "without previews there are %d round trips", 2*clipCount)
 				taken := f.takeTraffic()
 				require.Zero(t, taken.blockBytes)
-				require.EqualValues(t, clipCount*2*edgeSize, taken.rangeBytes)
+				require.LessOrEqual(t, taken.rangeBytes, int64(clipCount*192*kib+pieceSize), "only the first clip has a head of two pieces")
 			})
 		})
 	}
+}
+
+func TestLongHeadersOfClipsThatStayOpenAreLearned(t *testing.T) {
+	const clipCount, headerSize = 12, 768 * kib
+	runWithFixture(t, 64*mib, func(f *fixture) {
+		for index := range clipCount {
+			f.addFile(fmt.Sprintf("A%04d.mp4", index), 2*mib, 4*mib)
+		}
+		f.readSpan(f.openFile("A0000.mp4"), 0, headerSize)
+		f.takeTraffic()
+		count := countRoundTrips(func() {
+			for index := 1; index < clipCount; index++ {
+				f.readSpan(f.openFile(fmt.Sprintf("A%04d.mp4", index)), 0, headerSize)
+			}
+		})
+		require.Less(t, count, clipCount-1)
+		taken := f.takeTraffic()
+		require.Zero(t, taken.blockBytes)
+		require.LessOrEqual(t, taken.rangeBytes, int64((clipCount-1)*headerSize))
+	})
 }
 
 func TestSortNamesGroupsSequencesByNumber(t *testing.T) {

@@ -27,11 +27,13 @@ type Reader struct {
 
 	mutex   sync.Mutex
 	pattern readPattern
+	// readEdges is what the reader has read, and expectedEdges what that of the last clip in its directory did.
+	readEdges, expectedEdges edges
 }
 
 // NewReader does no I/O. The caller must call Close.
 func (c *Cache) NewReader(content Content) *Reader {
-	reader := &Reader{cache: c, file: c.getFile(content)}
+	reader := &Reader{cache: c, file: c.getFile(content), expectedEdges: defaultEdges}
 	reader.ctx, reader.cancel = context.WithCancel(c.ctx)
 	return reader
 }
@@ -72,8 +74,10 @@ func (r *Reader) readStep(ctx context.Context, buffer []byte, offset int64) erro
 	plan := r.pattern.recordRead(r.ctx, span{offset, offset + size}, time.Now(), func(owner context.Context, rate float64) int64 {
 		return c.link.computeWindow(owner, rate, c.config.MemorySize)
 	})
+	r.readEdges.recordRead(span{offset, offset + size}, file.Size)
+	expectedEdges := r.expectedEdges
 	r.mutex.Unlock()
-	startPrefetches := sync.OnceFunc(func() { r.startPrefetches(plan) })
+	startPrefetches := sync.OnceFunc(func() { r.startPrefetches(plan, expectedEdges) })
 	defer startPrefetches()
 	for hasRetried := false; ; {
 		blocks := c.findLayout(file)
@@ -99,9 +103,9 @@ func isSharedFailure(err error) bool {
 	return api.GetCode(err) == api.CodeBlockLost || api.GetCode(err) == api.CodeNotFound
 }
 
-func (r *Reader) startPrefetches(plan readPlan) {
+func (r *Reader) startPrefetches(plan readPlan, expectedEdges edges) {
 	if plan.needsEdges {
-		r.cache.prefetchEdges(r.ctx, r.file)
+		r.cache.prefetchEdges(r.ctx, r.file, expectedEdges)
 	}
 	if plan.frame.start < plan.frame.end {
 		r.cache.prefetchPieces(plan.ctx, r.file, plan.frame, 0)
