@@ -15,6 +15,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -132,7 +133,11 @@ func (c *Cache) startTask(task func()) {
 }
 
 // SetHydratedSize shrinks the cache to Config.Size minus size, the bytes of the complete files that share that limit.
-func (c *Cache) SetHydratedSize(size int64) { c.disk.store.SetCapacity(max(0, c.config.Size-size)) }
+// It also returns space to a volume that other files have filled.
+func (c *Cache) SetHydratedSize(size int64) {
+	c.disk.sizeLimit.Store(max(0, c.config.Size-size))
+	c.disk.updateCapacity()
+}
 
 // GetStatistics returns the current values.
 func (c *Cache) GetStatistics() Statistics {
@@ -142,11 +147,20 @@ func (c *Cache) GetStatistics() Statistics {
 	return Statistics{DiskBytes: diskBytes, MemoryBytes: c.memoryBytes, DownloadedBytes: c.downloadedBytes.Load(), CorruptChunkCount: c.disk.corruptCount.Load()}
 }
 
+// FindCachedBlockList returns the block list of file if a read has stored it. It makes no request.
+func (c *Cache) FindCachedBlockList(namespace api.NamespaceID, file api.FileInfo) (list block.List, isFound bool) {
+	content := Content{Namespace: namespace, FileID: file.FileID, Revision: file.Revision, ContentID: file.ContentID, Size: file.Size}
+	if blocks := c.findLayout(c.getFile(content)); blocks != nil {
+		return slices.Clone(blocks.refs), true
+	}
+	return nil, false
+}
+
 // ReadCachedBlock fills buffer, which has ref.Size bytes, with a block that was read from any revision of the file.
 // It makes no request, and reports false unless the block is cached and has its hash.
 func (c *Cache) ReadCachedBlock(namespace api.NamespaceID, fileID api.FileID, ref block.Ref, buffer []byte) bool {
 	cached := extent{key: newChunkKey(namespace, fileID, ref.Hash), size: int(ref.Size)}
-	return len(buffer) == cached.size && c.readCached(cached, buffer, 0) && block.Block{Ref: ref, Data: buffer}.Verify() == nil
+	return len(buffer) == cached.size && c.readCached(cached, buffer, 0) && block.Sum(buffer) == ref.Hash
 }
 
 // EvictFile deletes what is cached of all revisions of a file, and cancels its downloads.

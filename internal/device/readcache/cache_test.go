@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -224,6 +225,25 @@ func TestUnwritableDiskOnlyStopsCaching(t *testing.T) {
 	})
 }
 
+func TestCacheLeavesAReserveOnItsVolume(t *testing.T) {
+	runWithFixture(t, 64*mib, func(f *fixture) {
+		const volumeSize = 100 * mib
+		otherBytes := int64(86 * mib)
+		f.cache.disk.getDiskUsage = func() (vfs.DiskUsage, error) {
+			_, usedBytes := f.cache.disk.store.GetUsage()
+			return vfs.DiskUsage{TotalBytes: volumeSize, AvailBytes: uint64(max(0, volumeSize-otherBytes-usedBytes))}, nil
+		}
+		f.cache.SetHydratedSize(0)
+		f.addFile("file", 12*mib, mib)
+		f.readFile("file")
+		f.takeTraffic()
+		require.InDelta(t, 3*mib, f.cache.GetStatistics().DiskBytes, mib)
+		otherBytes = 95 * mib
+		f.cache.SetHydratedSize(0)
+		require.Zero(t, f.cache.GetStatistics().DiskBytes)
+	})
+}
+
 func TestHydrationSharesTheSizeAndReusesBlocks(t *testing.T) {
 	runWithFixture(t, 8*mib, func(f *fixture) {
 		content, buffer := f.addFile("file", 4*mib, mib), make([]byte, mib)
@@ -231,6 +251,9 @@ func TestHydrationSharesTheSizeAndReusesBlocks(t *testing.T) {
 		require.False(t, f.cache.ReadCachedBlock(1, content.FileID, ref, buffer))
 		f.readFile("file")
 		f.takeTraffic()
+		f.restart(func() {})
+		list, _ := f.cache.FindCachedBlockList(1, content.getFileInfo())
+		require.Equal(t, f.lists[content.FileID], list)
 		require.True(t, f.cache.ReadCachedBlock(1, content.FileID, ref, buffer))
 		require.Equal(t, f.blocks[ref.Hash], buffer)
 		f.cache.SetHydratedSize(6 * mib)

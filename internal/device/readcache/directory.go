@@ -23,7 +23,9 @@ const (
 	maxWholeFileSize = 64 << 20
 	// In any other order, each open after the first minSweepOpenCount adds maxPreviewCount files to a sweep of the directory.
 	minSweepOpenCount = 3
-	maxOpenInterval   = 2 * time.Second
+	// A sweep fills at most 1/sweepDivisor of the disk cache, so that its previews are still there when they are read.
+	sweepDivisor    = 4
+	maxOpenInterval = 2 * time.Second
 )
 
 // Siblings describes the directory of an open file. A Cache calls it from its own goroutine, also after Reader.Close.
@@ -163,7 +165,7 @@ func (d *directory) runWorker() {
 				})
 			}
 		}
-		next, isFound := d.order.selectNext(len(d.names))
+		next, isFound := d.order.selectNext(len(d.names), int(d.cache.disk.capacity.Load()/sweepDivisor/max(pieceSize, sampledEdges.headSize+sampledEdges.tailSize)))
 		if isIdle = !isFound; isFound {
 			d.prefetchSibling(siblings, next, sampledEdges)
 		}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/bufferpool"
 	"github.com/tessera-drive/tessera/internal/officecache/store"
@@ -15,16 +17,45 @@ import (
 // segment's index. Every read checks the segments that it touches, so the files need no fsync.
 const segmentSize, checksumSize = 16 << 10, 4
 
+const (
+	maxReserveSize, reserveDivisor = 2 << 30, 10
+	// The free space is read again after writes of spaceCheckSize.
+	spaceCheckSize = 4 << 20
+)
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 type diskCache struct {
 	store        *store.Store
 	corruptCount atomic.Int64
+	// capacity is sizeLimit, or less while the volume is short of space.
+	sizeLimit, capacity atomic.Int64
+	getDiskUsage        func() (vfs.DiskUsage, error)
+	// uncheckedBytes were written since the last updateCapacity.
+	uncheckedBytes atomic.Int64
 }
 
 func openDiskCache(directory string, size int64) (*diskCache, error) {
 	opened, err := store.Open(directory, size, time.Now())
-	return &diskCache{store: opened}, err
+	if err != nil {
+		return nil, err
+	}
+	d := &diskCache{store: opened, getDiskUsage: func() (vfs.DiskUsage, error) { return vfs.Default.GetDiskUsage(directory) }}
+	d.sizeLimit.Store(size)
+	d.updateCapacity()
+	return d, nil
+}
+
+// updateCapacity leaves a reserve of the volume to the user's saves, which are not disposable.
+func (d *diskCache) updateCapacity() {
+	d.uncheckedBytes.Store(0)
+	capacity := d.sizeLimit.Load()
+	if usage, err := d.getDiskUsage(); err == nil { // Otherwise a write finds the volume full.
+		_, usedBytes := d.store.GetUsage()
+		capacity = min(capacity, max(0, usedBytes+int64(usage.AvailBytes)-min(maxReserveSize, int64(usage.TotalBytes/reserveDivisor))))
+	}
+	d.capacity.Store(capacity)
+	d.store.SetCapacity(capacity)
 }
 
 func countSegments(size int) int { return (size + segmentSize - 1) / segmentSize }
@@ -42,6 +73,9 @@ func allocateChunk(data []byte) []byte {
 
 // writeChunk reports whether data, a result of allocateChunk, was stored. It may run while data is read.
 func (d *diskCache) writeChunk(key chunkKey, data []byte) bool {
+	if d.uncheckedBytes.Add(int64(len(data))) >= spaceCheckSize {
+		d.updateCapacity()
+	}
 	encoded := data
 	for index := range countSegments(len(data)) {
 		encoded = binary.BigEndian.AppendUint32(encoded, computeChecksum(key, index, data[index*segmentSize:min(len(data), (index+1)*segmentSize)]))

@@ -30,6 +30,7 @@ func (c *Cache) retainChunkLocked(retained *chunk) {
 
 // releaseChunk ends a reference that has copied readSize bytes. Most chunks are read once, so one that has been read
 // leaves the memory at once if the disk has it, and otherwise before those that wait for their reader.
+// A stored piece always leaves, because most are previews.
 func (c *Cache) releaseChunk(released *chunk, readSize int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -38,7 +39,7 @@ func (c *Cache) releaseChunk(released *chunk, readSize int) {
 		return
 	}
 	switch isConsumed := released.readSize >= released.size; {
-	case c.chunks[released.key] != released || isConsumed && released.isStored:
+	case c.chunks[released.key] != released || released.isStored && (isConsumed || !released.isBlock()):
 		c.removeChunkLocked(released)
 	case isConsumed:
 		released.idleElement = c.idleChunks.PushFront(released)

@@ -132,7 +132,7 @@ func (c *cursor) advance(index int) bool {
 }
 
 // selectNext returns the file that is needed soonest and has not been requested, in a directory of nameCount files.
-func (o *openOrder) selectNext(nameCount int) (next siblingPrefetch, isFound bool) {
+func (o *openOrder) selectNext(nameCount, maxSweepCount int) (next siblingPrefetch, isFound bool) {
 	var selected *cursor
 	selectedStepCount := 0
 	for _, candidate := range o.cursors {
@@ -150,7 +150,7 @@ func (o *openOrder) selectNext(nameCount int) (next siblingPrefetch, isFound boo
 		selected.prefetchEnd = next.index
 		return next, true
 	}
-	if o.sweepIndex < min(o.sweepLimit, nameCount) {
+	if o.sweepIndex < min(o.sweepLimit, nameCount, maxSweepCount) {
 		o.sweepIndex++
 		return siblingPrefetch{ctx: o.sweep.ctx, index: o.sweepIndex - 1}, true
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	Namespace  api.NamespaceID
 	// Server is used by StageContent.
 	Server transfer.Server
+	// ReadCache may be nil. Hydration reuses its blocks, and a purge deletes them.
+	ReadCache transfer.ReadCache
 	// IsReadOnly writes nothing to Directory.
 	IsReadOnly bool
 }
@@ -58,7 +60,7 @@ type Filesystem struct {
 // Open makes config.Filesystem an on-demand directory, or opens one.
 func Open(config Config) (_ *Filesystem, err error) {
 	f := &Filesystem{Filesystem: config.Filesystem, namespace: config.Namespace, isReadOnly: config.IsReadOnly}
-	f.transfers = &transfer.Manager{Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem}
+	f.transfers = &transfer.Manager{Server: config.Server, Namespace: config.Namespace, Filesystem: config.Filesystem, ReadCache: config.ReadCache}
 	if !config.IsReadOnly {
 		if err := localfs.MakeDirectories(f.Filesystem, Directory); err != nil {
 			return nil, err

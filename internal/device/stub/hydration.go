@@ -48,6 +48,14 @@ func (f *Filesystem) StageContent(ctx context.Context, placeholder localfs.Place
 	return staged, nil
 }
 
+// GetReadCache returns Config.ReadCache, or nil if f is nil.
+func (f *Filesystem) GetReadCache() transfer.ReadCache {
+	if f == nil {
+		return nil
+	}
+	return f.transfers.ReadCache
+}
+
 // StageEmpty is StageContent for a truncation to 0 bytes. It needs no server.
 func (f *Filesystem) StageEmpty(placeholder localfs.Placeholder) (Staged, error) {
 	staged := f.newStaged(placeholder)

@@ -127,7 +127,13 @@ func (m *Manager) getRemoteBlocks(ctx context.Context, file *File) (block.List, 
 		}
 	}
 	state := api.FileState{FileID: file.FileID, Size: file.Content.Size, ContentID: file.Content.ID, Blocks: file.ListedBlocks}
-	return m.Server.GetBlockList(ctx, m.Namespace, api.FileInfo{FileState: state, Revision: file.Revision})
+	info := api.FileInfo{FileState: state, Revision: file.Revision}
+	if m.ReadCache != nil && len(file.ListedBlocks) == 0 {
+		if list, isFound := m.ReadCache.FindCachedBlockList(m.Namespace, info); isFound {
+			return list, nil
+		}
+	}
+	return m.Server.GetBlockList(ctx, m.Namespace, info)
 }
 
 // fillExtents writes the blocks of batch, and fetches the ones that the device lacks in one request.
@@ -232,6 +238,10 @@ func (s *localSources) fillExtent(target extent) bool {
 		return readat.ReadFull(source, data, offset) == nil && block.Sum(data) == target.Hash
 	}
 	if target.offset < target.download.resumableSize && readBlock(target.download.output, target.offset) {
+		return true
+	}
+	if cache := s.transfers.ReadCache; cache != nil && cache.ReadCachedBlock(s.transfers.Namespace, target.download.FileID, target.Ref, data) {
+		target.writeData(data)
 		return true
 	}
 	if s.transfers.Database == nil {

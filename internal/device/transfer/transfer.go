@@ -44,6 +44,8 @@ type Manager struct {
 	Database *statedb.Database
 	// LookupPath returns the current path of a node's local file, or "".
 	LookupPath func(tree.NodeID) string
+	// ReadCache is nil except in a drive.
+	ReadCache ReadCache
 
 	// Monitor examines the rewrites that HashFiles finds.
 	Monitor masschange.Monitor

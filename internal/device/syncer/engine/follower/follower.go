@@ -187,6 +187,7 @@ func (f *Follower) applyChange(entry api.JournalEntry, change api.Change, destin
 	}
 	if change.Op == api.ChangePurge {
 		f.LostChanges.ApplyPurge(change.FileID)
+		f.Transfers.EvictPurgedFiles(change.FileID)
 	}
 	f.Marks.ApplyChange(entry, change)
 	change, err := f.convertChange(change, destinations)

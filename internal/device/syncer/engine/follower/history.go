@@ -79,6 +79,7 @@ func (f *Follower) adoptHistory(ctx context.Context) error {
 		f.Store.AddNotice(".", "the server's history changed; the saves and moves that it lacks are committed again, and deletions wait for your confirmation")
 	}
 	f.LostChanges.ApplyPurge(current.PurgedFileIDs...)
+	f.Transfers.EvictPurgedFiles(current.PurgedFileIDs...)
 	current.PurgedFileIDs = nil // The state does not need them.
 	f.State.HistoryID, f.State.Forks = current.HistoryID, current
 	f.Session.RequestJournalRead()
