@@ -11,7 +11,7 @@ SLOW_PACKAGES := $(addprefix ./test/,chaos repair storage syncsim upgrade e2e ac
 # These write large files to one disk, so they run one at a time.
 DISK_BOUND_PACKAGES := $(addprefix ./test/,independent httpapi sync)
 # Each seed runs on one thread, so the race detector would only add time and memory.
-SIMULATIONS := ./internal/raft/simulation ./test/repairsim
+SIMULATIONS := ./internal/raft/simulation ./test/repairsim ./internal/metadata/split/simulation
 # These run on one thread with the race detector, so they run again without it.
 THREADED_PACKAGES := ./internal/gateway/fanout ./internal/cluster/control/... ./internal/metadata/shard
 
