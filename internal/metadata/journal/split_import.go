@@ -1,43 +1,29 @@
 package journal
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessera-drive/tessera/api"
-	"github.com/tessera-drive/tessera/internal/cluster/clustermap"
 	"github.com/tessera-drive/tessera/internal/metadata/journal/journalpb"
 )
 
 // This file has the child's steps of a split. They write around the cache, which nothing reads until the child is active.
 
-// resetImport empties the child for a later split or attempt than its own, and ignores any other.
+// resetImport empties an importing child for a later attempt than its own, and ignores any other.
 func (m *Machine) resetImport(record *journalpb.ChildRecord, attempt uint64) *refusal {
-	status := m.shard.SplitStatus
-	origin := status.GetOrigin()
-	if origin == nil || record.GetSplitId() == 0 {
+	origin := m.shard.SplitStatus.GetOrigin()
+	if origin == nil || record.GetSplitId() == 0 || origin.Record != nil && origin.Record.SplitId != record.SplitId {
 		return newRefusal(api.CodeInvalidState, "the shard is not the child of split %d", record.GetSplitId())
 	}
-	// A split that is cut outlives a history, so the history of an attempt outranks the split ID.
-	historyOrder := cmp.Compare(attempt>>clustermap.HistoryNumberShift, origin.Attempt>>clustermap.HistoryNumberShift)
-	if cmp.Or(historyOrder, cmp.Compare(record.SplitId, origin.Record.GetSplitId()), cmp.Compare(attempt, origin.Attempt)) <= 0 {
+	if origin.IsActive || origin.Record != nil && attempt <= origin.Attempt {
 		return nil
 	}
-	isSameSplit := record.SplitId == origin.Record.GetSplitId()
-	// An active child is replaced only after a forced recovery in which both its parent and the control group have lost its split.
-	if origin.IsActive && (isSameSplit || historyOrder == 0) {
-		return nil
-	}
-	for _, prefix := range append(listPrefixes(scopeLeadingNamespace, scopeTrailingNamespace, scopeShared), prefixChangeLog) {
+	for _, prefix := range listPrefixes(scopeLeadingNamespace, scopeTrailingNamespace, scopeShared) {
 		deleteKeyRange(&m.checked, []byte{prefix}, []byte{prefix + 1})
 	}
-	m.cache.discardRecords()
-	if !isSameSplit && origin.Record != nil {
-		status.Children, status.Splits = nil, nil
-	}
-	status.Origin = &journalpb.Origin{Record: record, Attempt: attempt, Position: &journalpb.ImportPosition{}}
+	origin.Record, origin.Attempt, origin.Position = record, attempt, &journalpb.ImportPosition{}
 	return nil
 }
 

@@ -207,8 +207,7 @@ func (c *Coordinator) advanceSplit(ctx context.Context, split routing.Split, isC
 func (c *Coordinator) beginOrAbort(ctx context.Context, current *clustermap.Map, split routing.Split, isChildLost bool) (status *journalpb.SplitStatus, isAborted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	// A recovered map may have a pending split whose group a later split has taken.
-	if origin, isRouted := current.GetRoutes().FindOrigin(split.Child); !isChildLost && (!isRouted || origin == split) {
+	if !isChildLost {
 		if status, err = c.Shards.BeginSplit(ctx, current.HistoryID, split); api.GetCode(err) != api.CodeInvalidState {
 			return status, false, err
 		}

@@ -14,23 +14,26 @@ import (
 // childBootstrapInterval is the period at which a node looks for the child groups that it has to create.
 const childBootstrapInterval = 100 * time.Millisecond
 
-// bootstrapChildrenPeriodically creates this node's replicas of the children of pending splits, until ctx ends.
+// bootstrapChildrenPeriodically creates this node's replicas of the children that are not routed yet, until ctx ends. That
+// includes the child of an abandoned split, which elects no leader until each of its initial voters has answered.
 // All nodes create a group with its initial voters, even if the map has moved it since, so they agree on the first membership.
 func (s *server) bootstrapChildrenPeriodically(ctx context.Context) error {
+	isCreated := map[multiraft.GroupID]bool{}
 	for wait.Sleep(ctx, childBootstrapInterval) == nil {
 		current := s.controlClient.Map()
-		for _, pending := range current.PendingSplits {
-			id := multiraft.GroupID(pending.Child + 1)
+		routes := current.GetRoutes()
+		for shardIndex := routes.BaseCount; shardIndex < current.ShardCount(); shardIndex++ {
+			id := multiraft.GroupID(shardIndex + 1)
 			voters := current.Groups[id].InitialVoters
-			if !slices.Contains(voters, s.runtime.NodeID) || s.host.Group(id).Status().Role != multiraft.RoleAbsent {
+			if !slices.Contains(voters, s.runtime.NodeID) || isCreated[id] || routes.IsRouted(shardIndex) {
 				continue
 			}
 			placement := multiraft.Placement{PreferredLeader: current.Groups[id].PreferredLeader}
 			for _, nodeID := range voters {
 				placement.Nodes = append(placement.Nodes, multiraft.Peer{NodeID: nodeID, Address: getAddress(current, nodeID)})
 			}
-			// A failure of the storage raises its own alarm, and the next round repeats the call.
-			if s.host.Bootstrap(ctx, multiraft.Lineage(current.Lineage), map[multiraft.GroupID]multiraft.Placement{id: placement}) == nil {
+			// It has no effect on a group that the node knows. A failure of the storage raises its own alarm, and the next round repeats the call.
+			if isCreated[id] = s.host.Bootstrap(ctx, multiraft.Lineage(current.Lineage), map[multiraft.GroupID]multiraft.Placement{id: placement}) == nil; isCreated[id] {
 				s.host.SetPlacement(id, listPlacements(s.controlClient.Map())[id])
 			}
 		}

@@ -142,7 +142,12 @@ func (c *Client) callWithCurrentRoutes(ctx context.Context, call func(*cachedRou
 func (c *Client) callInOwner(ctx context.Context, namespace uint64, requiredHistoryID string, call func(shard int, historyID string) error) error {
 	return c.callWithCurrentRoutes(ctx, func(routes *cachedRoutes) error {
 		shard := routes.FindShard(namespace)
-		return c.callWhenServing(ctx, shard, requiredHistoryID, func(historyID string) error { return call(shard, historyID) })
+		return c.callWhenServing(ctx, shard, requiredHistoryID, func(historyID string) error {
+			if historyID != routes.historyID {
+				return errStaleRoutes // A recovery may have lost the split of shard, which still holds an outdated copy.
+			}
+			return call(shard, historyID)
+		})
 	})
 }
 

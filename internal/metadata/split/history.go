@@ -19,16 +19,17 @@ func CompleteHistory(ctx context.Context, shards Shards, current *clustermap.Map
 	for _, published := range routes.ListChildren(shard) {
 		history.AdoptedChildren = append(history.AdoptedChildren, newChildRecord(published))
 	}
-	pending, isPending := current.FindPendingSplit(shard)
-	if !isPending || pending.Parent != shard || routes.IsRouted(pending.Child) {
-		return nil
-	}
-	status, err := readStatus(ctx, shards, pending.Child, history.Id)
-	if err != nil {
-		return fmt.Errorf("read the split status of shard %d: %w", pending.Child, err)
-	}
-	if child := newChildRecord(pending); isActiveChild(status, child) {
-		history.AdoptedChildren = append(history.AdoptedChildren, child)
+	for _, pending := range current.PendingSplits {
+		if pending.Parent != shard || routes.IsRouted(pending.Child) {
+			continue
+		}
+		status, err := readStatus(ctx, shards, pending.Child, history.Id)
+		if err != nil {
+			return fmt.Errorf("read the split status of shard %d: %w", pending.Child, err)
+		}
+		if child := newChildRecord(pending); isActiveChild(status, child) {
+			history.AdoptedChildren = append(history.AdoptedChildren, child)
+		}
 	}
 	return nil
 }

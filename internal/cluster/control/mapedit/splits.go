@@ -50,23 +50,14 @@ func (b *Builder) startSplit(parent int, first, last uint64) error {
 	if slices.ContainsFunc(b.PendingSplits, func(other routing.Split) bool { return other.ID == b.Version }) {
 		return rpc.Errorf(rpc.Unavailable, "map version %d has started a split already", b.Version)
 	}
-	split := routing.Split{ID: b.Version, Parent: parent, Child: b.findUnusedShard(), First: first, Last: last}
+	// No group is reused: a forced recovery could return it to the namespaces of its earlier split.
+	split := routing.Split{ID: b.Version, Parent: parent, Child: b.ShardCount(), First: first, Last: last}
 	if _, err := routes.WithSplit(split); err != nil {
 		return rpc.Errorf(rpc.FailedPrecondition, "cannot split group %d: %v", parent+1, err)
 	}
 	b.placeChild(split, true)
 	b.PendingSplits = append(slices.Clip(b.PendingSplits), split)
 	return nil
-}
-
-// findUnusedShard prefers the group of an abandoned split to a new one.
-func (b *Builder) findUnusedShard() int {
-	routes := b.GetRoutes()
-	for shard := routes.BaseCount; ; shard++ {
-		if _, isPending := b.FindPendingSplit(shard); !isPending && !routes.IsRouted(shard) {
-			return shard
-		}
-	}
 }
 
 // placeChild gives the child of split the placement of its parent. It adds the groups that the map lacks up to

@@ -68,7 +68,7 @@ func TestSplitIsRoutedOnlyOncePublishedAndPinsItsVoters(t *testing.T) {
 	require.NotEqual(t, b.Groups[2].Voters, b.Groups[3].Voters)
 }
 
-func TestSplitReusesTheGroupOfAnAbandonedOne(t *testing.T) {
+func TestSplitDoesNotReuseTheGroupOfAnAbandonedOne(t *testing.T) {
 	b := newSplittableBuilder(t)
 	require.NoError(t, b.startSplit(1, 5, 5))
 	finishSplit(t, b, b.Version)
@@ -77,9 +77,9 @@ func TestSplitReusesTheGroupOfAnAbandonedOne(t *testing.T) {
 	require.Equal(t, rpc.Unavailable, rpc.GetCode(b.startSplit(1, 5, 5)), "the splits would share an ID")
 	b.Version++
 	require.NoError(t, b.startSplit(1, 5, 5))
-	require.Equal(t, b.Groups[2].Voters, b.Groups[3].InitialVoters)
-	require.Equal(t, []int{2, 3}, []int{b.PendingSplits[0].Child, b.PendingSplits[1].Child})
-	require.Equal(t, 4, b.ShardCount())
+	require.Equal(t, b.Groups[2].Voters, b.Groups[5].InitialVoters)
+	require.Equal(t, []int{3, 4}, []int{b.PendingSplits[0].Child, b.PendingSplits[1].Child})
+	require.Equal(t, 5, b.ShardCount())
 }
 
 func TestPublishAddsTheGroupsThatAForcedRecoveryLost(t *testing.T) {
