@@ -12,6 +12,8 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
+	"github.com/tessera-drive/tessera/internal/device/drive"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
@@ -95,6 +97,9 @@ func selectNamespaces(ctx context.Context, sdk *client.Client, arguments []strin
 	if len(arguments) == 0 {
 		return sdk.ListNamespaces(ctx)
 	}
+	if location, isOnDrive := drive.FindLocation(arguments[0]); isOnDrive && location.Path == "" {
+		return sdk.ListNamespaces(ctx)
+	}
 	target, err := resolveLocalOrRemote(ctx, sdk, arguments[0])
 	return []api.Namespace{target.namespace}, err
 }
@@ -123,6 +128,10 @@ func convertLocalPath(localPath string) (binding syncer.Binding, relativePath st
 	}
 	if directory, err = syncer.ResolvePath(directory); err != nil {
 		return binding, "", err
+	}
+	if location, isOnDrive := drive.FindLocation(directory); isOnDrive && location.Path != "" {
+		report, err := location.SendRequest(ipc.GetStatus)
+		return syncer.Binding{Namespace: report.Namespace}, filepath.Join(directory, name)[len(report.Directory):], err
 	}
 	root, err := syncer.FindRoot(directory)
 	if err != nil {

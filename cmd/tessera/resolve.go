@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -11,7 +12,6 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
-	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
 // Values of --keep.
@@ -33,15 +33,15 @@ func init() {
 		Long: "Resolve the conflict at PATH, which is a conflict copy or its original, as a local path or NAMESPACE:PATH.\n" +
 			"--keep current or superseded ends the marks of PATH instead: a file whose save may lack a colleague's change, or a directory of such files.\n" +
 			"A version that is not kept remains in the history.\n" +
-			"With --confirm-deletes or --restore-deletes, PATH is a synced directory whose client is running.",
+			"With --confirm-deletes or --restore-deletes, PATH is a synced directory whose client is running, or the drive.",
 		GroupID: groupSync,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			switch {
 			case confirmsDeletions:
-				return decideDeletions(arguments[0], ipc.ConfirmDeletions)
+				return decideDeletions(command.Context(), arguments[0], ipc.ConfirmDeletions)
 			case restoresDeletions:
-				return decideDeletions(arguments[0], ipc.RestoreDeletions)
+				return decideDeletions(command.Context(), arguments[0], ipc.RestoreDeletions)
 			case !slices.Contains([]string{keepBoth, keepOriginal, keepCopy, keepCurrent, keepSuperseded}, keptVersion):
 				return newUsageError("--keep is %q, expected %s, %s, %s, %s or %s", keptVersion, keepBoth, keepOriginal, keepCopy, keepCurrent, keepSuperseded)
 			case revision != 0 && (keptVersion == keepOriginal || keptVersion == keepCopy):
@@ -61,12 +61,12 @@ func init() {
 	rootCommand.AddCommand(command)
 }
 
-func decideDeletions(directory string, decision ipc.Request) error {
-	root, err := syncer.FindRoot(directory)
+func decideDeletions(ctx context.Context, directory string, decision ipc.Request) error {
+	sendRequest, err := findRequestSender(ctx, directory)
 	if err != nil {
 		return err
 	}
-	report, err := ipc.Send(root, decision)
+	report, err := sendRequest(decision)
 	if errors.Is(err, ipc.ErrNotRunning) {
 		return fmt.Errorf("%w; start it first, or pass --confirm to it", err)
 	} else if err != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/base/wait"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/status"
-	"github.com/tessera-drive/tessera/internal/device/syncer"
 )
 
 // waitInterval is the time between two requests of --wait.
@@ -24,8 +23,8 @@ func init() {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "status [PATH]",
-		Short: "Show what is synced, pending, blocked or in conflict in a synced directory, and why",
-		Long: "Show what is synced, pending, blocked or in conflict in a synced directory, and why.\n" +
+		Short: "Show what is synced, pending, blocked or in conflict in a synced directory or the drive, and why",
+		Long: "Show what is synced, pending, blocked or in conflict in a synced directory or the drive, and why.\n" +
 			"Without PATH, outside a synced directory, show all directories and the drive of this user.",
 		GroupID: groupSync,
 		Args:    cobra.MaximumNArgs(1),
@@ -58,15 +57,15 @@ func newUnacknowledgedError(report status.Report) error {
 }
 
 func getSyncStatus(ctx context.Context, path string, isWaiting bool) (status.Report, error) {
-	root, err := syncer.FindRoot(path)
+	sendRequest, err := findRequestSender(ctx, path)
 	if err != nil {
 		return status.Report{}, err
 	}
 	if isWaiting {
-		_, _ = ipc.Send(root, ipc.FinishVerification) // The next request reports any error.
+		_, _ = sendRequest(ipc.FinishVerification) // The next request reports any error.
 	}
 	for {
-		report, err := syncer.GetStatus(ctx, root)
+		report, err := sendRequest(ipc.GetStatus)
 		if err != nil {
 			return status.Report{}, err
 		}
@@ -97,7 +96,9 @@ func printSyncStatus(report status.Report) error {
 
 func writeSyncStatus(output io.Writer, report status.Report) {
 	writeRow(output, report.Directory+": "+describeSyncState(report))
-	writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
+	if report.Namespace != 0 { // A drive has several.
+		writeRow(output, fmt.Sprintf("%s, namespace %s at revision %d", english.Plural(report.EntryCount, "entry", "entries"), report.Namespace, report.Cursor))
+	}
 	if report.PollingReason != "" {
 		writeRow(output, "polling for local changes: "+report.PollingReason)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/drive"
 	"github.com/tessera-drive/tessera/internal/device/ipc"
 	"github.com/tessera-drive/tessera/internal/device/service"
 	"github.com/tessera-drive/tessera/internal/device/status"
@@ -25,6 +26,9 @@ type combinedStatus struct {
 
 // isInSyncedDirectory is also true after an error, which the status of the working directory then reports.
 func isInSyncedDirectory() bool {
+	if _, isOnDrive := drive.FindLocation("."); isOnDrive {
+		return true
+	}
 	root, err := syncer.FindRoot(".")
 	if err == nil {
 		_, err = syncer.ReadBinding(root)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/drive"
 	"github.com/tessera-drive/tessera/internal/device/saves"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer"
@@ -122,6 +123,9 @@ func (f *syncFlags) openDirectory(ctx context.Context, namespace, givenPath stri
 	path, err := syncer.ResolvePath(givenPath)
 	if err != nil {
 		return directory, err
+	}
+	if location, isOnDrive := drive.FindLocation(path); isOnDrive {
+		return directory, newUsageError("%s is on the drive at %s, which is synced already", path, location.Mountpoint)
 	}
 	binding, err := syncer.ReadBinding(path)
 	isBound := err == nil

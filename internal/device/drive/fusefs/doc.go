@@ -1,0 +1,14 @@
+// Package fusefs serves backing directories through FUSE, each as one entry of the top directory. It runs in Linux.
+//
+// It passes each request to the backing directory, which a sync engine changes too, and reports it to that engine.
+// It never contacts the server, and has no rule about bases, conflicts, packages or deletions.
+//
+// Invariants:
+//
+//  1. The path of a node is valid while Volume.pathLock is held. Every rename and every removal by the engine holds it exclusively.
+//  2. The bytes of a node change only through the kernel, which may therefore keep its pages. Another revision is another node.
+//  3. Each handle has a descriptor of the backing file, even of a stub, so the engine's probes see it.
+//  4. No byte of a stub is returned, and none is written. Hydration moves all handles of a node to the complete file at once.
+//
+// File locks are left to the kernel, and extended attributes are refused because sync does not store them.
+package fusefs

@@ -1,0 +1,287 @@
+package fusefs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/readbase"
+	"github.com/tessera-drive/tessera/internal/device/readcache"
+)
+
+// handle is an open file.
+type handle struct {
+	id         uint64
+	node       *node
+	accessMode int
+	// descriptor keeps its number when hydration moves it to the complete file.
+	descriptor int
+	// placeholder and reader are nil if the file was complete when it was opened. Hydration clears isStub.
+	placeholder *localfs.Placeholder
+	reader      *readcache.Reader
+	isStub      atomic.Bool
+	// releases keep the engine running.
+	releases []func()
+	// isReadReported means that the engine has an event for the reads of this handle.
+	isReadReported atomic.Bool
+}
+
+func (h *handle) isWritable() bool { return h.accessMode != unix.O_RDONLY }
+
+func (h *handle) getDescriptorPath() string { return fmt.Sprint("/proc/self/fd/", h.descriptor) }
+
+// stat requires Volume.pathLock, which excludes hydration.
+func (h *handle) stat() (localfs.Info, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(h.descriptor, &stat)
+	if h.isStub.Load() {
+		stat.Size = h.placeholder.Size
+	}
+	return localfs.Info{
+		Permissions: fs.FileMode(stat.Mode).Perm(), Size: stat.Size, LinkCount: uint32(stat.Nlink), ModifiedTime: stat.Mtim.Nano(), ChangeTime: stat.Ctim.Nano(),
+	}, err
+}
+
+// openPath repeats an open that a signal interrupts while it waits for a lease of the engine.
+func (v *Volume) openPath(path string, flags int, mode uint32) (int, error) {
+	for {
+		if descriptor, err := unix.Openat(v.descriptor, path, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, mode); !errors.Is(err, unix.EINTR) {
+			return descriptor, err
+		}
+	}
+}
+
+// openNode returns a handle of the file target, which may be a stub.
+func (v *Volume) openNode(request *requestContext, target *node, accessMode int) (*handle, error) {
+	v.pathLock.RLock()
+	defer v.pathLock.RUnlock()
+	opened := &handle{node: target, accessMode: accessMode}
+	path, info, err := v.statNodeLocked(target)
+	if err == nil {
+		opened.placeholder = info.Placeholder
+		opened.descriptor, err = v.openPath(path, accessMode, 0)
+	} else if v.filesystem.table.isDeleted(target) {
+		err = v.filesystem.table.useHandle(target, func(other *handle) (err error) {
+			if other.isStub.Load() {
+				opened.placeholder = other.placeholder
+			}
+			opened.descriptor, err = unix.Open(other.getDescriptorPath(), accessMode|unix.O_CLOEXEC, 0)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	} else if opened.placeholder != nil && request.isFromIndexer() {
+		return nil, errors.Join(syscall.EACCES, unix.Close(opened.descriptor))
+	}
+	if opened.isStub.Store(opened.placeholder != nil); opened.placeholder != nil && accessMode == unix.O_RDONLY {
+		opened.reader = v.newReader(target, *opened.placeholder)
+	}
+	v.addHandleLocked(opened)
+	return opened, nil
+}
+
+func (v *Volume) addHandleLocked(opened *handle) {
+	v.filesystem.table.addHandle(opened)
+	if v.handleCount.Add(1); opened.isWritable() {
+		v.reportAccess(opened.node, readbase.Opened)
+	}
+}
+
+// closeHandle ignores errors: a local file reports them at a write or fsync, and the kernel has no caller to tell.
+func (v *Volume) closeHandle(opened *handle) {
+	v.pathLock.RLock()
+	v.filesystem.table.removeHandle(opened)
+	v.pathLock.RUnlock()
+	if _ = unix.Close(opened.descriptor); opened.isWritable() {
+		v.reportAccess(opened.node, readbase.Released)
+	}
+	if v.handleCount.Add(-1); opened.reader != nil {
+		opened.reader.Close()
+	}
+	if opened.isWritable() {
+		v.runAfterScans(opened.releaseEngine)
+	} else {
+		opened.releaseEngine()
+	}
+}
+
+func (h *handle) releaseEngine() {
+	for _, release := range h.releases {
+		release()
+	}
+}
+
+// Open implements fuse.RawFileSystem.
+func (f *Filesystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	request, target := f.startRequest(interrupt, &in.InHeader), f.table.getNode(in.NodeId)
+	return f.finishRequest(request, target.volume.openFile(request, target, int(in.Flags), out))
+}
+
+func (v *Volume) openFile(request *requestContext, target *node, flags int, out *fuse.OpenOut) error {
+	accessMode, isTruncating, activate := flags&unix.O_ACCMODE, flags&unix.O_TRUNC != 0, v.activate
+	if isTruncating && accessMode == unix.O_RDONLY {
+		accessMode = unix.O_RDWR
+	}
+	if accessMode != unix.O_RDONLY {
+		activate = v.activateForChange
+	}
+	if err := activate(request); err != nil {
+		return err
+	}
+	opened, err := v.openNode(request, target, accessMode)
+	if err != nil {
+		return err
+	}
+	if isTruncating {
+		err = v.truncateFile(request, opened, 0)
+	} else if accessMode == unix.O_RDWR {
+		err = v.hydrateFile(request, opened, false) // A write through a mapping cannot report a failed download.
+	}
+	if err != nil {
+		v.closeHandle(opened)
+		return err
+	}
+	if opened.isReadReported.Store(isTruncating); accessMode != unix.O_WRONLY && v.mayReadUnobserved(target) {
+		v.reportRead(opened)
+	}
+	opened.releases, request.releases = request.releases, nil
+	out.Fh, out.OpenFlags = opened.id, fuse.FOPEN_KEEP_CACHE|v.filesystem.getStreamingFlags(opened)
+	return nil
+}
+
+// mayReadUnobserved reports whether a process can learn the content of target without a read request.
+func (v *Volume) mayReadUnobserved(target *node) bool {
+	if target.mayBeCached.Load() {
+		return true
+	}
+	info, err := v.filesystem.statNode(target)
+	return err != nil || info.Size == 0
+}
+
+func (v *Volume) reportRead(opened *handle) {
+	if opened.node.mayBeCached.Store(true); !opened.isReadReported.Swap(true) {
+		v.reportAccess(opened.node, readbase.Read)
+	}
+}
+
+// Create implements fuse.RawFileSystem.
+func (f *Filesystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	request, parent := f.startRequest(interrupt, &in.InHeader), f.table.getNode(in.NodeId)
+	volume, opened := parent.volume, &handle{accessMode: int(in.Flags) & unix.O_ACCMODE, descriptor: -1}
+	opened.isReadReported.Store(true)
+	err := volume.createEntry(request, location{parent, name}, &out.EntryOut, func(path string) (err error) {
+		opened.descriptor, err = volume.openPath(path, opened.accessMode|unix.O_CREAT|unix.O_EXCL, in.Mode&0o777)
+		return err
+	}, func(created *node) {
+		opened.node, opened.releases, request.releases = created, request.releases, nil
+		volume.addHandleLocked(opened)
+	})
+	if err != nil && opened.descriptor >= 0 {
+		_ = unix.Close(opened.descriptor)
+	} else if errors.Is(err, syscall.EEXIST) && in.Flags&unix.O_EXCL == 0 {
+		err = syscall.ESTALE // The engine has created the file since the lookup. The kernel repeats that, and opens the file.
+	}
+	out.Fh, out.OpenFlags = opened.id, fuse.FOPEN_KEEP_CACHE
+	return f.finishRequest(request, err)
+}
+
+// Release implements fuse.RawFileSystem.
+func (f *Filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	opened := f.table.getHandle(in.Fh)
+	opened.node.volume.closeHandle(opened)
+}
+
+// Flush implements fuse.RawFileSystem. Writes are not buffered, and ENOSYS saves a request at each later close.
+func (f *Filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+// Read implements fuse.RawFileSystem.
+func (f *Filesystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	opened := f.table.getHandle(in.Fh)
+	if opened.node.volume.reportRead(opened); opened.isStub.Load() {
+		return f.readStub(interrupt, in, opened, buffer)
+	}
+	// The kernel takes a short read for the end of the file, so an error after some bytes must fail the request.
+	length := 0
+	for length < len(buffer) {
+		count, err := unix.Pread(opened.descriptor, buffer[length:], int64(in.Offset)+int64(length))
+		if err != nil {
+			return nil, f.convertError(err)
+		} else if count == 0 {
+			break
+		}
+		length += count
+	}
+	return fuse.ReadResultData(buffer[:length]), fuse.OK
+}
+
+// changeFile calls change with a descriptor of the complete file, and reports the write.
+func (v *Volume) changeFile(request *requestContext, opened *handle, isTruncating bool, change func(descriptor int) error) error {
+	if err := v.hydrateFile(request, opened, isTruncating); err != nil {
+		return err
+	}
+	opened.node.mayBeCached.Store(true)
+	defer v.reportAccess(opened.node, readbase.Written)
+	return change(opened.descriptor)
+}
+
+// Write implements fuse.RawFileSystem.
+func (f *Filesystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	request, opened, length := f.startRequest(interrupt, &in.InHeader), f.table.getHandle(in.Fh), 0
+	err := opened.node.volume.changeFile(request, opened, false, func(descriptor int) error {
+		for length < len(data) {
+			count, err := unix.Pwrite(descriptor, data[length:], int64(in.Offset)+int64(length))
+			if err != nil {
+				return err
+			}
+			length += count
+		}
+		return nil
+	})
+	if length > 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		err = nil // The program gets a short write, and the error at its next one. The writeback of a mapping has no next one.
+	}
+	return uint32(length), f.finishRequest(request, err)
+}
+
+func (v *Volume) truncateFile(request *requestContext, opened *handle, size int64) error {
+	return v.changeFile(request, opened, size == 0, func(descriptor int) error { return unix.Ftruncate(descriptor, size) })
+}
+
+// truncateNode uses a handle of its own if opened is nil.
+func (v *Volume) truncateNode(request *requestContext, target *node, opened *handle, size int64) (err error) {
+	if opened == nil {
+		if opened, err = v.openNode(request, target, unix.O_WRONLY); err != nil {
+			return err
+		}
+		defer v.closeHandle(opened)
+	}
+	return v.truncateFile(request, opened, size)
+}
+
+// Fallocate implements fuse.RawFileSystem.
+func (f *Filesystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	request, opened := f.startRequest(interrupt, &in.InHeader), f.table.getHandle(in.Fh)
+	return f.finishRequest(request, opened.node.volume.changeFile(request, opened, false, func(descriptor int) error {
+		return unix.Fallocate(descriptor, in.Mode, int64(in.Offset), int64(in.Length))
+	}))
+}
+
+// Fsync implements fuse.RawFileSystem. It makes the file durable on this device; "tessera status --wait" waits for the server.
+func (f *Filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	const dataOnlyFlag = 1
+	opened, syncFile := f.table.getHandle(in.Fh), unix.Fsync
+	if in.FsyncFlags&dataOnlyFlag != 0 {
+		syncFile = unix.Fdatasync
+	}
+	if err := syncFile(opened.descriptor); err != nil {
+		return f.convertError(err)
+	}
+	return f.convertError(opened.node.volume.syncHydration(opened.node))
+}

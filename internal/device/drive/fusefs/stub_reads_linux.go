@@ -1,0 +1,84 @@
+package fusefs
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/readcache"
+)
+
+// minStreamedSize is the size from which a stub is read without the kernel's page cache.
+const minStreamedSize = 1 << 20
+
+// getStreamingFlags bypasses the page cache for a large stub. That would hold a second copy, and split reads into 128 KiB; see journal/mount-speed.md.
+func (f *Filesystem) getStreamingFlags(opened *handle) uint32 {
+	if f.canMapDirectFiles && !opened.isWritable() && opened.isStub.Load() && opened.placeholder.Size >= minStreamedSize {
+		return fuse.FOPEN_DIRECT_IO
+	}
+	return 0
+}
+
+// readStub returns all requested bytes or an error, because the kernel fills the rest of a short read with zeros.
+func (f *Filesystem) readStub(interrupt <-chan struct{}, in *fuse.ReadIn, opened *handle, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	request, offset := f.startRequest(interrupt, &in.InHeader), int64(in.Offset)
+	buffer = buffer[:max(0, min(int64(len(buffer)), opened.placeholder.Size-offset))]
+	var failure error
+	if len(buffer) > 0 {
+		if length, err := opened.reader.ReadAt(request, buffer, offset); length < len(buffer) {
+			failure, buffer = remoteError{cmp.Or(err, io.ErrUnexpectedEOF)}, nil
+		}
+	}
+	return fuse.ReadResultData(buffer), f.finishRequest(request, failure)
+}
+
+func convertPlaceholder(placeholder localfs.Placeholder) readcache.Content {
+	return readcache.Content{
+		Namespace: placeholder.Namespace, FileID: placeholder.FileID, Revision: placeholder.Revision, ContentID: placeholder.ContentID, Size: placeholder.Size,
+	}
+}
+
+// newReader returns a reader of the stub target, which may prefetch the other files of its directory.
+func (v *Volume) newReader(target *node, placeholder localfs.Placeholder) *readcache.Reader {
+	reader := v.filesystem.cache.NewReader(convertPlaceholder(placeholder))
+	if locations := v.filesystem.table.listLocations(target); len(locations) > 0 {
+		at := locations[0]
+		reader.HintSiblings(fmt.Sprint(at.parent.id), at.name, siblings{v, at.parent})
+	}
+	return reader
+}
+
+// siblings implements readcache.Siblings. After an error or a concurrent rename, nothing is prefetched.
+type siblings struct {
+	volume    *Volume
+	directory *node
+}
+
+func (s siblings) ListNames() (names []string) {
+	path, _, err := s.volume.filesystem.table.getPath(s.directory)
+	if err != nil {
+		return nil
+	}
+	entries, _ := s.volume.stubs.Filesystem.ReadDirectory(path) // Names need no stub to be read.
+	for _, entry := range entries {
+		if entry.Kind == localfs.KindFile {
+			names = append(names, entry.Name)
+		}
+	}
+	return names
+}
+
+func (s siblings) FindContent(name string) (content readcache.Content, isStub bool) {
+	path, _, err := s.volume.filesystem.table.getPath(s.directory)
+	if err != nil {
+		return content, false
+	}
+	info, err := s.volume.stubs.Stat(localfs.JoinPath(path, name))
+	if err != nil || info.Placeholder == nil {
+		return content, false
+	}
+	return convertPlaceholder(*info.Placeholder), true
+}

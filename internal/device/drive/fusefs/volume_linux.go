@@ -1,0 +1,143 @@
+package fusefs
+
+import (
+	"context"
+	"hash/fnv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/stub"
+)
+
+// Store is the backing directory of a namespace, with its engine. Its methods are safe for concurrent use.
+type Store interface {
+	// GetDirectory returns the absolute path of the backing directory, which may be absent before Acquire.
+	GetDirectory() string
+	IsReadOnly() bool
+	// Acquire starts the engine, and keeps it running until release is called. Its first result is the same in all calls.
+	// The methods below are called only after it has succeeded.
+	Acquire(ctx context.Context) (stubs *stub.Filesystem, release func(), err error)
+	// IsListed reports whether all entries of the directory with identity are on disk. ListDirectory waits until they are.
+	IsListed(identity uint64) bool
+	ListDirectory(ctx context.Context, path string, identity uint64) error
+	// RecordNewDirectory makes a directory that a process has created count as listed.
+	RecordNewDirectory(identity uint64)
+}
+
+// Volume is one entry of the top directory.
+type Volume struct {
+	filesystem *Filesystem
+	store      Store
+	root       *node
+	// pathLock is shared by requests that use a path, and exclusive for changes of the paths of nodes.
+	pathLock sync.RWMutex
+	// tracker belongs to the running engine, and is nil if there is none.
+	tracker     atomic.Pointer[Tracker]
+	handleCount atomic.Int64
+
+	openMutex sync.Mutex
+	isOpen    atomic.Bool
+	// stubs and descriptor give access to the backing directory, once isOpen is set.
+	stubs      *stub.Filesystem
+	descriptor int
+}
+
+// AddVolume returns a volume for the Catalog.
+func (f *Filesystem) AddVolume(store Store) *Volume {
+	volume, hash := &Volume{filesystem: f, store: store}, fnv.New64a()
+	hash.Write([]byte(store.GetDirectory()))
+	volume.root = f.table.addRoot(volume, hash.Sum64())
+	return volume
+}
+
+// HasOpenFiles reports whether a process has a file of v open.
+func (v *Volume) HasOpenFiles() bool { return v.handleCount.Load() > 0 }
+
+// activate precedes each use of the backing directory. The engine keeps running until request ends.
+func (v *Volume) activate(request *requestContext) error {
+	stubs, release, err := v.store.Acquire(request)
+	if err != nil {
+		return remoteError{err}
+	}
+	if request.releases = append(request.releases, release); v.isOpen.Load() {
+		return nil
+	}
+	v.openMutex.Lock()
+	defer v.openMutex.Unlock()
+	if v.isOpen.Load() {
+		return nil
+	}
+	info, err := stubs.Stat(".")
+	if err != nil {
+		return err
+	}
+	v.root.watchKey.Store(info.GetWatchKey())
+	v.filesystem.table.setIdentity(v.root, info.Identity)
+	v.stubs = stubs
+	v.descriptor, err = unix.Open(v.store.GetDirectory(), unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	v.isOpen.Store(err == nil)
+	return err
+}
+
+// activateForChange is activate for a request that changes v, which is nil for the top directory.
+func (v *Volume) activateForChange(request *requestContext) error {
+	if v == nil {
+		return syscall.EPERM
+	} else if v.store.IsReadOnly() {
+		return syscall.EROFS
+	}
+	return v.activate(request)
+}
+
+// isStatePath reports whether path is the engine's state directory, or beneath it.
+func isStatePath(path string) bool {
+	name, _, _ := strings.Cut(path, "/")
+	return strings.EqualFold(name, names.StateDirectory)
+}
+
+// getChildPathLocked returns the path of at, or EPERM if it is that of the state directory.
+func (v *Volume) getChildPathLocked(at location) (string, error) {
+	parentPath, _, err := v.filesystem.table.getPath(at.parent)
+	path := localfs.JoinPath(parentPath, at.name)
+	if err == nil && isStatePath(path) {
+		err = syscall.EPERM
+	}
+	return path, err
+}
+
+// statNodeLocked returns the path and metadata of target, or ESTALE if it is no longer in the tree.
+func (v *Volume) statNodeLocked(target *node) (string, localfs.Info, error) {
+	path, identity, err := v.filesystem.table.getPath(target)
+	if err != nil {
+		return "", localfs.Info{}, err
+	}
+	info, err := v.stubs.Stat(path)
+	if localfs.IsAbsent(err) || err == nil && !target.isRoot() && info.Identity != identity {
+		err = syscall.ESTALE
+	}
+	return path, info, err
+}
+
+// listDirectory returns once all entries of directory are on disk.
+func (v *Volume) listDirectory(request *requestContext, directory *node) error {
+	for {
+		path, identity, err := v.filesystem.table.getPath(directory)
+		if err != nil || v.store.IsListed(identity) {
+			return err
+		} else if request.isFromIndexer() {
+			return syscall.EACCES
+		}
+		v.FlushScans() // The engine may not know the directory by this path yet.
+		if err := v.store.ListDirectory(request, path, identity); err != nil {
+			if currentPath, _, _ := v.filesystem.table.getPath(directory); currentPath == path {
+				return remoteError{err}
+			}
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/internal/device/drive/fusefs"
+	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/stub"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
+)
+
+// idleTimeout is how long a synced engine runs after the last use of its namespace.
+const idleTimeout = 10 * time.Minute
+
+// namespace connects the volume of a namespace to its engine. It implements fusefs.Store.
+type namespace struct {
+	drive     *drive
+	id        api.NamespaceID
+	directory string
+	volume    *fusefs.Volume
+	handle    *syncer.Handle
+	// isReadOnly is set for a viewer, and for a former member.
+	isReadOnly atomic.Bool
+	// lastEngine is the running engine, or else the last one, which still knows the directories that are listed.
+	lastEngine atomic.Pointer[engine.Engine]
+
+	// root and stubs are opened for the first engine, which holds the lock of the directory, and outlast it.
+	root         localfs.Root
+	stubs        *stub.Filesystem
+	tracker      *fusefs.Tracker
+	linkResolver localfs.LinkResolver
+	// isAdded is closed once handle is set.
+	isAdded chan struct{}
+}
+
+func (d *drive) getBackingDirectory(id api.NamespaceID) string {
+	return filepath.Join(d.stateDirectory, namespacesName, id.String())
+}
+
+// addNamespace starts no engine unless the backing directory may have unsent changes.
+func (d *drive) addNamespace(info api.Namespace) *namespace {
+	n := &namespace{drive: d, id: info.ID, directory: d.getBackingDirectory(info.ID), isAdded: make(chan struct{})}
+	defer close(n.isAdded)
+	n.volume = d.filesystem.AddVolume(n)
+	n.handle = d.manager.Add(syncer.Directory{
+		Path: n.directory, Binding: syncer.Binding{Namespace: info.ID, NamespaceName: info.Name}, IdleTimeout: idleTimeout,
+		Frontend: &syncer.Frontend{Configure: n.configureEngine, OnStop: func() { n.tracker.Close() }},
+	})[0]
+	return n
+}
+
+func (n *namespace) configureEngine(config *engine.Config) (err error) {
+	if <-n.isAdded; n.stubs == nil {
+		if n.root, err = localfs.OpenRoot(n.directory, false); err != nil {
+			return err
+		}
+		if n.stubs, err = stub.Open(stub.Config{Filesystem: n.root, Namespace: n.id, Server: n.drive.manager.GetClient()}); err != nil {
+			return errors.Join(err, n.root.Close())
+		}
+	}
+	n.tracker = n.volume.StartTracker(n.handle.RequestScan)
+	config.Stubs, config.Budget, config.Accesses, config.ListsOnDemand = n.stubs, n.drive.budget, n.tracker, true
+	config.InstallStaged = func(staged stub.Staged, path string) error { return n.volume.InstallStaged(n.stubs, staged, path) }
+	config.ResolveLinks = func(ctx context.Context, linkPaths []string) ([]string, error) {
+		return n.linkResolver.ResolveLinks(ctx, filepath.Join(n.drive.mountpoint, n.drive.catalog.getName(n)), linkPaths)
+	}
+	return nil
+}
+
+// stop ends the engine. Files that are still open keep their descriptors.
+func (n *namespace) stop() error {
+	if n.handle.Remove(); n.stubs == nil {
+		return nil
+	}
+	return errors.Join(n.stubs.Close(), n.root.Close())
+}
+
+func (n *namespace) GetDirectory() string { return n.directory }
+
+func (n *namespace) IsReadOnly() bool { return n.isReadOnly.Load() }
+
+// Acquire also succeeds while the engine is paused, as by a full disk, so that files can be read and deleted.
+func (n *namespace) Acquire(ctx context.Context) (*stub.Filesystem, func(), error) {
+	running, release, err := n.handle.Acquire(ctx)
+	if err == nil {
+		n.lastEngine.Store(running)
+		return n.stubs, release, nil
+	} else if n.lastEngine.Load() == nil || errors.Is(err, syncer.ErrStopped) || ctx.Err() != nil {
+		return nil, nil, err
+	}
+	return n.stubs, func() {}, nil
+}
+
+func (n *namespace) IsListed(identity uint64) bool { return n.lastEngine.Load().IsListed(identity) }
+
+func (n *namespace) RecordNewDirectory(identity uint64) {
+	n.lastEngine.Load().RecordNewDirectory(identity)
+}
+
+func (n *namespace) ListDirectory(ctx context.Context, path string, identity uint64) error {
+	running, release, err := n.handle.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	n.lastEngine.Store(running)
+	return running.EnsureListed(ctx, path, identity)
+}

@@ -1,0 +1,105 @@
+package drive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tessera-drive/tessera/internal/base/wait"
+	"github.com/tessera-drive/tessera/internal/device/drive/fusefs"
+	"github.com/tessera-drive/tessera/internal/device/ipc"
+	"github.com/tessera-drive/tessera/internal/device/readcache"
+	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/stub"
+	"github.com/tessera-drive/tessera/internal/device/syncer"
+)
+
+const (
+	// drainTimeout is how long a drive that is stopping sends its pending changes. It exceeds the delay of a deletion.
+	drainTimeout      = 5 * time.Second
+	drainPollInterval = 50 * time.Millisecond
+	// budgetInterval is the time between two adjustments of the read cache to the size of the complete files.
+	budgetInterval = 200 * time.Millisecond
+)
+
+// drive is one run of a mount.
+type drive struct {
+	mountpoint, stateDirectory string
+	manager                    *syncer.Manager
+	logger                     *slog.Logger
+	cache                      *readcache.Cache
+	budget                     *stub.Budget
+	filesystem                 *fusefs.Filesystem
+	catalog                    *catalog
+}
+
+// Run serves the drive until ctx ends or it is unmounted. If manager is then still running, it has a few seconds to send pending changes.
+// Those that remain are sent by the next run with the same cache directory.
+func Run(ctx context.Context, manager *syncer.Manager, config Config) (err error) {
+	d := &drive{manager: manager, logger: slog.Default()}
+	if d.mountpoint, d.stateDirectory, err = resolveDirectories(config); err != nil {
+		return err
+	}
+	lock, err := lockStateDirectory(d.stateDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	cacheSize := cmp.Or(config.CacheSize, DefaultCacheSize)
+	d.budget = stub.NewBudget(cacheSize / 4 * 3) // The rest stays for reads, however much is written.
+	if d.cache, err = readcache.Open(readcache.Config{Directory: filepath.Join(d.stateDirectory, "blocks"), Size: cacheSize, Server: manager.GetClient()}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.cache.Close()) }()
+
+	var tasks sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	d.catalog = newCatalog(ctx, d, &tasks)
+	d.filesystem = fusefs.New(d.catalog, d.cache, d.stateDirectory, d.logger)
+	if err = d.catalog.loadNamespaces(); err == nil {
+		tasks.Go(func() { d.adjustCacheSize(ctx) })
+		err = d.serveMount(ctx, &tasks)
+	}
+	cancel()
+	tasks.Wait()
+	d.drainChanges(context.WithoutCancel(ctx))
+	return errors.Join(err, d.catalog.closeNamespaces())
+}
+
+func (d *drive) serveMount(ctx context.Context, tasks *sync.WaitGroup) error {
+	if err := os.MkdirAll(d.mountpoint, 0o755); err != nil {
+		return fmt.Errorf("create the mount point: %w", err)
+	}
+	return d.filesystem.Serve(ctx, d.mountpoint, func() {
+		d.logger.Info("mounted", "mountpoint", d.mountpoint, "cache_directory", d.stateDirectory)
+		tasks.Go(func() {
+			if err := ipc.Serve(ctx, d.mountpoint, func(request ipc.Request) status.Report { return d.handleRequest(ctx, request) }); err != nil {
+				d.logger.Warn("tessera status cannot reach this drive", "error", err)
+			}
+		})
+	})
+}
+
+func (d *drive) adjustCacheSize(ctx context.Context) {
+	for wait.Sleep(ctx, budgetInterval) == nil {
+		d.cache.SetHydratedSize(d.budget.GetUsedBytes())
+	}
+}
+
+func (d *drive) drainChanges(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	report := d.getStatus(ctx, ipc.GetStatus)
+	for report.State == status.Pending && wait.Sleep(ctx, drainPollInterval) == nil {
+		report = d.getStatus(ctx, ipc.GetStatus)
+	}
+	if count := report.PendingCount + report.BlockedCount; count > 0 {
+		d.logger.Warn("changes that are not synced are kept for the next mount", "count", count, "cache_directory", d.stateDirectory)
+	}
+}
