@@ -497,6 +497,29 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/InvalidState"}
         "default": {$ref: "#/components/responses/Failure"}
+  /v1/namespaces/{namespace}/announcements:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+    post:
+      operationId: announceBlocks
+      tags: [Blocks]
+      summary: Announce uploaded blocks of a file that is not yet committed
+      description: >-
+        Stages the blocks as a page, and tells the devices that sync the namespace, so that they can prefetch them.
+        Every block needs the caller's upload token. It needs cluster version 4.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Announcement"}}
+      responses:
+        "204": {description: No content}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "default": {$ref: "#/components/responses/Failure"}
   /v1/namespaces/{namespace}/block-list:
     parameters:
       - $ref: "#/components/parameters/namespace"
@@ -1948,6 +1971,32 @@ components:
         token:
           description: "From an UploadResult, and proves that this user sent the bytes."
           type: string
+    Announcement:
+      description: "Names stored blocks of a file that is not yet committed. It is a hint outside the journal, and may be lost."
+      type: object
+      required: [upload_id, path, blocks]
+      properties:
+        upload_id:
+          description: "Chosen by the sender, and the same in all announcements of one file."
+          type: string
+          minLength: 1
+          maxLength: 64
+        parent_id:
+          description: "The directory to which `path` is relative. The default is the root."
+          type: integer
+          format: int64
+        path: {type: string}
+        blocks:
+          description: "At most 1,024 blocks. It is empty if the sender has abandoned the upload."
+          type: array
+          items: {$ref: "#/components/schemas/AnnouncedBlock"}
+    AnnouncedBlock:
+      description: "A block at its expected offset in the file."
+      type: object
+      allOf: [{$ref: "#/components/schemas/BlockClaim"}]
+      required: [offset]
+      properties:
+        offset: {type: integer, format: int64, minimum: 0}
     UploadResult:
       description: "Has one upload token for each uploaded frame, in order."
       type: object

@@ -16,6 +16,18 @@ const parallelSectionSize = 16 << 20
 
 // HashFile returns the block list of the first size bytes of source.
 func (c Chunking) HashFile(ctx context.Context, source io.ReaderAt, size int64) (List, error) {
+	return Hasher{c, Sum}.HashFile(ctx, source, size)
+}
+
+// Hasher is a Chunking with another implementation of Sum, such as one that remembers its results.
+type Hasher struct {
+	Chunking
+	// Sum must return the result of the function Sum. It is called concurrently.
+	Sum func(data []byte) Hash
+}
+
+// HashFile is Chunking.HashFile.
+func (c Hasher) HashFile(ctx context.Context, source io.ReaderAt, size int64) (List, error) {
 	if err := c.Validate(); err != nil || size == 0 {
 		return nil, err
 	}
@@ -43,7 +55,7 @@ func (c Chunking) HashFile(ctx context.Context, source io.ReaderAt, size int64) 
 	return list, nil
 }
 
-func (c Chunking) hashSection(ctx context.Context, section *io.SectionReader) (List, error) {
+func (c Hasher) hashSection(ctx context.Context, section *io.SectionReader) (List, error) {
 	var list List
 	for data, err := range c.Split(section, section.Size()) {
 		if err != nil {
@@ -52,7 +64,7 @@ func (c Chunking) hashSection(ctx context.Context, section *io.SectionReader) (L
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		list = append(list, New(data).Ref)
+		list = append(list, Ref{Hash: c.Sum(data), Size: uint32(len(data))})
 	}
 	return list, nil
 }

@@ -35,11 +35,16 @@ func (c Chunking) CanRealign(size int64) bool {
 // HashRevision is HashFile for the successor of previous. It keeps the blocks of previous
 // that an insertion or a removal has shifted, and cuts only the bytes between them.
 func (c Chunking) HashRevision(ctx context.Context, source io.ReaderAt, size int64, previous List, fetchBlock FetchFunc) (List, error) {
+	return Hasher{c, Sum}.HashRevision(ctx, source, size, previous, fetchBlock)
+}
+
+// HashRevision is Chunking.HashRevision.
+func (c Hasher) HashRevision(ctx context.Context, source io.ReaderAt, size int64, previous List, fetchBlock FetchFunc) (List, error) {
 	compareSizes := func(left, right Ref) int { return cmp.Compare(left.Size, right.Size) }
 	if !c.CanRealign(size) || len(previous) == 0 || int(slices.MaxFunc(previous, compareSizes).Size) != c.BlockSize {
 		return c.HashFile(ctx, source, size)
 	}
-	r := realigner{source: source, blockSize: int64(c.BlockSize), hashes: map[extent]Hash{}}
+	r := realigner{source: source, sum: c.Sum, blockSize: int64(c.BlockSize), hashes: map[extent]Hash{}}
 	var offset int64
 	blocks := make([]locatedBlock, len(previous))
 	for index, ref := range previous {
@@ -86,6 +91,7 @@ func (r run) contains(candidate extent) bool {
 
 type realigner struct {
 	source    io.ReaderAt
+	sum       func(data []byte) Hash
 	blockSize int64
 	// hashes keeps a file without a shift from being read twice.
 	hashes map[extent]Hash
@@ -116,7 +122,7 @@ func (r *realigner) hashExtents(ctx context.Context, extents []extent) error {
 				if err := cmp.Or(ctx.Err(), r.readExtent(data, extents[index].offset)); err != nil {
 					return err
 				}
-				hashes[index] = Sum(data)
+				hashes[index] = r.sum(data)
 			}
 			return nil
 		})

@@ -76,8 +76,9 @@ type channelStream struct {
 	// onUpdate is called under the mutex.
 	onUpdate func()
 
-	head   devicewire.ResponseHead
-	unread []byte // Pooled.
+	head          devicewire.ResponseHead
+	unread        []byte // Pooled.
+	announcements []api.Announcement
 	// err is io.EOF after a complete response.
 	err error
 	// consumedByteCount is the credit that the gateway is owed for a subscription.
@@ -280,6 +281,8 @@ func (c *channel) handleFrame(header devicewire.Header, payload []byte) (err err
 	case stream == nil:
 	case stream.message.Head != nil:
 		return fmt.Errorf("channel frame precedes the request of stream %d", header.StreamID)
+	case header.Kind == devicewire.KindAnnouncements:
+		return stream.receiveAnnouncements(payload)
 	case header.Kind == devicewire.KindDefer:
 		c.deferStreamLocked(stream)
 	case header.Kind == devicewire.KindReset:

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -26,8 +24,6 @@ const (
 
 	batchSize          = 4 << 20
 	parallelBatchCount = 12
-	// An interrupted upload repeats the requests in flight and those of the last checkpointInterval.
-	checkpointInterval = time.Second
 	parallelPageCount  = 4
 	// Garbage collection can remove uploaded blocks before their commit, which then uploads them again.
 	maxUploadRounds = 8
@@ -110,6 +106,7 @@ func (c *Client) saveSmallFile(ctx context.Context, namespace api.NamespaceID, s
 }
 
 func (c *Client) saveLargeFile(ctx context.Context, namespace api.NamespaceID, save SaveRequest, chunking block.Chunking, commit Commit) (result api.CommitResult, err error) {
+	ctx = WithAnnouncements(ctx, save.Path)
 	var list block.List
 	if save.BaseRevision != 0 || chunking.Chunker != block.Fixed || save.Size <= maxSectionSize {
 		if list, err = c.hashRevision(ctx, namespace, save, chunking); err != nil {
@@ -160,9 +157,10 @@ func (c *Client) UploadContent(ctx context.Context, namespace api.NamespaceID, l
 
 // RepeatUpload is UploadContent that also sends forcedHashes, the MissingBlocks of
 // a refused commit. The namespace may reference a block whose copies are all corrupt.
-func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(byteCount int64), forcedHashes []block.Hash) (Content, error) {
+func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(byteCount int64), forcedHashes []block.Hash) (_ Content, err error) {
 	ctx = flow.WithTransferSize(ctx, list.Size())
-	transfer := c.newUpload(namespace, source, onProgress)
+	transfer := c.startUpload(ctx, namespace, source, onProgress)
+	defer func() { transfer.stop(err) }()
 	if len(list) <= block.PageLength {
 		claims, err := transfer.uploadPage(ctx, list, 0, forcedHashes)
 		return Content{Blocks: claims}, err
@@ -188,85 +186,66 @@ func (c *Client) RepeatUpload(ctx context.Context, namespace api.NamespaceID, li
 
 // upload is the state of one UploadContent call.
 type upload struct {
-	client     *Client
-	namespace  api.NamespaceID
-	source     io.ReaderAt
-	onProgress func(byteCount int64)
-	slots      *semaphore.Weighted
-
-	mutex              sync.Mutex
-	lastCheckpointTime time.Time
+	client         *Client
+	namespace      api.NamespaceID
+	source         io.ReaderAt
+	onProgress     func(byteCount int64)
+	slots          *semaphore.Weighted
+	pending        *PendingUpload
+	stopPublishing func(isFlushed bool)
 }
 
-func (c *Client) newUpload(namespace api.NamespaceID, source io.ReaderAt, onProgress func(byteCount int64)) *upload {
+// startUpload returns an upload that the caller must stop.
+func (c *Client) startUpload(ctx context.Context, namespace api.NamespaceID, source io.ReaderAt, onProgress func(byteCount int64)) *upload {
 	if onProgress == nil {
 		onProgress = func(int64) {}
 	}
-	return &upload{lastCheckpointTime: time.Now(), client: c, namespace: namespace, source: source, onProgress: onProgress, slots: semaphore.NewWeighted(parallelBatchCount)}
+	started := &upload{client: c, namespace: namespace, source: source, onProgress: onProgress, slots: semaphore.NewWeighted(parallelBatchCount), pending: getPendingUpload(ctx)}
+	started.stopPublishing = started.pending.StartPublishing(ctx, c, namespace)
+	return started
+}
+
+// stop takes the result of the upload. After a change of the source, the next version of the file probably shares blocks.
+func (u *upload) stop(err error) {
+	_, isSourceError := errors.AsType[sourceError](err)
+	u.stopPublishing(isSourceError)
 }
 
 // uploadPage uploads the missing blocks of the page that starts at offset in the source.
-func (u *upload) uploadPage(ctx context.Context, refs block.List, offset int64, forcedHashes []block.Hash) ([]api.BlockClaim, error) {
-	missingHashes, err := u.client.FindMissingBlocks(ctx, u.namespace, refs)
-	if err != nil {
-		return nil, err
+func (u *upload) uploadPage(ctx context.Context, refs block.List, offset int64, forcedHashes []block.Hash) (_ []api.BlockClaim, err error) {
+	unsentRefs := slices.DeleteFunc(slices.Clone(refs), func(ref block.Ref) bool { return u.pending.GetToken(ref) != "" })
+	var missingHashes []block.Hash
+	if len(unsentRefs) > 0 || len(refs) == 0 { // For an empty file, the request checks the caller's access.
+		if missingHashes, err = u.client.FindMissingBlocks(ctx, u.namespace, unsentRefs); err != nil {
+			return nil, err
+		}
 	}
-	missing := make(map[block.Hash]*missingBlock, len(missingHashes))
+	isMissing, offsets := make(map[block.Hash]bool, len(missingHashes)), map[block.Hash]int64{}
 	for _, hash := range slices.Concat(missingHashes, forcedHashes) {
-		missing[hash] = nil
+		isMissing[hash] = true
 	}
 	var distinctRefs block.List
 	for _, ref := range refs {
-		if located, isMissing := missing[ref.Hash]; isMissing && located == nil {
-			missing[ref.Hash], distinctRefs = &missingBlock{offset: offset}, append(distinctRefs, ref)
+		if isMissing[ref.Hash] {
+			isMissing[ref.Hash], offsets[ref.Hash], distinctRefs = false, offset, append(distinctRefs, ref)
 		}
 		offset += int64(ref.Size)
 	}
 	u.onProgress(refs.Size() - distinctRefs.Size())
 
-	var unstaged []api.BlockClaim
-	group, groupContext := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatchCount)
 	for batch := range distinctRefs.SplitBySize(batchSize) {
-		group.Go(func() error {
-			claims, err := u.uploadBatch(groupContext, batch, missing)
-			if err == nil {
-				u.stageCheckpoint(ctx, u.takeDueClaims(&unstaged, claims))
-			}
-			return err
-		})
+		group.Go(func() error { return u.uploadBatch(ctx, batch, offsets) })
 	}
 	if err := group.Wait(); err != nil {
-		if _, isSourceError := errors.AsType[sourceError](err); isSourceError {
-			u.stageCheckpoint(ctx, unstaged) // The next version of the file probably shares blocks.
-		}
 		return nil, err
 	}
 	claims := make([]api.BlockClaim, len(refs))
 	for index, ref := range refs {
-		claims[index].Ref = ref
-		if uploaded := missing[ref.Hash]; uploaded != nil {
-			claims[index].Token = uploaded.token
-		}
+		claims[index] = api.BlockClaim{Ref: ref, Token: u.pending.GetToken(ref)}
 	}
 	return claims, nil
-}
-
-// takeDueClaims adds claims to unstaged, and empties and returns it once in each checkpointInterval.
-func (u *upload) takeDueClaims(unstaged *[]api.BlockClaim, claims []api.BlockClaim) (due []api.BlockClaim) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if *unstaged = append(*unstaged, claims...); time.Since(u.lastCheckpointTime) >= checkpointInterval {
-		due, *unstaged, u.lastCheckpointTime = *unstaged, nil, time.Now()
-	}
-	return due
-}
-
-// stageCheckpoint makes the namespace reference uploaded blocks, so that a later call need not send them.
-func (u *upload) stageCheckpoint(ctx context.Context, claims []api.BlockClaim) {
-	if len(claims) > 0 {
-		_, _ = u.client.StagePage(ctx, u.namespace, claims) // The upload does not depend on it.
-	}
 }
 
 // sourceError is a failure to read the file that is being uploaded.
@@ -274,34 +253,30 @@ type sourceError struct{ error }
 
 func (e sourceError) Unwrap() error { return e.error }
 
-type missingBlock struct {
-	offset int64
-	token  string
-}
-
-// uploadBatch uploads batch in one request and stores the tokens in missing.
-func (u *upload) uploadBatch(ctx context.Context, batch block.List, missing map[block.Hash]*missingBlock) (claims []api.BlockClaim, err error) {
+// uploadBatch uploads batch, whose blocks are at offsets in the source, in one request.
+func (u *upload) uploadBatch(ctx context.Context, batch block.List, offsets map[block.Hash]int64) error {
 	if err := u.slots.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return err
 	}
 	defer u.slots.Release(1)
 	buffer := bufferpool.Get(int(batch.Size()))
 	blocks, unused := make([]block.Block, len(batch)), buffer
 	for index, ref := range batch {
 		blocks[index], unused = block.Block{Ref: ref, Data: unused[:ref.Size]}, unused[ref.Size:]
-		if err := readat.ReadFull(u.source, blocks[index].Data, missing[ref.Hash].offset); err != nil {
-			return nil, sourceError{err}
+		if err := readat.ReadFull(u.source, blocks[index].Data, offsets[ref.Hash]); err != nil {
+			return sourceError{err}
 		}
 	}
 	tokens, err := u.client.UploadBlocks(ctx, u.namespace, blocks)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	bufferpool.Put(buffer)
+	uploaded := make([]api.AnnouncedBlock, len(batch))
 	for index, ref := range batch {
-		missing[ref.Hash].token = tokens[index]
-		claims = append(claims, api.BlockClaim{Ref: ref, Token: tokens[index]})
+		uploaded[index] = api.AnnouncedBlock{BlockClaim: api.BlockClaim{Ref: ref, Token: tokens[index]}, Offset: offsets[ref.Hash]}
 	}
+	u.pending.AddBlocks(uploaded)
 	u.onProgress(batch.Size())
-	return claims, nil
+	return nil
 }

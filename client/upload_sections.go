@@ -21,13 +21,13 @@ const (
 
 // uploadSections uploads a file with fixed-size blocks while it hashes the rest. If the content
 // is refused with api.CodeMissingBlocks, here or at its commit, the caller passes the list to RepeatUpload.
-func (c *Client) uploadSections(ctx context.Context, namespace api.NamespaceID, save SaveRequest, chunking block.Chunking) (block.List, Content, error) {
+func (c *Client) uploadSections(ctx context.Context, namespace api.NamespaceID, save SaveRequest, chunking block.Chunking) (list block.List, _ Content, err error) {
 	sectionSize := int64(min(maxSectionSize/chunking.BlockSize, block.PageLength) * chunking.BlockSize)
-	transfer := c.newUpload(namespace, save.Source, save.OnProgress)
+	transfer := c.startUpload(ctx, namespace, save.Source, save.OnProgress)
+	defer func() { transfer.stop(err) }()
 	sections := make([][]api.BlockClaim, (save.Size+sectionSize-1)/sectionSize)
 	group, groupContext := errgroup.WithContext(flow.WithTransferSize(ctx, save.Size))
 	group.SetLimit(parallelSectionCount)
-	var list block.List
 	for index := range sections {
 		offset := int64(index) * sectionSize
 		refs, err := chunking.HashFile(groupContext, io.NewSectionReader(save.Source, offset, sectionSize), min(sectionSize, save.Size-offset))
@@ -36,9 +36,7 @@ func (c *Client) uploadSections(ctx context.Context, namespace api.NamespaceID, 
 		}
 		list = append(list, refs...)
 		group.Go(func() (err error) {
-			if sections[index], err = transfer.uploadPage(groupContext, refs, offset, nil); err == nil && index < len(sections)-1 {
-				transfer.stageCheckpoint(groupContext, slices.DeleteFunc(slices.Clone(sections[index]), func(claim api.BlockClaim) bool { return claim.Token == "" }))
-			}
+			sections[index], err = transfer.uploadPage(groupContext, refs, offset, nil)
 			return err
 		})
 	}

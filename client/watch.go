@@ -36,6 +36,9 @@ type WatchHandler struct {
 	// WillDownload declares that the device downloads every new revision. The gateway may then send the
 	// blocks of a small one after its entry, and FetchBlocks needs no request for them.
 	WillDownload bool
+	// OnAnnouncement receives the blocks of files that are still being uploaded, which FetchBlocks can already read.
+	// It needs WillDownload and a channel. Announcements may be lost, and have no order with the entries.
+	OnAnnouncement func(namespace api.NamespaceID, announcement api.Announcement)
 }
 
 // Watch delivers every entry after cursors exactly once, in journal order,

@@ -92,7 +92,9 @@ func (w *channelWatch) updateSubscription(current *subscription) error {
 		return w.readStream(current)
 	case !time.Now().Before(current.retryTime):
 		call := newWatchRequest(current)
-		if w.handler.WillDownload {
+		if w.handler.WillDownload && w.handler.OnAnnouncement != nil {
+			call.accept = devicewire.AcceptAnnouncements
+		} else if w.handler.WillDownload {
 			call.accept = devicewire.AcceptPush
 		}
 		head, cost := call.encodeHead()
@@ -114,6 +116,11 @@ func (w *channelWatch) readStream(current *subscription) error {
 			current.adoptHistoryID(head.HistoryID)
 			w.setConfirmed(current, true)
 			w.reportIfComplete()
+		}
+		if w.handler.OnAnnouncement != nil {
+			for _, announcement := range w.channel.takeAnnouncements(current.stream) {
+				w.handler.OnAnnouncement(current.cursor.Namespace, announcement)
+			}
 		}
 		var err error
 		current.remainder, err = w.deliverData(current.remainder, data, func(namespace api.NamespaceID) *api.Cursor {

@@ -17,6 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/cluster/settings"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/announcements"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
@@ -48,7 +49,8 @@ type Gateway struct {
 	probes   sync.Map // *shardProbe by shard index
 	listener *httpstream.Listener
 
-	revocations *revocations.Log
+	revocations   *revocations.Log
+	announcements *announcements.Relay
 
 	admission *admission.Controller
 	buffers   *admission.Budget
@@ -120,10 +122,12 @@ func newGateway(ctx context.Context, runtime *node.Runtime) *Gateway {
 	servedShards := g.shards.WithReplayGate(g.revocations.WaitForShard)
 	g.files = files.NewService(runtime, g.control, servedShards, g.buffers)
 	g.hub = g.newHub(ctx, servedShards)
+	g.announcements = g.newAnnouncementRelay(ctx, servedShards)
 	registerer := prometheus.WrapRegistererWithPrefix("tessera_gateway_", runtime.Metrics)
 	g.handler = httpapi.NewHandler(httpapi.Config{
 		Runtime: runtime, Metrics: registerer, Control: g.control, Shards: servedShards, Files: g.files, Hub: g.hub, Revocations: g.revocations,
 		Admission: g.admission, Buffers: g.buffers, CheckStorage: g.reach.checkStorage, IsIsolated: g.isIsolated, IsInStorm: g.listener.IsInStorm,
+		Announcements: g.announcements,
 	})
 	g.channels = g.handler.Channels()
 	g.registerMetrics(registerer)

@@ -23,6 +23,8 @@ func (g *Gateway) registerMetrics(registerer prometheus.Registerer) {
 	addGauge("channels", "Open device channels.", g.channels.CountConnections)
 	addCounter("channel_heartbeats_total", "Writes to device channels that carried only a heartbeat.", g.channels.CountHeartbeats)
 	addCounter("pushed_blocks_total", "Blocks sent after their entries, without a request.", g.channels.CountPushedBlocks)
+	addCounter("announcement_frames_total", "Frames with announcements sent to devices.", g.announcements.SentCount.Load)
+	addCounter("dropped_announcements_total", "Announcements not passed to a device or another gateway.", g.announcements.DroppedCount.Load)
 	addGauge("requests_in_progress", "Requests that count toward gateway.max_requests.", g.admission.GetRequestCount)
 	for kind, name := range map[admission.Kind]string{
 		admission.KindNamespace: "namespace", admission.KindShard: "shard", admission.KindDisks: "disks", admission.KindCPU: "cpu",

@@ -48,6 +48,8 @@ type device struct {
 	isOffline bool
 	// maxPackageOperationCount is that of engine.Config.
 	maxPackageOperationCount int
+	// minStreamedSize is that of engine.Config.
+	minStreamedSize int64
 	// unreadableData is a block that fails every download request that includes it.
 	unreadableData string
 	// listsOnDemand is that of engine.Config.
@@ -131,6 +133,7 @@ func (d *device) startClient() {
 		Siblings:                 d.siblings,
 		Filesystem:               memfs.FS{Volume: d.disk.Volume, Intercept: d.interceptOperation},
 		MaxPackageOperationCount: d.maxPackageOperationCount,
+		MinStreamedSize:          d.minStreamedSize,
 		StoreExclusions: func(excludedPaths []string) error {
 			err := d.interceptOperation("store exclusions", "")
 			if err == nil {

@@ -182,8 +182,20 @@ func (connection) RepeatUpload(_ context.Context, _ api.NamespaceID, list block.
 	return client.Content{}, fmt.Errorf("file has %d bytes; large files are tested against a cluster", list.Size())
 }
 
-func (connection) StagePage(_ context.Context, _ api.NamespaceID, claims []api.BlockClaim) (block.Hash, error) {
-	return block.Hash{}, fmt.Errorf("page has %d blocks; large files are tested against a cluster", len(claims))
+func (c connection) StagePage(ctx context.Context, _ api.NamespaceID, claims []api.BlockClaim) (block.Hash, error) {
+	var refs block.List
+	isProven := map[block.Ref]bool{}
+	for _, claim := range claims {
+		refs, isProven[claim.Ref] = append(refs, claim.Ref), claim.Token == uploadToken
+	}
+	return c.shards.StagePage(ctx, c.scope, refs, shard.Pins{IsProven: func(ref block.Ref) bool { return isProven[ref] }})
+}
+
+func (c connection) AnnounceBlocks(ctx context.Context, namespace api.NamespaceID, announcement api.Announcement) (err error) {
+	if err = announcement.Validate(); err == nil && !announcement.IsAbandoned() {
+		_, err = c.StagePage(ctx, namespace, announcement.ListClaims())
+	}
+	return err
 }
 
 func (c connection) GetBlockList(ctx context.Context, _ api.NamespaceID, file api.FileInfo) (block.List, error) {

@@ -43,6 +43,8 @@ type world struct {
 	traceMutex sync.Mutex
 	// committedSeq is the largest Seq that a device has committed.
 	committedSeq api.Seq
+	// announcements wait for deliverAnnouncements. traceMutex guards them.
+	announcements []api.Announcement
 }
 
 // newSimulatedWorld returns a world on an in-memory server.

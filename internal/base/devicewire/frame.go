@@ -20,6 +20,8 @@ const (
 	Protocol = "tessera.channel.v1"
 	// AcceptPush is the Accept field of a watch request that asks for the blocks of small revisions.
 	AcceptPush = "application/vnd.tessera.watch.v1; push=blocks"
+	// AcceptAnnouncements is AcceptPush that also asks for frames of KindAnnouncements.
+	AcceptAnnouncements = AcceptPush + "; announcements=1"
 
 	// HeaderYield in the response to the upgrade says that requests need a KindRetry, because many devices are still connecting.
 	HeaderYield = "Tessera-Yield"
@@ -78,6 +80,8 @@ const (
 	KindRetry
 	// KindSharedOutage carries 1 once every gateway lacks the backends that this one lacks, and 0 when that ends.
 	KindSharedOutage
+	// KindAnnouncements carries encoded announcements on a subscription with AcceptAnnouncements. It costs no credit.
+	KindAnnouncements
 	kindCount
 )
 

@@ -48,7 +48,7 @@ var (
 			{604, 604}, // metadata: declare a node destroyed
 			{610, 610}, // backup: export
 			{630, 630}, // latency: probe
-			{710, 713}, // ticket keys, revocations
+			{710, 714}, // ticket keys, revocations, announcements
 		}, registrationMethods...),
 	}
 )

@@ -105,6 +105,7 @@ func (r *run) listSteps(current *document) (steps []step) {
 // listMemberSteps returns the steps that write the document under name, and that check the unchanged files of a group.
 func (d *document) listMemberSteps(name string) (steps []step) {
 	for _, current := range d.members {
+		current.announcedPath = path.Join(d.parent.remote, d.getMemberPath(current, d.remoteName))
 		operation := api.Operation{FileID: current.base.FileID, BaseRevision: current.base.Revision}
 		if operation.FileID == 0 {
 			operation.Path = path.Join(d.parent.remote, d.getMemberPath(current, name))

@@ -35,6 +35,8 @@ type member struct {
 	list    block.List
 	blocks  []block.Block
 	content client.Content
+	// announcedPath is the final path in the namespace.
+	announcedPath string
 }
 
 func (m *member) getKind() api.Kind {
@@ -150,7 +152,7 @@ func (r *run) compareMember(ctx context.Context, current *member, entry api.File
 func (r *run) uploadMember(ctx context.Context, current *member) error {
 	return r.readMember(ctx, current, func(source io.ReaderAt) (err error) {
 		if !current.isSmall() {
-			current.list, current.content, err = r.Client.UploadFile(ctx, r.Namespace, source, current.info.Size, r.OnProgress)
+			current.list, current.content, err = r.Client.UploadFile(client.WithAnnouncements(ctx, current.announcedPath), r.Namespace, source, current.info.Size, r.OnProgress)
 			return err
 		}
 		data := bytes.NewBuffer(make([]byte, 0, current.info.Size+bytes.MinRead))

@@ -16,6 +16,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/streaming"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/watcher"
 )
@@ -59,6 +60,7 @@ func (s *supervisor) runSession(ctx context.Context) (err error) {
 	}
 	var jobs sync.WaitGroup
 	config := engine.Config{Options: s.config.Options, Server: s.config.Client, Logger: s.logger, StartJob: jobs.Go, Siblings: s.siblings, MaxConcurrentFsyncs: maxConcurrentFsyncs}
+	config.MinStreamedSize = streaming.DefaultMinSize
 	if s.directory.Frontend != nil {
 		current.watcher = watcher.NewInactive(nil, events.RequestScan)
 		config.IsWatched = func() bool { return true }

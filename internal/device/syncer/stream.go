@@ -36,7 +36,7 @@ type subscriber struct {
 
 func newStream(sdk *client.Client, logger *slog.Logger) *stream {
 	s := &stream{logger: logger, subscribers: map[api.NamespaceID]*subscriber{}}
-	s.watcher = sdk.NewWatcher(client.WatchHandler{OnEntries: s.passEntries, OnConnectionChange: s.recordConnection, OnRefusal: s.recordRefusal, WillDownload: true})
+	s.watcher = sdk.NewWatcher(client.WatchHandler{OnEntries: s.passEntries, OnAnnouncement: s.passAnnouncement, OnConnectionChange: s.recordConnection, OnRefusal: s.recordRefusal, WillDownload: true})
 	return s
 }
 
@@ -103,6 +103,14 @@ func (s *stream) passEntries(event api.WatchEvent) error {
 		current.inbox.DeliverEntries(event.Entries)
 	}
 	return nil
+}
+
+func (s *stream) passAnnouncement(namespace api.NamespaceID, announcement api.Announcement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.subscribers[namespace]; current != nil {
+		current.inbox.DeliverAnnouncement(announcement)
+	}
 }
 
 // recordRefusal makes the engine find out why its cursor is refused, and tries again later.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -36,7 +38,9 @@ type download struct {
 	output localfs.File
 	// resumableSize is the size that an interrupted download left.
 	resumableSize int64
-	failure       atomic.Pointer[error]
+	// prefetched is nil unless the download has taken a prefetch.
+	prefetched *prefetchedBlocks
+	failure    atomic.Pointer[error]
 }
 
 func (d *download) recordFailure(err error) {
@@ -61,30 +65,48 @@ func (m *Manager) DownloadFiles(ctx context.Context, files []*File) {
 		totalSize += current.Content.Size
 	}
 	ctx = flow.WithTransferSize(ctx, totalSize)
-	var fetches, syncs errgroup.Group
-	fetches.SetLimit(parallelFetchCount)
-	var batch []extent
-	var size int64
-	for _, current := range downloads {
-		var offset int64
-		for _, ref := range current.blocks {
-			if size >= batchSize || len(batch) == block.PageLength {
-				fullBatch := batch
-				fetches.Go(func() error { m.fillExtents(ctx, fullBatch); return nil })
-				batch, size = nil, 0
-			}
-			batch, size = append(batch, extent{ref, current, offset}), size+int64(ref.Size)
-			offset += int64(ref.Size)
-		}
+	var verification sync.WaitGroup
+	if slices.ContainsFunc(downloads, func(current *download) bool { return current.prefetched != nil }) {
+		verification.Go(func() { m.fillDownloads(ctx, downloads, true, runtime.GOMAXPROCS(0)) })
 	}
-	m.fillExtents(ctx, batch)
-	_ = fetches.Wait() // Failures are recorded per file.
+	if m.IsSequential {
+		verification.Wait()
+	}
+	m.fillDownloads(ctx, downloads, false, parallelFetchCount)
+	verification.Wait()
+	var syncs errgroup.Group
 	syncs.SetLimit(parallelSyncCount)
 	for _, current := range downloads {
 		syncs.Go(func() error { current.Err = m.finishDownload(current); return nil })
 	}
 	_ = syncs.Wait()
 	m.recordBlocks(files)
+}
+
+// fillDownloads fills either the prefetched extents of downloads or the others, with up to workerCount goroutines.
+func (m *Manager) fillDownloads(ctx context.Context, downloads []*download, isPrefetched bool, workerCount int) {
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	var batch []extent
+	var size int64
+	for _, current := range downloads {
+		var offset int64
+		for _, ref := range current.blocks {
+			target := extent{ref, current, offset}
+			offset += int64(ref.Size)
+			if _, isFound := current.prefetched.locateBlock(target); isFound != isPrefetched {
+				continue
+			}
+			if size >= batchSize || len(batch) == block.PageLength {
+				fullBatch := batch
+				workers.Go(func() error { m.fillExtents(ctx, fullBatch); return nil })
+				batch, size = nil, 0
+			}
+			batch, size = append(batch, target), size+int64(ref.Size)
+		}
+	}
+	m.fillExtents(ctx, batch)
+	_ = workers.Wait() // Failures are recorded per file.
 }
 
 func (m *Manager) openDownloads(ctx context.Context, files []*File) (downloads []*download) {
@@ -97,25 +119,25 @@ func (m *Manager) openDownloads(ctx context.Context, files []*File) (downloads [
 			}
 			freeBytes[directory] = m.Filesystem.GetFreeBytes(directory) - reservedBytes
 		}
-		current := &download{File: file}
+		if file.blocks, file.Err = m.getRemoteBlocks(ctx, file); file.Err != nil {
+			continue
+		}
+		current := &download{File: file, prefetched: m.adoptPrefetch(file)}
 		if info, err := m.Filesystem.Stat(file.Path); err == nil {
 			if current.resumableSize = info.Size; info.Permissions&0o200 == 0 {
 				// An interrupted installation has made it read-only. OpenWritable reports a failure.
 				_ = m.Filesystem.SetPermissions(file.Path, info.Permissions|0o200)
 			}
 		}
-		if file.blocks, file.Err = m.getRemoteBlocks(ctx, file); file.Err != nil {
-			continue
-		}
 		neededBytes := max(0, file.Content.Size-countZeroBytes(file.blocks)-current.resumableSize)
 		if neededBytes > max(0, freeBytes[directory]) {
 			file.Err = fmt.Errorf("download needs %d bytes, %d are available: %w (ENOSPC)", neededBytes, max(0, freeBytes[directory]), syscall.ENOSPC)
-			continue
-		}
-		if current.output, file.Err = m.Filesystem.OpenWritable(file.Path); file.Err == nil {
+		} else if current.output, file.Err = m.Filesystem.OpenWritable(file.Path); file.Err == nil {
 			freeBytes[directory] -= neededBytes
 			downloads = append(downloads, current)
+			continue
 		}
+		m.releasePrefetch(current.prefetched)
 	}
 	return downloads
 }
@@ -187,6 +209,7 @@ func (m *Manager) fetchExtents(ctx context.Context, missing block.List, targets 
 }
 
 func (m *Manager) finishDownload(current *download) (err error) {
+	m.releasePrefetch(current.prefetched)
 	if failure := current.failure.Load(); failure != nil {
 		err = *failure
 	} else if err = m.setAttributes(current); err == nil {
@@ -237,7 +260,15 @@ func (s *localSources) fillExtent(target extent) bool {
 	readBlock := func(source localfs.File, offset int64) bool {
 		return readat.ReadFull(source, data, offset) == nil && block.Sum(data) == target.Hash
 	}
-	if target.offset < target.download.resumableSize && readBlock(target.download.output, target.offset) {
+	prefetched := target.download.prefetched
+	if offset, isFound := prefetched.locateBlock(target); isFound {
+		if readat.ReadFull(cmp.Or(prefetched.source, target.download.output), data, offset) == nil && prefetched.hashes.computeHash(data) == target.Hash {
+			if !prefetched.isMoved() {
+				target.writeData(data)
+			}
+			return true
+		}
+	} else if !prefetched.isMoved() && target.offset < target.download.resumableSize && readBlock(target.download.output, target.offset) {
 		return true
 	}
 	if cache := s.transfers.ReadCache; cache != nil && cache.ReadCachedBlock(s.transfers.Namespace, target.download.FileID, target.Ref, data) {

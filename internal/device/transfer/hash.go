@@ -61,20 +61,22 @@ func (m *Manager) HashFiles(ctx context.Context, files []*File, now time.Time, s
 
 // hashRevision keeps the blocks that the server has for a large file, and sets file.IsAppended.
 func (m *Manager) hashRevision(ctx context.Context, file *File, source io.ReaderAt, size int64) (list block.List, err error) {
-	if size <= maxSmallFileSize {
+	if size <= maxSmallFileSize && file.Stream == nil {
 		return m.Chunking.HashFile(ctx, source, size)
 	}
-	var remote block.List
-	if m.Chunking.CanRealign(size) && !file.Remote.Content.ID.IsZero() {
-		if remote, err = m.findVersionBlocks(ctx, file.Remote); err != nil {
+	hasher, sent := block.Hasher{Chunking: m.Chunking, Sum: block.Sum}, file.Stream.listSentPrefix()
+	if sent.Size() >= size/4 { // Below that share, the digests of the other blocks cost more than they save.
+		hasher.Sum = file.Stream.hashes.computeHash
+	}
+	var previous block.List
+	if sent.Size() >= size-size/8 {
+		previous = sent // The writer may have moved them since, to put an index at the start.
+	} else if m.Chunking.CanRealign(size) && !file.Remote.Content.ID.IsZero() {
+		if previous, err = m.findVersionBlocks(ctx, file.Remote); err != nil {
 			return nil, err
 		}
 	}
-	if m.Chunking.Chunker == block.Fixed && size > hashSectionSize && file.Remote.Content.ID.IsZero() {
-		list, err = m.hashWhileUploading(ctx, source, size, hashSectionSize)
-	} else {
-		list, err = m.Chunking.HashRevision(ctx, source, size, remote, client.NewFetchFunc(m.Server, m.Namespace))
-	}
+	list, err = hasher.HashRevision(ctx, source, size, previous, client.NewFetchFunc(m.Server, m.Namespace))
 	earlier, _ := m.Database.FindBlockList(file.NodeID, tree.Local, block.Hash{})
 	keptCount := len(earlier) - 1
 	file.IsAppended = keptCount > 0 && keptCount < len(list) && size > earlier.Size() && slices.Equal(earlier[:keptCount], list[:keptCount])

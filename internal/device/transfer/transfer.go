@@ -25,10 +25,10 @@ const batchSize = 4 << 20
 
 // Server is the block interface of *client.Client.
 type Server interface {
+	client.BlockPublisher
 	FindMissingBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List) ([]block.Hash, error)
 	UploadBlocks(ctx context.Context, namespace api.NamespaceID, blocks []block.Block) ([]string, error)
 	RepeatUpload(ctx context.Context, namespace api.NamespaceID, list block.List, source io.ReaderAt, onProgress func(int64), forcedHashes []block.Hash) (client.Content, error)
-	StagePage(ctx context.Context, namespace api.NamespaceID, claims []api.BlockClaim) (block.Hash, error)
 	GetBlockList(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) (block.List, error)
 	ListPage(ctx context.Context, namespace api.NamespaceID, kind client.ListingKind, query client.Query) (api.Listing, error)
 	FetchBlocks(ctx context.Context, namespace api.NamespaceID, refs block.List, receive func(index int, data []byte) error) error
@@ -47,10 +47,15 @@ type Manager struct {
 	// ReadCache is nil except in a drive.
 	ReadCache ReadCache
 
+	// IsSequential makes streams and prefetches use one goroutine at a time, so that a simulation can replay them.
+	IsSequential bool
+
 	// Monitor examines the rewrites that HashFiles finds.
 	Monitor masschange.Monitor
 
 	UploadedBytes, DownloadedBytes atomic.Int64
+
+	prefetches prefetchSet
 }
 
 // File is one file of a batch. A failure of one file does not affect the others.
@@ -89,6 +94,8 @@ type File struct {
 	IsAppended bool
 	// SnapshotPath, if set, is where UploadFiles may keep a copy of a large file, so that writes to the file do not end its upload.
 	SnapshotPath string
+	// Stream, if set, has sent a part of a local file. An upload continues it.
+	Stream *Stream
 	// MayAttachBlocks lets UploadFiles leave the blocks of a single small file to its commit.
 	MayAttachBlocks bool
 

@@ -76,7 +76,7 @@ func (m *Manager) uploadLargeFile(ctx context.Context, file *File) error {
 		defer m.removeSnapshot(file, snapshot)
 		content = snapshot
 	}
-	file.Uploaded, err = m.Server.RepeatUpload(ctx, m.Namespace, file.blocks, countingReader{content, &m.UploadedBytes}, nil, file.ForcedHashes)
+	file.Uploaded, err = m.Server.RepeatUpload(file.Stream.joinUpload(ctx), m.Namespace, file.blocks, countingReader{content, &m.UploadedBytes}, nil, file.ForcedHashes)
 	if current, statErr := source.Stat(); api.GetCode(err) == api.CodeInvalidBlock && statErr == nil && !current.MatchesAfterRename(info) {
 		return localfs.ErrChanged
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tessera-drive/tessera/api/wire"
 	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
+	"github.com/tessera-drive/tessera/internal/gateway/announcements"
 )
 
 const (
@@ -28,6 +29,8 @@ type Pusher struct {
 	IsBusy func() bool
 	// ReadBlocks calls receive for a prefix of refs. data is valid only during that call.
 	ReadBlocks func(ctx context.Context, refs block.List, receive func(data []byte))
+	// SubscribeAnnouncements is nil unless the device has asked for announcements.
+	SubscribeAnnouncements func(sink announcements.Sink) (unsubscribe func())
 }
 
 // selectBlocks returns the blocks to push for the entry frames in data.

@@ -23,6 +23,8 @@ type subscription struct {
 	credit int
 	// isBlocked is set while source waits for a call of Wake.
 	isBlocked bool
+	// unsubscribeAnnouncements is nil without announcements.
+	unsubscribeAnnouncements func()
 }
 
 // Subscribe sends the response head, and then the entries of source as the body. It starts or discards source. pusher may be nil.
@@ -43,6 +45,9 @@ func (s *Stream) Subscribe(source *fanout.Stream, pusher *Pusher) error {
 		return nil
 	}
 	s.message.IsUrgent, s.message.OnSent = true, sink.wakeLocked
+	if pusher != nil && pusher.SubscribeAnnouncements != nil {
+		sink.unsubscribeAnnouncements = pusher.SubscribeAnnouncements(sink)
+	}
 	source.Start(sink)
 	return nil
 }
@@ -98,6 +103,9 @@ func (s *subscription) Close() {
 	c := s.stream.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if s.unsubscribeAnnouncements != nil {
+		s.unsubscribeAnnouncements()
+	}
 	s.stream.resetLocked(s.source.GetCloseReason())
 	c.flushLocked()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/cluster/control/agent"
 	"github.com/tessera-drive/tessera/internal/cluster/node"
 	"github.com/tessera-drive/tessera/internal/gateway/admission"
+	"github.com/tessera-drive/tessera/internal/gateway/announcements"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
@@ -31,6 +32,8 @@ type Config struct {
 	Hub       *fanout.Hub
 	Admission *admission.Controller
 	Buffers   *admission.Budget
+	// Announcements receives the announcements of devices, and has those for their subscriptions.
+	Announcements *announcements.Relay
 	// Revocations receives each revocation before it is acknowledged.
 	Revocations *revocations.Log
 	// CheckStorage returns the problem that sends a request to another gateway, or nil.
@@ -54,6 +57,8 @@ type Handler struct {
 	mux      *http.ServeMux
 	metrics  *metrics
 
+	announcements *announcements.Relay
+
 	checkStorage func() error
 	isIsolated   func(shardIndex int) bool
 
@@ -74,7 +79,7 @@ func NewHandler(config Config) *Handler {
 		checkStorage: config.CheckStorage, isIsolated: config.IsIsolated, revocations: config.Revocations,
 		maintenance: &maintenance{pool: config.Runtime.NewPool()},
 		admission:   config.Admission, buffers: config.Buffers, members: newKnownMembers(),
-		detached: newDetachedRequests(),
+		detached: newDetachedRequests(), announcements: config.Announcements,
 	}
 	h.channels, h.mux = channel.NewServer(h, channel.Config{
 		Buffers: config.Buffers, Admission: config.Admission, NewCommitHandler: h.newChannelCommits, IsInStorm: config.IsInStorm,

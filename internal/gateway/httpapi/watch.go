@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/base/devicewire"
+	"github.com/tessera-drive/tessera/internal/gateway/announcements"
 	"github.com/tessera-drive/tessera/internal/gateway/channel"
 	"github.com/tessera-drive/tessera/internal/gateway/fanout"
 	"github.com/tessera-drive/tessera/internal/gateway/files"
@@ -50,8 +51,11 @@ func (h fileEndpoints) watchNamespaces(ctx context.Context, call *call) error {
 	call.watchdog.stop()
 	if isOnChannel {
 		var pusher *channel.Pusher
-		if call.request.Header.Get("Accept") == devicewire.AcceptPush && len(cursors) == 1 {
+		if accept := call.request.Header.Get("Accept"); (accept == devicewire.AcceptPush || accept == devicewire.AcceptAnnouncements) && len(cursors) == 1 {
 			pusher = h.newPusher(call.identity.DeviceID, files.Request{Scope: newScope(call.identity, cursors[0].Namespace), User: call.identity.User})
+			if namespace, user := cursors[0].Namespace, call.identity.User; accept == devicewire.AcceptAnnouncements {
+				pusher.SubscribeAnnouncements = func(sink announcements.Sink) func() { return h.announcements.Subscribe(namespace, user, sink) }
+			}
 		}
 		return channelStream.Subscribe(stream, pusher)
 	}

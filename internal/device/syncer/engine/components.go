@@ -24,6 +24,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/selection"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/stale"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/streaming"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/uploads"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/usage"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
@@ -58,6 +59,8 @@ type components struct {
 	holds        *holds.Guard
 	destinations *holds.DestinationTracker
 	rules        *ignorefile.Loader
+	sender       *streaming.Sender
+	prefetcher   *streaming.Prefetcher
 	jobs         *jobs.Scheduler
 	renames      *classifier.RenameMatcher
 	links        *classifier.LinkChecker
@@ -142,10 +145,11 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 		Trees: e.trees, Scanner: e.scanner, Transfers: e.transfers, Queue: e.queue, Selection: e.selection, Copies: e.copies, Holds: e.holds,
 		Filesystem: config.Filesystem, Now: config.Now, RemovalDelay: config.RemovalDelay,
 	}
+	e.addStreaming(runJob)
 	e.jobs = jobs.NewScheduler(jobs.Config{
 		Trees: e.trees, State: e.state, Transfers: e.transfers, Retained: e.retained, Queue: e.queue, Store: e.store, Copies: e.copies, Accesses: e.accesses,
 		Volumes: e.volumes, Usage: e.usage, Holds: e.holds, Logger: config.Logger, Now: config.Now, RunJob: runJob, SettleDelay: config.SettleDelay,
-		OpenFileTimeout: config.OpenFileTimeout, Storage: e.storage,
+		OpenFileTimeout: config.OpenFileTimeout, Storage: e.storage, Streams: e.sender, Prefetches: e.prefetcher,
 	})
 	comparer := &classifier.Comparer{Jobs: e.jobs, Logger: config.Logger}
 	e.renames = classifier.NewRenameMatcher(classifier.RenameMatcherConfig{

@@ -86,6 +86,8 @@ type Config struct {
 	MaxConcurrentFsyncs int
 	// MaxPackageOperationCount, if not 0, lowers the size from which a package is staged on the server, so that a simulation reaches it.
 	MaxPackageOperationCount int
+	// MinStreamedSize, if not 0, is the size from which files are uploaded and prefetched before their commit; see package streaming.
+	MinStreamedSize int64
 	// WatchDirectory, if set, is called before a directory is listed.
 	WatchDirectory func(path string, identity uint64)
 	// AdmitVerification, if set, throttles the reads after a crash or reboot. A file that is about to be replaced or deleted does not wait for it.
@@ -192,6 +194,7 @@ func (e *Engine) handleNodeChange(node *tree.Node) {
 	e.copies.TrackNode(node)
 	e.resolutions.TrackConflict(node)
 	e.jobs.TrackGrowth(node)
+	e.sender.TrackNode(node)
 	e.writers.TrackNode(node)
 	e.storage.TrackNode(node)
 	e.usage.TrackNode(node)
@@ -213,6 +216,7 @@ func (e *Engine) RunStep(ctx context.Context) (idleTime time.Duration, err error
 		e.gate.Stop()
 		return 0, err
 	}
+	idleTime = e.runStreaming(ctx, idleTime)
 	obstacle := cmp.Or(e.local.GetPauseError(), e.session.GetOfflineError())
 	if e.gate.AnswerRequests(obstacle); obstacle == nil && e.listings.HasQueries() {
 		return 0, nil
@@ -296,6 +300,7 @@ func (e *Engine) GetCursor() (cursor api.Cursor, isValid bool) { return e.sessio
 // Stop records a clean shutdown. No step may follow it.
 func (e *Engine) Stop() error {
 	e.gate.Stop()
+	e.prefetcher.Stop()
 	e.local.EndRun()
 	e.storage.WithdrawCandidates()
 	return e.store.SaveStateDurably()

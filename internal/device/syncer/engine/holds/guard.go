@@ -145,12 +145,18 @@ func (g *Guard) isRewritten(node *tree.Node) bool {
 		return g.rewrites.IsPending(node)
 	case node.Local.HasSameData(node.Synced.Content) || node.Local.HasSameData(node.Remote.Content):
 		return false
-	case g.State.IsAlarmed() || node.Kind != localfs.KindFile || !masschange.IsMediaName(node.Local.Name):
-		return true
+	}
+	return g.State.IsAlarmed() || !g.isRenderOutput(node)
+}
+
+// isRenderOutput reports whether the local entry of node has the name and the signature of a media file.
+func (g *Guard) isRenderOutput(node *tree.Node) bool {
+	if node.Kind != localfs.KindFile || !masschange.IsMediaName(node.Local.Name) {
+		return false
 	}
 	var header [masschange.HeaderBytes]byte
 	g.Volumes.ReadHeader(g.Trees.LookupLocalPath(node.ID), header[:])
-	return !masschange.HasMediaSignature(node.Local.Name, header)
+	return masschange.HasMediaSignature(node.Local.Name, header)
 }
 
 func (g *Guard) takeCensus() census {

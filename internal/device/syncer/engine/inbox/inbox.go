@@ -21,6 +21,7 @@ type Inbox struct {
 	mutex       sync.Mutex
 	changes     scanner.Changes
 	delivery    Delivery
+	hints       Hints
 	completions []func() // At most one per running job.
 	// deliveredSeq is that of the last delivered entry. onNewEntry, if set, is called when it exceeds appliedSeq.
 	deliveredSeq, appliedSeq api.Seq
@@ -67,6 +68,7 @@ func (i *Inbox) DeliverEntries(entries []api.JournalEntry) {
 		defer i.reportNewEntry()
 		for _, entry := range entries {
 			i.deliveredSeq = entry.Seq
+			i.hints.recordEntry(entry)
 			if i.delivery.changeCount += 1 + len(entry.Changes); i.delivery.changeCount > maxBufferedChanges {
 				i.delivery.NeedsJournalRead = true
 				return

@@ -18,6 +18,7 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/checkpoint"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/storage"
+	"github.com/tessera-drive/tessera/internal/device/syncer/engine/streaming"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/volumes"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/workqueue"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
@@ -50,6 +51,8 @@ type Config struct {
 		DescribeOriginal(file *transfer.File, node *tree.Node)
 		IsRemovalHeld(node *tree.Node) bool
 	}
+	Streams    *streaming.Sender
+	Prefetches interface{ DeletePrefetches() }
 }
 
 // Scheduler runs hashes, comparisons and transfers in lanes, and keeps their results.
@@ -207,6 +210,13 @@ func (s *Scheduler) launchBatch(ctx context.Context, key batchKey) {
 func (s *Scheduler) launchJob(ctx context.Context, launched *Job) {
 	s.laneCounts[launched.lane]++
 	ctx, cancel := context.WithCancel(flow.WithTransferSize(flow.WithPreemption(ctx), max(launched.size, launched.sequenceSize)))
+	for index, node := range launched.nodes {
+		if launched.kind == Hash {
+			launched.files[index].Stream = s.Streams.PrepareHash(node)
+		} else if launched.kind == Upload {
+			launched.files[index].Stream = s.Streams.PrepareUpload(node)
+		}
+	}
 	if launched.cancel = cancel; len(launched.nodes) == 1 && !launched.isPackage {
 		s.cancellations[launched.nodes[0]] = cancel
 	}
@@ -252,6 +262,7 @@ func (s *Scheduler) completeJob(completed *Job) {
 		if completed.kind == Upload && errors.Is(file.Err, localfs.ErrChanged) {
 			s.overwrittenUploads[node] = true
 		}
+		s.reportToStream(completed.kind, node, file)
 		switch {
 		case errors.Is(file.Err, context.Canceled):
 			continue
@@ -259,6 +270,7 @@ func (s *Scheduler) completeJob(completed *Job) {
 			if file.Err == nil {
 				s.staged[node] = stagedFile{file, completed.startStates[index]}
 			} else if errors.Is(file.Err, syscall.ENOSPC) && node.Remote != nil {
+				s.Prefetches.DeletePrefetches()
 				s.Retained.RequestSpace(s.Volumes.GetVolumePath(node.Remote.Parent))
 			}
 		case node.Local == nil:
@@ -282,5 +294,15 @@ func (s *Scheduler) completeJob(completed *Job) {
 	}
 	if completed.isPackage {
 		completed.onCompletion()
+	}
+}
+
+// reportToStream takes each result, even one for an earlier state of node, because a growing file never stays as a job saw it.
+func (s *Scheduler) reportToStream(kind Kind, node *tree.Node, file *transfer.File) {
+	_, isUnsettled := errors.AsType[transfer.UnsettledError](file.Err)
+	if kind == Upload && file.Err == nil {
+		s.Streams.FinishUpload(file.Stream)
+	} else if kind == Hash && (isUnsettled || errors.Is(file.Err, transfer.ErrBeingWritten) || errors.Is(file.Err, localfs.ErrChanged)) {
+		s.Streams.RecordUnfinishedFile(node)
 	}
 }
