@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One fetch per block at a gateway](shared-fetches.md)
 - [CPU time of a download](download-cpu.md)
 - [The office cache](office-cache.md)
+- [Streaming sync](streaming-sync.md)
 - [Equal bytes with different block lists](equal-bytes.md)
 - [Repair time against copysets](copysets.md)
 - [Placement by bytes, and copy before the switch](placement-by-bytes.md)
