@@ -50,6 +50,7 @@ func TestOnlyAConfirmedMemberOfTheNamespaceReceivesAnAnnouncement(t *testing.T) 
 			time.Sleep(time.Second)
 			require.Equal(t, test.expectedCount, member.frameCount.Load(), name)
 			require.Zero(t, removed.frameCount.Load()+otherNamespace.frameCount.Load()+unsubscribed.frameCount.Load(), name)
+			synctest.Wait()
 			require.Empty(t, topics.pending)
 		})
 	}
