@@ -211,9 +211,10 @@ func (s *Scheduler) launchJob(ctx context.Context, launched *Job) {
 	s.laneCounts[launched.lane]++
 	ctx, cancel := context.WithCancel(flow.WithTransferSize(flow.WithPreemption(ctx), max(launched.size, launched.sequenceSize)))
 	for index, node := range launched.nodes {
-		if launched.kind == Hash {
+		switch launched.kind {
+		case Hash:
 			launched.files[index].Stream = s.Streams.PrepareHash(node)
-		} else if launched.kind == Upload {
+		case Upload:
 			launched.files[index].Stream = s.Streams.PrepareUpload(node)
 		}
 	}
