@@ -79,6 +79,7 @@ type Cache struct {
 	config Config
 	disk   *diskCache
 	link   linkEstimator
+	burst  openBurst
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -17,12 +17,14 @@ const (
 	maxCursorCount = 8
 	// Render threads open frames out of order, and fast playback skips some, within maxFrameGap.
 	maxFrameGap = 16
+	// Opens within maxWalkGap of each other follow the names, and need no sweep.
+	maxWalkGap = 2
 	// maxPrefetchedFiles bounds the window of a cursor, and maxPreviewCount that of one whose reader samples.
 	maxPrefetchedFiles, maxPreviewCount = 256, 96
 	// A file above maxWholeFileSize is a clip, of which only the edges are prefetched.
 	maxWholeFileSize = 64 << 20
-	// In any other order, each open after the first minSweepOpenCount adds maxPreviewCount files to a sweep of the directory.
-	minSweepOpenCount = 3
+	// In any other order, each open of a burst after the first minSweepOpenCount adds sweepStep files to a sweep of its directory.
+	minSweepOpenCount, sweepStep, maxSweepBacklog = 3, 128, 8192
 	// A sweep fills at most 1/sweepDivisor of the disk cache, so that its previews are still there when they are read.
 	sweepDivisor    = 4
 	maxOpenInterval = 2 * time.Second
@@ -67,6 +69,28 @@ type openEvent struct {
 	name string
 	size int64
 	time time.Time
+	// burstID is 0 unless the open belongs to a long burst.
+	burstID int
+}
+
+// openBurst counts the opens, in any directories, that follow each other within maxOpenInterval. The zero value is ready.
+type openBurst struct {
+	mutex         sync.Mutex
+	id, openCount int
+	lastOpenTime  time.Time
+}
+
+// recordOpen returns the ID of the burst once that exceeds minSweepOpenCount, and 0 before.
+func (b *openBurst) recordOpen(now time.Time) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if now.Sub(b.lastOpenTime) > maxOpenInterval {
+		b.id, b.openCount = b.id+1, 0
+	}
+	if b.openCount, b.lastOpenTime = b.openCount+1, now; b.openCount <= minSweepOpenCount {
+		return 0
+	}
+	return b.id
 }
 
 // directory prefetches the files that a program will open next. At most one goroutine runs its worker.
@@ -109,8 +133,12 @@ func (r *Reader) HintSiblings(directoryKey, name string, siblings Siblings) {
 	defer parent.mutex.Unlock()
 	parent.siblings = siblings
 	parent.passEdgesLocked(r)
-	parent.pending = append(parent.pending[max(0, len(parent.pending)+1-maxPendingOpens):], openEvent{name, r.file.Size, time.Now()})
-	if isKnown { // A single open does not list the directory.
+	opened := openEvent{name: name, size: r.file.Size, time: time.Now()}
+	if !parent.readsWholeFiles || opened.size < minSampledSize {
+		opened.burstID = c.burst.recordOpen(opened.time)
+	}
+	parent.pending = append(parent.pending[max(0, len(parent.pending)+1-maxPendingOpens):], opened)
+	if isKnown || opened.burstID != 0 { // A single open does not list the directory.
 		parent.startWorkerLocked()
 	}
 }

@@ -38,9 +38,7 @@ type openOrder struct {
 	// A sweep previews the files below sweepLimit, for a program that loads a project in its own order.
 	sweep                  prediction
 	sweepIndex, sweepLimit int
-	// unorderedCount counts the recent opens that continued no cursor.
-	unorderedCount int
-	lastOpenTime   time.Time
+	burstID, lastIndex     int
 }
 
 func (o *openOrder) reset() {
@@ -52,19 +50,17 @@ func (o *openOrder) reset() {
 }
 
 func (o *openOrder) recordOpen(parent context.Context, index int, opened openEvent, readsWholeFiles bool, computeWindow windowFunction) {
-	if opened.time.Sub(o.lastOpenTime) > maxOpenInterval {
-		o.unorderedCount, o.sweepIndex, o.sweepLimit = 0, 0, 0
-	}
-	o.lastOpenTime = opened.time
-	current, isNew := o.selectCursor(index, opened.time)
+	isFirst := len(o.cursors) == 0
+	current := o.selectCursor(index, opened.time)
 	rate := current.rate.recordRead(opened.size, opened.time)
 	isWhole := readsWholeFiles && opened.size >= minSampledSize
-	if isNew && !isWhole {
-		if o.unorderedCount++; o.unorderedCount > minSweepOpenCount {
-			o.sweep.getContext(parent)
-			o.sweepLimit = o.sweepIndex + min(o.sweepLimit-o.sweepIndex+maxPreviewCount, 64*maxPreviewCount)
+	if opened.burstID != 0 && (isFirst || getMagnitude(int64(index-o.lastIndex)) > maxWalkGap) {
+		if o.sweep.getContext(parent); o.burstID != opened.burstID {
+			o.burstID, o.sweepIndex, o.sweepLimit = opened.burstID, 0, 0
 		}
+		o.sweepLimit = min(o.sweepLimit+sweepStep, o.sweepIndex+maxSweepBacklog)
 	}
+	o.lastIndex = index
 	if !current.advance(index) {
 		return
 	}
@@ -78,14 +74,14 @@ func (o *openOrder) recordOpen(parent context.Context, index int, opened openEve
 }
 
 // selectCursor returns the nearest cursor within maxFrameGap of index, or a new one. It cancels those that a seek has abandoned.
-func (o *openOrder) selectCursor(index int, now time.Time) (current *cursor, isNew bool) {
+func (o *openOrder) selectCursor(index int, now time.Time) (current *cursor) {
 	nearestIndex, nearestGap := -1, int64(maxFrameGap+1)
 	for otherIndex, other := range o.cursors {
 		if gap := getMagnitude(int64(index - other.position)); gap < nearestGap {
 			nearestIndex, nearestGap = otherIndex, gap
 		}
 	}
-	if isNew = nearestIndex < 0; isNew {
+	if nearestIndex < 0 {
 		current = &cursor{position: index, prefetchEnd: index, lastIndex: index}
 	} else {
 		current = o.cursors[nearestIndex]
@@ -99,7 +95,7 @@ func (o *openOrder) selectCursor(index int, now time.Time) (current *cursor, isN
 	}
 	current.lastOpenTime = now
 	o.cursors = slices.Insert(o.cursors[:min(len(o.cursors), maxCursorCount-1)], 0, current)
-	return current, isNew
+	return current
 }
 
 func (c *cursor) stopPrefetching() {
