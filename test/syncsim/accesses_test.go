@@ -12,6 +12,7 @@ import (
 // accessSource is the accesswatch.Tracker of a simulated disk. Only loadFile counts as an application's read.
 type accessSource struct {
 	disk              memfs.FS
+	device            *device
 	watchedIdentities sync.Map
 
 	mutex  sync.Mutex
@@ -25,7 +26,10 @@ func (s *accessSource) WatchDirectory(_ string, identity uint64) {
 func (*accessSource) IsComplete() bool { return true }
 func (*accessSource) Close()           {}
 
-func (*accessSource) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
+func (s *accessSource) WrapFilesystem(filesystem localfs.Filesystem) localfs.Filesystem {
+	if s.device.isOnDemand {
+		return lockingFilesystem{filesystem, s.device}
+	}
 	return filesystem
 }
 

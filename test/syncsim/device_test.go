@@ -17,6 +17,7 @@ import (
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/names"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/accesswatch"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
@@ -38,7 +39,7 @@ type device struct {
 	world    *world
 	name     string
 	server   serverAPI
-	disk     memfs.FS // The user's access, which is not intercepted.
+	disk     applicationDisk
 	stateFS  *vfs.MemFS
 	options  engine.Options
 	rootID   api.FileID
@@ -58,6 +59,9 @@ type device struct {
 	isPolling bool
 	// resolveLinks, if set before the start of the client, is engine.Config.ResolveLinks.
 	resolveLinks func(ctx context.Context, linkPaths []string) ([]string, error)
+	// isOnDemand, if set before the first use of the disk, makes the directory an on-demand one. budget may be nil.
+	isOnDemand bool
+	budget     *stub.Budget
 	// lastCommit is the latest commit request, whether or not it reached the server.
 	lastCommit client.Commit
 
@@ -67,6 +71,10 @@ type device struct {
 	jobs       []func()
 	hasCrashed atomic.Bool
 	crashCount int
+
+	stubs                *stub.Filesystem
+	applicationCallCount atomic.Int32
+	holdsPathLock        bool
 }
 
 func (d *device) traceEvent(format string, arguments ...any) {
@@ -81,6 +89,9 @@ func (d *device) traceDetail(format string, arguments ...any) {
 }
 
 func (d *device) interceptOperation(operation, entryPath string) (err error) {
+	if d.applicationCallCount.Load() > 0 {
+		return nil
+	}
 	if !strings.HasSuffix(entryPath, ".partial") { // A job finishes its downloads concurrently.
 		d.traceDetail("%s %s", operation, entryPath)
 	}
@@ -114,8 +125,8 @@ func (d *device) startClient() {
 	var err error
 	d.database, err = statedb.Open(d.stateFS, "", logger)
 	require.NoError(d.world.t, err)
-	events := inbox.New()
-	d.accesses = &accessSource{disk: d.disk}
+	events, stubs := inbox.New(), d.getStubs()
+	d.accesses = &accessSource{disk: d.disk.FS, device: d}
 	var accesses accesswatch.Tracker
 	if !d.isPolling {
 		accesses = d.accesses
@@ -146,7 +157,8 @@ func (d *device) startClient() {
 			d.rootID = rootID
 			return d.interceptOperation("stored root", "")
 		},
-		ResolveLinks:  d.resolveLinks,
+		ResolveLinks: d.resolveLinks,
+		Stubs:        stubs, Budget: d.budget, InstallStaged: d.installStaged,
 		ListsOnDemand: d.listsOnDemand,
 		StartJob:      func(job func()) { d.jobs = append(d.jobs, job) },
 	}, events)
@@ -169,6 +181,9 @@ func (d *device) stopClient() {
 			require.True(d.world.t, err == nil || d.hasCrashed.Load(), "Stop returned %v", err)
 		}
 		require.NoError(d.world.t, d.database.Close())
+		if d.hasCrashed.Load() {
+			d.stubs = nil
+		}
 		d.engine, d.database, d.jobs, d.disk.OnChange = nil, nil, nil, nil
 		d.hasCrashed.Store(false)
 	}

@@ -4,4 +4,6 @@
 //
 //	go test ./test/syncsim -run 'Random|Mirror' -seeds 10000 -timeout 1h
 //	go test ./test/syncsim -run Random -first-seed 1234 -seeds 1
+//
+// Each seed also runs with on-demand directories, as the subtest "stubs" followed by the seed.
 package syncsim

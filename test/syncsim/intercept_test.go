@@ -2,6 +2,7 @@ package syncsim
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/block"
@@ -37,6 +38,7 @@ func (s interceptedServer) ReadJournal(ctx context.Context, cursor api.Cursor, l
 
 func (s interceptedServer) Commit(ctx context.Context, namespace api.NamespaceID, commit client.Commit) (api.CommitResult, error) {
 	s.device.lastCommit = commit
+	s.device.world.checkUploadedBlocks(commit.Blocks)
 	if err := s.device.interceptRequest("commit"); err != nil {
 		return api.CommitResult{}, err
 	}
@@ -54,6 +56,7 @@ func (s interceptedServer) Commit(ctx context.Context, namespace api.NamespaceID
 }
 
 func (s interceptedServer) UploadBlocks(ctx context.Context, namespace api.NamespaceID, blocks []block.Block) ([]string, error) {
+	s.device.world.checkUploadedBlocks(blocks)
 	if err := s.device.interceptRequest("upload"); err != nil {
 		return nil, err
 	}
@@ -70,4 +73,13 @@ func (s interceptedServer) FetchBlocks(ctx context.Context, namespace api.Namesp
 		}
 		return receive(index, data)
 	})
+}
+
+// GetBlockList checks the content ID, as client.Client does.
+func (s interceptedServer) GetBlockList(ctx context.Context, namespace api.NamespaceID, file api.FileInfo) (block.List, error) {
+	list, err := s.Server.GetBlockList(ctx, namespace, file)
+	if err == nil && list.ContentID() != file.ContentID {
+		return nil, fmt.Errorf("block list at revision %d has content ID %s, expected %s", file.Revision, list.ContentID(), file.ContentID)
+	}
+	return list, err
 }

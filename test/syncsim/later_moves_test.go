@@ -67,6 +67,7 @@ func TestOfflineEditSurvivesAMoveInANewHistory(t *testing.T) {
 func TestRandomOperationsAroundAServerRestoreLoseNoContentWithAStoppedDevice(t *testing.T) {
 	const operationsPerRound = 3
 	runSeeds(t, func(r *randomRun) {
+		r.keepFirstDeviceComplete()
 		r.devices = r.devices[:2]
 		ana, ben := r.startWithFiles(snapshot{"first": "r1"})
 		backupRound, stopRound, commitCount := 1+r.random.IntN(4), 1+r.random.IntN(5), 0

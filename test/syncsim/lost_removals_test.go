@@ -89,6 +89,7 @@ func TestNewFileWhoseCommitMeetsANewHistoryIsUploaded(t *testing.T) {
 
 func TestRandomOperationsLoseNoContentInAServerRestore(t *testing.T) {
 	runSeeds(t, func(r *randomRun) {
+		r.keepFirstDeviceComplete()
 		r.devices = r.devices[:2]
 		r.startWithFiles(snapshot{"first": "r1"})
 		runOperations := func() {

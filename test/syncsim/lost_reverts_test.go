@@ -70,6 +70,7 @@ func TestEarlierLostSaveDoesNotReplaceALostRevert(t *testing.T) {
 // Each file has three possible contents, so saves often return to an earlier one. Two devices stop at random points.
 func TestRandomLostRevertsSurviveDevicesThatSawOnlySomeLostCommits(t *testing.T) {
 	runSeeds(t, func(r *randomRun) {
+		r.keepFirstDeviceComplete()
 		filePaths := []string{"cut", "notes", "p.fcpbundle/a", "p.fcpbundle/b"}
 		r.server.hasNoForkRecords = r.drawChance(0.3)
 		if r.drawChance(0.25) {

@@ -80,7 +80,7 @@ func TestRandomMovesToOmittedPathsDeleteNothing(t *testing.T) {
 		r.writers, ana.options.ExcludedPaths, ana.disk.VolumeTraits.HasWindowsNames = r.devices[:1], []string{"excluded"}, true
 		r.runEvents()
 		expected := r.requireConvergence()
-		ana.intercept = func(operation, _ string) error { return r.injectFault(ana, operation) }
+		ana.intercept = func(operation, entryPath string) error { return r.injectFault(ana, operation, entryPath) }
 		r.writers = nil
 		hasMoved := false
 		for range 100 {

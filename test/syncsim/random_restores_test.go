@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessera-drive/tessera/api"
 )
 
 // decideLostDeletions answers the holds that a restore causes on the running devices. It returns once they have converged.
@@ -26,6 +28,7 @@ func (w *world) decideLostDeletions(isConfirmed bool) snapshot {
 
 // startRestoreRun starts two devices. The seed decides whether the server has fork records, and whether packages are staged.
 func (r *randomRun) startRestoreRun() (ana, ben *device) {
+	r.keepFirstDeviceComplete()
 	r.devices, r.server.hasNoForkRecords = r.devices[:2], r.drawChance(0.3)
 	if r.drawChance(0.25) {
 		r.stagePackages()
@@ -123,8 +126,12 @@ func TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent(t *testing.T) 
 		r.runEvents()
 		r.excuseConflictCopyRevisions()
 		var onDisks []string // The restore itself loses what only the server has.
+		isStubbed := map[string]bool{}
 		for _, current := range r.devices {
-			onDisks = slices.AppendSeq(onDisks, maps.Values(current.takeSnapshot(".")))
+			for filePath, data := range current.takeSnapshot(".") {
+				isStubbed[data] = isStubbed[data] || current.findPlaceholder(filePath) != nil
+			}
+			onDisks = slices.AppendSeq(onDisks, maps.Values(current.takeStoredSnapshot()))
 		}
 		maps.DeleteFunc(r.retained, func(data string, _ bool) bool { return !slices.Contains(onDisks, data) })
 		commitCount := r.random.IntN(len(r.server.commits) + 1)
@@ -135,6 +142,8 @@ func TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent(t *testing.T) 
 			delete(r.retained, data)
 		}
 		r.excuseConflictCopyRevisions()
+		// A drive cannot repeat its move of a stub onto another file before the content is resubmitted. That is then a past revision.
+		r.excuseRevisions(func(_ api.Change, data string) bool { return isStubbed[data] })
 		require.Empty(r.t, r.retained, "contents are lost")
 	})
 }

@@ -57,21 +57,35 @@ func listSeeds() (seeds []uint64) {
 }
 
 // runSeeds also runs extraSeeds, which are regression seeds of that test only.
+// Each seed runs a second time with on-demand directories.
 func runSeeds(t *testing.T, run func(*randomRun), extraSeeds ...uint64) {
 	for _, seed := range append(listSeeds(), extraSeeds...) {
-		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			t.Parallel()
-			r := &randomRun{random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c.txt"}, retained: map[string]bool{}}
-			r.world, r.server = newSimulatedWorld(t, 3)
-			r.userOperation = r.runUserOperation
-			r.faultRate = pickElement(r, []float64{0, 0.002, 0.01})
-			if r.drawChance(0.4) {
-				r.names = append(r.names, "p.fcpbundle")
-			}
-			r.devices[2].disk.VolumeTraits.IsCaseInsensitive = r.drawChance(0.5)
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { run(newRandomRun(t, seed)) })
+	}
+	runOnDemandSeeds(t, run, extraSeeds...)
+}
+
+func runOnDemandSeeds(t *testing.T, run func(*randomRun), extraSeeds ...uint64) {
+	for _, seed := range append(listSeeds(), extraSeeds...) {
+		t.Run(fmt.Sprint("stubs", seed), func(t *testing.T) {
+			r := newRandomRun(t, seed)
+			r.selectOnDemandDevices()
 			run(r)
 		})
 	}
+}
+
+func newRandomRun(t *testing.T, seed uint64) *randomRun {
+	t.Parallel()
+	r := &randomRun{random: rand.New(rand.NewPCG(seed, 0)), names: []string{"a", "b", "c.txt"}, retained: map[string]bool{}}
+	r.world, r.server = newSimulatedWorld(t, 3)
+	r.userOperation = r.runUserOperation
+	r.faultRate = pickElement(r, []float64{0, 0.002, 0.01})
+	if r.drawChance(0.4) {
+		r.names = append(r.names, "p.fcpbundle")
+	}
+	r.devices[2].disk.VolumeTraits.IsCaseInsensitive = r.drawChance(0.5)
+	return r
 }
 
 func TestRandomOperationsConvergeAndLoseNoContent(t *testing.T) {
@@ -104,15 +118,35 @@ func TestRandomOperationsOfOneUserAreReproducedExactly(t *testing.T) {
 
 // excuseConflictCopyRevisions accounts for a losing save that a later one replaced in the same conflict copy.
 func (r *randomRun) excuseConflictCopyRevisions() {
+	r.excuseRevisions(func(change api.Change, _ string) bool {
+		return change.ConflictOf != 0 || strings.Contains(change.Path, ").fcpbundle/")
+	})
+}
+
+// excuseRevisions removes from retained the data of each revision in the journal for which isExcused is true.
+func (r *randomRun) excuseRevisions(isExcused func(change api.Change, data string) bool) {
 	page, err := r.observer.ReadJournal(r.t.Context(), api.Cursor{HistoryID: r.server.historyID}, api.MaxListLimit)
 	require.NoError(r.t, err)
 	for _, entry := range page.Entries {
 		for _, change := range entry.Changes {
-			if change.Op != api.ChangeDelete && (change.ConflictOf != 0 || strings.Contains(change.Path, ").fcpbundle/")) {
-				delete(r.retained, r.readRevision(api.FileInfo{FileState: change.FileState, Revision: entry.Seq}))
+			if data, isFound := r.findChangedData(entry, change); isFound && isExcused(change, data) {
+				delete(r.retained, data)
 			}
 		}
 	}
+}
+
+// findChangedData fails for a deletion, and for a file that a later change of entry deletes.
+func (r *randomRun) findChangedData(entry api.JournalEntry, change api.Change) (data string, isFound bool) {
+	file := api.FileInfo{FileState: change.FileState, Revision: entry.Seq}
+	if change.Op == api.ChangeDelete {
+		return "", false
+	} else if change.Kind == api.KindFile {
+		if _, err := r.observer.GetBlockList(r.t.Context(), r.namespace, file); err != nil {
+			return "", false
+		}
+	}
+	return r.readRevision(file), change.Kind == api.KindFile || change.Kind == api.KindSymlink
 }
 
 func (r *randomRun) drawChance(probability float64) bool { return r.random.Float64() < probability }
@@ -125,7 +159,7 @@ func pickElement[Element any](r *randomRun, elements []Element) Element {
 func (r *randomRun) runEvents() {
 	for _, current := range r.devices {
 		current.options.RemovalDelay = pickElement(r, []time.Duration{0, current.options.RemovalDelay})
-		current.intercept = func(operation, _ string) error { return r.injectFault(current, operation) }
+		current.intercept = func(operation, entryPath string) error { return r.injectFault(current, operation, entryPath) }
 	}
 	operationRate := pickElement(r, []float64{0.05, 0.15, 0.3})
 	for range eventsPerSeed {
@@ -134,8 +168,10 @@ func (r *randomRun) runEvents() {
 		case r.drawChance(operationRate):
 			r.userOperation(pickElement(r, r.writers))
 		case current.engine == nil:
-			current.disk.CutPower(r.random.IntN(3))
+			current.cutPower(r.random.IntN(3))
 			current.startClient()
+		case current.isOnDemand && r.drawChance(0.05):
+			r.changeStorage(current)
 		case r.drawChance(0.02) || current.isOffline && r.drawChance(0.1):
 			current.isOffline = !current.isOffline
 			current.engine.ReportReconnection()
@@ -158,13 +194,13 @@ func (r *randomRun) runEvents() {
 	r.traceEvent("healed")
 }
 
-func (r *randomRun) injectFault(current *device, operation string) error {
+func (r *randomRun) injectFault(current *device, operation, entryPath string) error {
 	switch {
 	case operation == "setattr": // Called concurrently, so it must not draw from the seed.
 	case r.drawChance(r.faultRate):
 		current.traceEvent("before %s:", operation)
 		current.crashClient()
-	case r.drawChance(3*r.faultRate) && slices.Contains(r.writers, current) && !r.isUserBetweenSteps:
+	case r.drawChance(3*r.faultRate) && slices.Contains(r.writers, current) && !r.isUserBetweenSteps && !current.isPathLockHeld(entryPath):
 		current.traceEvent("before %s:", operation)
 		r.userOperation(current)
 	case slices.Contains([]string{"reply", "commit", "fetch", "upload"}, operation) && r.drawChance(5*r.faultRate):

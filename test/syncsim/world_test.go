@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessera-drive/tessera/api"
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/client"
 	"github.com/tessera-drive/tessera/internal/device/status"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine"
@@ -45,6 +46,8 @@ type world struct {
 	committedSeq api.Seq
 	// announcements wait for deliverAnnouncements. traceMutex guards them.
 	announcements []api.Announcement
+	// contents is indexed by content ID.
+	contents map[block.Hash]string
 }
 
 // newSimulatedWorld returns a world on an in-memory server.
@@ -59,12 +62,11 @@ func newSimulatedWorld(t *testing.T, deviceCount int) (*world, *server) {
 
 // newWorld returns deviceCount stopped devices with empty disks.
 func newWorld(t *testing.T, namespace api.NamespaceID, deviceCount int, connect func(user string) serverAPI) *world {
-	w := &world{t: t, now: time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC), namespace: namespace, observer: connect(userNames[0])}
+	w := &world{t: t, now: time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC), namespace: namespace, observer: connect(userNames[0]), contents: map[block.Hash]string{}}
 	for _, name := range userNames[:deviceCount] {
-		w.devices = append(w.devices, &device{
-			world: w, name: name, server: connect(name),
-			disk: memfs.FS{Volume: memfs.NewVolume(w.getTime)}, stateFS: vfs.NewCrashableMem(), options: engine.NewDefaultOptions(),
-		})
+		added := &device{world: w, name: name, server: connect(name), stateFS: vfs.NewCrashableMem(), options: engine.NewDefaultOptions(), isOnDemand: *isAlwaysOnDemand}
+		added.disk = applicationDisk{memfs.FS{Volume: memfs.NewVolume(w.getTime)}, added}
+		w.devices = append(w.devices, added)
 	}
 	t.Cleanup(func() {
 		if *traceDirectory != "" {
@@ -158,6 +160,7 @@ func (w *world) requireConvergence() snapshot {
 	require.Equal(w.t, seq, w.getSeq(), "an idle client made a commit")
 	for _, current := range w.devices {
 		require.Equal(w.t, expected, current.takeSnapshot("."), "disk of %s", current.name)
+		current.requireReadableStubs(expected)
 	}
 	maps.DeleteFunc(expected, func(_, data string) bool { return data == directoryMarker })
 	return expected

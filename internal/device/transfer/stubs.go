@@ -18,7 +18,7 @@ import (
 )
 
 // ErrContentGone means that a stub stands for content that the server has lost in a restore, or purged.
-var ErrContentGone = errors.New("its content is neither on this device nor on the server; wait for a device that has it, or delete the file")
+var ErrContentGone = errors.New("its content is neither on this device nor on the server")
 
 // WriteStubs is DownloadFiles for stubs. It writes all of them before the first fsync, so that they share the flushes of the volume.
 func (m *Manager) WriteStubs(files []*File, encodeStub func(*File) []byte) {

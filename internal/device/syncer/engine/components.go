@@ -101,7 +101,7 @@ func (e *Engine) addComponents(state *statedb.State, aliasedFilesystem *localfs.
 	e.queue = workqueue.New(workqueue.Config{Inbox: e.Inbox, Logger: config.Logger, Now: config.Now, AdmitVerification: config.AdmitVerification})
 	e.store = checkpoint.NewStore(checkpoint.Config{
 		Trees: e.trees, State: e.state, Scanner: e.scanner, Inbox: e.Inbox, Database: config.Database, Filesystem: config.Filesystem, Logger: config.Logger,
-		Now: config.Now, MaxConcurrentFsyncs: config.MaxConcurrentFsyncs, IsReadOnly: config.IsReadOnly,
+		Now: config.Now, MaxConcurrentFsyncs: config.MaxConcurrentFsyncs, IsReadOnly: config.IsReadOnly, Stubs: config.Stubs,
 	})
 	e.session = &remote.Session{State: e.state, Server: config.Server, Now: config.Now, Namespace: config.Namespace}
 	e.selection = &selection.Selection{

@@ -21,7 +21,6 @@ import (
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
-	"github.com/tessera-drive/tessera/internal/device/transfer"
 )
 
 // conditions gives the planner the facts that the components own. It implements planner.Conditions.
@@ -113,9 +112,9 @@ func (c *conditions) NeedsStub(node *tree.Node) bool {
 	return c.Storage.NeedsStub(node) && !c.IsWinnerMember(node)
 }
 
-func (c *conditions) IsContentGone(node *tree.Node) bool {
-	return c.Queue.GetReason(node) == transfer.ErrContentGone.Error() && !c.Jobs.IsRunning(node) && c.Jobs.GetUpload(node).ContentID.IsZero() && !c.Uploads.IsReserved(node)
-}
+func (c *conditions) IsContentGone(node *tree.Node) bool { return c.Jobs.IsContentGone(node) }
+
+func (c *conditions) MayContentReturn(node *tree.Node) bool { return c.Jobs.MayContentReturn(node) }
 
 // renamedFiles indexes, by synced location, the files that the server has renamed and that have left that location
 // on disk too. An application may be between the steps of a save, which then belongs to the renamed file.

@@ -185,6 +185,8 @@ func (e *Engine) executeAction(ctx context.Context, action planner.Action) error
 		return e.conflicts.MakeConflictCopy(ctx, node)
 	case planner.CopyRestored:
 		return e.conflicts.RenameRestoredEntry(ctx, node)
+	case planner.CopyIncomplete:
+		return e.conflicts.RenameDocument(ctx, node, "lacks a file that was never downloaded here, and that the server no longer has")
 	case planner.CopyGroup:
 		return e.conflicts.ResolveGroupConflict(ctx, action.Members)
 	case planner.RenameCollision:

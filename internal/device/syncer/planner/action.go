@@ -76,6 +76,8 @@ const (
 	CopyUnmovable Kind = "copy unmovable"
 	// CopyRestored gives a conflict name to Node, or to its package or group, because it came from a backup.
 	CopyRestored Kind = "copy restored"
+	// CopyIncomplete gives a conflict name to the package or group Node, because the content of one of its stubs is gone.
+	CopyIncomplete Kind = "copy incomplete"
 	// RenameCollision gives Node a conflict name, because Other keeps its name on the server.
 	RenameCollision Kind = "rename collision"
 	// DownloadPackage applies the remote changes of Members to the package Node at once.

@@ -75,4 +75,6 @@ type Storage interface {
 	NeedsStub(node *tree.Node) bool
 	// IsContentGone reports whether an upload has found that the server lacks the content of the stub node.
 	IsContentGone(node *tree.Node) bool
+	// MayContentReturn reports whether that was so recently that another device may be about to resubmit it.
+	MayContentReturn(node *tree.Node) bool
 }

@@ -29,6 +29,9 @@ func (p *Planner) applyExceptions(action Action) Action {
 			action.Kind = CommitUploaded
 		}
 	case Upload, UploadPackage:
+		if abandonment, isFound := p.decideAbandonment(action); isFound {
+			return abandonment
+		}
 		if action.Reason = p.conditions.GetUploadHold(action.ListNodes()); action.Reason != nil {
 			action.Kind = Hold
 		} else if slices.ContainsFunc(action.ListNodes(), p.conditions.IsRestoredEntry) {
@@ -64,7 +67,7 @@ func (p *Planner) isAllowedBeforeRestoreCheck(action Action) bool {
 	if action.Kind == Hash {
 		return action.Node.Synced != nil || p.trees.FindChild(tree.Remote, action.Node.Local.Location) != nil || p.conditions.MayHaveReturned(action.Node)
 	}
-	return action.Kind == SetBase || action.Kind == Rebind
+	return action.Kind == SetBase || action.Kind == Rebind || action.Kind == Distrust && action.Node.HasKnownData()
 }
 
 // findRenamedFile returns the file whose name a new or moved local file has taken, and whose next version that is, or nil.

@@ -35,9 +35,6 @@ func New(trees *tree.Tree, conditions Conditions) *Planner {
 
 // PlanNode returns the next action for node, or for a node on which it depends.
 func (p *Planner) PlanNode(node *tree.Node) Action {
-	if action, isFound := p.decideAbandonment(node); isFound {
-		return action
-	}
 	action := p.applyExceptions(p.followDependencies(node, p.decideWithPackage))
 	if action.Kind == None && action.Node == node {
 		return p.decideStorage(node)

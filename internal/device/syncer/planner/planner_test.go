@@ -128,6 +128,7 @@ func TestUploadedVersionIsCommittedOnlyOnItsBase(t *testing.T) {
 	assert.Equal(t, Hash, New(trees, conditions).PlanNode(node).Kind)
 }
 
-func (fixedConditions) NeedsHydration(*tree.Node) bool { return false }
-func (fixedConditions) NeedsStub(*tree.Node) bool      { return false }
-func (fixedConditions) IsContentGone(*tree.Node) bool  { return false }
+func (fixedConditions) NeedsHydration(*tree.Node) bool   { return false }
+func (fixedConditions) NeedsStub(*tree.Node) bool        { return false }
+func (fixedConditions) IsContentGone(*tree.Node) bool    { return false }
+func (fixedConditions) MayContentReturn(*tree.Node) bool { return false }

@@ -3,7 +3,7 @@ package planner
 import (
 	"slices"
 
-	"github.com/tessera-drive/tessera/internal/device/localfs"
+	"github.com/tessera-drive/tessera/internal/device/names"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
 )
 
@@ -19,16 +19,24 @@ func (p *Planner) decideStorage(node *tree.Node) Action {
 	return Action{Node: node}
 }
 
-// decideAbandonment returns AbandonChange if the upload of node, or of its document, needs content that is gone. That loses no bytes:
-// any other change among members is a stub or a resubmitted entry without data. Otherwise the document stays blocked, so it is never torn.
-func (p *Planner) decideAbandonment(node *tree.Node) (action Action, isFound bool) {
-	if !node.IsStub() || !p.conditions.IsContentGone(node) {
-		return Action{}, false
-	}
-	members := slices.DeleteFunc(append(p.trees.ListDocumentMembers(node), node), func(member *tree.Node) bool { return member.Local == member.Synced })
+// decideAbandonment replaces upload if that needs a stub whose content is gone. The change of its document is abandoned if that loses no
+// work. Otherwise, unless another device resubmits it soon, it becomes a conflict copy without that stub, so the original is never torn.
+func (p *Planner) decideAbandonment(upload Action) (action Action, isFound bool) {
+	changed := slices.DeleteFunc(upload.ListNodes(), func(member *tree.Node) bool { return member.Local == member.Synced })
+	gone := slices.DeleteFunc(slices.Clone(changed), func(member *tree.Node) bool { return !p.conditions.IsContentGone(member) })
 	holdsWork := func(member *tree.Node) bool {
-		hasNewBytes := member.Kind == localfs.KindFile && member.Local != nil && !member.IsStub() && (member.Synced == nil || !member.Local.HasSameData(member.Synced.Content))
-		return hasNewBytes || !p.conditions.IsContentGone(member) && (!p.conditions.IsResubmitted(member) || p.conditions.HasJob(member) || p.isBatched(member))
+		hasNewData := !member.IsDirectory() && member.Local != nil && !member.IsStub() && (member.Synced == nil || !member.Local.HasSameData(member.Synced.Content))
+		return hasNewData || !p.conditions.IsContentGone(member) && !p.conditions.IsResubmitted(member)
 	}
-	return Action{Kind: AbandonChange, Node: node, Members: members}, len(members) > 0 && !slices.ContainsFunc(members, holdsWork)
+	switch document := upload.Node; {
+	case len(gone) == 0:
+		return Action{}, false
+	case !slices.ContainsFunc(changed, holdsWork):
+		return Action{Kind: AbandonChange, Node: document, Members: changed}, true
+	case document.Local == nil || document.Remote == nil && names.RemoveConflictLabels(document.Local.Name) != document.Local.Name:
+		return Action{Kind: AbandonChange, Node: document, Members: gone}, true
+	case slices.ContainsFunc(gone, p.conditions.MayContentReturn):
+		return Action{Kind: Wait, Node: document}, true
+	}
+	return Action{Kind: CopyIncomplete, Node: upload.Node, Members: changed}, true
 }

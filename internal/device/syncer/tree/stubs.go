@@ -39,3 +39,8 @@ func (n *Node) SetPlaceholder(placeholder *localfs.Placeholder) {
 		n.StubKey, n.Verification = GetStubKey(*placeholder), Verified
 	}
 }
+
+// HasKnownData reports whether the local entry of n has the data of its synced or its remote entry.
+func (n *Node) HasKnownData() bool {
+	return n.Synced != nil && n.Local.HasSameData(n.Synced.Content) || n.Remote != nil && n.Local.HasSameData(n.Remote.Content)
+}

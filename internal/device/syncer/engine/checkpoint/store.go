@@ -13,6 +13,7 @@ import (
 	"github.com/tessera-drive/tessera/api"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/status"
+	"github.com/tessera-drive/tessera/internal/device/stub"
 	"github.com/tessera-drive/tessera/internal/device/syncer/engine/inbox"
 	"github.com/tessera-drive/tessera/internal/device/syncer/scanner"
 	"github.com/tessera-drive/tessera/internal/device/syncer/statedb"
@@ -32,6 +33,8 @@ type Config struct {
 	MaxConcurrentFsyncs int
 	IsReadOnly          bool
 	Inbox               inbox.ScanRequester
+	// Stubs is nil unless the directory is an on-demand one.
+	Stubs *stub.Filesystem
 }
 
 // Store writes the state, after making durable what it records.
@@ -150,6 +153,11 @@ func (s *Store) SaveState() error {
 			return err
 		}
 		delete(s.unsyncedDirectories, directory)
+	}
+	if isDurable && s.Stubs != nil { // The identities in the state may be aliases.
+		if err := s.Stubs.SyncRecords(); err != nil {
+			return err
+		}
 	}
 	s.durableCursor, s.hasNewListing = s.State.Cursor, false
 	return errors.Join(s.Database.Save(s.State, isDurable), s.Database.GetFailure())

@@ -248,18 +248,22 @@ func (r *ConflictResolver) giveConflictName(node *tree.Node, cause string) error
 }
 
 // RenameRestoredEntry executes planner.CopyRestored. The entry may be in no revision, so it is kept.
-func (r *ConflictResolver) RenameRestoredEntry(ctx context.Context, node *tree.Node) (err error) {
-	if members := r.Trees.FindGroup(node); members != nil {
-		err = r.makeGroupCopy(ctx, members)
-	} else if node.Remote != nil { // A package with such a member.
-		err = r.MakeConflictCopy(ctx, node)
-	} else {
-		err = r.giveConflictName(node, "came from a backup, and is no longer on the server")
-	}
+func (r *ConflictResolver) RenameRestoredEntry(ctx context.Context, node *tree.Node) error {
+	err := r.RenameDocument(ctx, node, "came from a backup, and is no longer on the server")
 	if err == nil {
 		r.Restoration.ForgetRestoredEntry(node)
 	}
 	return err
+}
+
+// RenameDocument gives a conflict name to the local version of node, or of its group. cause is reported if the server has no such entry.
+func (r *ConflictResolver) RenameDocument(ctx context.Context, node *tree.Node, cause string) error {
+	if members := r.Trees.FindGroup(node); members != nil {
+		return r.makeGroupCopy(ctx, members)
+	} else if node.Remote != nil { // A package.
+		return r.MakeConflictCopy(ctx, node)
+	}
+	return r.giveConflictName(node, cause)
 }
 
 // KeepLocal executes planner.KeepLocal. The conflict link tells both users; of nested directories only the topmost gets one.

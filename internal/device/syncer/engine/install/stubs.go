@@ -79,7 +79,7 @@ func (w *Writer) replaceWithStub(ctx context.Context, node *tree.Node) error {
 	if err != nil {
 		return err
 	}
-	if current.HasOtherLinks || w.Storage.Stubs.GetChange(current.Identity) != 0 { // Such a record would also explain a later change of the stub.
+	if current.HasOtherLinks || !node.IsStub() && w.Storage.Stubs.GetChange(current.Identity) != 0 { // Such a record would also explain a later change of the stub.
 		return staging.ErrInUse
 	}
 	staged, err := w.takeStagedFile(ctx, node, true)
@@ -117,8 +117,7 @@ func (w *Writer) readPlaceholder(node *tree.Node) *localfs.Placeholder {
 
 // DistrustChange executes planner.Distrust. What remains of a damaged stub is removed, and any other content conflicts with the server's.
 func (w *Writer) DistrustChange(node *tree.Node) error {
-	isKnown := func(entry *tree.Entry) bool { return entry != nil && entry.HasSameData(node.Local.Content) }
-	if node.Synced != nil && !isKnown(node.Synced) && !isKnown(node.Remote) {
+	if node.Synced != nil && !node.HasKnownData() {
 		if isRemoved, err := w.removeDamagedStub(node); isRemoved || err != nil {
 			return err
 		}
@@ -149,15 +148,11 @@ func (w *Writer) removeDamagedStub(node *tree.Node) (isRemoved bool, _ error) {
 }
 
 // AbandonChange executes planner.AbandonChange. The server's version then replaces the local one, until a device that has the content resubmits it.
-func (r *ConflictResolver) AbandonChange(node *tree.Node, members []*tree.Node) {
-	r.Store.AddNotice(node.GetPath(tree.Local), "had a version that was never downloaded here, and that the server no longer has")
+func (r *ConflictResolver) AbandonChange(document *tree.Node, members []*tree.Node) {
+	r.Store.AddNotice(document.GetDisplayPath(), "had a version that was never downloaded here, and that the server no longer has")
 	for _, member := range members {
-		base := member.Local
-		if member == node && node.FindDocument() == node && node.Synced != nil && node.Remote != nil { // A move can still be committed.
-			base = node.Synced.WithContent(node.Local.Content)
-		}
 		member.SetFlag(tree.OverwrittenByMove|tree.UnsentConflict, false)
-		r.Queue.ClearDelay(member)
-		r.Trees.SetSynced(member, base)
+		r.Jobs.ForgetNode(member)
+		r.Trees.SetSynced(member, member.Local)
 	}
 }

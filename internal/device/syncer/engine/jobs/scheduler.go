@@ -69,6 +69,7 @@ type Scheduler struct {
 	observations     map[*tree.Node]observation
 	missingBlocks    map[*tree.Node][]block.Hash // From a refused commit.
 	comparisons      map[*tree.Node]comparison
+	goneContents     map[*tree.Node]goneContent
 	// retainedDownloads stay staged while their nodes are in sync.
 	retainedDownloads tree.Set
 	// standaloneUploads need no other file in their commit; see planner.CommitUploaded.
@@ -85,6 +86,7 @@ func NewScheduler(config Config) *Scheduler {
 		Config: config, growths: map[*tree.Node]*growth{}, running: map[*tree.Node]Kind{}, laneCounts: map[lane]int{},
 		batches: map[batchKey]*Job{}, uploads: map[*tree.Node]UploadedFile{}, staged: map[*tree.Node]stagedFile{}, observations: map[*tree.Node]observation{},
 		missingBlocks: map[*tree.Node][]block.Hash{}, comparisons: map[*tree.Node]comparison{}, retainedDownloads: tree.Set{},
+		goneContents:      map[*tree.Node]goneContent{},
 		standaloneUploads: map[*tree.Node]bool{}, overwrittenUploads: map[*tree.Node]bool{},
 		onClassification: map[*tree.Node]func(*tree.Node, *transfer.File){}, cancellations: map[*tree.Node]context.CancelFunc{}, mayHaveLeftovers: true,
 	}
@@ -113,6 +115,7 @@ func (s *Scheduler) ForgetNode(node *tree.Node) {
 	delete(s.observations, node)
 	delete(s.missingBlocks, node)
 	delete(s.comparisons, node)
+	delete(s.goneContents, node)
 	delete(s.overwrittenUploads, node)
 	delete(s.standaloneUploads, node)
 }
@@ -274,7 +277,7 @@ func (s *Scheduler) completeJob(completed *Job) {
 				s.Prefetches.DeletePrefetches()
 				s.Retained.RequestSpace(s.Volumes.GetVolumePath(node.Remote.Parent))
 			}
-		case node.Local == nil:
+		case node.Local == nil, s.recordGoneContent(node, file):
 			continue
 		case completed.kind == Upload && file.Err == nil:
 			s.uploads[node] = UploadedFile{file.Content.ID, file.Uploaded.Blocks, file.Uploaded.Pages, file.AttachedBlocks, completed.startStates[index]}

@@ -2,8 +2,11 @@ package jobs
 
 import (
 	"context"
+	"errors"
 	"path"
+	"time"
 
+	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 	"github.com/tessera-drive/tessera/internal/device/syncer/retention"
 	"github.com/tessera-drive/tessera/internal/device/syncer/tree"
@@ -48,4 +51,36 @@ func (s *Scheduler) prepareStubs(kind Kind, files []*transfer.File) (completeFil
 			s.Transfers.ExamineStubs(stubs)
 		}
 	}
+}
+
+// resubmissionTimeout is how long a document waits for another device to resubmit the content of its stubs.
+const resubmissionTimeout = time.Minute
+
+// goneContent is the result of an upload that has failed with transfer.ErrContentGone.
+type goneContent struct {
+	contentID block.Hash
+	time      time.Time
+}
+
+// recordGoneContent reports whether the failure of file is one that the planner resolves.
+func (s *Scheduler) recordGoneContent(node *tree.Node, file *transfer.File) bool {
+	if errors.Is(file.Err, transfer.ErrContentGone) {
+		s.goneContents[node] = goneContent{file.Content.ID, s.Now()}
+		return s.IsContentGone(node)
+	}
+	return false
+}
+
+// IsContentGone reports whether node is a stub of content that an upload has not found on the server, and that its remote entry lacks.
+func (s *Scheduler) IsContentGone(node *tree.Node) bool {
+	return node.IsStub() && s.goneContents[node].contentID == node.Local.ID && !node.NeedsHash() && (node.Remote == nil || node.Remote.ID != node.Local.ID)
+}
+
+// MayContentReturn reports whether that upload was within resubmissionTimeout, and schedules a pass for when that ends.
+func (s *Scheduler) MayContentReturn(node *tree.Node) bool {
+	if s.Now().Sub(s.goneContents[node].time).Abs() >= resubmissionTimeout {
+		return false
+	}
+	s.Queue.AddDeadline(s.goneContents[node].time.Add(resubmissionTimeout))
+	return true
 }

@@ -62,6 +62,7 @@ func NewPolicy(config Config) *Policy {
 	}
 	_, isRootPinned := p.State.Pins.FindRecord(p.Trees.Root().FileID)
 	p.Trees.Root().SetFlag(tree.Pinned, isRootPinned)
+	p.changed[p.Trees.Root()] = struct{}{}
 	return p
 }
 
@@ -75,20 +76,24 @@ func (p *Policy) TrackNode(node *tree.Node) {
 	if !node.IsInSync() || node.Local == nil {
 		p.evictions.removeFile(node)
 	}
-	p.changed[node] = struct{}{}
-}
-
-// isRequired reports whether the file node stays complete whatever the budget is. The engine reads ignore rules and the headers of groups.
-func (p *Policy) isRequired(node *tree.Node) bool {
-	if node.Remote.Size == 0 || node.IsPinned() || p.Trees.FindGroup(node) != nil {
-		return true
+	if p.changed[node] = struct{}{}; node.IsStub() { // A scan has found the reason why its renewal failed.
+		delete(p.evictions.retryTimes, node)
 	}
-	return node.Remote.Parent == p.Trees.Root() && names.RemoveConflictLabels(node.Remote.Name) == ignore.FileName
 }
 
-// NeedsContent reports whether a download of the remote file node writes its bytes, and no stub. A complete file stays so if its next version fits.
+// isAlwaysComplete reports whether the remote file node never has a stub. The engine reads ignore rules and the headers of groups.
+func (p *Policy) isAlwaysComplete(node *tree.Node) bool {
+	return node.Remote.Size == 0 || p.Trees.FindGroup(node) != nil ||
+		node.Remote.Parent == p.Trees.Root() && names.RemoveConflictLabels(node.Remote.Name) == ignore.FileName
+}
+
+// isRequired reports whether the remote file node stays complete whatever the budget is.
+func (p *Policy) isRequired(node *tree.Node) bool { return node.IsPinned() || p.isAlwaysComplete(node) }
+
+// NeedsContent reports whether a download of the remote file node writes its bytes, and no stub. A complete file stays so if its next
+// version fits. A new document is a stub first even if it is pinned, so that a listing never waits for content.
 func (p *Policy) NeedsContent(node *tree.Node) bool {
-	if p.Stubs == nil || p.isRequired(node) {
+	if p.Stubs == nil || p.isAlwaysComplete(node) || node.IsPinned() && node.FindDocument().Local != nil {
 		return true
 	}
 	return node.Local != nil && !node.IsStub() && !p.evictions.isSelected(node) && (p.Budget == nil || node.Remote.Size <= p.Budget.GetLimitBytes())
