@@ -168,17 +168,15 @@ func TestRandomServerRestoreWithLazilyListedDirectoriesLosesNoContent(t *testing
 		r.startLazyRun()
 		r.runEvents()
 		r.excuseConflictCopyRevisions()
-		var onDisks []string // The restore itself loses what only the server has.
-		for _, current := range r.devices {
-			onDisks = slices.AppendSeq(onDisks, maps.Values(current.takeSnapshot(".")))
-		}
-		maps.DeleteFunc(r.retained, func(data string, _ bool) bool { return !slices.Contains(onDisks, data) })
+		excuseStubs := r.retainStoredContents()
 		commitCount := r.random.IntN(len(r.server.commits) + 1)
 		r.traceEvent("RESTORE %d of %d commits", commitCount, len(r.server.commits))
 		r.restoreServer(r.server, commitCount)
 		r.runEvents()
 		r.runFor(10 * time.Second)
 		r.listEverything()
-		r.requireRetainedContents(r.decideLostDeletions(r.drawChance(0.5)))
+		files := r.decideLostDeletions(r.drawChance(0.5))
+		excuseStubs()
+		r.requireRetainedContents(files)
 	})
 }

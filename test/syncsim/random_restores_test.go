@@ -125,15 +125,7 @@ func TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent(t *testing.T) 
 		}
 		r.runEvents()
 		r.excuseConflictCopyRevisions()
-		var onDisks []string // The restore itself loses what only the server has.
-		isStubbed := map[string]bool{}
-		for _, current := range r.devices {
-			for filePath, data := range current.takeSnapshot(".") {
-				isStubbed[data] = isStubbed[data] || current.findPlaceholder(filePath) != nil
-			}
-			onDisks = slices.AppendSeq(onDisks, maps.Values(current.takeStoredSnapshot()))
-		}
-		maps.DeleteFunc(r.retained, func(data string, _ bool) bool { return !slices.Contains(onDisks, data) })
+		excuseStubs := r.retainStoredContents()
 		commitCount := r.random.IntN(len(r.server.commits) + 1)
 		r.traceEvent("RESTORE %d of %d commits", commitCount, len(r.server.commits))
 		r.restoreServer(r.server, commitCount)
@@ -142,10 +134,23 @@ func TestRandomServerRestoreAmidFaultsAndOperationsLosesNoContent(t *testing.T) 
 			delete(r.retained, data)
 		}
 		r.excuseConflictCopyRevisions()
-		// A drive cannot repeat its move of a stub onto another file before the content is resubmitted. That is then a past revision.
-		r.excuseRevisions(func(_ api.Change, data string) bool { return isStubbed[data] })
+		excuseStubs()
 		require.Empty(r.t, r.retained, "contents are lost")
 	})
+}
+
+// retainStoredContents precedes a restore, which loses what only the server has. A drive cannot repeat its move of a stub onto another
+// file before the content is resubmitted. That content is then a past revision, which excuseStubs accepts.
+func (r *randomRun) retainStoredContents() (excuseStubs func()) {
+	isStored, isStubbed := map[string]bool{}, map[string]bool{}
+	for _, current := range r.devices {
+		for filePath, data := range current.takeSnapshot(".") {
+			isStub := current.findPlaceholder(filePath) != nil
+			isStored[data], isStubbed[data] = isStored[data] || !isStub, isStubbed[data] || isStub
+		}
+	}
+	maps.DeleteFunc(r.retained, func(data string, _ bool) bool { return !isStored[data] })
+	return func() { r.excuseRevisions(func(_ api.Change, data string) bool { return isStubbed[data] }) }
 }
 
 // requireContents checks that actual has the data of each file and symlink of expected, at any path.

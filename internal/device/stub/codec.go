@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
-	"github.com/tessera-drive/tessera/block"
 	"github.com/tessera-drive/tessera/internal/device/localfs"
 )
 
@@ -62,8 +62,11 @@ func decodeWithoutKey(data []byte) *localfs.Placeholder {
 	return &placeholder
 }
 
-// IsDamagedStub reports whether data, which has replaced a stub of contentID without a record, is a part of that stub or zeros.
-func IsDamagedStub(data []byte, contentID block.Hash) bool {
-	return len(data) <= Size && (bytes.HasPrefix(data, []byte(magic)) || bytes.HasPrefix([]byte(magic), data) ||
-		bytes.Contains(data, contentID[:]) || bytes.Count(data, []byte{0}) == len(data))
+// IsDamagedStub reports whether data, which has replaced a stub without a record, is a part of a stub or zeros.
+func (f *Filesystem) IsDamagedStub(data []byte) bool {
+	if len(data) > Size {
+		return false
+	}
+	withMagic := slices.Concat([]byte(magic), data[min(len(magic), len(data)):])
+	return bytes.HasPrefix(withMagic, data) || f.key.decodeStub(withMagic) != nil || bytes.Count(data, []byte{0}) == len(data)
 }

@@ -116,7 +116,7 @@ func (m *Manager) referenceStub(ctx context.Context, file *File, historyKey uint
 		candidates = slices.Insert(candidates, 0, version)
 	}
 	for _, candidate := range candidates {
-		if candidate.Content.ID != placeholder.ContentID || len(file.ForcedHashes) > 0 {
+		if candidate.Content.ID != placeholder.ContentID {
 			continue
 		}
 		if list, err := m.findVersionBlocks(ctx, candidate); err != nil {
@@ -129,6 +129,9 @@ func (m *Manager) referenceStub(ctx context.Context, file *File, historyKey uint
 }
 
 func (m *Manager) claimBlocks(ctx context.Context, file *File, list block.List) error {
+	if slices.ContainsFunc(list, func(ref block.Ref) bool { return slices.Contains(file.ForcedHashes, ref.Hash) }) { // The others belong to other files of a refused commit.
+		return ErrContentGone
+	}
 	for page := range list.Pages() {
 		claims := make([]api.BlockClaim, len(page))
 		for index, ref := range page {

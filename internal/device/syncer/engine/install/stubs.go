@@ -117,11 +117,11 @@ func (w *Writer) readPlaceholder(node *tree.Node) *localfs.Placeholder {
 
 // DistrustChange executes planner.Distrust. What remains of a damaged stub is removed, and any other content conflicts with the server's.
 func (w *Writer) DistrustChange(node *tree.Node) error {
-	if node.Synced != nil && !node.HasKnownData() {
+	if !node.HasKnownData() {
 		if isRemoved, err := w.removeDamagedStub(node); isRemoved || err != nil {
 			return err
 		}
-		if node.Synced.ID != readbase.UnknownContentID {
+		if node.Synced != nil && node.Synced.ID != readbase.UnknownContentID {
 			w.Store.AddNotice(node.GetPath(tree.Local), "was changed in the cache directory, or just before a power loss; that version is kept as a conflict")
 			_ = w.Copies.DiscardBase(node) // The result only says that the planner decides again.
 		}
@@ -135,7 +135,7 @@ func (w *Writer) removeDamagedStub(node *tree.Node) (isRemoved bool, _ error) {
 	if node.IsStub() || node.Local.Size > stub.Size {
 		return false, nil
 	}
-	if data, err := w.Volumes.ReadLocalFile(node); err != nil || !stub.IsDamagedStub(data, node.Synced.ID) {
+	if data, err := w.Volumes.ReadLocalFile(node); err != nil || !w.Storage.Stubs.IsDamagedStub(data) {
 		return false, err
 	}
 	if err := w.removeFile(node); err != nil { // Retention expects the content ID of the local entry.
