@@ -7,17 +7,19 @@ PACKAGE_PARALLELISM := $(shell echo $$(( ($(CPU_COUNT) + 11) / 12 )))
 # On two cores, these tests take over an hour with the race detector.
 CLUSTER_RACE_FLAG := $(shell [ $(CPU_COUNT) -lt 4 ] || echo -race)
 # These start first, so that none of them runs alone at the end.
-SLOW_PACKAGES := $(addprefix ./test/,chaos repair storage syncsim upgrade e2e access)
+SLOW_PACKAGES := $(addprefix ./test/,chaos repair storage upgrade e2e access)
 # These write large files to one disk, so they run one at a time.
 DISK_BOUND_PACKAGES := $(addprefix ./test/,independent httpapi sync)
 # Each seed runs on one thread, so the race detector would only add time and memory.
 SIMULATIONS := ./internal/raft/simulation ./test/repairsim ./internal/metadata/split/simulation
+# So does each seed of these tests of ./test/syncsim. Its other tests keep the race detector for the goroutines of jobs.
+SEEDED_SYNC_TESTS := ^TestRandom|Mirror
 # These run on one thread with the race detector, so they run again without it.
 THREADED_PACKAGES := ./internal/gateway/fanout ./internal/cluster/control/... ./internal/metadata/shard
 
 list_packages = $(filter-out $(shell go list -tags faults $(2)),$(shell go list -tags faults $(1)))
 
-.PHONY: build test test-units test-simulations test-clusters test-disk-bound-clusters test-other-clusters test-browser test-open-bugs test-regressions lint cross-compile dist generate clean
+.PHONY: build test test-units test-simulations test-sync-seeds test-clusters test-sync-scenarios test-disk-bound-clusters test-other-clusters test-browser test-open-bugs test-regressions lint cross-compile dist generate clean
 
 build:
 	go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -27,19 +29,25 @@ test: test-units test-simulations test-clusters
 test-units:
 	@go test -race -tags faults -timeout 60m $(call list_packages,./...,./test/... $(SIMULATIONS))
 
-test-simulations:
+test-simulations: test-sync-seeds
 	go test -tags faults -timeout 60m $(SIMULATIONS) $(THREADED_PACKAGES)
+
+test-sync-seeds:
+	go test -tags faults -timeout 60m -run '$(SEEDED_SYNC_TESTS)' ./test/syncsim
 
 CLUSTER_TEST_COMMAND = go test $(CLUSTER_RACE_FLAG) -tags faults -timeout 60m -count 1 -parallel $(TEST_PARALLELISM)
 
-test-clusters: test-disk-bound-clusters test-other-clusters
+test-clusters: test-disk-bound-clusters test-other-clusters test-sync-scenarios
+
+test-sync-scenarios:
+	@$(CLUSTER_TEST_COMMAND) -skip '$(SEEDED_SYNC_TESTS)' ./test/syncsim
 
 test-disk-bound-clusters:
 	@$(CLUSTER_TEST_COMMAND) -p 1 $(DISK_BOUND_PACKAGES)
 
 test-other-clusters:
 	@$(CLUSTER_TEST_COMMAND) -p $(PACKAGE_PARALLELISM) \
-		$(call list_packages,$(SLOW_PACKAGES) ./test/...,$(SIMULATIONS) $(DISK_BOUND_PACKAGES))
+		$(call list_packages,$(SLOW_PACKAGES) ./test/...,$(SIMULATIONS) ./test/syncsim $(DISK_BOUND_PACKAGES))
 
 # Requires chromium on PATH.
 test-browser:
