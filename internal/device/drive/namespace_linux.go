@@ -60,7 +60,7 @@ func (n *namespace) configureEngine(config *engine.Config) (err error) {
 		if n.root, err = localfs.OpenRoot(n.directory, false); err != nil {
 			return err
 		}
-		if n.stubs, err = stub.Open(stub.Config{Filesystem: n.root, Namespace: n.id, Server: n.drive.manager.GetClient()}); err != nil {
+		if n.stubs, err = stub.Open(stub.Config{Filesystem: n.root, Namespace: n.id, Server: n.drive.manager.GetClient(), ReadCache: n.drive.cache}); err != nil {
 			return errors.Join(err, n.root.Close())
 		}
 	}

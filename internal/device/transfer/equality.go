@@ -133,8 +133,10 @@ func (m *Manager) listHistory(ctx context.Context, version Version) (history []V
 	return history, err
 }
 
+// isGone includes a revision that a restore of the cluster has dropped, for which a job may have started before.
 func isGone(err error) bool {
-	return api.GetCode(err) == api.CodeNotFound || api.GetCode(err) == api.CodePurged
+	code := api.GetCode(err)
+	return code == api.CodeNotFound || code == api.CodePurged || code == api.CodeFutureCursor
 }
 
 // haveDifferentBlock reports whether two lists have different hashes for one byte range, which proves that their bytes differ.
