@@ -79,14 +79,16 @@ func Run(ctx context.Context, home Home, dependencies Dependencies) error {
 			s.reload()
 		}
 	})
-	err := ipc.Serve(s.ctx, string(home), s.handleRequest)
-	s.stop()
+	if err := ipc.Serve(s.ctx, string(home), s.handleRequest); err != nil { // Sync continues, and the configuration is still polled.
+		s.Logger.Warn("commands cannot reach the background service", "error", err)
+	}
+	<-s.ctx.Done()
 	s.goroutines.Wait()
 	if s.drive.stop(); s.manager != nil { // The drive needs its engines until it is unmounted.
 		s.manager.Close()
 		s.manager.GetClient().Close()
 	}
-	return err
+	return nil
 }
 
 func (s *service) reload() {
