@@ -28,20 +28,22 @@ func init() {
 	})
 }
 
-// superviseService returns when the service stops without an error, or when another process runs it.
+// superviseService returns once the service is uninstalled, or when another process runs it.
 func superviseService(ctx context.Context, home service.Home) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	for {
+	for autostart.IsRegistered() {
 		if overview, err := home.Send(ctx, service.Reload); err != nil || overview.IsRunning {
 			return err
 		}
-		if runLoggedService(executable, home.GetLogPath()) == nil || wait.Sleep(ctx, serviceRestartDelay) != nil {
-			return nil
+		_ = runLoggedService(executable, home.GetLogPath()) // The log has the reason. A killed process can have any exit status.
+		if wait.Sleep(ctx, serviceRestartDelay) != nil {
+			break
 		}
 	}
+	return nil
 }
 
 func runLoggedService(executable, logPath string) error {

@@ -21,7 +21,7 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*pebble.DB,
 	return pebble.Open(directory, NewOptions(filesystem, logger))
 }
 
-// NewOptions returns the options of Open.
+// NewOptions returns the options of Open, which are valid for one database.
 func NewOptions(filesystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS: filesystem, Logger: pebbleLogger{logger}, FormatMajorVersion: pebble.FormatVirtualSSTables,
@@ -29,6 +29,9 @@ func NewOptions(filesystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		// The default listener ends the process; the read that found the damage returns an error.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
+	// The default scheduler wakes ten times a second to see whether the concurrency has risen, which a constant one cannot.
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	return options
 }

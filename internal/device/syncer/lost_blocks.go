@@ -55,7 +55,7 @@ type lossState struct {
 // restoreLostBlocks uploads the blocks that the server has lost and filesystem holds, until ctx
 // ends or, for --once, one time.
 func (s *supervisor) restoreLostBlocks(ctx context.Context, filesystem localfs.Filesystem) {
-	for restoredVersion, delay := uint64(0), time.Duration(0); wait.Sleep(ctx, delay) == nil; {
+	for restoredVersion, delay := uint64(0), time.Duration(0); wait.Sleep(ctx, alignDelay(delay)) == nil; {
 		var err error
 		version := s.losses.getVersion(ctx, s.config.Client)
 		if version != 0 && version != restoredVersion {

@@ -24,7 +24,8 @@ import (
 const (
 	// rescanInterval finds the changes that cause no notification, such as writes through a new hard link outside the root.
 	rescanInterval = 5 * time.Minute
-	pollInterval   = time.Second
+	// pollInterval is due at each step of an idle engine, although those are a second apart only on average.
+	pollInterval = 900 * time.Millisecond
 	// The time between periodic reports is at least this multiple of their duration.
 	reportIdleFactor    = 200
 	maxConcurrentFsyncs = 32
@@ -177,7 +178,7 @@ func (s *session) runSteps(ctx context.Context) error {
 				return err
 			}
 		case <-s.engine.Wakeups():
-		case <-time.After(idleTime):
+		case <-time.After(alignDelay(idleTime)):
 		case <-ctx.Done():
 		}
 	}
@@ -252,7 +253,7 @@ func (s *session) executeRequest(ctx context.Context, pending request) error {
 func (s *session) publishReport() {
 	startTime := time.Now()
 	report, previous := s.engine.BuildReport(), s.lastReport.Load()
-	s.reportTime = time.Now().Add(max(time.Second, reportIdleFactor*time.Since(startTime)))
+	s.reportTime = time.Now().Add(max(pollInterval, reportIdleFactor*time.Since(startTime)))
 	if err := s.watcher.GetFailure(); err != nil && !s.config.IsOnce {
 		if report.PollingReason = err.Error(); previous.PollingReason == "" {
 			s.logger.Warn("polling for local changes", "reason", err)

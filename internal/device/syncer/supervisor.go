@@ -29,6 +29,7 @@ import (
 
 const (
 	healthCheckInterval = 250 * time.Millisecond
+	stallCheckInterval  = time.Second
 	// replyTimeout is how long a status request waits for a busy engine.
 	replyTimeout      = 2 * time.Second
 	maxQueuedRequests = 16
@@ -209,6 +210,14 @@ func (s *supervisor) awaitDirectory(ctx context.Context, reason error, delay tim
 	return nil
 }
 
+// alignDelay shortens a delay of at least a second so that it ends on a whole second. The idle directories of a process then wake it together.
+func alignDelay(delay time.Duration) time.Duration {
+	if delay < time.Second {
+		return delay
+	}
+	return time.Until(time.Now().Add(delay).Truncate(time.Second))
+}
+
 // monitorSession runs a session. One that is blocked on a full volume cannot be
 // interrupted, so it is abandoned when the process is about to exit.
 func (s *supervisor) monitorSession(ctx context.Context) error {
@@ -218,7 +227,7 @@ func (s *supervisor) monitorSession(ctx context.Context) error {
 		select {
 		case err := <-result:
 			return err
-		case <-time.After(healthCheckInterval):
+		case <-time.After(alignDelay(stallCheckInterval)):
 		}
 		err := s.getStallError()
 		if err != nil && (ctx.Err() != nil || s.config.IsOnce) {

@@ -58,6 +58,16 @@ func Unregister(context.Context) error {
 	return err
 }
 
+// IsRegistered is false after Unregister.
+func IsRegistered() bool {
+	key, err := registry.OpenKey(registry.CURRENT_USER, runKeyPath, registry.QUERY_VALUE)
+	if err == nil {
+		defer key.Close()
+		_, _, err = key.GetStringValue(runValueName)
+	}
+	return err == nil
+}
+
 // HideConsole keeps command from opening a window or sharing that of this process.
 func HideConsole(command *exec.Cmd) {
 	command.SysProcAttr = &syscall.SysProcAttr{CreationFlags: windows.CREATE_NO_WINDOW | windows.CREATE_NEW_PROCESS_GROUP}
